@@ -7,7 +7,7 @@ from pathlib import Path
 import stoker
 from stoker.ledger.binary import find_etcd
 
-_BARRIER = "await self._barrier(steward.shard, naming.key_of(steward.shard, request))"
+_BARRIER = "await self._barrier(manager.shard, naming.key_of(manager.shard, request))"
 EDITS = {
     "fence": [("host/storage/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
     "early-ack": [
@@ -24,7 +24,7 @@ EDITS = {
         ("limits.py", "LEASE_S = 3.5", "LEASE_S = 60.0"),
         ("limits.py", "LEASE_WAIT_S = 4.0", "LEASE_WAIT_S = 0.0"),
     ],
-    "state": [("sandbox/keeper.py", "target.state_version != held.version", "not held.present")],
+    "state": [("sandbox/state.py", "target.state_version != held.version", "not held.present")],
     "chat-digest": [
         (
             "control/chats.py",
@@ -32,7 +32,7 @@ EDITS = {
             "elif chat.lent:",
         )
     ],
-    "early-end": [("workflow/replay/run.py", "== 2 and not book.open and not", "== 2 and not")],
+    "early-end": [("workflow/replay/run.py", "== 2 and not pending.open and not", "== 2 and not")],
     "late-cancel": [("host/core/agents.py", "        if future.unwanted:", "        if False:")],
     "unhandled": [("workflow/calls.py", "\nLOOP_RULES = ", "\nLOOP_RULES = 1  # ")],
     "whole-replies": [
@@ -49,16 +49,16 @@ EDITS = {
     ],
 }
 _THRESHOLDS = {
-    "host/shards/steward.py": {"FOLD_EVERY_S": 2.0, "EVICT_AFTER_S": 1.0, "SLICE_BYTES": 2000},
+    "host/shards/manager.py": {"COMPACT_EVERY_S": 2.0, "EVICT_AFTER_S": 1.0, "SLICE_BYTES": 2000},
     "host/shards/recovery.py": {"SLICE_BYTES": 10_000, "SLICE_GAP_S": 0.05, "READ_SESSIONS": 1},
-    "host/storage/folding.py": {"TRIM_KEYS": 10, "CHUNKS_MAX": 4},
-    "host/shards/holdings.py": {"PACED_SESSIONS_MIN": 2, "UNLOAD_SESSIONS": 1, "UNLOAD_GAP_S": 0.3},
+    "host/shards/compaction.py": {"TRIM_KEYS": 10, "CHUNKS_MAX": 4},
+    "host/shards/owned.py": {"PACED_SESSIONS_MIN": 2, "UNLOAD_SESSIONS": 1, "UNLOAD_GAP_S": 0.3},
     "host/storage/queues.py": {"RECORD_COST_MIN": 16_000},
     "host/core/sessions.py": {"CALLS_AT_ONCE": 2},
     "host/core/agents.py": {"LAUNCHES_MAX": 2},
     "host/core/calls.py": {"STEPS_BEYOND_SLOTS": 2},
     "host/core/proposals.py": {"UNSETTLED_BYTES_MAX": 4000},
-    "host/shards/rounds.py": {"STEPS_A_SYNC": 8, "SLICE_KEYS": 2},
+    "host/shards/reconciler.py": {"STEPS_A_SYNC": 8, "SLICE_KEYS": 2},
     "host/execution/trust.py": {
         "BUSY_STEPS_A_S": 1,
         "AGENT_STEPS_MIN": 10,

@@ -21,10 +21,10 @@ import msgspec
 import numpy
 
 from stoker.control.effects import Send, Start, StartWarm, WakeAt
+from stoker.control.global_controller import Overview
 from stoker.control.node import SURVEY_SLICE
-from stoker.control.overseer import Overview
 from stoker.control.switchboard import Switchboard
-from stoker.ledger.directory import Member
+from stoker.membership import Member
 from stoker.policy.interface import AgentInfo, Setting, StepInfo, TurnInfo
 from stoker.policy.registry import load_policy
 from stoker.protocol import steps

@@ -32,7 +32,7 @@ from stoker.host.core.backlog import Stored
 from stoker.host.runtime import Runtime
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head, Opened
-from stoker.ledger.directory import Member
+from stoker.membership import Member
 from stoker.policy.aware.policy import Aware
 from stoker.protocol import steps
 from stoker.protocol.messages import Message
@@ -63,7 +63,7 @@ class Rig:
         pools = {"model": MODEL_POOL, "sandbox": SANDBOX_POOL}
         instances = [Instance(f"{k}-{n}", p, 9999) for k, p in pools.items() for n in range(40)]
         member = Member("n", "instances", "n", "i", tuple(instances))
-        rt.handle(events.DirectoryChanged({"n": member}, frozenset()))
+        rt.handle(events.MembershipChanged({"n": member}, frozenset()))
         rt.handle(events.Reported("n", steps.Report("n", "i", [Load(i.name) for i in instances])))
         for number in range(SHARDS):
             log = ShardLog(number, Head(1, "i", 0), lambda _: None)
@@ -134,13 +134,13 @@ class Rig:
         self.close_ended()
 
     def close_ended(self):
-        """Nothing folds here, so forget each session once its turn is over."""
+        """Nothing compactions here, so forget each session once its turn is over."""
         for session in self.ended:
             self.rt.handle(events.Deleted(session.shard, session.id))
         self.ended.clear()
         if self.now % 5 < PACE_S:
             for session in self.rt.state.working.values():
-                session.unfolded.clear()
+                session.uncompacted.clear()
 
     def cost_us(self, count, sessions):
         self.cpu_s, self.rt.counters["steps"] = 0.0, 0

@@ -31,7 +31,7 @@ from stoker.ledger.interface import Guard, Put, Range, Write
 from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.retry import patiently
 
-HOSTS, TRIM_KEYS, CHORE_BYTES = 4, 200, 64_000
+HOSTS, TRIM_KEYS, BACKGROUND_WRITE_BYTES = 4, 200, 64_000
 TEXT = os.urandom(100_000)
 TIMERS = {
     "log sync": "etcd_disk_wal_fsync_duration_seconds",
@@ -49,7 +49,7 @@ class Shard:
         self._log: deque[tuple[int, int]] = deque()
         self._chunks: list[tuple[int, bytes]] = []
         self._trim_at = self._beats(args.trim * self._rng.random())
-        self.chores: deque[tuple[int, list[Write]]] = deque()
+        self.background_writes: deque[tuple[int, list[Write]]] = deque()
 
     def _beats(self, seconds: float) -> int:
         return round(seconds / self._args.beat)
@@ -61,7 +61,7 @@ class Shard:
         return b"log/%04d/%016x" % (self._number, beat)
 
     def commit(self, beat: int, beats: int) -> Txn:
-        """Appends what gathers in so many beats, and does some chores."""
+        """Appends what gathers in so many beats, and does some background writes."""
         args, head = self._args, b"head/%04d" % self._number
         guards, writes, size = [Guard(head + b"/absent", None)], [], 0
         if beats:
@@ -70,17 +70,17 @@ class Shard:
             writes.append(Put(self._key(beat), value))
         if beat >= self._trim_at:
             self._trim_at += self._beats(args.trim * self._rng.uniform(0.5, 1.5))
-            self._fold_and_trim(beat)
-        while self.chores and size < CHORE_BYTES and len(writes) < 12:
-            more, chore = self.chores.popleft()
-            size, writes = size + more, writes + chore
+            self._compact_and_trim(beat)
+        while self.background_writes and size < BACKGROUND_WRITE_BYTES and len(writes) < 12:
+            more, background_write = self.background_writes.popleft()
+            size, writes = size + more, writes + background_write
         return guards, [*writes, Put(head, b"%d" % beat)] if size else writes
 
-    def _fold_and_trim(self, beat: int) -> None:
+    def _compact_and_trim(self, beat: int) -> None:
         args, old = self._args, []
         while self._log and self._log[0][0] < beat - self._beats(args.keep):
             old.append(self._log.popleft())
-        for session in range(round(args.fold * sum(size for _, size in old) / args.chunk)):
+        for session in range(round(args.compact * sum(size for _, size in old) / args.chunk)):
             key, value = (
                 b"chunk/%04d/%d/%x" % (self._number, session, beat),
                 self._value(args.chunk),
@@ -91,10 +91,12 @@ class Shard:
             heappush(
                 self._chunks, (beat + self._beats(args.life * self._rng.uniform(0.2, 1.8)), key)
             )
-            self.chores.append((len(value) + 100, writes))
+            self.background_writes.append((len(value) + 100, writes))
         for at in range(0, len(old), TRIM_KEYS):
             first, last = old[at][0], old[at : at + TRIM_KEYS][-1][0]
-            self.chores.append((CHORE_BYTES, [Range(self._key(first), self._key(last + 1))]))
+            self.background_writes.append(
+                (BACKGROUND_WRITE_BYTES, [Range(self._key(first), self._key(last + 1))])
+            )
 
 
 class Host:
@@ -106,7 +108,7 @@ class Host:
     def _next(self, beats: int) -> Txn:
         self._beat += beats
         chosen = self._rng.sample(self._shards, self._args.keys)
-        busy = [shard for shard in self._shards if shard.chores][:3]
+        busy = [shard for shard in self._shards if shard.background_writes][:3]
         parts = [s.commit(self._beat, beats * (s in chosen)) for s in dict.fromkeys(chosen + busy)]
         return [g for part in parts for g in part[0]], [w for part in parts for w in part[1]]
 
@@ -156,7 +158,7 @@ async def counters(cluster: LocalCluster) -> Counter[str]:
 
 async def measure(cluster: LocalCluster, ledger: EtcdLedger, args: argparse.Namespace) -> None:
     hosts = [Host(number, ledger, args) for number in range(HOSTS)]
-    age_s = args.trim + args.keep + (args.life if args.fold else 0)
+    age_s = args.trim + args.keep + (args.life if args.compact else 0)
     await asyncio.gather(*(host.fill(age_s) for host in hosts))
     await asyncio.gather(*(host.play(args.settle) for host in hosts))
     before = await counters(cluster)

@@ -1,4 +1,5 @@
-"""How long the ledger's faults and chores take, on three members holding `--mib` of data.
+"""How long the ledger's faults and background writes take, on three members holding `--mib` of
+data.
 
 python benchmarks/ledger_faults.py --mib 500
 """

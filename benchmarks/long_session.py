@@ -54,7 +54,7 @@ def measure(name: str, records: Iterator[Record]) -> None:
     for record in records:
         history.apply(record)
     slices, pack = timed(lambda: chunks.pack(0, "s", 1, history))
-    parts: Any = [chore.writes[0] for _, made in slices for chore in made]
+    parts: Any = [background_write.writes[0] for _, made in slices for background_write in made]
     row = Row("t", "agent", "1", "waiting", 0, 0, 1, 0, 0, None, 1, ((1, len(parts)),), 0)
     loaded = []
 

@@ -27,7 +27,7 @@ from stoker.bench.planning.work import HEAD_TOKENS
 from stoker.bench.runs import make_job
 from stoker.cluster.nodes.hugepages import move_to_huge_pages
 from stoker.control import effects as local
-from stoker.control.overseer import Overview
+from stoker.control.global_controller import Overview
 from stoker.control.switchboard import Switchboard
 from stoker.host.core import effects, events
 from stoker.host.core.fleet import Fleet
@@ -35,7 +35,7 @@ from stoker.host.core.machine import HostCore
 from stoker.host.core.state import HostState, ShardState
 from stoker.host.execution.interface import AgentRan, FeedAgent, StartAgent, StopAgent
 from stoker.host.storage.records import Opened
-from stoker.ledger.directory import Member
+from stoker.membership import Member
 from stoker.policy.interface import Setting
 from stoker.policy.registry import load_policy
 from stoker.protocol import steps
@@ -76,7 +76,7 @@ class World:
         for node in self.nodes:
             node.board.on_membership(members, ())
         for host in self.hosts:
-            host.handle(events.DirectoryChanged({m.name: m for m in members}, frozenset()))
+            host.handle(events.MembershipChanged({m.name: m for m in members}, frozenset()))
         self.every(TICK_S, self.direct)
         self.every(10, move_to_huge_pages)
         for seat in range(job.scenario.load.sessions):

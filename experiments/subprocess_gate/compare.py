@@ -3,7 +3,8 @@
 python experiments/subprocess_gate/compare.py
 
 `plain` leaves the child free for a moment. `fork` has it wait in a `preexec_fn`. `gate`, which
-Stoker uses, has it wait in a small program. The round trip to the fuse is left out of all three.
+Stoker uses, has it wait in a small program. The round trip to the lease watchdog is left out of all
+three.
 """
 
 import os

@@ -98,7 +98,7 @@ class ClusterConfig(_Table, kw_only=True):
     idle_expiry_s: float = 30 * 86_400.0
     """How long a session may wait for a message before it is closed."""
     commit_every_ms: float = 10.0
-    """The beat on which busy hosts commit. A longer one saves CPU, and adds to each step."""
+    """The tick on which busy hosts commit. A longer one saves CPU, and adds to each step."""
     trust_agents: bool = False
     """Lets a busy host run agents with a long clean record in its own process, which saves about a
     quarter of its CPU. It is off because one rare input can then make an agent stall or end a host.
@@ -133,7 +133,7 @@ class ClusterConfig(_Table, kw_only=True):
         return [instance for node in self.nodes for instance in node.instances]
 
     @property
-    def beat_s(self) -> float:
+    def tick_s(self) -> float:
         return self.commit_every_ms / 1000 / self.speed
 
 

@@ -13,8 +13,8 @@ from stoker.api.server import serve
 from stoker.cluster.configuration.layout import free_port, plan
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig, split_address
 from stoker.context import NodeContext
+from stoker.control.global_controller import GlobalNode
 from stoker.control.node import InstanceNode
-from stoker.control.overseer import GlobalNode
 from stoker.engines import open_engine
 from stoker.host.node import Host
 from stoker.ledger.memory import MemoryLedger

@@ -9,7 +9,7 @@ from stoker.bench.harness import run_job
 from stoker.bench.planning.plan import Plan
 from stoker.bench.planning.scenario import read_scenario
 from stoker.bench.records import WORK
-from stoker.bench.remote.charter import write_charter
+from stoker.bench.remote.run_spec import write_run_spec
 from stoker.bench.runs import make_job
 from stoker.errors import ConfigError
 from tests.bench.tiny import TINY, write_tiny
@@ -110,7 +110,7 @@ def test_pooled_needs_the_simulator(tmp_path):
 def test_machines_cannot_share_a_tier(tmp_path):
     job = make_job(write_batched(tmp_path), [*TIGHT, SHARED])
     with pytest.raises(ConfigError, match="cannot share blocks"):
-        write_charter(job, ["a"], ["b"], 7400, tmp_path / "plan")
+        write_run_spec(job, ["a"], ["b"], 7400, tmp_path / "plan")
 
 
 @pytest.mark.parametrize("sim", [True, False], ids=["sim", "real"])

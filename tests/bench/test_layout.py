@@ -8,8 +8,8 @@ from stoker.bench.analysis.evidence import read_evidence
 from stoker.bench.planning.layout import lay_out
 from stoker.bench.planning.plan import Plan
 from stoker.bench.records import Recorder
-from stoker.bench.remote.charter import read_charter
 from stoker.bench.remote.machine import new_rows
+from stoker.bench.remote.run_spec import read_run_spec
 from stoker.bench.runs import Course, Reading, make_job
 from stoker.cli.main import main
 from stoker.config import shards_for
@@ -29,19 +29,24 @@ def test_every_instance_and_seat_has_one_process():
 
 def test_a_fault_hits_its_victims_and_nobody_else():
     layout = layout_of("chaos", scale=0.1)
-    strikes = {(strike.fault.do, strike.fault.target): strike for strike in layout.strikes}
+    planned_faults = {
+        (planned_fault.fault.do, planned_fault.fault.target): planned_fault
+        for planned_fault in layout.planned_faults
+    }
 
-    def members(strike, stem, groups):
-        hit = [int(name.rpartition("-")[2]) for name in strike.names if name.startswith(stem)]
+    def members(planned_fault, stem, groups):
+        hit = [
+            int(name.rpartition("-")[2]) for name in planned_fault.names if name.startswith(stem)
+        ]
         return sorted(member for n in hit if n < len(groups) for member in groups[n])
 
-    kill, split = strikes["kill", "model"], strikes["split", None]
+    kill, split = planned_faults["kill", "model"], planned_faults["split", None]
     assert len(kill.models) == 2
     assert members(kill, "instances", layout.model_groups) == kill.models
     assert members(kill, "standins", layout.standin_groups) == kill.models
     assert len(members(split, "load", [crowd.seats for crowd in layout.crowds])) == 640
-    assert layout.strikes == layout_of("chaos", scale=0.1).strikes
-    assert layout.strikes != layout_of("chaos", scale=0.1, seed=2).strikes
+    assert layout.planned_faults == layout_of("chaos", scale=0.1).planned_faults
+    assert layout.planned_faults != layout_of("chaos", scale=0.1, seed=2).planned_faults
 
 
 def test_processes_follow_the_load():
@@ -83,6 +88,6 @@ def test_other_machines_records_are_put_on_our_clock_and_end_with_the_run(tmp_pa
 def test_a_remote_run_expects_faults_and_has_a_new_clusters_shards(tmp_path, options, reread):
     places = ["--ledger=192.0.2.1", "--machines=192.0.2.2", f"--out={tmp_path}"]
     CliRunner().invoke(main, ["remote-bench", "plan", "smoke", *places, *options])
-    charter = read_charter(tmp_path)
-    assert {crowd.audits for crowd in charter.layout.crowds} == {reread}
-    assert charter.config.shards == shards_for(charter.layout.hosts) == 12
+    run_spec = read_run_spec(tmp_path)
+    assert {crowd.audits for crowd in run_spec.layout.crowds} == {reread}
+    assert run_spec.config.shards == shards_for(run_spec.layout.hosts) == 12

@@ -8,12 +8,12 @@ from stoker.cluster.data.usage import USAGE_KEY
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.ledger.checksums import seal
-from stoker.ledger.directory import LINEAGE
-from stoker.ledger.durable import durable_file
 from stoker.ledger.interface import TXN_BYTES_MAX, Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.vetting import IDENTITY_KEY
+from stoker.membership import LINEAGE
 from stoker.protocol import stored
+from stoker.system.durable import durable_file
 
 EIGHT = ClusterConfig(app="", shards=8)
 

@@ -14,7 +14,7 @@ from stoker.config import ClusterConfig, LedgerConfig
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.interface import Put, Range
 from stoker.ledger.snapshot import HOLDS, snapshot
-from stoker.ledger.supervisor.upkeep import Upkeep
+from stoker.ledger.supervisor.maintenance import Maintenance
 from stoker.ledger.wire import etcd_pb2 as pb
 
 
@@ -34,7 +34,7 @@ async def ledger(etcd, tmp_path):
 
 
 async def test_a_snapshot_holds_its_own_moment_and_only_while_it_lasts(ledger, tmp_path):
-    upkeep = Upkeep(LedgerConfig(members=[]), ledger, ledger.channel, tmp_path)
+    maintenance = Maintenance(LedgerConfig(members=[]), ledger, ledger.channel, tmp_path)
 
     async def change():
         return (await ledger.txn([], [Put(b"z", b"\1later")])).revision
@@ -49,22 +49,22 @@ async def test_a_snapshot_holds_its_own_moment_and_only_while_it_lasts(ledger, t
     pages = [await anext(slow), await anext(slow)]
     await ledger.txn([], [Put(b"z", b"\1too late")])
     await back_up([ledger], 1, tmp_path / "backup")
-    await upkeep._compact(0)
+    await maintenance._compact(0)
     assert not await is_kept(earlier)
     assert [*pages, *[page async for page in slow]][-1] == [z]
     last = await change()
     await change()
-    await upkeep._compact(1)
+    await maintenance._compact(1)
     assert not await is_kept(last)
 
 
 async def test_the_hold_of_a_snapshot_that_was_killed_lapses(ledger, tmp_path):
-    upkeep = Upkeep(LedgerConfig(members=[]), ledger, ledger.channel, tmp_path)
+    maintenance = Maintenance(LedgerConfig(members=[]), ledger, ledger.channel, tmp_path)
     killed = snapshot(ledger)
     await anext(killed)
     for now, holds in (0, 1), (29, 1), (31, 0):
         with suppress(EtcdError):
-            await upkeep._compact(now)
+            await maintenance._compact(now)
         assert len((await ledger.read([Range.prefix(HOLDS)]))[0]) == holds
     await killed.aclose()
 

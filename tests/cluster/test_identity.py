@@ -13,9 +13,9 @@ from stoker.cluster.data.joining import join, start_afresh
 from stoker.cluster.data.shape import check_shape
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
-from stoker.ledger.directory import Directory, Member
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
+from stoker.membership import Member, Membership
 from stoker.net import tcp
 from stoker.net.tcp import TcpEndpoint
 from stoker.protocol.requests import Told
@@ -44,7 +44,7 @@ def file(tmp_path):
 
 
 async def enrol(ledgers, node):
-    await Directory(ledgers[0], "i").enrol(Member(node.name, node.role, node.address, "i"))
+    await Membership(ledgers[0], "i").enrol(Member(node.name, node.role, node.address, "i"))
 
 
 async def start(config, ledgers, index=0):
@@ -128,7 +128,7 @@ async def test_data_of_release_030_gains_an_identity(file):
 async def test_a_restore_is_another_cluster_and_knows_none_of_the_originals_nodes(file, tmp_path):
     config, ledgers, saved = file("a"), fresh(2), tmp_path / "saved"
     original = await start(config, ledgers)
-    await Directory(ledgers[0], "i").set_draining("host-0", True)
+    await Membership(ledgers[0], "i").set_draining("host-0", True)
     ledgers[0].apply([], [Put(key, b"x") for key in (b"beat/host-0", b"global/term", b"head/0")])
     await back_up(ledgers, config.shards, saved)
 
@@ -142,7 +142,7 @@ async def test_a_restore_is_another_cluster_and_knows_none_of_the_originals_node
 async def test_each_start_on_one_machine_is_a_new_cluster_with_the_same_drains(file):
     config, ledgers = file("a"), fresh()
     before = await start(config, ledgers)
-    await (directory := Directory(ledgers[0], "i")).set_draining("host-1", True)
+    await (directory := Membership(ledgers[0], "i")).set_draining("host-1", True)
     await start_afresh(config := file("a"), ledgers[0])
     await directory.refresh()
     assert not directory.members

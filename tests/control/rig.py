@@ -5,7 +5,7 @@ from random import Random
 
 from stoker.control.effects import Abort, Send, Start
 from stoker.control.switchboard import Switchboard
-from stoker.ledger.directory import Member
+from stoker.membership import Member
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import Setting
 from stoker.protocol.outcomes import Result, Status, Timing

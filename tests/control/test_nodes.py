@@ -8,9 +8,9 @@ import pytest
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.context import NodeContext
+from stoker.control.global_controller import GlobalNode
 from stoker.control.node import InstanceNode
-from stoker.control.overseer import GlobalNode
-from stoker.ledger.directory import Directory, Member
+from stoker.membership import Member, Membership
 from stoker.policy.baselines import BLIND
 from stoker.protocol.outcomes import Retry, failed
 from stoker.protocol.signals import Hint, Instance, Summary
@@ -45,12 +45,12 @@ class World:
         self.config = sim.layout("app", [[InstanceConfig(name="m", pool="pool")]], 0, 2)
         self.heard, self.processes, self.nodes = [], {}, {}
         self.endpoint = SimEndpoint(self.network, "host", "host", Process("host"))
-        self.directory = Directory(LedgerClient(self.ledger, "host", Process("host")), "h")
+        self.membership = Membership(LedgerClient(self.ledger, "host", Process("host")), "h")
         self.engine = FakeEngine()
 
     async def open(self):
         await self.endpoint.listen(lambda _, message: self.heard.append(message))
-        await self.directory.enrol(Member("host", "host", "host", "h"))
+        await self.membership.enrol(Member("host", "host", "host", "h"))
         for node in self.config.nodes:
             self.start(node)
         self.beat = asyncio.create_task(self.summarise())
@@ -103,8 +103,8 @@ async def test_a_node_enrols_with_what_its_engine_says_and_follows_a_change(worl
     for cache_tokens in (1000, 2000):
         world.engine.description = Instance("m", "pool", 1, cache_tokens)
         await asyncio.sleep(8)
-        await world.directory.refresh()
-        assert world.directory.members["instances-0"].instances == (world.engine.description,)
+        await world.membership.refresh()
+        assert world.membership.members["instances-0"].instances == (world.engine.description,)
 
 
 @simulated

@@ -11,7 +11,7 @@ import pytest
 
 import stoker
 from stoker import sim
-from stoker.control.overseer import TERM_KEY
+from stoker.control.global_controller import TERM_KEY
 from stoker.host.storage.records import Head
 from stoker.ledger.interface import Put
 from stoker.protocol import stored

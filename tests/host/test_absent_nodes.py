@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from stoker.config import InstanceConfig
 from stoker.errors import ConfigError
-from stoker.ledger.directory import Directory, Member
 from stoker.ledger.memory import MemoryLedger
+from stoker.membership import Member, Membership
 from tests.host.rig import crash_hosts, make_app, reach, simulated, turn
 from tests.host.test_deploys import drain
 
@@ -99,11 +99,11 @@ async def test_a_node_whose_name_has_been_started_again_stops(until):
 
     def start(incarnation):
         member = Member("node", "host", f"{incarnation}:1", incarnation)
-        directory = Directory(ledger, incarnation)
-        return directory, asyncio.create_task(directory.keep(lambda: member))
+        membership = Membership(ledger, incarnation)
+        return membership, asyncio.create_task(membership.keep(lambda: member))
 
-    directory, frozen = start("first")
-    await until(lambda: directory.members)
+    membership, frozen = start("first")
+    await until(lambda: membership.members)
     _, successor = start("second")
     with pytest.raises(ConfigError, match="started again, at second:1"):
         await asyncio.wait_for(frozen, 30)

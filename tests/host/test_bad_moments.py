@@ -9,8 +9,8 @@ import stoker
 from stoker.config import SANDBOX_POOL
 from stoker.host.execution.interface import FeedAgent, StartAgent, StopAgent
 from stoker.host.serving.service import Service
+from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.space import SpaceMonitor
-from stoker.host.shards.steward import Steward
 from stoker.host.storage.committer import Committer
 from stoker.protocol import requests as rq
 from tests.host.rig import crash_hosts, reach, reach_state, simulated, stored, turn
@@ -95,10 +95,10 @@ async def test_a_session_that_is_evicted_and_read_again_meanwhile_is_still_delet
     (host,) = c.hosts.values()
     delete = Service._delete
 
-    async def late(service, steward, ended):
-        await reach(lambda: ended.id in steward.shard.rows, within_s=300)
-        await steward.load(ended.id)
-        await delete(service, steward, ended)
+    async def late(service, manager, ended):
+        await reach(lambda: ended.id in manager.shard.rows, within_s=300)
+        await manager.load(ended.id)
+        await delete(service, manager, ended)
 
     monkeypatch.setattr(Service, "_delete", late)
     await host.ask(rq.Close(session.id, None, delete=True))
@@ -109,8 +109,8 @@ async def test_a_session_that_is_evicted_and_read_again_meanwhile_is_still_delet
 async def test_a_sleeper_that_is_read_while_its_shard_is_taken_over_wakes_on_time(c, monkeypatch):
     sleepers = [await c.user.open("sleeper", {"seconds": 600}) for _ in range(2)]
     await asyncio.sleep(560)
-    monkeypatch.setattr("stoker.host.shards.steward.SLICE_ROWS", 1)
-    monkeypatch.setattr(Steward, "_breathe", lambda *_, **__: asyncio.sleep(3))
+    monkeypatch.setattr("stoker.host.shards.manager.SLICE_ROWS", 1)
+    monkeypatch.setattr(ShardManager, "_breathe", lambda *_, **__: asyncio.sleep(3))
     await crash_hosts(c)
     await asyncio.gather(*(sleeper.timeline() for sleeper in sleepers))
     assert all(slept_s < 601 for slept_s in [await sleeper.result() for sleeper in sleepers])

@@ -3,7 +3,7 @@
 import asyncio
 
 from stoker.config import LedgerConfig
-from stoker.host.shards.steward import Steward
+from stoker.host.shards.manager import ShardManager
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, simulated
 
@@ -18,7 +18,7 @@ async def test_a_returning_host_replays_one_shard_at_a_time(c, monkeypatch):
     c.kill(name)
     await reach(lambda: [host.stats().shards for host in c.hosts.values()] == [4, 4, 4])
     await asyncio.sleep(REPLAY_S)
-    replaying, at_once, recover = set(), [], Steward._recover
+    replaying, at_once, recover = set(), [], ShardManager._recover
 
     async def slowly(self):
         replaying.add(self)
@@ -27,7 +27,7 @@ async def test_a_returning_host_replays_one_shard_at_a_time(c, monkeypatch):
         await recover(self)
         replaying.remove(self)
 
-    monkeypatch.setattr(Steward, "_recover", slowly)
+    monkeypatch.setattr(ShardManager, "_recover", slowly)
     c.start(name)
     await reach(lambda: [host.stats().shards for host in c.hosts.values()] == [3, 3, 3, 3])
     assert at_once == [1, 1, 1]

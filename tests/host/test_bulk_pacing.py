@@ -13,7 +13,7 @@ from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head, Posted, head_key
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
-from stoker.net.beat import Beat
+from stoker.net.commit_tick import CommitTick
 from stoker.protocol import stored
 from tests.host.test_shard_log import append
 
@@ -37,7 +37,7 @@ def share_of_bulk(record_bytes, others, flood_bytes=FLOOD_BYTES):
 
     async def main():
         ledger, done, logs = SlowLedger(), asyncio.Event(), []
-        committer = Committer(ledger, Counter(), Beat(0.01), lambda: 0, lambda: None)
+        committer = Committer(ledger, Counter(), CommitTick(0.01), lambda: 0, lambda: None)
         for shard in range(2):
             ledger.apply([], [Put(head_key(shard), stored.encode(Head(1, "a", 1)))])
             logs.append(ShardLog(shard, Head(1, "a", 1), committer.wake))
@@ -75,7 +75,7 @@ def test_a_little_bulk_and_many_small_records_take_no_rests():
 def test_a_large_record_commits_while_small_ones_make_every_commit_bulky():
     async def main():
         ledger, done, logs = SlowLedger(), asyncio.Event(), []
-        committer = Committer(ledger, Counter(), Beat(0.01), lambda: 0, lambda: None)
+        committer = Committer(ledger, Counter(), CommitTick(0.01), lambda: 0, lambda: None)
         for shard in range(12):
             ledger.apply([], [Put(head_key(shard), stored.encode(Head(1, "a", 1)))])
             logs.append(ShardLog(shard, Head(1, "a", 1), committer.wake))

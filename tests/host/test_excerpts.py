@@ -60,7 +60,7 @@ def test_shared_results_are_replayed_from_memory_and_from_the_ledger(crash):
             session = await c.client(timeout_s=60).open("reader")
             await reach_state(session, "waiting")
             if crash:
-                await asyncio.sleep(90)  # for a fold
+                await asyncio.sleep(90)  # for a compaction
                 await crash_hosts(c)
             else:
                 (held,) = (

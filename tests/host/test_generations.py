@@ -36,11 +36,11 @@ def lose_the_answer(monkeypatch, wanted, meanwhile):
     """The first such request is served, and then routed again, as when its shard has moved."""
     serve, lost = Service.serve, []
 
-    async def losing(self, steward, request):
+    async def losing(self, manager, request):
         if lost or not wanted(request):
-            return await serve(self, steward, request)
+            return await serve(self, manager, request)
         lost.append(request)
-        await serve(self, steward, request)
+        await serve(self, manager, request)
         await meanwhile()
         raise ShardMoved("the answer was lost")
 
@@ -125,7 +125,7 @@ async def test_an_alarm_that_has_rung_leaves_the_next_session_alone(c):
     while "s" not in shard(c).sessions:  # noqa: ASYNC110
         await asyncio.sleep(0.0001)
     assert not shard(c).sessions["s"].opened
-    await host(c)._holdings.stewards[0]._wake("s")
+    await host(c)._owned_shards.managers[0]._wake("s")
     await opening
     assert await c.user.session("s").result() == "once@1"
 

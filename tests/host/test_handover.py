@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter
 
 from stoker.host.core.sessions import Sessions
-from stoker.host.shards.holdings import UNLOAD_SESSIONS
+from stoker.host.shards.owned import UNLOAD_SESSIONS
 from tests.host.rig import reach, simulated
 
 
@@ -30,7 +30,7 @@ async def test_a_deposed_host_unloads_its_sessions_in_slices(c, monkeypatch):
 @simulated(shards=1, policy="blind")
 async def test_the_steps_of_lingering_sessions_are_not_sent_again(c, monkeypatch):
     """Their host no longer asks about their shard, so no node claims them."""
-    monkeypatch.setattr("stoker.host.shards.holdings.UNLOAD_GAP_S", 10.0)
+    monkeypatch.setattr("stoker.host.shards.owned.UNLOAD_GAP_S", 10.0)
     sessions = [await c.user.open("once", {"label": f"s{n}", "seconds": 60}) for n in range(8)]
     await c.user.drain(next(name for name, host in c.hosts.items() if host.stats().shards))
     assert [await s.result() for s in sessions] == [f"s{n}@1" for n in range(8)]

@@ -1,4 +1,5 @@
-"""Sessions that live through many folds, evictions and expiries while nodes fail at random."""
+"""Sessions that live through many compactions, evictions and expiries while nodes fail at
+random."""
 
 import asyncio
 import os
@@ -65,8 +66,8 @@ async def live_once(c, rng, id):
 @pytest.mark.parametrize("seed", SEEDS)
 @simulated(retention_s=40)
 async def test_no_event_is_lost_and_nothing_is_left_behind(c, monkeypatch, seed):
-    monkeypatch.setattr("stoker.host.shards.steward.FOLD_EVERY_S", 2.0)
-    monkeypatch.setattr("stoker.host.shards.steward.EVICT_AFTER_S", 1.0)
+    monkeypatch.setattr("stoker.host.shards.manager.COMPACT_EVERY_S", 2.0)
+    monkeypatch.setattr("stoker.host.shards.manager.EVICT_AFTER_S", 1.0)
     c.weather.ledger_timeouts = 0.01
     end = c.wall() + DURATION_S
 

@@ -80,7 +80,7 @@ def test_no_policy_can_give_a_call_to_another_pool():
 
 
 def test_a_server_turns_away_a_host_that_takes_it_for_one_of_another_pool(monkeypatch):
-    """As one does that has yet to read the new directory."""
+    """As one does that has yet to read the new membership."""
     place, tries = Dispatch.place, []
 
     def stale(dispatch, step):

@@ -198,7 +198,7 @@ async def test_a_result_past_the_limit_fails_at_once(c):
 @pytest.mark.parametrize("limit", [1, 7, 39, 40, 100])
 @simulated(hosts=3, shards=6)
 async def test_a_page_that_takes_several_rounds_skips_and_repeats_nothing(c, limit, monkeypatch):
-    monkeypatch.setattr("stoker.host.serving.frontdesk.LIST_ROUND_SESSIONS", 3)
+    monkeypatch.setattr("stoker.host.serving.router.LIST_ROUND_SESSIONS", 3)
     ids = sorted([(await c.user.open("mirror")).id for _ in range(41)])
     page = await c.hosts["host-0"].ask(rq.ListSessions(after=ids[0], limit=limit))
     assert page.complete and [status.id for status in page.sessions] == ids[1 : 1 + limit]

@@ -13,11 +13,11 @@ from hypothesis import strategies as st
 from stoker.host.storage import chunks
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.history import weight
-from stoker.host.storage.log import BULK_BYTES, PIECE_BYTES, Chore, ShardLog
+from stoker.host.storage.log import BULK_BYTES, PIECE_BYTES, BackgroundWrite, ShardLog
 from stoker.host.storage.records import Head, Posted, Rebound, head_key, log_key, log_prefix
 from stoker.ledger.interface import Put, Range
 from stoker.ledger.memory import MemoryLedger
-from stoker.net.beat import Beat
+from stoker.net.commit_tick import CommitTick
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key
 
@@ -60,7 +60,9 @@ def test_the_log_reads_back_as_what_was_confirmed(actions):
         elif action == "bind":
             append(log, (id, Rebound(Binding(id, "box", "one", 1), "bound")))
         elif action == "chore":
-            log.add_chore(Chore([Put(id.encode(), bytes(PIECE_BYTES))], PIECE_BYTES))
+            log.add_background_write(
+                BackgroundWrite([Put(id.encode(), bytes(PIECE_BYTES))], PIECE_BYTES)
+            )
         elif action == "barrier":
             item = (id, Posted("m", b""))
             append(log, item)
@@ -100,7 +102,7 @@ def test_a_late_copy_does_nothing_even_once_its_log_key_is_trimmed():
     late = log.next_commit()
     commit(ledger, log)
     append(log, ("s", Posted("n", b"2")))
-    log.add_chore(Chore([Range(log_prefix(0), log_key(0, late.seq + 1))], 0))
+    log.add_background_write(BackgroundWrite([Range(log_prefix(0), log_key(0, late.seq + 1))], 0))
     commit(ledger, log)
     assert not ledger.scan(Range.key(log_key(0, late.seq)))
     assert not ledger.apply(late.guards, late.writes, []).ok
@@ -182,7 +184,7 @@ async def test_shards_take_turns_with_a_transactions_room_for_bulk(monkeypatch):
         if sum(id == "heavy" for id, _ in confirmed) == len(logs):
             done.set()
 
-    committer, logs = Committer(ledger, Counter(), Beat(0.01), lambda: 0, after_commit), []
+    committer, logs = Committer(ledger, Counter(), CommitTick(0.01), lambda: 0, after_commit), []
     for shard in range(4):
         ledger.apply([], [Put(head_key(shard), stored.encode(Head(1, "a", 1)))])
         logs.append(ShardLog(shard, Head(1, "a", 1), committer.wake))

@@ -50,7 +50,14 @@ def run(work):
 
 
 def load(*packed):
-    parts = [[chore.writes[0] for _, chores in work for chore in chores] for work in packed]
+    parts = [
+        [
+            background_write.writes[0]
+            for _, background_writes in work
+            for background_write in background_writes
+        ]
+        for work in packed
+    ]
     names = tuple((seq, len(each)) for seq, each in enumerate(parts))
     row = Row("t", "agent", "1", "waiting", 0, 0, 1, 0, 0, None, 1, names, 0)
     return run(chunks.unpacking(0, "s", row, [put for each in parts for put in each]))
@@ -80,7 +87,11 @@ def test_slices_of_any_length_join_into_one_plain_value(monkeypatch, count):
     history = History.begin(OPENED)
     history.apply(Emitted("0", 0, 0, 0.0, b"1"))
     history.inbox = [b""] * count
-    parts = [chore.writes[0].value for _, made in chunks.pack(0, "s", 0, history) for chore in made]
+    parts = [
+        background_write.writes[0].value
+        for _, made in chunks.pack(0, "s", 0, history)
+        for background_write in made
+    ]
     data, _ = run(packing.expanding(packing.decode(part[1:], bytes) for part in parts))
     assert packing.decode(data, History) == history
 
@@ -91,15 +102,15 @@ async def test_sessions_work_on_while_they_are_folded_loaded_and_expired(c, monk
     for name, value in {
         "storage.packing.SLICE_BYTES": 500,
         "storage.chunks.APPLY_RECORDS": 2,
-        "storage.folding.RUN_RECORDS": 2,
-        "storage.folding.QUEUED_BYTES_MAX": 1000,
-        "storage.folding.STRETCHES_MAX": 1,
-        "storage.folding.CHUNKS_MAX": 2,
-        "shards.steward.SLICE_BYTES": 400,
-        "shards.steward.SLICE_ROWS": 1,
-        "shards.steward.DELETES_AT_ONCE": 2,
-        "shards.steward.FOLD_EVERY_S": 2.0,
-        "shards.steward.EVICT_AFTER_S": 1.0,
+        "shards.compaction.RUN_RECORDS": 2,
+        "shards.compaction.QUEUED_BYTES_MAX": 1000,
+        "shards.compaction.STRETCHES_MAX": 1,
+        "shards.compaction.CHUNKS_MAX": 2,
+        "shards.manager.SLICE_BYTES": 400,
+        "shards.manager.SLICE_ROWS": 1,
+        "shards.manager.DELETES_AT_ONCE": 2,
+        "shards.manager.COMPACT_EVERY_S": 2.0,
+        "shards.manager.EVICT_AFTER_S": 1.0,
         "shards.recovery.SLICE_BYTES": 500,
     }.items():
         monkeypatch.setattr(f"stoker.host.{name}", value)

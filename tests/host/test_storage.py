@@ -1,4 +1,4 @@
-"""Folding, eviction, waking and expiry, and values larger than a transaction."""
+"""Compaction, eviction, waking and expiry, and values larger than a transaction."""
 
 import asyncio
 

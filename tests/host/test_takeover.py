@@ -172,7 +172,7 @@ async def test_a_host_replays_one_slice_at_a_time_however_many_shards_it_takes(c
 async def test_a_lost_shards_records_are_freed_without_the_collector(c):
     await open_working(c)
     name, host = next(item for item in c.hosts.items() if item[1]._rt.shards)
-    folder = weakref.ref(host._holdings.stewards[0]._folder)
+    folder = weakref.ref(host._owned_shards.managers[0]._folder)
     gc.disable()
     try:
         await c.fault("pause", "host", [name], 5)

@@ -6,7 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from stoker.ledger.steering import Steering
+from stoker.ledger.endpoint_selector import EndpointSelector
 from stoker.ledger.supervisor.admission import (
     UNREADABLE,
     Barrier,
@@ -19,7 +19,7 @@ from stoker.ledger.supervisor.admission import (
     by_override,
     without_majority,
 )
-from stoker.ledger.supervisor.upkeep import Padding, compaction_due
+from stoker.ledger.supervisor.maintenance import Padding, compaction_due
 
 CLUSTER, ME = 7, 1
 
@@ -160,22 +160,22 @@ def test_only_a_log_of_large_entries_is_padded(entry_bytes, padded):
 
 
 def test_steering_moves_on_once_and_learns_patience():
-    steering = Steering(3)
-    short = steering.deadline_s(0)
-    assert steering.deadline_s(1_000_000) > short
+    endpoint_selector = EndpointSelector(3)
+    short = endpoint_selector.deadline_s(0)
+    assert endpoint_selector.deadline_s(1_000_000) > short
     for member in (0, 0, 0, 1):
-        steering.failed(member, timed_out=True)
-    assert (steering.member, steering.deadline_s(0)) == (2, short)
+        endpoint_selector.failed(member, timed_out=True)
+    assert (endpoint_selector.member, endpoint_selector.deadline_s(0)) == (2, short)
     for member in (2, 1, 2):  # A long election: neither the lost leader again, nor a longer wait.
-        assert (steering.member, steering.deadline_s(0)) == (member, short)
-        steering.failed(member, timed_out=True)
-    assert steering.member == 0
+        assert (endpoint_selector.member, endpoint_selector.deadline_s(0)) == (member, short)
+        endpoint_selector.failed(member, timed_out=True)
+    assert endpoint_selector.member == 0
     for _ in range(30):
-        steering.failed(steering.member, timed_out=True)
-    assert 10 * short < steering.deadline_s(0) <= 4
+        endpoint_selector.failed(endpoint_selector.member, timed_out=True)
+    assert 10 * short < endpoint_selector.deadline_s(0) <= 4
     for _ in range(100):
-        steering.answered(0.005)
-    assert steering.deadline_s(0) == short
+        endpoint_selector.answered(0.005)
+    assert endpoint_selector.deadline_s(0) == short
 
 
 def test_a_ledger_is_compacted_once_it_has_grown_in_proportion():

@@ -52,7 +52,9 @@ async def test_a_file_ledger_refuses_a_damaged_value_and_reads_an_earlier_format
 
 
 async def test_guards_hold_on_values_with_and_without_a_checksum(make_members, monkeypatch):
-    monkeypatch.setattr("stoker.ledger.steering.Steering.deadline_s", lambda self, size: 60)
+    monkeypatch.setattr(
+        "stoker.ledger.endpoint_selector.EndpointSelector.deadline_s", lambda self, size: 60
+    )
     single = make_members(1)
     await single.bring_up()
     await single.put_bare(b"old", one := stored.encode(1))
@@ -136,7 +138,7 @@ async def test_a_file_that_rots_under_the_leader_gives_no_wrong_answer_and_is_re
     trio.signal(leader, signal.SIGCONT)
 
     async def replaced():
-        trio.client._steering.member = position
+        trio.client._endpoint_selector.member = position
         found = await patiently(partial(trio.client.read, [Range.key(KEY)]), 60)
         assert found == [[(KEY, BILL)]]
         status = await trio.client.channels[position].status()

@@ -15,7 +15,7 @@ from stoker.ledger.supervisor import sockets
 from stoker.ledger.supervisor.folder import Folder
 from stoker.ledger.supervisor.leadership import SLOW_S, Leadership, faster_disks
 from stoker.ledger.supervisor.links import Links
-from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.raft_membership import RaftMembership
 from stoker.ledger.supervisor.tending import Run, Setting
 from stoker.ledger.wire import etcd_pb2 as pb
 
@@ -46,7 +46,7 @@ async def test_the_lead_moves_once_the_leaders_syncs_stay_slow(trio, monkeypatch
             self._totals[member.name] = 100 * count, count
 
     monkeypatch.setattr(Leadership, "_read_totals", slowed)
-    async with aclosing(Membership(config, slow, None)) as membership:
+    async with aclosing(RaftMembership(config, slow, None)) as membership:
         leadership = Leadership(config, slow.name, None, membership)
 
         async def moved():
@@ -61,7 +61,7 @@ async def test_a_commit_that_times_out_counts_as_a_slow_one(trio, monkeypatch, u
     config, slow = find_member(trio.config, await until(trio.ledger_leader))
     readings = asyncio.Queue()
     monkeypatch.setattr(Leadership, "step", lambda self, *reading: readings.put(reading))
-    async with aclosing(Membership(config, slow, None)) as membership:
+    async with aclosing(RaftMembership(config, slow, None)) as membership:
         run = Run(Setting(config, slow, Folder(trio.data / slow.name), None), membership, None, 10)
         run._status = pb.StatusResponse(header=pb.Header(member_id=1), leader=1)
         trio.signal(slow.name, signal.SIGSTOP)

@@ -11,7 +11,7 @@ from stoker.errors import ConfigError
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.retry import patiently
 from stoker.ledger.supervisor.folder import Folder
-from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.raft_membership import RaftMembership
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
 
@@ -21,9 +21,9 @@ class Killed(Exception):
 
 
 def doomed(cluster, name, changes):
-    """A member's `Membership`, which dies once it has made this many changes."""
+    """A member's `RaftMembership`, which dies once it has made this many changes."""
 
-    class Doomed(Membership):
+    class Doomed(RaftMembership):
         left = changes
 
         async def _change(self, *change):
@@ -117,7 +117,7 @@ async def test_replace_refuses_to_remove_a_voter_that_the_majority_needs(trio):
     await trio.write(1)
     config = members.find_member(trio.config, C)
     config[1].peer, config[1].client = (f"127.0.0.1:{free_port()}" for _ in range(2))
-    async with aclosing(Membership(*config, None)) as membership:
+    async with aclosing(RaftMembership(*config, None)) as membership:
         with pytest.raises(LedgerUnavailable, match=f"no majority without.*Start {B} first"):
             await patiently(membership.evict_strangers, 3)
     await trio.write(1)
@@ -181,6 +181,8 @@ async def test_a_file_with_another_number_of_members_is_refused(make_members):
 async def test_a_late_record_does_not_lower_a_members_mark(trio):
     trio.crash(B)
     for index in (10**9, 5):
-        async with aclosing(Membership(*members.find_member(trio.config, B), None)) as membership:
+        async with aclosing(
+            RaftMembership(*members.find_member(trio.config, B), None)
+        ) as membership:
             await patiently(lambda index=index, it=membership: it.record(index), 60)
             assert (await patiently(membership.barrier, 60)).recorded_index == 10**9

@@ -32,7 +32,9 @@ async def on_sqlite(tmp_path):
 @pytest.fixture
 async def on_etcd(make_members, monkeypatch):
     # These tests count on every write's answer, however busy the machine is.
-    monkeypatch.setattr("stoker.ledger.steering.Steering.deadline_s", lambda self, size: 60)
+    monkeypatch.setattr(
+        "stoker.ledger.endpoint_selector.EndpointSelector.deadline_s", lambda self, size: 60
+    )
     members = make_members(1)
     await members.bring_up()
     await patiently(partial(members.client.read, [Range.key(b"any")]))
@@ -106,11 +108,11 @@ async def test_a_snapshot_outlasts_writes_and_holds_off_compaction(make_members,
     assert len(seen) < len(puts)
     deleted = await patiently(partial(ledger.txn, [], [Range.prefix(b"a/")]))
 
-    async def upkeep_ran_thrice():  # Each round writes once.
+    async def maintenance_ran_thrice():  # Each round writes once.
         await asyncio.sleep(0.2)
         return (await patiently(partial(ledger.txn, [], []))).revision >= deleted.revision + 3
 
-    await until(upkeep_ran_thrice)
+    await until(maintenance_ran_thrice)
     assert seen + [item async for page in pages for item in page] == puts
 
     async def compacted():

@@ -17,7 +17,7 @@ from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.ledger.snapshot import snapshot
 from stoker.ledger.supervisor.comparison import Verdict, examine
-from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.raft_membership import RaftMembership
 from stoker.ledger.wire import etcd_pb2 as pb
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
@@ -41,7 +41,7 @@ async def test_a_member_resumes_while_its_file_names_one_that_was_removed(trio):
     ledger, moved = members.find_member(trio.config, C)
     old = moved.peer, moved.client, moved.supervisor
     moved.peer, moved.client, moved.supervisor = (f"127.0.0.1:{free_port()}" for _ in old)
-    async with aclosing(Membership(ledger, moved, None)) as membership:
+    async with aclosing(RaftMembership(ledger, moved, None)) as membership:
         await patiently(membership.evict_strangers, 60)
     await trio.bring_up(C)
     trio.crash(A)
@@ -145,7 +145,7 @@ async def test_a_follower_that_skips_writes_is_found_though_nobody_reads_it(trio
 
 
 async def test_a_follower_that_skips_writes_is_not_taken_for_a_rewound_ledger(trio, stray):
-    trio.client._steering.member = trio.members.index(stray)
+    trio.client._endpoint_selector.member = trio.members.index(stray)
     with pytest.raises(LedgerUnavailable):
         await trio.client.txn([], [])
     await trio.write(1)
@@ -154,7 +154,7 @@ async def test_a_follower_that_skips_writes_is_not_taken_for_a_rewound_ledger(tr
 async def test_a_snapshot_takes_nothing_from_a_follower_that_skips_writes(trio, stray, monkeypatch):
     monkeypatch.setattr(EtcdLedger, "_objection", lambda *_: asyncio.sleep(0, ""))
     reader, position, saved = EtcdLedger(trio.config.ledgers[0]), trio.members.index(stray), {}
-    reader._steering.member = position
+    reader._endpoint_selector.member = position
     async for items in snapshot(reader, [GUARD.key]):
         saved.update(items)
     await reader.close()
@@ -165,8 +165,8 @@ async def test_a_new_client_reads_nothing_stale_from_a_damaged_follower(trio, st
     """The follower's supervisor is paused, so its word that the member is checked is assumed."""
     monkeypatch.setattr(EtcdLedger, "_objection", lambda *_: asyncio.sleep(0, ""))
     reader = EtcdLedger(trio.config.ledgers[0])
-    reader._steering.member = trio.members.index(stray)
-    monkeypatch.setattr(reader._steering, "deadline_s", lambda size: 60)
+    reader._endpoint_selector.member = trio.members.index(stray)
+    monkeypatch.setattr(reader._endpoint_selector, "deadline_s", lambda size: 60)
     monkeypatch.setattr(reader, "_follow_leader", lambda term: asyncio.sleep(0))
     (found,) = await reader.read([Range.prefix(b"data/guarded/")])
     await reader.close()

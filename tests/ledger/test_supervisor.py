@@ -150,7 +150,7 @@ async def test_two_late_founders_start_together(make_members):
 async def test_a_crash_of_all_while_one_is_rejoining(trio):
     await trio.write(20)
     trio.crash(B)
-    membership = members.Membership(*members.find_member(trio.config, B), None)
+    membership = members.RaftMembership(*members.find_member(trio.config, B), None)
     members.Folder(trio.data / B).mark_learner(None)
     await patiently(membership.reseat)
     await membership.aclose()
@@ -319,7 +319,9 @@ async def test_members_speak_only_to_holders_of_a_certificate(make_members):
 
 
 async def test_a_burst_of_calls_fits_in_a_tls_connection(make_members, monkeypatch):
-    monkeypatch.setattr("stoker.ledger.steering.Steering.deadline_s", lambda self, size: 60)
+    monkeypatch.setattr(
+        "stoker.ledger.endpoint_selector.EndpointSelector.deadline_s", lambda self, size: 60
+    )
     single = make_members(1, credentials.secure)
     await single.bring_up()
     await single.write(1)

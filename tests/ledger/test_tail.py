@@ -9,7 +9,7 @@ import pytest
 from stoker.cluster.members import find_member
 from stoker.ledger.supervisor import wal
 from stoker.ledger.supervisor.folder import Folder
-from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.raft_membership import RaftMembership
 from stoker.ledger.supervisor.tail import Tail
 from stoker.ledger.supervisor.tending import Run, Setting
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -76,7 +76,7 @@ async def test_a_segment_that_is_begun_during_the_stop_is_followed(stopped, monk
     child = await writer(
         folder, f"trap '{cut}' TERM; echo; while read -t 0.05; (($? > 1)); do :; done"
     )
-    async with aclosing(Membership(stopped.ledger, stopped.member, None)) as membership:
+    async with aclosing(RaftMembership(stopped.ledger, stopped.member, None)) as membership:
         run = Run(stopped, membership, None, 10)
         run._status = pb.StatusResponse()
         with closing(run._open_log), closing(run._tail) as tail:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import uvloop
 
-from stoker.sandbox.killing import fuse
+from stoker.sandbox.killing import watchdog
 from tests.sandbox.rig import on, sandboxes
 
 
@@ -22,5 +22,5 @@ async def main(method, path):
 
 
 if __name__ == "__main__":
-    fuse._PACKAGE = Path(os.environ.get("FUSE_PACKAGE", fuse._PACKAGE))
+    watchdog._PACKAGE = Path(os.environ.get("WATCHDOG_PACKAGE", watchdog._PACKAGE))
     uvloop.run(main(*sys.argv[1:]))

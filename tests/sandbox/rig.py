@@ -179,5 +179,5 @@ async def sandboxes(make=open_sandboxes, app=APP, slots=8):
         running = tasks.create_task(rig.boxes.run(rig))
         await until(lambda: rig.boxes.serving)
         yield rig
-        rig.boxes.keeper.check_invariants()
+        rig.boxes.state.check_invariants()
         running.cancel()

@@ -116,9 +116,11 @@ async def healthy(options):
     async with sandboxes(app=__file__) as rig:
         began = time.monotonic()
         died = value(await call(rig, "keep", count=options.count, seconds=options.seconds))
-        (fuse,) = (p for p in psutil.Process().children() if "fuse_main" in str(p.cmdline()))
-        busy = sum(fuse.cpu_times()[:2]) / (time.monotonic() - began)
-    print(f"{died} of {options.count} healthy groups died. The fuse used {busy:.2%} of a core")
+        (watchdog,) = (
+            p for p in psutil.Process().children() if "watchdog_main" in str(p.cmdline())
+        )
+        busy = sum(watchdog.cpu_times()[:2]) / (time.monotonic() - began)
+    print(f"{died} of {options.count} healthy groups died. The watchdog used {busy:.2%} of a core")
     return died
 
 
@@ -129,11 +131,11 @@ async def edge(options):
         async with sandboxes(app=__file__) as rig:
             answer = asyncio.create_task(call(rig, "keep", count=50, seconds=5))
             await asyncio.sleep(1.5)
-            lease = rig.boxes.keeper.lease_until
-            while rig.boxes.keeper.lease_until == lease:  # noqa: ASYNC110
+            lease = rig.boxes.state.lease_until
+            while rig.boxes.state.lease_until == lease:  # noqa: ASYNC110
                 await asyncio.sleep(0)
             await asyncio.sleep(0.01)
-            left_s = rig.boxes.keeper.lease_until - time.monotonic()
+            left_s = rig.boxes.state.lease_until - time.monotonic()
             time.sleep(left_s - random.uniform(-0.002, 0.006))  # noqa: ASYNC251
             result = await answer
             outcomes["lost" if result.retry is Retry.FREE else f"{value(result)} died"] += 1

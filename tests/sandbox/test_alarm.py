@@ -10,7 +10,7 @@ import pytest
 
 from stoker.sandbox.killing import alarm
 from stoker.sandbox.killing.alarm import Alarm, reserve_port
-from stoker.sandbox.killing.timer import fuse_clock
+from stoker.sandbox.killing.timer import watchdog_clock
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs Linux's TCP options")
 
@@ -32,19 +32,19 @@ def alarmed():
 
 
 def test_it_kills_the_whole_group_and_never_early(alarmed):
-    deadline = fuse_clock() + 2.5
+    deadline = watchdog_clock() + 2.5
     group, _ = alarmed(deadline)
     assert group.stdout.read() == b""
-    assert fuse_clock() >= deadline
+    assert watchdog_clock() >= deadline
     assert group.wait() == -signal.SIGKILL
 
 
 def test_one_that_is_postponed_or_cancelled_in_time_kills_nothing(alarmed):
-    deadline = fuse_clock() + 3
+    deadline = watchdog_clock() + 3
     (postponed, first), (cancelled, second), (left, _) = (alarmed(deadline) for _ in range(3))
     first.postpone(deadline + 600)
     second.cancel()
-    if fuse_clock() >= deadline:
+    if watchdog_clock() >= deadline:
         pytest.skip("the machine stalled")
     assert left.wait() == -signal.SIGKILL
     time.sleep(1)
@@ -54,4 +54,4 @@ def test_one_that_is_postponed_or_cancelled_in_time_kills_nothing(alarmed):
 def test_where_a_socket_cannot_be_made_deaf_it_is_refused_and_kills_nothing(alarmed, monkeypatch):
     monkeypatch.setattr(alarm, "_IP_MINTTL", alarm.socket.IP_TTL)
     with pytest.raises(OSError, match="cannot be kept waiting"):
-        alarmed(fuse_clock() + 600)
+        alarmed(watchdog_clock() + 600)

@@ -9,7 +9,7 @@ from contextlib import closing
 
 import pytest
 
-from stoker.net.beat import Beat
+from stoker.net.commit_tick import CommitTick
 from stoker.sandbox.worker import cycles, pace
 
 MONOTONIC, WALL = 500.0, 1000.0
@@ -18,7 +18,7 @@ MONOTONIC, WALL = 500.0, 1000.0
 @pytest.fixture
 def loop(monkeypatch):
     monkeypatch.setattr(time, "time", lambda: WALL)
-    with closing(pace.PacedLoop(Beat(0.01))) as loop:
+    with closing(pace.PacedLoop(CommitTick(0.01))) as loop:
         loop.time = lambda: MONOTONIC
         loop.calls = pace.CROWD
         yield loop
@@ -75,7 +75,7 @@ def test_the_loop_turns_between_the_starts_of_many_processes(monkeypatch):
 
     monkeypatch.setattr(pace, "STARTS_S", 0)
     monkeypatch.setattr(subprocess.Popen, "__init__", counted)
-    with asyncio.Runner(loop_factory=lambda: pace.PacedLoop(Beat(0.01))) as runner:
+    with asyncio.Runner(loop_factory=lambda: pace.PacedLoop(CommitTick(0.01))) as runner:
         runner.run(burst())
     assert len(set(started_in)) == 6
 

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from stoker.protocol.outcomes import Retry
-from stoker.sandbox.killing import fuse
+from stoker.sandbox.killing import watchdog
 from stoker.sandbox.pool.crew import SPARES
 from tests.sandbox.rig import (
     alive,
@@ -499,20 +499,24 @@ async def test_a_file_in_the_working_directory_replaces_no_module(tmp_path, monk
         assert value(await evaluate(rig, "len(__import__('secrets').token_hex(2))")) == 4
 
 
-@pytest.mark.parametrize("lost", ["the forker", "its standby", "the fuse"])
+@pytest.mark.parametrize("lost", ["the forker", "its standby", "the lease watchdog"])
 async def test_a_node_whose_environment_is_gone_survives_the_loss_of(lost, tmp_path, monkeypatch):
     (link := tmp_path / "environment").symlink_to(sys.prefix)
     monkeypatch.setattr(sys, "executable", str(link / Path(sys.executable).relative_to(sys.prefix)))
-    (package := tmp_path / "package").symlink_to(fuse._PACKAGE)
-    monkeypatch.setattr(fuse, "_PACKAGE", package)
+    (package := tmp_path / "package").symlink_to(watchdog._PACKAGE)
+    monkeypatch.setattr(watchdog, "_PACKAGE", package)
     async with sandboxes() as rig:
         rig.bind()
         forker = forker_of(value(await rig.call("pid")))
         await rig.call("Counter.add", target=on(1))
         link.unlink()
         package.unlink()
-        (burning,) = (p for p in psutil.Process().children() if "fuse_main" in str(p.cmdline()))
-        victim = {"the forker": forker, "its standby": forker.parent(), "the fuse": burning}[lost]
+        (burning,) = (p for p in psutil.Process().children() if "watchdog_main" in str(p.cmdline()))
+        victim = {
+            "the forker": forker,
+            "its standby": forker.parent(),
+            "the lease watchdog": burning,
+        }[lost]
         victim.kill()
         await until(lambda: not alive(victim.pid))
         for number in range(3 * SPARES):  # Each needs a new worker.

@@ -19,7 +19,7 @@ from tests.sandbox.freezer import Freezer
 from tests.sandbox.rig import alive, doomed, pids_in, until
 from tests.sandbox.tools_app import TREE_SIZE, WRITERS
 
-pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs the kernel's tethers")
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs the kernel's kill switches")
 
 
 @pytest.fixture
@@ -38,7 +38,9 @@ async def start_holder(effects):
         node.stateful = await pids_in(f"{effects}.pids", processes)
         node.stateless = await pids_in(f"{effects}.stateless", TREE_SIZE)
         node.family = node.children(recursive=True)
-        (node.fuse,) = (each for each in node.children() if "fuse_main" in str(each.cmdline()))
+        (node.watchdog,) = (
+            each for each in node.children() if "watchdog_main" in str(each.cmdline())
+        )
         return node
 
     yield start
@@ -115,7 +117,7 @@ async def test_nothing_of_a_frozen_holder_runs_after_the_thaw(freezer, start_hol
 async def test_a_subprocess_does_not_start_until_the_kernel_can_kill_it(start_holder, effects):
     holder = await start_holder("Counter.touch_when_told", 1)
     await stop([holder])
-    await stop([holder.fuse])
+    await stop([holder.watchdog])
     Path(f"{effects}.go").touch()  # noqa: ASYNC240
     await until(lambda: not any(map(alive, holder.stateful)))
     holder.resume()
@@ -125,25 +127,27 @@ async def test_a_subprocess_does_not_start_until_the_kernel_can_kill_it(start_ho
 
 @pytest.fixture
 def alarms_stand_still(tmp_path, monkeypatch):
-    """The holder's fuse runs from a copy of its package, in which an alarm kills nothing."""
+    """The holder's lease watchdog runs from a copy of its package, in which an alarm kills
+    nothing."""
     package = shutil.copytree(Path(killing.__file__).parent, tmp_path / "killing")
     with (package / "alarm.py").open("a") as source:
         source.write("\nkill_on_event = lambda descriptor, group: None\n")
-    monkeypatch.setenv("FUSE_PACKAGE", str(package))
+    monkeypatch.setenv("WATCHDOG_PACKAGE", str(package))
 
 
 @pytest.mark.usefixtures("alarms_stand_still")
 async def test_a_worker_that_wakes_before_the_fuse_can_kill_it_does_nothing(start_holder, effects):
-    """As on a suspended machine. Holding the fuse's pipes open keeps its tethers whole."""
+    """As on a suspended machine. Holding the lease watchdog's pipes open keeps its kill switches
+    whole."""
     holder = await start_holder()
     await until(effects.exists)
     worker = next(p for p in holder.family if p.pid in holder.stateful and p.name() != "sh")
     with ExitStack() as held:
-        for end in filter(is_tether, descriptors(holder.fuse.pid)):
+        for end in filter(is_kill_switch, descriptors(holder.watchdog.pid)):
             with suppress(FileNotFoundError):
                 held.callback(os.close, os.open(end, os.O_RDWR))
         await stop([holder, *holder.family])
-        await until(lambda: not alive(holder.fuse.pid))
+        await until(lambda: not alive(holder.watchdog.pid))
         await almost_as_long_as_a_host_waits()
         assert not doomed(worker.pid), "only the worker itself is left to enforce the lease"
         written = effects.read_text()
@@ -153,11 +157,11 @@ async def test_a_worker_that_wakes_before_the_fuse_can_kill_it_does_nothing(star
 
 
 async def test_workers_and_all_their_descendants_die_with_the_node(start_holder):
-    """The worker has a tether, of two descriptors, for its child and for each of two daemons.
+    """The worker has a kill switch, of two descriptors, for its child and for each of two daemons.
     The pipe that wakes its reaper looks like a fourth."""
     holder = await start_holder()
     worker = psutil.Process(holder.stateless[-1]).parent()
-    await until(lambda: sum(map(is_tether, descriptors(worker.pid))) == 8)
+    await until(lambda: sum(map(is_kill_switch, descriptors(worker.pid))) == 8)
     holder.kill()
     await until(lambda: not any(alive(process.pid) for process in holder.family))
 
@@ -174,7 +178,9 @@ async def test_a_daemon_that_has_no_tether_yet_dies_too(fault, start_holder, eff
     assert doomed(daemon)
 
 
-@pytest.mark.xfail(strict=True, reason="a frozen reaper cannot kill a daemon that has no tether")
+@pytest.mark.xfail(
+    strict=True, reason="a frozen reaper cannot kill a daemon that has no kill switch"
+)
 async def test_and_so_it_does_under_a_freezer(freezer, start_holder):
     holder = await start_holder("Counter.start_a_daemon_unseen", 1, freezer.launcher)
     await freezer.freeze()
@@ -186,7 +192,7 @@ def descriptors(pid):
     return list(Path(f"/proc/{pid}/fd").iterdir())
 
 
-def is_tether(descriptor):
+def is_kill_switch(descriptor):
     with suppress(OSError):
         flags = (descriptor.parent.with_name("fdinfo") / descriptor.name).read_text().split()[3]
         return descriptor.is_fifo() and bool(int(flags, 8) & os.O_ASYNC)

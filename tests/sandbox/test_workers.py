@@ -74,9 +74,9 @@ async def test_a_tool_that_holds_a_core_stalls_nothing_else(started):
         spinning = step("spin", {"started": started})
         rig.start(spinning)
         (pid,) = await pids_in(started)
-        lease = rig.boxes.keeper.lease_until
+        lease = rig.boxes.state.lease_until
         assert value(await rig.call("echo", {"text": "hi"})) == "hi"
-        await until(lambda: rig.boxes.keeper.lease_until > lease)
+        await until(lambda: rig.boxes.state.lease_until > lease)
         rig.abort(spinning)
         await until(lambda: not alive(pid))
 

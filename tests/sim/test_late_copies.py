@@ -55,7 +55,7 @@ def echo_what_hosts_pass_on(patch, trial, tasks):
                 tasks.create_task(land_late(trial, rng, replace(pinned)), context=outside.copy())
         return pinned
 
-    patch.setattr("stoker.host.serving.frontdesk.pin_change", pin)
+    patch.setattr("stoker.host.serving.router.pin_change", pin)
 
 
 async def land_late(trial, rng, request):

@@ -6,12 +6,12 @@ from contextlib import suppress
 import pytest
 
 from stoker.host.core.sessions import Sessions
+from stoker.host.shards.compaction import Compactor
 from stoker.host.storage.committer import Committer
-from stoker.host.storage.folding import Folder
 from stoker.ledger.interface import LedgerUnavailable, Put
-from stoker.sandbox.keeper import Keeper
+from stoker.sandbox.state import SandboxState
 from stoker.sim.ledger import LedgerClient
-from stoker.workflow.replay.book import Book
+from stoker.workflow.replay.pending import PendingCalls
 from tests.sim.trial import run_trial
 
 SEEDS_MAX = 150
@@ -50,7 +50,7 @@ def start_before_a_dependency(patch):
             if not hasattr(needed, "_data"):
                 needed._data = b'"guess"'
 
-    patch.setattr(Book, "_link", link)
+    patch.setattr(PendingCalls, "_link", link)
 
 
 def reuse_a_wrong_cache_block(patch):
@@ -64,14 +64,14 @@ def skip_the_lease_wait(patch):
 
 def keep_a_cancelled_calls_state(patch):
     """An object's copy in memory passes for the committed one."""
-    advance = Keeper._advance
+    advance = SandboxState._advance
 
     def trusting(self, session, object_id, held):
         if held.next and held.present and not held.job:
             held.version = held.next.invoke.target.state_version
         advance(self, session, object_id, held)
 
-    patch.setattr(Keeper, "_advance", trusting)
+    patch.setattr(SandboxState, "_advance", trusting)
 
 
 def forget_message_ids(patch):
@@ -84,8 +84,8 @@ def forget_message_ids(patch):
     )
 
 
-def trim_the_log_without_folding(patch):
-    patch.setattr(Folder, "_store", lambda self, session, seq, value, size: 0)
+def trim_the_log_without_compaction(patch):
+    patch.setattr(Compactor, "_store", lambda self, session, seq, value, size: 0)
 
 
 @pytest.mark.timeout(900)
@@ -94,7 +94,7 @@ def trim_the_log_without_folding(patch):
     [
         (break_the_fence, "two_values"),
         (acknowledge_before_the_commit, "two_values"),
-        (trim_the_log_without_folding, "lost_value"),
+        (trim_the_log_without_compaction, "lost_value"),
         (forget_message_ids, "double_delivery"),
         (start_before_a_dependency, "early_start"),
         (skip_the_lease_wait, "two_holders"),

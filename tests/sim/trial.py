@@ -28,14 +28,14 @@ FINISH_WITHIN_S = 400.0
 STALL_MAX_S = 25.0
 """After healing, how long the cluster may go without resolving anything. A call takes up to 10."""
 
-# Small values make rare work common: folding, eviction, and records cut into pieces.
+# Small values make rare work common: compaction, eviction, and records cut into pieces.
 KNOBS = {
-    "stoker.host.shards.steward.FOLD_EVERY_S": 2.0,
-    "stoker.host.shards.steward.EVICT_AFTER_S": 1.0,
-    "stoker.host.storage.folding.CHUNKS_MAX": 2,
-    "stoker.host.storage.folding.STRETCHES_MAX": 2,
-    "stoker.host.shards.holdings.UNLOAD_SESSIONS": 1,
-    "stoker.host.shards.holdings.UNLOAD_GAP_S": 0.3,
+    "stoker.host.shards.manager.COMPACT_EVERY_S": 2.0,
+    "stoker.host.shards.manager.EVICT_AFTER_S": 1.0,
+    "stoker.host.shards.compaction.CHUNKS_MAX": 2,
+    "stoker.host.shards.compaction.STRETCHES_MAX": 2,
+    "stoker.host.shards.owned.UNLOAD_SESSIONS": 1,
+    "stoker.host.shards.owned.UNLOAD_GAP_S": 0.3,
     "stoker.host.storage.log.PIECE_BYTES": 150,
     "stoker.host.core.sessions.LONG_SLEEP_S": 0.5,
     "stoker.sandbox.node.SWEEP_S": 2.0,

@@ -372,11 +372,11 @@ def plan(
     ledger: str, machines: str, load: str, port: int, reread: bool, out: Path, **options: Any
 ) -> None:
     """Deal a scenario out to machines. Copy the new folder to each; it holds secrets."""
-    from stoker.bench.remote.charter import write_charter
+    from stoker.bench.remote.run_spec import write_run_spec
 
     members, others, users = (each.replace(",", " ").split() for each in (ledger, machines, load))
-    charter = write_charter(_job(**options), members, others, port, out, users, reread)
-    for machine, processes in charter.machines.items():
+    run_spec = write_run_spec(_job(**options), members, others, port, out, users, reread)
+    for machine, processes in run_spec.machines.items():
         click.echo(f"{machine}: {' '.join(processes)}")
 
 
@@ -390,10 +390,10 @@ def serve(folder: Path, machine: str, data: Path, records: Path) -> None:
     import uvloop
 
     from stoker.bench.remote import machine as part
-    from stoker.bench.remote.charter import read_charter
+    from stoker.bench.remote.run_spec import read_run_spec
 
     _stop_on_sigterm()
-    uvloop.run(part.serve(read_charter(folder), machine, data.resolve(), records.resolve(), _say))
+    uvloop.run(part.serve(read_run_spec(folder), machine, data.resolve(), records.resolve(), _say))
 
 
 @remote.command()
@@ -401,11 +401,11 @@ def serve(folder: Path, machine: str, data: Path, records: Path) -> None:
 @_out
 def drive(folder: Path, out: Path) -> None:
     """Play the plan in FOLDER against its machines, gather their records, and report."""
-    from stoker.bench.remote.charter import read_charter
     from stoker.bench.remote.driver import run_remote
+    from stoker.bench.remote.run_spec import read_run_spec
 
     _stop_on_sigterm()
-    _conclude(run_remote(read_charter(folder), out.resolve(), _say), out)
+    _conclude(run_remote(read_run_spec(folder), out.resolve(), _say), out)
 
 
 @remote.command()

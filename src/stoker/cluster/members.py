@@ -11,7 +11,7 @@ from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Report, Start
 from stoker.ledger.supervisor.folder import OVERRIDE_S, Folder
 from stoker.ledger.supervisor.member import url
-from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.raft_membership import RaftMembership
 
 
 def find_member(config: ClusterConfig, name: str) -> tuple[LedgerConfig, LedgerMember]:
@@ -45,7 +45,7 @@ def _state(report: Report | None) -> str:
 
 
 async def replace(config: ClusterConfig, name: str) -> str:
-    async with aclosing(Membership(*find_member(config, name), config.tls)) as membership:
+    async with aclosing(RaftMembership(*find_member(config, name), config.tls)) as membership:
         evicted = await patiently(membership.evict_strangers)
     done = f"Removed the member at {evicted[0]}." if evicted else "There is no member to remove."
     return f"{done} Once {name} is started, it catches up and then votes."

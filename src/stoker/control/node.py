@@ -10,7 +10,7 @@ from stoker.control.driver import EngineDriver
 from stoker.control.effects import Abort, Retain, Send, Start, StartWarm, WakeAt
 from stoker.control.executors import Engine, Sandboxes
 from stoker.control.switchboard import Switchboard
-from stoker.ledger.directory import Directory, Member
+from stoker.membership import Member, Membership
 from stoker.net.frames import PIECE_BYTES
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result
@@ -37,7 +37,7 @@ class InstanceNode:
         self._sandbox_names = [i.name for i in ctx.node.instances if i.pool == SANDBOX_POOL]
         self._drivers: dict[str, EngineDriver] = {}
         self._alarms: dict[str, asyncio.TimerHandle] = {}
-        self._directory = Directory(ctx.ledgers[0], ctx.incarnation, self._on_membership)
+        self._membership = Membership(ctx.ledgers[0], ctx.incarnation, self._on_membership)
         self._changed: list[str] = []
         self._stopped = False
         self.board = Switchboard(
@@ -79,7 +79,7 @@ class InstanceNode:
         if self._sandboxes is not None:
             tasks.create_task(self._sandboxes.run(self))
         await self._ctx.endpoint.listen(self._receive)
-        tasks.create_task(self._directory.keep(self._member))
+        tasks.create_task(self._membership.keep(self._member))
 
     def _member(self) -> Member:
         ctx = self._ctx
@@ -89,8 +89,8 @@ class InstanceNode:
         return Member(ctx.node.name, "instances", address, ctx.incarnation, instances, versions)
 
     def _on_membership(self) -> None:
-        directory = self._directory
-        self.board.on_membership(directory.members.values(), directory.draining)
+        membership = self._membership
+        self.board.on_membership(membership.members.values(), membership.draining)
 
     def _on_health(self, name: str) -> None:
         """Tell the hosts now, once for all the engines that changed in this turn of the loop."""

@@ -11,8 +11,8 @@ from stoker.control.election import supersedes
 from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.control.peers import peers_of
-from stoker.ledger.directory import Member
 from stoker.limits import SILENCE_S
+from stoker.membership import Member
 from stoker.policy.interface import Scheduler
 from stoker.protocol.messages import Message
 from stoker.protocol.moves import Answer, Offer

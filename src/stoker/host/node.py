@@ -19,18 +19,18 @@ from stoker.host.execution.executor import WorkerSpec
 from stoker.host.runtime import Runtime
 from stoker.host.serving.door import Door
 from stoker.host.serving.forwarding import Forwarder
-from stoker.host.serving.frontdesk import FrontDesk
+from stoker.host.serving.router import RequestRouter
 from stoker.host.serving.service import Service
 from stoker.host.serving.views import session_counts, timeline_with
 from stoker.host.shards.adoption import RETURNING_S
 from stoker.host.shards.heartbeat import BEAT_S
-from stoker.host.shards.holdings import Holdings
+from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.space import SpaceMonitor
 from stoker.host.storage.privacy import record_private
-from stoker.ledger.directory import LINEAGE, Directory, Member
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
+from stoker.membership import LINEAGE, Member, Membership
 from stoker.protocol import requests as rq
 from stoker.protocol import steps, stored
 from stoker.protocol.messages import Message
@@ -60,7 +60,7 @@ class Host:
         self._ctx = ctx
         self._program = program
         self._builtin = builtin
-        self._directory = Directory(ctx.ledgers[0], ctx.incarnation, self._on_directory)
+        self._membership = Membership(ctx.ledgers[0], ctx.incarnation, self._on_membership)
         self._forwarder = Forwarder(
             ctx.endpoint, first_id=ctx.rng.getrandbits(48), shared=len(ctx.cluster.tenants) > 1
         )
@@ -84,23 +84,23 @@ class Host:
         self._space = SpaceMonitor(ctx, lambda reasons: rt.handle(events.TenantsPaused(reasons)))
         rt.judge_space = self._space.review_growth
         self._door = Door(rt, self._space.quotas)
-        self._holdings = Holdings(
+        self._owned_shards = OwnedShards(
             ctx, rt, self._spawn, self._draining, self._poke_hosts, self._space
         )
         self._ownership = Ownership(
-            ctx, self._holdings, self._forwarder.on_moved, tuple(program.versions())
+            ctx, self._owned_shards, self._forwarder.on_moved, tuple(program.versions())
         )
         rt.wall, rt.serving = self._ownership.wall, self._ownership.confirms
         self._ownership.prepared = lambda: (
             self._is_informed() and rt.executor.ready and self._space.is_informed()
         )
-        self._desk = FrontDesk(
+        self._router = RequestRouter(
             ctx,
             rt,
             service=Service(rt, self._door, self._program_for, self._ownership),
-            holdings=self._holdings,
+            owned_shards=self._owned_shards,
             ownership=self._ownership,
-            directory=self._directory,
+            membership=self._membership,
             forwarder=self._forwarder,
             cluster_stats=self._cluster_stats,
         )
@@ -113,13 +113,13 @@ class Host:
                 await self._prepare()
                 self._informed_s = self._rt.now() + SILENCE_S
                 self._spawn(self._rt.executor.run())
-                for committer in self._holdings.committers:
+                for committer in self._owned_shards.committers:
                     self._spawn(committer.run())
-                self._spawn(self._holdings.rounds.ask())
-                self._spawn(self._holdings.rounds.read())
-                self._spawn(self._directory.keep(self._member))
+                self._spawn(self._owned_shards.reconciler.ask())
+                self._spawn(self._owned_shards.reconciler.read())
+                self._spawn(self._membership.keep(self._member))
                 self._spawn(self._space.run())
-                self._spawn(self._desk.watch_hosts())
+                self._spawn(self._router.watch_hosts())
                 for heartbeat in self._ownership.heartbeats:
                     self._spawn(self._ownership.run(heartbeat))
                 try:
@@ -128,7 +128,7 @@ class Host:
                     self._running = False
         finally:
             self._running = False
-            self._holdings.stop_all()
+            self._owned_shards.stop_all()
             self._rt.stop()
 
     async def ask(self, request: rq.Request) -> rq.Reply:
@@ -137,7 +137,7 @@ class Host:
         tenants = self._ctx.cluster.tenants
         if type(request) is rq.Open and (tenant := tenants.get(request.tenant or "")):
             request = replace(request, private=tenant.private_cache)
-        return await self._desk.ask(request)
+        return await self._router.ask(request)
 
     @property
     def ready(self) -> bool:
@@ -161,7 +161,7 @@ class Host:
 
     def stats(self) -> rq.HostStats:
         rt = self._rt
-        latencies = [s * 1000 for c in self._holdings.committers for s in c.latencies_s]
+        latencies = [s * 1000 for c in self._owned_shards.committers for s in c.latencies_s]
         cuts = quantiles(latencies, n=100, method="inclusive") if len(latencies) > 1 else [0.0] * 99
         agents = sum(len(s.tree.live) - 1 for s in rt.state.working.values() if s.tree)
         return rq.HostStats(
@@ -178,7 +178,7 @@ class Host:
     def _cluster_stats(self) -> rq.ClusterStats:
         program, config = self._newest_common_program(), self._ctx.cluster
         acting = self._published is not None and self._rt.now() - self._published_s < SILENCE_S
-        names = (m.name for m in self._directory.members.values() if m.address == self._publisher)
+        names = (m.name for m in self._membership.members.values() if m.address == self._publisher)
         return rq.ClusterStats(
             program.name, program.version, program.agent_names(), config.policy, config.shards,
             [self.stats()], [], next(names, None) if acting else None,
@@ -201,11 +201,11 @@ class Host:
                 self._rt.handle(events.Reported(address, self._usable(message)))
                 self._heard_s[message.incarnation] = self._rt.now()
             case steps.Holding():
-                self._holdings.rounds.on_holding(address, message)
+                self._owned_shards.reconciler.on_holding(address, message)
             case steps.Publish():
                 self._on_publish(address, message)
             case rq.Ask():
-                self._spawn(self._forwarder.answer(address, message, self._desk.answer))
+                self._spawn(self._forwarder.answer(address, message, self._router.answer))
             case rq.Told():
                 self._forwarder.on_told(address, message)
             case rq.Chase():
@@ -240,7 +240,7 @@ class Host:
             self._poke_due = True
             self._rt.clock.call_later(0.005, poke)
 
-    # The directory
+    # The membership
 
     def _member(self) -> Member:
         ctx, versions = self._ctx, tuple(self._program.versions())
@@ -258,15 +258,15 @@ class Host:
                     self._rt.state.lineage = stored.decode(lineage, str)
                 self._door.secret = stored.decode(reply.reads[0][0][1], bytes)
                 self._rt.state.ever_private = await record_private(ledger, self._ctx.cluster)
-                await self._directory.refresh()
+                await self._membership.refresh()
                 return
             await asyncio.sleep(BEAT_S)
 
-    def _on_directory(self) -> None:
+    def _on_membership(self) -> None:
         if self._running:
-            directory, rt = self._directory, self._rt
-            rt.handle(events.DirectoryChanged(directory.members, directory.draining))
-            incarnations = {member.incarnation for member in directory.members.values()}
+            membership, rt = self._membership, self._rt
+            rt.handle(events.MembershipChanged(membership.members, membership.draining))
+            incarnations = {member.incarnation for member in membership.members.values()}
             self._heard_s = {name: s for name, s in self._heard_s.items() if name in incarnations}
 
     def _program_for(self, agent: str) -> Program:
@@ -280,7 +280,7 @@ class Host:
         host has never heard does not: its entry may be that of a process that is long gone."""
         since_s = self._rt.now() - RETURNING_S
         heard = self._heard_s | {self._ctx.incarnation: self._rt.now()}
-        members = [member for member in self._directory.members.values() if member.versions]
+        members = [member for member in self._membership.members.values() if member.versions]
         live = [m for m in members if heard.get(m.incarnation, since_s) > since_s]
         programs = self._program.versions()
         newest = {self._program.version, *(member.versions[0] for member in live)}
@@ -295,12 +295,12 @@ class Host:
         newest, own = self._program.version, self._ctx.node.name
         return self._rt.now() > self._informed_s or all(
             member.incarnation in self._heard_s
-            for member in self._directory.members.values()
+            for member in self._membership.members.values()
             if member.versions and newest not in member.versions and member.name != own
         )
 
     def _draining(self) -> bool:
-        return self._ctx.node.name in self._directory.draining
+        return self._ctx.node.name in self._membership.draining
 
     # Time
 
@@ -328,7 +328,7 @@ class Host:
         ctx, sure = self._ctx, all(each.confirmed for each in self._ownership.heartbeats)
         absent = (
             f"{member.name}/{member.incarnation}"
-            for member in self._directory.members.values()
+            for member in self._membership.members.values()
             if member.role == "host"
             and member.name != ctx.node.name
             and self._heard_s.get(member.incarnation) != now
@@ -348,6 +348,6 @@ class Host:
         rt = self._rt
         live = sum(shard.live for shard in rt.shards.values())
         self._summary = rt.policy.summary(len(rt.shards) / rt.config.shards, live, now)
-        for member in self._directory.members.values():
+        for member in self._membership.members.values():
             if member.role == "global":
                 rt.send(member.address, steps.Summarise(self._summary))

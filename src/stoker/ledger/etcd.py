@@ -9,6 +9,7 @@ from functools import partial
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.ledger.channel import ABSENT_KEY, Channel, EtcdError
 from stoker.ledger.checksums import Damaged, seal, unseal
+from stoker.ledger.endpoint_selector import EndpointSelector
 from stoker.ledger.history import History, Read
 from stoker.ledger.interface import (
     TXN_OPS_MAX,
@@ -24,7 +25,6 @@ from stoker.ledger.interface import (
     check_txn,
 )
 from stoker.ledger.second_opinion import is_alone_behind
-from stoker.ledger.steering import Steering
 from stoker.ledger.supervisor import reports
 from stoker.ledger.vetting import Vetting
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -77,7 +77,7 @@ class EtcdLedger:
             for member in config.members
         ]
         self._alert: asyncio.Task[None] | None = None
-        self._steering = Steering(len(self.channels))
+        self._endpoint_selector = EndpointSelector(len(self.channels))
         self._survey: asyncio.Task[None] | None = None
         self._surveyed_at = -_SURVEY_GAP_S
         self._reading = asyncio.Semaphore(_CALLS_AT_ONCE)
@@ -94,7 +94,7 @@ class EtcdLedger:
     @property
     def channel(self) -> Channel:
         """The member in use."""
-        return self.channels[self._steering.member]
+        return self.channels[self._endpoint_selector.member]
 
     def insist_on(self, identity: bytes, on_verdict: Callable[[str, str], None]) -> None:
         """From now on use only the members that hold this cluster. `on_verdict` gets the address
@@ -137,7 +137,7 @@ class EtcdLedger:
     def pass_over(self, cause: str = _STRAYED) -> EtcdError:
         """Move on from the member in use, whose data is wrong. Returns the error to raise."""
         address = self.channel.address
-        self._steering.failed(self._steering.member, timed_out=False)
+        self._endpoint_selector.failed(self._endpoint_selector.member, timed_out=False)
         self._ask_to_check()
         return EtcdError(address, cause)
 
@@ -253,28 +253,32 @@ class EtcdLedger:
         await self._refuse_if_rewound()
         if not (self.revision or self._unchecked) and len(self.channels) > 1:
             await self._learn_floor()
-        steering, clock = self._steering, asyncio.get_running_loop().time
-        member, started, floor = steering.member, clock(), 0 if self._unchecked else self.revision
+        endpoint_selector, clock = self._endpoint_selector, asyncio.get_running_loop().time
+        member, started, floor = (
+            endpoint_selector.member,
+            clock(),
+            0 if self._unchecked else self.revision,
+        )
         try:
             reply = await self.channels[member].call(
-                "KV/Txn", request, pb.TxnResponse, steering.deadline_s(size)
+                "KV/Txn", request, pb.TxnResponse, endpoint_selector.deadline_s(size)
             )
         except EtcdError as error:
-            steering.failed(member, error.timed_out)
+            endpoint_selector.failed(member, error.timed_out)
             if self._vetting.replaced:
                 self._rewound.set()
             raise
-        steering.answered(clock() - started)
+        endpoint_selector.answered(clock() - started)
         header = reply.header
         self._cluster_id = self._cluster_id or header.cluster_id
         logged = not request.success[0].range.serializable
         if header.revision < floor and not logged:
-            steering.failed(member, timed_out=False)
+            endpoint_selector.failed(member, timed_out=False)
             raise EtcdError(self.channels[member].address, "it has fallen behind")
         if floor and header.cluster_id != self._cluster_id:
             self._rewound.set()
         elif header.revision < floor:
-            steering.failed(member, timed_out=False)
+            endpoint_selector.failed(member, timed_out=False)
             await self._doubt(self._config.members[member])
         await self._refuse_if_rewound()
         if header.revision < floor:
@@ -309,7 +313,7 @@ class EtcdLedger:
         for member, status in enumerate(await self.statuses(_SURVEY_GAP_S)):
             if status and status.leader == status.header.member_id and status.raft_term >= term:
                 term = status.raft_term
-                self._steering.member, self._leader = member, (term, member)
+                self._endpoint_selector.member, self._leader = member, (term, member)
         if not self._history.marked:
             call = partial(self.channel.call, "KV/Range", reply=pb.RangeResponse)
             with suppress(EtcdError):

@@ -14,7 +14,7 @@ from stoker.ledger.checksums import is_bare, seal
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, Ledger, LedgerUnavailable, Range
 from stoker.ledger.sqlite import SqliteLedger
-from stoker.ledger.supervisor.upkeep import is_tight
+from stoker.ledger.supervisor.maintenance import is_tight
 from stoker.ledger.wire import etcd_pb2 as pb
 
 log = logging.getLogger(__name__)

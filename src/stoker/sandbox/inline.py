@@ -14,7 +14,8 @@ from stoker.workflow.app import App
 
 
 class InlineRunner:
-    """Cancellation stands in for killing. The fuse is looked at whenever a stateful call wakes."""
+    """Cancellation stands in for killing. The lease watchdog is looked at whenever a stateful call
+    wakes."""
 
     def __init__(self, app: App) -> None:
         self._app = app
@@ -38,7 +39,7 @@ class InlineRunner:
         work = execute(
             self._app, self._objects, job.run, job.prepare, lambda _: events.started(job)
         )
-        task = asyncio.create_task(_Fused(work, self._blown) if job.invoke.target else work)
+        task = asyncio.create_task(_Watched(work, self._blown) if job.invoke.target else work)
         self._tasks[job.number] = task
         task.add_done_callback(partial(self._done, job))
         if job.prepare is Prepare.REUSE:
@@ -73,11 +74,11 @@ class InlineRunner:
     def _blown(self) -> bool:
         blown = self.clock() >= self._allowed_until
         if blown:
-            self._events.fuse_blew()
+            self._events.watchdog_fired()
         return blown
 
 
-class _Fused(Relay[Result]):
+class _Watched(Relay[Result]):
     """A call that was about to run when its node was paused must not run once it wakes too late."""
 
     def __init__(self, work: Coroutine[Any, Any, Result], blown: Callable[[], bool]) -> None:

@@ -1,4 +1,4 @@
-"""What the keeper, which decides, and a runner, which executes, say to each other."""
+"""What the sandbox state, which decides, and a runner, which executes, say to each other."""
 
 from enum import Enum, IntEnum
 from typing import Protocol
@@ -46,13 +46,13 @@ class Runner(Protocol):
     """Executes jobs. It answers later, never from inside these methods."""
 
     def begin(self, job: Job) -> None:
-        """Answered by one `Keeper.ended`, once nothing of the job runs."""
+        """Answered by one `SandboxState.ended`, once nothing of the job runs."""
 
     def stop(self, job: Job) -> None:
         """Make a job that has begun end soon, by force if need be."""
 
     def forget(self, object_id: str) -> None:
-        """Drop an idle object and end all that it has started. Answered by `Keeper.gone`."""
+        """Drop an idle object and end all that it has started. Answered by `SandboxState.gone`."""
 
     def lapse(self) -> None:
         """The lease is over. Every stateful job has been told to stop."""
@@ -70,7 +70,7 @@ class RunnerEvents(Protocol):
 
     def ended(self, job: Job, result: Result) -> None: ...
     def gone(self, object_id: str) -> None: ...
-    def fuse_blew(self) -> None:
+    def watchdog_fired(self) -> None:
         """All stateful work has been killed from outside."""
 
 
@@ -85,7 +85,8 @@ class LeasedRunner(Runner, Protocol):
     async def run(self, events: RunnerEvents) -> None: ...
 
     def clock(self) -> float:
-        """The fuse's own clock. A loop's may be cached, and stops while the machine sleeps."""
+        """The lease watchdog's own clock. A loop's may be cached, and stops while the machine
+        sleeps."""
 
     def allow(self, until: float) -> None:
         """Stateful work may live until then, on `clock`."""

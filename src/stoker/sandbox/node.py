@@ -1,4 +1,5 @@
-"""A node's sandboxes: the shell that connects the keeper to the ledger, the clock and a runner."""
+"""A node's sandboxes: the shell that connects the sandbox state to the ledger, the clock and a
+runner."""
 
 import asyncio
 import logging
@@ -16,10 +17,10 @@ from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.protocol.steps import Discard, Release, Run
 from stoker.sandbox.inline import InlineRunner
 from stoker.sandbox.jobs import Job, LeasedRunner, Prepare, Refusal
-from stoker.sandbox.keeper import Freed, Keeper
 from stoker.sandbox.pool.runner import WorkerPool
 from stoker.sandbox.renewals import Asked, Renewals
 from stoker.sandbox.stalls import Stalls
+from stoker.sandbox.state import Freed, SandboxState
 from stoker.workflow.app import App
 from stoker.workflow.tooling import restore_limit_s
 
@@ -50,14 +51,15 @@ class SandboxNode:
     def __init__(self, ctx: NodeContext, runner: LeasedRunner) -> None:
         self._ctx = ctx
         self._runner = runner
-        self.keeper = Keeper(ctx.incarnation, runner)
+        self.state = SandboxState(ctx.incarnation, runner)
         self._listener: SandboxListener | None = None
         self._now: Callable[[], float] = float
         self._renewals = Renewals()
         self._reads_wanted = [asyncio.Event() for _ in ctx.ledgers]
         self._flushing = False
-        self._fuse_until: float | None = None
-        """A renewal that the fuse has not had yet. It waits until revoked work is dead."""
+        self._watchdog_until: float | None = None
+        """A renewal that the lease watchdog has not had yet. It waits until revoked work is
+        dead."""
         self._due: dict[int, tuple[asyncio.TimerHandle, dict[int, Job]]] = {}
         self._stalls = Stalls()
         self._lease_timer: asyncio.TimerHandle | None = None
@@ -68,7 +70,7 @@ class SandboxNode:
 
     @property
     def serving(self) -> bool:
-        return self._runner.ready and self._now() < self.keeper.lease_until
+        return self._runner.ready and self._now() < self.state.lease_until
 
     @property
     def missed_ledgers(self) -> list[int]:
@@ -95,19 +97,19 @@ class SandboxNode:
             await asyncio.wait(tasks)
 
     def start(self, run: Run) -> None:
-        if not self.keeper.start(run, self._now()).running or self.keeper.notices:
+        if not self.state.start(run, self._now()).running or self.state.notices:
             self._flush_soon()
 
     def abort(self, run: Run) -> None:
-        if self.keeper.abort(run):
+        if self.state.abort(run):
             self._flush_soon()
 
     def discard(self, message: Discard) -> None:
-        self.keeper.discard(message)
+        self.state.discard(message)
         self._flush_soon()
 
     def release(self, message: Release) -> None:
-        self.keeper.release(message)
+        self.state.release(message)
         self._flush_soon()
 
     # What the runner reports.
@@ -120,7 +122,7 @@ class SandboxNode:
         job.restore_limit_s = None
         self._stop_timing(job)
         if job.run.timeout_s is not None:
-            self._time(job, job.run.timeout_s + self._ctx.cluster.beat_s)  # A result may wait.
+            self._time(job, job.run.timeout_s + self._ctx.cluster.tick_s)  # A result may wait.
 
     def saving(self, job: Job, restore_timeout_s: float | None) -> None:
         timeout_s = job.run.timeout_s or 0.0
@@ -140,7 +142,7 @@ class SandboxNode:
 
     def ended(self, job: Job, result: Result) -> None:
         self._stop_timing(job)
-        self.keeper.ended(job, result)
+        self.state.ended(job, result)
         self._flush_soon()
 
     def _stop_timing(self, job: Job) -> None:
@@ -154,10 +156,10 @@ class SandboxNode:
             self._stalls.stop()
 
     def gone(self, object_id: str) -> None:
-        self.keeper.gone(object_id)
+        self.state.gone(object_id)
         self._flush_soon()
 
-    def fuse_blew(self) -> None:
+    def watchdog_fired(self) -> None:
         self._ctx.counters["sandbox_fuses_blown"] += 1
         self._check_lease(inf)
 
@@ -176,7 +178,7 @@ class SandboxNode:
         for job in self._due.pop(due)[1].values():
             retry = Retry.FREE if paused else Retry.COUNTED
             self._ctx.counters["sandbox_timeouts"] += 1
-            self.keeper.settle(job, failed("Timeout", _too_long(job), retry))
+            self.state.settle(job, failed("Timeout", _too_long(job), retry))
 
     def _flush_soon(self) -> None:
         if not self._flushing:
@@ -185,20 +187,20 @@ class SandboxNode:
 
     def _flush(self) -> None:
         self._flushing = False
-        keeper, listener = self.keeper, self._listener
+        state, listener = self.state, self._listener
         if listener is None:
             return
-        if self._fuse_until is not None and keeper.work_until == keeper.lease_until:
-            self._runner.allow(self._fuse_until)
-            self._fuse_until = None
-        if keeper.wants_reads:
+        if self._watchdog_until is not None and state.work_until == state.lease_until:
+            self._runner.allow(self._watchdog_until)
+            self._watchdog_until = None
+        if state.wants_reads:
             for wanted in self._reads_wanted:
                 wanted.set()
-        for _ in range(len(keeper.notices)):
-            notice = keeper.notices.popleft()
+        for _ in range(len(state.notices)):
+            notice = state.notices.popleft()
             if isinstance(notice, Freed):
                 listener.released(*notice)
-            elif not keeper.claim(notice):
+            elif not state.claim(notice):
                 continue
             elif isinstance(notice.verdict, Result):
                 listener.finished(notice.run, notice.verdict)
@@ -213,13 +215,13 @@ class SandboxNode:
         ledger = self._ctx.ledgers[position]
         prefix = [Range.prefix(revocations_prefix(self._ctx.incarnation))]
         while True:
-            asked = Asked(fuse_until=self._runner.clock() + LEASE_S, sent_at=self._now())
+            asked = Asked(watchdog_until=self._runner.clock() + LEASE_S, sent_at=self._now())
             self._renewals.asked[position] = asked
             self._check_lease()
-            if asked.sent_at >= self.keeper.lease_until:
+            if asked.sent_at >= self.state.lease_until:
                 # Nothing stateful runs, and no lease to come ends sooner: keep workers warm.
-                self._fuse_until = None
-                self._runner.allow(min(self._renewals.asked.values()).fuse_until)
+                self._watchdog_until = None
+                self._runner.allow(min(self._renewals.asked.values()).watchdog_until)
             # A transaction has one short try. `read` allows for large answers, and so can still be
             # waiting on a member that is cut off when the lease ends.
             gap_s = RETRY_S
@@ -232,26 +234,26 @@ class SandboxNode:
         revoked = [stored.decode(value, Binding) for _, value in found]
         self._ctx.counters["sandbox_revocations_read"] += len(revoked)
         self._check_lease()
-        start = self._renewals.on_answer(position, unbroken=self.keeper.lease_until > -inf)
-        if self.keeper.renewed(start.sent_at, self._now(), revoked):
-            self._fuse_until = start.fuse_until
+        start = self._renewals.on_answer(position, unbroken=self.state.lease_until > -inf)
+        if self.state.renewed(start.sent_at, self._now(), revoked):
+            self._watchdog_until = start.watchdog_until
             self._watch_lease()
 
     def _watch_lease(self) -> None:
         if self._lease_timer:
             self._lease_timer.cancel()
-        until = self.keeper.work_until
+        until = self.state.work_until
         self._lease_timer = self._loop.call_at(until, self._lease_due, until)
         self._flush_soon()
 
     def _lease_due(self, at: float) -> None:
         """If the revoked work that brought it forward has died, the lease itself is next."""
         self._check_lease(at)
-        if self.keeper.lease_until > -inf:
+        if self.state.lease_until > -inf:
             self._watch_lease()
 
     def _check_lease(self, at: float = -inf) -> None:
-        if self.keeper.check_lease(max(at, self._now())):
+        if self.state.check_lease(max(at, self._now())):
             self._ctx.counters["sandbox_lease_lapses"] += 1
             log.warning("the lease has lapsed: stateful work is stopped until it is renewed")
             self._flush_soon()
@@ -263,28 +265,28 @@ class SandboxNode:
             wanted.clear()
             if position in self.missed_ledgers:
                 continue
-            reads = self.keeper.take_reads(lambda n: ledger_of(self._ctx.ledgers, n) is ledger)
+            reads = self.state.take_reads(lambda n: ledger_of(self._ctx.ledgers, n) is ledger)
             if not reads:
                 continue
             try:
                 found = await ledger.read([Range.key(binding_key(it.session)) for it in reads])
             except LedgerUnavailable:
                 for read in reads:
-                    self.keeper.read_failed(read)
+                    self.state.read_failed(read)
                 await asyncio.sleep(RETRY_S)
             else:
                 self._check_lease()
                 for read, items in zip(reads, found, strict=True):
                     binding = stored.decode(items[0][1], Binding) if items else None
-                    self.keeper.read(read, binding, self._now())
+                    self.state.read(read, binding, self._now())
             self._flush_soon()
 
     async def _sweep(self) -> None:
         while True:
             await asyncio.sleep(SWEEP_S)
-            sessions = self.keeper.sessions()
+            sessions = self.state.sessions()
             for at in range(0, len(sessions), SWEEP_SESSIONS):
-                self.keeper.sweep(sessions[at : at + SWEEP_SESSIONS])
+                self.state.sweep(sessions[at : at + SWEEP_SESSIONS])
                 self._flush_soon()
                 await asyncio.sleep(SWEEP_GAP_S)
 

@@ -12,8 +12,8 @@ class Asked(NamedTuple):
     """When a read of the revocations was sent."""
 
     sent_at: float
-    fuse_until: float
-    """The end of the lease that it would give, on the fuse's clock."""
+    watchdog_until: float
+    """The end of the lease that it would give, on the lease watchdog's clock."""
 
 
 class Renewals:

@@ -14,8 +14,8 @@ from stoker.client import AsyncClient
 from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig, NodeConfig
 from stoker.context import NodeContext
 from stoker.control.executors import Engine
+from stoker.control.global_controller import GlobalNode
 from stoker.control.node import InstanceNode
-from stoker.control.overseer import GlobalNode
 from stoker.errors import ConfigError, Unavailable
 from stoker.host.node import Host
 from stoker.policy.interface import Policy

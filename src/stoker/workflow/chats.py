@@ -367,7 +367,7 @@ class Chat(Owned):
             raise StokerError("this chat belongs to another agent: pass it as an argument")
         if self._added is not None:
             holes.append(self._added)
-        return self._run.book.submit(work)
+        return self._run.pending.submit(work)
 
     def _edit(
         self, apply: Callable[[list[bytes]], bytes | None], holes: list[Future[Any]]

@@ -120,7 +120,7 @@ class _Handle(Generic[R]):
             call.kind, call.object, work.lane = Kind.METHOD, target._state, target._lane
             if target._built is not None:
                 holes.append(target._built)
-        return run.book.submit(work)
+        return run.pending.submit(work)
 
 
 class Agent(_Handle[R]):
@@ -191,7 +191,7 @@ class StatefulObject(Owned):
         self._built: Future[Any] | None = None
         if holes:
             call = Call(-1, Kind.METHOD, name, args, 0, 0.0, object=self._state)
-            self._built = run.book.submit(_Construction(call, holes, None))
+            self._built = run.pending.submit(_Construction(call, holes, None))
 
     def __getattr__(self, name: str) -> BoundTool[Any]:
         if name not in self._methods:

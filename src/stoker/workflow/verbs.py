@@ -40,7 +40,7 @@ def emit(value: Any) -> Future[None]:
     """Send the client an event. Events keep their order, and there is no need to await one."""
     run = current("stoker.emit()")
     holes: list[Future[Any]] = []
-    return run.book.submit(Emit(run.emits, to_event(value, holes), holes))
+    return run.pending.submit(Emit(run.emits, to_event(value, holes), holes))
 
 
 @overload

@@ -13,7 +13,7 @@ from xxhash import xxh32_hexdigest
 from stoker.bench.curves.rows import Point, Row, append_rows, read_rows
 from stoker.bench.peers import NAMES
 from stoker.bench.staging.conductor import Say
-from stoker.ledger.leash import leashed
+from stoker.system.parent_death import dying_with_parent
 
 
 class Sweep:
@@ -48,7 +48,7 @@ class Sweep:
             folder = self._out / name
             (folder / "report.json").unlink(missing_ok=True)
             done = subprocess.run(
-                leashed(self._command(point, folder)), capture_output=True, text=True
+                dying_with_parent(self._command(point, folder)), capture_output=True, text=True
             )
             if not (folder / "report.json").exists():
                 self._say(f"the run {name} of {point.scenario} failed:\n{done.stderr[-2000:]}")

@@ -13,7 +13,7 @@ from stoker.bench.faults.disks import Disks
 from stoker.bench.faults.network import Network
 from stoker.bench.faults.privacy import CUTS
 from stoker.bench.faults.victims import find_victims
-from stoker.bench.planning.layout import Strike
+from stoker.bench.planning.layout import PlannedFault
 from stoker.bench.planning.scenario import Fault
 from stoker.cluster.configuration.layout import LOOPBACK
 from stoker.cluster.machine.local import Launch, LocalCluster
@@ -29,9 +29,9 @@ class Injector:
     """Faults may overlap: a process comes back when the last fault that holds it is undone."""
 
     def __init__(
-        self, strikes: Sequence[Strike], names: Sequence[str], seed: int, folder: Path
+        self, planned_faults: Sequence[PlannedFault], names: Sequence[str], seed: int, folder: Path
     ) -> None:
-        self._actions = {strike.fault.do for strike in strikes}
+        self._actions = {planned_fault.fault.do for planned_fault in planned_faults}
         self._names = names
         self._seed = seed
         self._network = Network(names) if self._actions & set(CUTS) else None
@@ -68,13 +68,17 @@ class Injector:
                     await asyncio.to_thread(self._disks.copy, name)
             await cluster.wait_ready()
 
-    async def strike(
-        self, strike: Strike, cluster: LocalCluster, standins: Processes, for_s: float | None
+    async def planned_fault(
+        self,
+        planned_fault: PlannedFault,
+        cluster: LocalCluster,
+        standins: Processes,
+        for_s: float | None,
     ) -> list[str]:
         """Returns the victims once it is undone. With no `for_s`, only cancelling ends it."""
-        fault = strike.fault
+        fault = planned_fault.fault
         rng = Random(repr((self._seed, fault.at_s, fault.do, fault.target)))
-        victims = await find_victims(strike, cluster, rng)
+        victims = await find_victims(planned_fault, cluster, rng)
         owners = {name: standins if name.startswith("standins-") else cluster for name in victims}
         with ExitStack() as undo:
             if fault.do in CUTS:

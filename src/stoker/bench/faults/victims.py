@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from random import Random
 
-from stoker.bench.planning.layout import Strike
+from stoker.bench.planning.layout import PlannedFault
 from stoker.client import AsyncClient
 from stoker.cluster.machine.local import LocalCluster
 from stoker.errors import StokerError
@@ -14,20 +14,22 @@ _LOOK_S = 10.0
 """If nobody leads for this long, as under another fault, the seed decides."""
 
 
-async def find_victims(strike: Strike, cluster: LocalCluster, rng: Random) -> list[str]:
-    fault = strike.fault
+async def find_victims(
+    planned_fault: PlannedFault, cluster: LocalCluster, rng: Random
+) -> list[str]:
+    fault = planned_fault.fault
     if fault.target == "global":
         names = [node.name for node in cluster.config.nodes if node.role == "global"]
         acting = await _whoever(lambda: _acting_global(cluster), names, rng)
         return sorted(names, key=lambda name: name != acting)[: fault.victims(len(names))]
     if fault.target in ("model", "sandbox", "host"):
-        return strike.names
+        return planned_fault.names
     ledger = rng.randrange(len(cluster.config.ledgers))
     members = [member.name for member in cluster.config.ledgers[ledger].members]
     if fault.target != "ledger":
         leader = await _whoever(lambda: cluster.ledger_leader(ledger), members, rng)
         if fault.target != "ledger-follower":
-            return [*strike.names, leader]
+            return [*planned_fault.names, leader]
         members.remove(leader)
     return rng.sample(members, fault.victims(len(members)))
 

@@ -26,7 +26,7 @@ _STEP_OVERHEAD_S = 0.005
 _SEATS_PER_GENERATOR = 10_000
 
 
-class Strike(NamedTuple):
+class PlannedFault(NamedTuple):
     """A fault and its victims. Those of `global` and the ledger are found when it is due."""
 
     fault: Fault
@@ -47,7 +47,7 @@ class Layout:
     """Those of the nodes that follow."""
     standin_groups: list[list[int]]
     crowds: list[Crowd]
-    strikes: list[Strike]
+    planned_faults: list[PlannedFault]
 
     def counts(self, job: Job) -> dict[str, int]:
         """The number of processes, by the stem of their names."""
@@ -212,7 +212,9 @@ def lay_out(job: Job, plan: Plan, cores: int) -> Layout:
         ],
         [],
     )
-    layout.strikes = [_strike(layout, *pair) for pair in zip(scenario.faults, drawn, strict=True)]
+    layout.planned_faults = [
+        _planned_fault(layout, *pair) for pair in zip(scenario.faults, drawn, strict=True)
+    ]
     return layout
 
 
@@ -238,7 +240,7 @@ def _deal(size: int, processes: int, victims: Sequence[set[int]]) -> list[list[i
     return groups
 
 
-def _strike(layout: Layout, fault: Fault, hit: dict[str, set[int]]) -> Strike:
+def _planned_fault(layout: Layout, fault: Fault, hit: dict[str, set[int]]) -> PlannedFault:
     def holding(groups: Iterable[list[int]], pool: str, first: int = 0) -> list[int]:
         return [n for n, group in enumerate(groups, first) if group[0] in hit.get(pool, ())]
 
@@ -251,4 +253,4 @@ def _strike(layout: Layout, fault: Fault, hit: dict[str, set[int]]) -> Strike:
         *map(generator_name, holding((crowd.seats for crowd in layout.crowds), "seat")),
     ]
     models, sandboxes = (sorted(hit.get(pool, ())) for pool in ("model", "sandbox"))
-    return Strike(fault, [] if fault.do == "drop-cache" else names, models, sandboxes)
+    return PlannedFault(fault, [] if fault.do == "drop-cache" else names, models, sandboxes)

@@ -16,9 +16,9 @@ import uvloop
 from stoker.bench.analysis.figures import Figures
 from stoker.bench.analysis.findings import find
 from stoker.bench.analysis.report import write_report
-from stoker.bench.remote.charter import Charter
-from stoker.bench.remote.machine import Haul
+from stoker.bench.remote.machine import MachineRecords
 from stoker.bench.remote.relay import placed_generators, relayed
+from stoker.bench.remote.run_spec import RunSpec
 from stoker.bench.runs import Course, Reading, Sample, Struck
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.staging.usage import Scraper
@@ -57,25 +57,27 @@ class Collector:
         asked_at = time.time()
         try:
             async with self._http.post(self._url, json=self.offsets) as response:
-                haul = msgspec.msgpack.decode(await response.read(), type=Haul)
+                fetched = msgspec.msgpack.decode(await response.read(), type=MachineRecords)
         except (aiohttp.ClientError, TimeoutError):
             return False
-        least_s, most_s = haul.answered_at - time.time(), haul.asked_at - asked_at
-        reading = Reading(haul.asked_at, (least_s + most_s) / 2, (most_s - least_s) / 2)
+        least_s, most_s = fetched.answered_at - time.time(), fetched.asked_at - asked_at
+        reading = Reading(fetched.asked_at, (least_s + most_s) / 2, (most_s - least_s) / 2)
         period = int(asked_at // _CLOCK_PERIOD_S)
         self.clock[period] = min(
             reading, self.clock.get(period, reading), key=attrgetter("error_s")
         )
-        if self.offsets.keys() - haul.rows.keys():
+        if self.offsets.keys() - fetched.rows.keys():
             self.lost_at.append(self.pulled_at)
-        self.offsets = {name: self.offsets.get(name, 0) + len(r) for name, r in haul.rows.items()}
-        for name, rows in haul.rows.items():
+        self.offsets = {
+            name: self.offsets.get(name, 0) + len(r) for name, r in fetched.rows.items()
+        }
+        for name, rows in fetched.rows.items():
             if rows:
                 self._folder.mkdir(parents=True, exist_ok=True)
                 with (self._folder / Path(name).name).open("ab") as file:
                     file.write(rows)
-        if haul.sample:
-            self.samples[haul.started_at] = haul.sample
+        if fetched.sample:
+            self.samples[fetched.started_at] = fetched.sample
         self.pulled_at = asked_at
         return True
 
@@ -85,11 +87,11 @@ class Collector:
             await asyncio.sleep(_PULL_S)
 
 
-def run_remote(charter: Charter, out: Path, say: Say) -> Figures:
+def run_remote(run_spec: RunSpec, out: Path, say: Say) -> Figures:
     if (out / "records").exists():
         raise ConfigError(f"{out} holds another run's records")
     raise_file_limit()
-    course = uvloop.run(_drive(charter, out, say))
+    course = uvloop.run(_drive(run_spec, out, say))
     (out / "course.json").write_bytes(msgspec.json.encode(course))
     say("checking every answer and promise")
     return report_again(out, None)
@@ -114,8 +116,8 @@ def report_again(out: Path, faults: Path | None) -> Figures:
     return write_report(course, find(course, out / "records"), out)
 
 
-async def _drive(charter: Charter, out: Path, say: Say) -> Course:
-    job, config = charter.job, charter.config
+async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
+    job, config = run_spec.job, run_spec.config
     assert config.tls is not None
     urls = {node.name: f"https://{node.http}" for node in config.nodes}
     connector = aiohttp.TCPConnector(ssl=client_context(config.tls), limit=0)
@@ -123,17 +125,17 @@ async def _drive(charter: Charter, out: Path, say: Say) -> Course:
         connector=connector, timeout=_TIMEOUT, raise_for_status=True
     ) as http:
         collectors = [
-            Collector(http, f"https://{machine}:{charter.port}/records", out / "records" / machine)
-            for machine in charter.machines
+            Collector(http, f"https://{machine}:{run_spec.port}/records", out / "records" / machine)
+            for machine in run_spec.machines
         ]
         await _wait_ready(http, urls)
         if not all(await asyncio.gather(*(collector.pull() for collector in collectors))):
             raise Unavailable("some machines do not hand out their records")
         if any(collector.offsets for collector in collectors):
             raise ConfigError("the machines hold an earlier run: serve them again on empty folders")
-        course, scraper = Course(job=job), Scraper(http, urls, charter.token)
+        course, scraper = Course(job=job), Scraper(http, urls, run_spec.token)
         async with (
-            _generating(charter, connector, out) as generators,
+            _generating(run_spec, connector, out) as generators,
             asyncio.TaskGroup() as group,
         ):
             tasks = [group.create_task(collector.keep_pulling()) for collector in collectors]
@@ -150,23 +152,23 @@ async def _drive(charter: Charter, out: Path, say: Say) -> Course:
             collectors, await asyncio.gather(*(each.pull() for each in collectors)), strict=True
         ):
             course.records_lost_at += collector.lost_at + ([] if reached else [collector.pulled_at])
-        for machine, collector in zip(charter.machines, collectors, strict=True):
+        for machine, collector in zip(run_spec.machines, collectors, strict=True):
             readings = list(collector.clock.values())
             usual_s = median(reading.error_s for reading in readings)
             course.clocks[machine] = [each for each in readings if each.error_s <= usual_s]
             course.skew_s = max(course.skew_s, 2 * usual_s + _DRIFT_S)
-    course.extras |= {"machines": len(collectors), "processes": charter.layout.counts(job)}
-    course.extras["reread"] = all(crowd.audits for crowd in charter.layout.crowds)
+    course.extras |= {"machines": len(collectors), "processes": run_spec.layout.counts(job)}
+    course.extras["reread"] = all(crowd.audits for crowd in run_spec.layout.crowds)
     return course
 
 
 def _generating(
-    charter: Charter, connector: aiohttp.BaseConnector, out: Path
+    run_spec: RunSpec, connector: aiohttp.BaseConnector, out: Path
 ) -> contextlib.AbstractAsyncContextManager[Generators[Generator]]:
-    if placed_generators(charter):
-        return relayed(charter, connector)
+    if placed_generators(run_spec):
+        return relayed(run_spec, connector)
     records = out / "records" / "driver"
-    charges = [charter.charge(index, records) for index in range(len(charter.layout.crowds))]
+    charges = [run_spec.load_spec(index, records) for index in range(len(run_spec.layout.crowds))]
     return generating(charges, lambda name: Launch(), out / "logs")
 
 

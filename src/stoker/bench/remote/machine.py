@@ -11,8 +11,8 @@ from msgspec import Struct, structs
 from stoker.bench.planning.layout import role_of, setup_for
 from stoker.bench.planning.plan import Plan
 from stoker.bench.records import LAYOUTS
-from stoker.bench.remote.charter import Charter
 from stoker.bench.remote.relay import Relay
+from stoker.bench.remote.run_spec import RunSpec
 from stoker.bench.runs import Sample
 from stoker.bench.staging.conductor import Say
 from stoker.bench.staging.real import write_app
@@ -26,7 +26,7 @@ from stoker.net.tls import server_context
 _RESTART_S = 2.0
 
 
-class Haul(Struct):
+class MachineRecords(Struct):
     """The answer to a list of how many bytes of each file the driver has."""
 
     started_at: float
@@ -38,21 +38,23 @@ class Haul(Struct):
     """What follows, for every file that there is."""
 
 
-async def serve(charter: Charter, machine: str, data: Path, records: Path, say: Say) -> None:
+async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say: Say) -> None:
     """Until cancelled. A process that dies is started again, on the same data."""
-    if machine not in charter.machines:
-        raise ConfigError(f"the plan has no machine {machine!r}: {', '.join(charter.machines)}")
-    job, app = charter.job, data / "workload.py"
-    names = [name for name in charter.machines[machine] if role_of(name, charter.config) != "load"]
+    if machine not in run_spec.machines:
+        raise ConfigError(f"the plan has no machine {machine!r}: {', '.join(run_spec.machines)}")
+    job, app = run_spec.job, data / "workload.py"
+    names = [
+        name for name in run_spec.machines[machine] if role_of(name, run_spec.config) != "load"
+    ]
     raise_file_limit()
     for folder in (data / "logs", records):
         folder.mkdir(parents=True, exist_ok=True)
     setup = setup_for(Plan(job.scenario), job.speed, str(records))
     write_app(setup, app)
-    cluster = LocalCluster(structs.replace(charter.config, app=str(app), data=str(data)))
-    fleets = {name: fleet for name, fleet in charter.standins.items() if name in names}
+    cluster = LocalCluster(structs.replace(run_spec.config, app=str(app), data=str(data)))
+    fleets = {name: fleet for name, fleet in run_spec.standins.items() if name in names}
     standins = Standins(fleets, setup, data, lambda name: Launch())
-    relay = Relay(charter, machine, records, data / "logs")
+    relay = Relay(run_spec, machine, records, data / "logs")
 
     def roles() -> dict[int, str]:
         children = cluster.children | standins.children
@@ -61,26 +63,26 @@ async def serve(charter: Charter, machine: str, data: Path, records: Path, say: 
 
     meter, started_at = Meter(roles), time.time()
 
-    async def haul(request: web.Request) -> web.Response:
+    async def fetched(request: web.Request) -> web.Response:
         offsets = msgspec.json.decode(await request.read(), type=dict[str, int])
         at, sample = time.time(), meter.samples[-1] if meter.samples else None
         rows = await asyncio.to_thread(new_rows, records, offsets)
-        answer = Haul(started_at, at, time.time(), sample, rows)
+        answer = MachineRecords(started_at, at, time.time(), sample, rows)
         return web.Response(body=msgspec.msgpack.encode(answer))
 
     server = web.Application()
-    server.router.add_post("/records", haul)
+    server.router.add_post("/records", fetched)
     server.router.add_get(Relay.ROUTE, relay.handle)
     runner = web.AppRunner(server, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
-    assert charter.config.tls is not None
+    assert run_spec.config.tls is not None
     site = web.TCPSite(
-        runner, machine, charter.port, ssl_context=server_context(charter.config.tls)
+        runner, machine, run_spec.port, ssl_context=server_context(run_spec.config.tls)
     )
     try:
         await site.start()
     except OSError as error:
-        raise ConfigError(f"cannot listen on {machine}:{charter.port}: {error}") from None
+        raise ConfigError(f"cannot listen on {machine}:{run_spec.port}: {error}") from None
     metering = asyncio.create_task(meter.run())
     try:
         while True:

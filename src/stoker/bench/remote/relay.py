@@ -15,7 +15,7 @@ import msgspec
 from aiohttp import web
 
 from stoker.bench.planning.layout import generator_name
-from stoker.bench.remote.charter import Charter
+from stoker.bench.remote.run_spec import RunSpec
 from stoker.bench.users.generator import Generator, Generators, Spawned
 from stoker.cluster.machine.local import Launch
 from stoker.errors import Unavailable
@@ -28,10 +28,10 @@ class Relay:
 
     ROUTE = r"/load/{index:\d+}"
 
-    def __init__(self, charter: Charter, machine: str, records: Path, logs: Path) -> None:
+    def __init__(self, run_spec: RunSpec, machine: str, records: Path, logs: Path) -> None:
         self.running: set[Spawned] = set()
-        self._charter = charter
-        self._names = charter.machines[machine]
+        self._run_spec = run_spec
+        self._names = run_spec.machines[machine]
         self._records = records
         self._logs = logs
 
@@ -41,8 +41,8 @@ class Relay:
             raise web.HTTPNotFound
         socket = web.WebSocketResponse()
         await socket.prepare(request)
-        charge = self._charter.charge(index, self._records)
-        generator = await Spawned.start(charge, Launch(), self._logs / f"{name}.log")
+        load_spec = self._run_spec.load_spec(index, self._records)
+        generator = await Spawned.start(load_spec, Launch(), self._logs / f"{name}.log")
         self.running.add(generator)
         try:
             await _pass_on(generator, socket)
@@ -59,7 +59,7 @@ async def _pass_on(generator: Spawned, socket: web.WebSocketResponse) -> None:
     async def keep_posting() -> None:
         while True:
             generator.progress()
-            await socket.send_bytes(msgspec.json.encode(generator.bulletin))
+            await socket.send_bytes(msgspec.json.encode(generator.progress_report))
             await asyncio.sleep(_POST_S)
 
     await generator.ready()
@@ -70,7 +70,7 @@ async def _pass_on(generator: Spawned, socket: web.WebSocketResponse) -> None:
         await socket.receive_str()
         posting.cancel()
     await generator.finish()
-    await socket.send_bytes(msgspec.json.encode(generator.bulletin))
+    await socket.send_bytes(msgspec.json.encode(generator.progress_report))
 
 
 class Relayed(Generator):
@@ -79,7 +79,7 @@ class Relayed(Generator):
     def __init__(self, machine: str, socket: aiohttp.ClientWebSocketResponse) -> None:
         self._socket = socket
         self._fate = f"the connection to {machine} was lost"
-        super().__init__(self._bulletins())
+        super().__init__(self._progress_reports())
 
     async def begin(self, epoch_at: float) -> None:
         await self._socket.send_str(str(epoch_at - time.time()))
@@ -90,7 +90,7 @@ class Relayed(Generator):
     def _last_words(self) -> str:
         return self._fate
 
-    async def _bulletins(self) -> AsyncIterator[bytes]:
+    async def _progress_reports(self) -> AsyncIterator[bytes]:
         async for message in self._socket:
             if message.type is aiohttp.WSMsgType.BINARY:
                 yield message.data
@@ -98,19 +98,19 @@ class Relayed(Generator):
                 self._fate = str(message.data)
 
 
-def placed_generators(charter: Charter) -> list[tuple[int, str]]:
+def placed_generators(run_spec: RunSpec) -> list[tuple[int, str]]:
     """The number and the machine of each. None are placed if the driver is to run them."""
     return [
         (index, machine)
-        for index in range(len(charter.layout.crowds))
-        for machine, names in charter.machines.items()
+        for index in range(len(run_spec.layout.crowds))
+        for machine, names in run_spec.machines.items()
         if generator_name(index) in names
     ]
 
 
 @contextlib.asynccontextmanager
 async def relayed(
-    charter: Charter, connector: aiohttp.BaseConnector
+    run_spec: RunSpec, connector: aiohttp.BaseConnector
 ) -> AsyncIterator[Generators[Relayed]]:
     """Every placed generator, with its starting sessions open."""
     async with contextlib.AsyncExitStack() as stack:
@@ -119,8 +119,8 @@ async def relayed(
         )
         await stack.enter_async_context(http)
         handles = []
-        for index, machine in placed_generators(charter):
-            connecting = http.ws_connect(f"https://{machine}:{charter.port}/load/{index}")
+        for index, machine in placed_generators(run_spec):
+            connecting = http.ws_connect(f"https://{machine}:{run_spec.port}/load/{index}")
             handles.append(Relayed(machine, await stack.enter_async_context(connecting)))
         generators = Generators(handles)
         await generators.ready()

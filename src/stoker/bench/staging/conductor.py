@@ -5,13 +5,13 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from math import inf
 
-from stoker.bench.planning.layout import Strike
+from stoker.bench.planning.layout import PlannedFault
 from stoker.bench.runs import Course, Struck
 from stoker.bench.users.load import Progress
 from stoker.errors import StokerError
 
 Say = Callable[[str], None]
-Perform = Callable[[Strike, float | None], Awaitable[list[str]]]
+Perform = Callable[[PlannedFault, float | None], Awaitable[list[str]]]
 """Does a fault, undoes it after the given real seconds, and names the victims."""
 
 _POLL_S = 0.1
@@ -31,11 +31,15 @@ class Conductor:
         self._progress = progress
         self._say = say
 
-    async def conduct(self, strikes: Sequence[Strike] = (), perform: Perform | None = None) -> None:
+    async def conduct(
+        self, planned_faults: Sequence[PlannedFault] = (), perform: Perform | None = None
+    ) -> None:
         """Returns at the run's end. A `StokerError` from a callback ends it early, as invalid."""
         try:
             async with asyncio.TaskGroup() as group:
-                tasks = [group.create_task(self._perform(s, perform)) for s in strikes if perform]
+                tasks = [
+                    group.create_task(self._perform(s, perform)) for s in planned_faults if perform
+                ]
                 await self._watch()
                 for task in tasks:
                     task.cancel()
@@ -43,17 +47,19 @@ class Conductor:
             self._course.invalid += map(str, failures.exceptions)
         self._course.ended_at = self._wall()
 
-    async def _perform(self, strike: Strike, perform: Perform) -> None:
-        course, fault = self._course, strike.fault
+    async def _perform(self, planned_fault: PlannedFault, perform: Perform) -> None:
+        course, fault = self._course, planned_fault.fault
         await asyncio.sleep(course.wall_at(fault.at_s) - self._wall())
-        self._say(f"{fault.at_s:7.0f} s  {fault.do} {fault.target or ''} {' '.join(strike.names)}")
-        struck = Struck(fault.do, self._wall(), inf, fault.target, strike.names)
+        self._say(
+            f"{fault.at_s:7.0f} s  {fault.do} {fault.target or ''} {' '.join(planned_fault.names)}"
+        )
+        struck = Struck(fault.do, self._wall(), inf, fault.target, planned_fault.names)
         if fault.do != "drop-cache":
-            struck.models, struck.sandboxes = strike.models, list(strike.sandboxes)
+            struck.models, struck.sandboxes = planned_fault.models, list(planned_fault.sandboxes)
         course.struck.append(struck)
         for_s = None if fault.for_s is None else fault.for_s / course.job.speed
         try:
-            struck.victims = await perform(strike, for_s)
+            struck.victims = await perform(planned_fault, for_s)
         finally:
             struck.ended_at = min(self._wall(), struck.began_at + (inf if for_s is None else for_s))
 

@@ -11,13 +11,13 @@ import aiohttp
 
 from stoker.bench.faults import Injector
 from stoker.bench.kit import Setup
-from stoker.bench.planning.layout import Layout, Strike, model_specs, role_of, setup_for
+from stoker.bench.planning.layout import Layout, PlannedFault, model_specs, role_of, setup_for
 from stoker.bench.planning.plan import Plan
 from stoker.bench.runs import Course, Job
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.staging.standins import Standins, drop_caches, place_standins
 from stoker.bench.staging.usage import Meter, Scraper
-from stoker.bench.users.generator import Charge, Generators, Spawned, generating
+from stoker.bench.users.generator import Generators, LoadSpec, Spawned, generating
 from stoker.bench.users.load import Progress
 from stoker.cluster.machine.local import LocalCluster
 from stoker.standins.sharing import sharing
@@ -44,7 +44,9 @@ class Rig:
         self._folder = folder
         self._say = say
         self._setup = setup_for(plan, job.speed, str(folder / "records"))
-        self._injector = Injector(layout.strikes, layout.names(job), job.scenario.seed, folder)
+        self._injector = Injector(
+            layout.planned_faults, layout.names(job), job.scenario.seed, folder
+        )
         self._cluster: LocalCluster | None = None
         self._generators = Generators[Spawned]()
 
@@ -64,7 +66,7 @@ class Rig:
                 self._standins.start(name)
             await self._standins.wait_ready(self._urls)
             urls = await (self._start_peer(stack) if job.peer else self._start_cluster(stack))
-            charges = [Charge(job, self._setup, crowd, urls) for crowd in self._layout.crowds]
+            charges = [LoadSpec(job, self._setup, crowd, urls) for crowd in self._layout.crowds]
             self._generators = await stack.enter_async_context(
                 generating(charges, injector.launch, self._folder / "logs")
             )
@@ -97,7 +99,7 @@ class Rig:
             await self._generators.begin(course)
             try:
                 conductor = Conductor(course, time.time, self._progress, self._say)
-                await conductor.conduct(self._layout.strikes, self._strike)
+                await conductor.conduct(self._layout.planned_faults, self._planned_fault)
             finally:
                 for task in watching:
                     task.cancel()
@@ -113,12 +115,14 @@ class Rig:
             self._cluster.check()
         return self._generators.progress()
 
-    async def _strike(self, strike: Strike, for_s: float | None) -> list[str]:
-        if strike.fault.do == "drop-cache":
-            await drop_caches(self._urls[n] for n in strike.models)
+    async def _planned_fault(self, planned_fault: PlannedFault, for_s: float | None) -> list[str]:
+        if planned_fault.fault.do == "drop-cache":
+            await drop_caches(self._urls[n] for n in planned_fault.models)
             return []
         assert self._cluster is not None
-        return await self._injector.strike(strike, self._cluster, self._standins, for_s)
+        return await self._injector.planned_fault(
+            planned_fault, self._cluster, self._standins, for_s
+        )
 
     def _roles(self) -> Mapping[int, str]:
         """With a peer, the harness's other children are the router."""

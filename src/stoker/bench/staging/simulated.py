@@ -6,7 +6,13 @@ from pathlib import Path
 
 from stoker import sim
 from stoker.bench.kit import Kit, instance_index
-from stoker.bench.planning.layout import Layout, Strike, generator_name, model_specs, setup_for
+from stoker.bench.planning.layout import (
+    Layout,
+    PlannedFault,
+    generator_name,
+    model_specs,
+    setup_for,
+)
 from stoker.bench.planning.plan import Plan
 from stoker.bench.runs import POOLED, Course, Job
 from stoker.bench.staging.conductor import Conductor, Say
@@ -33,13 +39,13 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
         engines[index] = StandinEngine(instance, spec, kit.wall, kit.record_model, shared, chats)
         return engines[index]
 
-    async def strike(strike: Strike, for_s: float | None) -> list[str]:
-        fault = strike.fault
+    async def planned_fault(planned_fault: PlannedFault, for_s: float | None) -> list[str]:
+        fault = planned_fault.fault
         if fault.do == "drop-cache":
-            for index in strike.models:
+            for index in planned_fault.models:
                 engines[index].drop_cache()
             return []
-        names = [name for name in strike.names if not name.startswith("standins")]
+        names = [name for name in planned_fault.names if not name.startswith("standins")]
         ledger, members = cluster.ledgers[0], fault.victims(fault.ledger_candidates)
         were_up = set(ledger.up)
         async with asyncio.TaskGroup() as group:
@@ -71,7 +77,7 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
         async with asyncio.TaskGroup() as group:
             playing = [group.create_task(users.play(course.epoch_at)) for users in crowds]
             playing.append(group.create_task(_keep_on_huge_pages()))
-            await conductor.conduct(layout.strikes, strike)
+            await conductor.conduct(layout.planned_faults, planned_fault)
             for task in playing:
                 task.cancel()
         for users in crowds:

@@ -1,7 +1,7 @@
 """A load generator as its own process, and the harness's handle on one.
 
-The harness writes two lines to it: its `Charge`, then the wall time of second 0. It answers with
-a `Bulletin` a line, from the moment that it is ready, and stops when its input closes.
+The harness writes two lines to it: its `LoadSpec`, then the wall time of second 0. It answers with
+a `ProgressReport` a line, from the moment that it is ready, and stops when its input closes.
 """
 
 import asyncio
@@ -29,15 +29,15 @@ from stoker.client import AsyncClient
 from stoker.cluster.machine.local import Launch
 from stoker.config import TlsConfig
 from stoker.errors import Unavailable
-from stoker.ledger.leash import leashed
 from stoker.net.tls import client_context
+from stoker.system.parent_death import dying_with_parent
 
 _TICK_S = 0.1
 _HEAD_START_S = 0.2
 _LINE_BYTES_MAX = 1 << 26
 
 
-class Charge(Struct):
+class LoadSpec(Struct):
     job: Job
     setup: Setup
     crowd: Crowd
@@ -47,19 +47,19 @@ class Charge(Struct):
     token: str | None = None
 
 
-class Bulletin(Struct):
+class ProgressReport(Struct):
     progress: Progress
     lag_s: float = 0.0
-    """In the last bulletin: the 99th percentile of how late the generator's loop ran."""
+    """In the last progress report: the 99th percentile of how late the generator's loop ran."""
 
 
 class Generator(ABC):
     """The harness's handle on one, wherever it runs."""
 
-    def __init__(self, bulletins: AsyncIterable[bytes]) -> None:
-        self.bulletin = Bulletin(Progress())
+    def __init__(self, progress_reports: AsyncIterable[bytes]) -> None:
+        self.progress_report = ProgressReport(Progress())
         self._ready = asyncio.Event()
-        self._reader = asyncio.create_task(self._read(bulletins))
+        self._reader = asyncio.create_task(self._read(progress_reports))
 
     @abstractmethod
     async def begin(self, epoch_at: float) -> None: ...
@@ -77,16 +77,16 @@ class Generator(ABC):
     def progress(self) -> Progress:
         if self._reader.done():
             raise Unavailable(f"a load generator died:\n{self._last_words()}")
-        return self.bulletin.progress
+        return self.progress_report.progress
 
     async def finish(self) -> None:
         await self._ask_to_stop()
         await self._reader
 
-    async def _read(self, bulletins: AsyncIterable[bytes]) -> None:
+    async def _read(self, progress_reports: AsyncIterable[bytes]) -> None:
         try:
-            async for line in bulletins:
-                self.bulletin = msgspec.json.decode(line, type=Bulletin)
+            async for line in progress_reports:
+                self.progress_report = msgspec.json.decode(line, type=ProgressReport)
                 self._ready.set()
         finally:
             self._ready.set()
@@ -103,18 +103,18 @@ class Spawned(Generator):
         self._log = log
 
     @classmethod
-    async def start(cls, charge: Charge, launch: Launch, log: Path) -> Self:
+    async def start(cls, load_spec: LoadSpec, launch: Launch, log: Path) -> Self:
         with log.open("ab") as errors:
             process = await asyncio.create_subprocess_exec(
                 *launch.prefix,
-                *leashed([sys.executable, "-P", "-m", __name__]),
+                *dying_with_parent([sys.executable, "-P", "-m", __name__]),
                 stdin=PIPE,
                 stdout=PIPE,
                 stderr=errors,
                 start_new_session=True,
             )
         generator = cls(process, log)
-        generator._tell(charge)
+        generator._tell(load_spec)
         return generator
 
     async def begin(self, epoch_at: float) -> None:
@@ -125,7 +125,7 @@ class Spawned(Generator):
             self.process.kill()
         await self.process.wait()
 
-    def _tell(self, value: Charge | float) -> None:
+    def _tell(self, value: LoadSpec | float) -> None:
         self._input.write(msgspec.json.encode(value) + b"\n")
 
     async def _ask_to_stop(self) -> None:
@@ -153,21 +153,21 @@ class Generators(tuple[G, ...]):
     async def finish(self, course: Course) -> None:
         if not course.invalid:
             await asyncio.gather(*(generator.finish() for generator in self))
-        course.generator_lag_s = max(generator.bulletin.lag_s for generator in self)
-        course.errors = [error for each in self for error in each.bulletin.progress.errors]
+        course.generator_lag_s = max(generator.progress_report.lag_s for generator in self)
+        course.errors = [error for each in self for error in each.progress_report.progress.errors]
 
 
 @contextlib.asynccontextmanager
 async def generating(
-    charges: Sequence[Charge], launch: Callable[[str], Launch], logs: Path
+    charges: Sequence[LoadSpec], launch: Callable[[str], Launch], logs: Path
 ) -> AsyncIterator[Generators[Spawned]]:
     """A process for each charge, with its starting sessions open."""
     spawned: list[Spawned] = []
     await asyncio.to_thread(logs.mkdir, parents=True, exist_ok=True)
     try:
-        for index, charge in enumerate(charges):
+        for index, load_spec in enumerate(charges):
             name = generator_name(index)
-            spawned.append(await Spawned.start(charge, launch(name), logs / f"{name}.log"))
+            spawned.append(await Spawned.start(load_spec, launch(name), logs / f"{name}.log"))
         generators = Generators(spawned)
         await generators.ready()
         yield generators
@@ -177,20 +177,24 @@ async def generating(
 
 
 @contextlib.asynccontextmanager
-async def _service(charge: Charge, kit: Kit) -> AsyncIterator[Service]:
-    if charge.job.peer:
+async def _service(load_spec: LoadSpec, kit: Kit) -> AsyncIterator[Service]:
+    if load_spec.job.peer:
         from stoker.bench.peers import peer_service
 
-        async with peer_service(charge.job.peer, charge.urls[0], charge.job.scenario, kit) as peer:
+        async with peer_service(
+            load_spec.job.peer, load_spec.urls[0], load_spec.job.scenario, kit
+        ) as peer:
             yield peer
     else:
-        ssl = client_context(charge.tls) if charge.tls else None
-        async with AsyncClient(charge.urls, token=charge.token, timeout_s=None, ssl=ssl) as client:
+        ssl = client_context(load_spec.tls) if load_spec.tls else None
+        async with AsyncClient(
+            load_spec.urls, token=load_spec.token, timeout_s=None, ssl=ssl
+        ) as client:
             yield StokerService(client, kit)
 
 
-def _post(bulletin: Bulletin) -> None:
-    sys.stdout.buffer.write(msgspec.json.encode(bulletin) + b"\n")
+def _post(progress_report: ProgressReport) -> None:
+    sys.stdout.buffer.write(msgspec.json.encode(progress_report) + b"\n")
     sys.stdout.buffer.flush()
 
 
@@ -202,7 +206,7 @@ async def _keep_posting(users: Users, lags: list[float]) -> None:
         # A long freeze stands for all the ticks that it swallowed.
         late_s = max(0.0, loop.time() - due)
         lags += [late_s - n * _TICK_S for n in range(int(late_s / _TICK_S) + 1)]
-        _post(Bulletin(users.progress()))
+        _post(ProgressReport(users.progress()))
 
 
 async def _serve() -> None:
@@ -210,12 +214,12 @@ async def _serve() -> None:
     await asyncio.get_running_loop().connect_read_pipe(
         lambda: asyncio.StreamReaderProtocol(lines), sys.stdin
     )
-    charge = msgspec.json.decode(await lines.readline(), type=Charge)
-    kit, lags = Kit(charge.setup), [0.0, 0.0]
-    async with _service(charge, kit) as service:
-        users = Users(Plan(charge.job.scenario), kit, service, charge.crowd)
+    load_spec = msgspec.json.decode(await lines.readline(), type=LoadSpec)
+    kit, lags = Kit(load_spec.setup), [0.0, 0.0]
+    async with _service(load_spec, kit) as service:
+        users = Users(Plan(load_spec.job.scenario), kit, service, load_spec.crowd)
         await users.prepare()
-        _post(Bulletin(users.progress()))
+        _post(ProgressReport(users.progress()))
         epoch_at = float(await lines.readline())
         async with asyncio.TaskGroup() as group:
             tasks = [
@@ -225,7 +229,7 @@ async def _serve() -> None:
             for task in tasks:
                 task.cancel()
         await users.audit()
-        _post(Bulletin(users.progress(), quantiles(lags, n=100, method="inclusive")[-1]))
+        _post(ProgressReport(users.progress(), quantiles(lags, n=100, method="inclusive")[-1]))
 
 
 if __name__ == "__main__":

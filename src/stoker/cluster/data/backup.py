@@ -25,8 +25,6 @@ from stoker.errors import ConfigError
 from stoker.host.storage.records import HEADS, chunk_prefix, log_prefix, row_prefix
 from stoker.ledger import checksums
 from stoker.ledger.channel import EtcdError
-from stoker.ledger.directory import DRAINING, LINEAGE
-from stoker.ledger.durable import durable_file
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
     TXN_OPS_MAX,
@@ -40,7 +38,9 @@ from stoker.ledger.interface import (
 from stoker.ledger.retry import patiently
 from stoker.ledger.snapshot import DATA, snapshot
 from stoker.ledger.vetting import IDENTITY_KEY
+from stoker.membership import DRAINING, LINEAGE
 from stoker.protocol import stored
+from stoker.system.durable import durable_file
 
 _TRIES = 3
 """A backup starts again if its moment is compacted away: it stalled, or the ledger filled."""

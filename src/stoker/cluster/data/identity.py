@@ -15,9 +15,9 @@ from msgspec import Struct
 from stoker.config import ClusterConfig
 from stoker.control.election import TERM_KEY
 from stoker.errors import ConfigError
-from stoker.ledger.directory import MEMBERS, VERSION, Member
-from stoker.ledger.durable import durable_file
 from stoker.ledger.interface import Range
+from stoker.membership import MEMBERS, VERSION, Member
+from stoker.system.durable import durable_file
 
 log = logging.getLogger(__name__)
 

@@ -9,10 +9,10 @@ from stoker.cluster.data.shape import SHAPE_KEY, Shape, check_shape, stamp_once,
 from stoker.cluster.data.usage import record_usage
 from stoker.config import ClusterConfig, NodeConfig
 from stoker.errors import ConfigError
-from stoker.ledger.directory import DRAINING, Directory, Member
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Ledger, Put, Range
 from stoker.ledger.vetting import IDENTITY_KEY
+from stoker.membership import DRAINING, Member, Membership
 from stoker.net.ports import check_free
 from stoker.net.tcp import TcpEndpoint
 from stoker.protocol import stored
@@ -31,16 +31,16 @@ async def join(
     for node in nodes:  # One whose address is taken may be a stray, and must leave no trace.
         check_free(node.name, node.address)
     marks = [Mark(config, node.name) for node in nodes]
-    directory = Directory(ledgers[0], "")
-    await until_answered(directory.refresh)
-    enrolled = list(directory.members.values())
+    membership = Membership(ledgers[0], "")
+    await until_answered(membership.refresh)
+    enrolled = list(membership.members.values())
     identity = await until_answered(partial(_identify, config, marks, ledgers, enrolled))
     for ledger in ledgers:
         if isinstance(ledger, EtcdLedger):
             stamp = await _read_identity(ledger)
             ledger.insist_on(stamp or b"", partial(_note_verdict, warnings))
     for node in nodes:
-        await _refuse_a_twin(config, node, identity, directory.members)
+        await _refuse_a_twin(config, node, identity, membership.members)
     serves_clients = any(node.role == "host" for node in nodes)
     await until_answered(partial(record_usage, ledgers[0], config, serves_clients))
     for mark in marks:
@@ -55,17 +55,17 @@ async def start_afresh(config: ClusterConfig, ledger: Ledger) -> None:
     await until_answered(partial(record_usage, ledger, config, True))
     put = Put(IDENTITY_KEY, stored.encode(Identity.draw(config)))
     guard = Guard(IDENTITY_KEY, await _read_identity(ledger))  # A late repeat then does nothing.
-    directory = Directory(ledger, "")
-    await until_answered(directory.refresh)
-    drains = [Range.key(DRAINING + name.encode()) for name in _renamed(config, directory)]
+    membership = Membership(ledger, "")
+    await until_answered(membership.refresh)
+    drains = [Range.key(DRAINING + name.encode()) for name in _renamed(config, membership)]
     await until_answered(partial(ledger.txn, [guard], [put, *RUNNING_NODES, *drains]))
 
 
-def _renamed(config: ClusterConfig, directory: Directory) -> Iterator[str]:
+def _renamed(config: ClusterConfig, membership: Membership) -> Iterator[str]:
     """The drained names that now stand for nodes with other instances than they had."""
     for node in config.nodes:
-        if node.name in directory.draining:
-            member = directory.members.get(node.name)
+        if node.name in membership.draining:
+            member = membership.members.get(node.name)
             had = {each.name for each in member.instances} if member else set()
             if any(each.name not in had for each in node.instances):
                 yield node.name
@@ -101,7 +101,7 @@ async def _identify(
     if held[0]:
         for mark in marks:
             identity.admit(config, mark, enrolled)
-    elif enrolled:  # Data of release 0.3.0 has only its directory to go by.
+    elif enrolled:  # Data of release 0.3.0 has only its membership to go by.
         Identity(identity.id, {}, "").admit(config, marks[0], enrolled)
     if founded and not all(used):
         raise _mixed(used.index(False), "is empty, and this cluster kept sessions there")

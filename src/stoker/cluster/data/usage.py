@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from stoker.config import SANDBOX_POOL, STANDIN_ENGINE, ClusterConfig, TenantConfig
 from stoker.errors import ConfigError
-from stoker.ledger.directory import MEMBERS, Member
 from stoker.ledger.interface import Guard, Items, Ledger, Put, Range
+from stoker.membership import MEMBERS, Member
 from stoker.protocol import stored
 
 USAGE_KEY = b"cluster/usage"
@@ -36,7 +36,7 @@ class Usage(Struct, frozen=True):
 
     @classmethod
     def read(cls, items: Items) -> "Usage":
-        """Release 0.3.0 kept no record. Its directory lists the model servers, and of those only
+        """Release 0.3.0 kept no record. Its membership lists the model servers, and of those only
         the stand-ins take retention hints."""
         if (record := dict(items).get(USAGE_KEY)) is not None:
             return stored.decode(record, cls)

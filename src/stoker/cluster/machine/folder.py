@@ -12,10 +12,10 @@ import msgspec
 from stoker.cluster.configuration.layout import plan
 from stoker.config import UNSTATED_SHARDS, ClusterConfig, LedgerConfig, split_address
 from stoker.errors import ConfigError
-from stoker.ledger.durable import durable_file
 from stoker.ledger.supervisor.folder import Folder
 from stoker.ledger.supervisor.member import check_ports, url
 from stoker.protocol import stored
+from stoker.system.durable import durable_file
 
 _LEDGER_FILES = ("ledger.sqlite", "ledger-0-0", "ledger-0-1", "ledger-0-2")
 _EXIT_WAIT_S = 3.0

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import psutil
 
-from stoker.ledger.leash import leashed
+from stoker.system.parent_death import dying_with_parent
 
 _STOP_GRACE_S = 10.0
 _LOG_TAIL_BYTES = 2000
@@ -30,7 +30,7 @@ class Child:
         log.parent.mkdir(parents=True, exist_ok=True)
         with log.open("ab") as output:
             self._process = subprocess.Popen(
-                [*prefix, *leashed(command)],
+                [*prefix, *dying_with_parent(command)],
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,

@@ -17,8 +17,8 @@ from stoker.cluster.nodes.hugepages import keep_on_huge_pages
 from stoker.cluster.nodes.private import pass_on_mounts, private_files
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
 from stoker.context import NodeContext
+from stoker.control.global_controller import GlobalNode
 from stoker.control.node import InstanceNode
-from stoker.control.overseer import GlobalNode
 from stoker.engines import open_engine
 from stoker.gateway import agent as gateway_agent
 from stoker.gateway.routes import mount

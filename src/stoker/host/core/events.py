@@ -9,7 +9,7 @@ from stoker.host.core.state import Session, ShardState
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Item, Opened, Record, Row
-from stoker.ledger.directory import Member
+from stoker.membership import Member
 from stoker.protocol.signals import Directive
 from stoker.protocol.steps import Done, Moved, Need, Released, Report, Returned, Tokens, Trial
 
@@ -154,7 +154,7 @@ class RoundBegan(Struct):
     pass
 
 
-class DirectoryChanged(Struct):
+class MembershipChanged(Struct):
     members: Mapping[str, Member]
     draining: frozenset[str]
 
@@ -192,6 +192,6 @@ Event = (
     | Wake | Post | Cancel | Close | Unpark | Listen | ReleaseSandbox | Resume
     | AgentRan | AgentParked
     | Done | Need | Returned | Moved | Tokens | Trial | Released
-    | Reported | Claimed | RoundBegan | DirectoryChanged | Directed | TenantsPaused
+    | Reported | Claimed | RoundBegan | MembershipChanged | Directed | TenantsPaused
     | Tick | TimeUp | Flush
 )  # fmt: skip

@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 from math import inf
 
 from stoker.config import SANDBOX_POOL
-from stoker.host.core.patience import Patience
-from stoker.ledger.directory import Member
+from stoker.host.core.failure_detector import FailureDetector
 from stoker.limits import SILENCE_S
+from stoker.membership import Member
 from stoker.policy.interface import Dispatcher
 from stoker.protocol.signals import Instance, Load
 from stoker.protocol.steps import Report
@@ -64,15 +64,15 @@ class Fleet:
         """By address."""
         self.pools: set[str] = set()
         self.slots: Counter[str] = Counter()
-        """Of all the instances in the directory, by pool."""
+        """Of all the instances in the membership, by pool."""
         self._policy = policy
-        self._patience = Patience(SILENCE_S)
+        self._patience = FailureDetector(SILENCE_S)
         self._newly_lost: set[str] = set()
         self._excused_s = -inf
         self._wanted_s: dict[str, float] = {}
         """When a call last found no sandbox with its version of the app."""
 
-    def on_directory(
+    def on_membership(
         self, members: Mapping[str, Member], draining: frozenset[str], now: float
     ) -> None:
         current = {m.address: m for m in members.values() if m.role == "instances"}

@@ -82,7 +82,7 @@ class HostCore:
             ev.Reported: lambda e: state.fleet.on_report(e.address, e.report, state.now),
             ev.Claimed: lambda e: dispatch.on_claimed(e.instance, e.keys, e.round),
             ev.RoundBegan: lambda _: dispatch.begin_round(),
-            ev.DirectoryChanged: self._on_directory,
+            ev.MembershipChanged: self._on_membership,
             ev.Directed: lambda e: state.policy.on_directive(e.directive, state.now),
             ev.TenantsPaused: self._on_paused,
             ev.Tick: self._on_tick,
@@ -238,8 +238,8 @@ class HostCore:
             piece = Provisional(tokens.key.partition("/")[2], tokens.offset, tokens.text)
             self._sessions.on_tokens(step.session, piece)
 
-    def _on_directory(self, event: ev.DirectoryChanged) -> None:
-        self.state.fleet.on_directory(event.members, event.draining, self.state.now)
+    def _on_membership(self, event: ev.MembershipChanged) -> None:
+        self.state.fleet.on_membership(event.members, event.draining, self.state.now)
         self._bindings.review_all()
 
     def _poll_policy(self) -> None:

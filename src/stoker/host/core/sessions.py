@@ -83,7 +83,7 @@ class Sessions:
         self, shard: ShardState, id: str, history: History, row: Row | None, tail: list[Record]
     ) -> None:
         session = self._admit(shard, id, history, row)
-        session.unfolded = tail
+        session.uncompacted = tail
         self._bindings.on_committed(session)
         self.wake(session, in_turn=True, heard=shard.backlog.take(id))
         if session.tree is None:
@@ -91,7 +91,7 @@ class Sessions:
         notify(self._outbox, session)
 
     def evict(self, session: Session) -> None:
-        assert session.row is not None and not session.unfolded and not session.unsettled
+        assert session.row is not None and not session.uncompacted and not session.unsettled
         self._state.counters["sessions_evicted"] += 1
         self.forget(session)
         session.shard.rows[session.id] = session.row
@@ -324,7 +324,7 @@ class Sessions:
     def on_committed(self, session: Session, record: Record, size: int) -> None:
         unrun = session.history.unrun
         entry = session.history.apply(record, size)
-        session.unfolded.append(record)
+        session.uncompacted.append(record)
         if type(record) is Rebound:
             self._bindings.on_committed(session)
             if session.finishing or session.parked:

@@ -160,7 +160,7 @@ class Session:
     """As `Salts` gives it."""
     opened: bool = True
     """False until `Opened` has committed."""
-    unfolded: list[Record] = field(default_factory=list)
+    uncompacted: list[Record] = field(default_factory=list)
     unsettled: int = 0
     """Records proposed, bindings aside, that have not committed."""
     unsettled_bytes: int = 0

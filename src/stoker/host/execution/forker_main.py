@@ -25,8 +25,8 @@ from stoker.host.execution import wire
 from stoker.host.execution.priority import give_way
 from stoker.host.execution.wire import Place
 from stoker.host.execution.worker import Apps, Worker
-from stoker.ledger.leash import die_with
 from stoker.observe import logs
+from stoker.system.parent_death import die_with
 from stoker.workflow.calls import Program
 from stoker.workflow.hiding import Covers
 from stoker.workflow.sources import Sources

@@ -24,7 +24,7 @@ from stoker.errors import StokerError
 from stoker.host.execution.process import LOOK_S, ForkerProcess, Job, Loss, WorkerProcess
 from stoker.host.execution.trust import Trust
 from stoker.host.execution.wire import Place
-from stoker.ledger.leash import leashed
+from stoker.system.parent_death import dying_with_parent
 from stoker.workflow.keeping import open_copies
 
 log = logging.getLogger(__name__)
@@ -87,7 +87,9 @@ class _Forker:
                 given = fds[0], spec.node, spec.apps, sys.path, self.code, fds[1], spec.hidden
                 settings = json.dumps(given)
                 command = [sys.executable, "-P", "-m", f"{__package__}.forker_main", settings]
-                process = subprocess.Popen(leashed(command), stdin=subprocess.DEVNULL, pass_fds=fds)
+                process = subprocess.Popen(
+                    dying_with_parent(command), stdin=subprocess.DEVNULL, pass_fds=fds
+                )
             self._running = ForkerProcess(process, ours)
             self.started.put_nowait(ForkerProcess(process, ours.dup()))
         return self._running

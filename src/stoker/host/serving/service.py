@@ -24,9 +24,9 @@ from stoker.host.runtime import Runtime
 from stoker.host.serving import naming
 from stoker.host.serving.door import Door
 from stoker.host.serving.views import Listing, status_of, timeline_of
+from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.shard import BARRIER, ENDINGS, Shard
-from stoker.host.shards.steward import Steward
 from stoker.host.shards.tombstones import uid_of
 from stoker.host.storage.history import is_same_message, message_digest
 from stoker.host.storage.records import ROOT, Opened, Row
@@ -69,13 +69,13 @@ class Service:
         self._ownership = ownership
         self._program_for = program_for
 
-    async def serve(self, steward: Steward, request: rq.SessionRequest) -> rq.Reply:
+    async def serve(self, manager: ShardManager, request: rq.SessionRequest) -> rq.Reply:
         try:
-            reply = await self._serve(steward, request)
+            reply = await self._serve(manager, request)
         except (ShardMoved, Stale, Unavailable):
             raise
         except StokerError:
-            await self._barrier(steward.shard, naming.key_of(steward.shard, request))
+            await self._barrier(manager.shard, naming.key_of(manager.shard, request))
             raise
         status = reply.status if isinstance(reply, rq.Events | rq.Timeline) else reply
         if isinstance(status, rq.SessionStatus):
@@ -103,16 +103,16 @@ class Service:
                 await asyncio.sleep(0)
         return rq.SessionList(listing.page, shards=covered)
 
-    async def _serve(self, steward: Steward, request: rq.SessionRequest) -> rq.Reply:
+    async def _serve(self, manager: ShardManager, request: rq.SessionRequest) -> rq.Reply:
         if isinstance(request, rq.Open):
-            return await self._open(steward, request)
+            return await self._open(manager, request)
         if isinstance(request, rq.ReadEvents):
-            return await self._poll(steward, request)
+            return await self._poll(manager, request)
         if isinstance(request, rq.Describe):
-            return await self._describe(steward, request)
+            return await self._describe(manager, request)
         if isinstance(request, rq.ReadGeneration):
-            return await self._generation(steward, request)
-        shard, session = steward.shard, await self._session(steward, request)
+            return await self._generation(manager, request)
+        shard, session = manager.shard, await self._session(manager, request)
         match request:
             case rq.Send():
                 await self._send(shard, session, request)
@@ -130,7 +130,7 @@ class Service:
         if isinstance(request, rq.ReadTimeline):
             return timeline_of(self._rt, session)
         if isinstance(request, rq.Close) and request.delete:
-            await self._delete(steward, session)
+            await self._delete(manager, session)
         return self._status(session)
 
     def _status(self, session: Session) -> rq.SessionStatus:
@@ -170,57 +170,57 @@ class Service:
 
     # Finding
 
-    async def _find(self, steward: Steward, id: str, load: bool) -> Session | Row | None:
-        shard = steward.shard
+    async def _find(self, manager: ShardManager, id: str, load: bool) -> Session | Row | None:
+        shard = manager.shard
         while id in shard.backlog:
             with shard.backlog.asked_for(id):
                 await self._await_news(shard, id, COMMIT_WAIT_S)
         while True:
             found: Session | Row | None = shard.rows.get(id) or shard.sessions.get(id)
             if load:
-                found = await steward.load(id)
+                found = await manager.load(id)
             _require_owned(shard)
             if not isinstance(found, Session) or found.opened:
                 return found
             await self._barrier(shard, id)
 
     async def _find_own(
-        self, steward: Steward, request: rq.SessionRequest, load: bool
+        self, manager: ShardManager, request: rq.SessionRequest, load: bool
     ) -> Session | Row | None:
         """The tenant's session of this id. It is under `_key_of` until the next await."""
         while True:
-            key = naming.key_of(steward.shard, request)
-            found = await self._find(steward, key, load=False)
+            key = naming.key_of(manager.shard, request)
+            found = await self._find(manager, key, load=False)
             if found is not None and request.tenant not in (None, found.tenant):
                 found = None
             elif isinstance(found, Row) and (load or not found.generation):
-                await self._find(steward, key, load=True)
+                await self._find(manager, key, load=True)
                 continue
             elif load and isinstance(found, Session):
                 found.touched_s = self._rt.now()
-            if key == naming.key_of(steward.shard, request):
+            if key == naming.key_of(manager.shard, request):
                 return found
 
     async def _look_up(
-        self, steward: Steward, request: rq.SessionRequest, load: bool
+        self, manager: ShardManager, request: rq.SessionRequest, load: bool
     ) -> Session | Row:
-        if (found := await self._find_own(steward, request, load)) is None:
+        if (found := await self._find_own(manager, request, load)) is None:
             raise NotFound(f"there is no session {request.session!r}")
-        naming.require_unambiguous(steward.shard, request)
+        naming.require_unambiguous(manager.shard, request)
         if not naming.is_meant(found, request):
             raise NotFound(f"session {request.session!r} was deleted, and another now has its id")
         return found
 
-    async def _session(self, steward: Steward, request: rq.SessionRequest) -> Session:
-        session = await self._look_up(steward, request, load=True)
+    async def _session(self, manager: ShardManager, request: rq.SessionRequest) -> Session:
+        session = await self._look_up(manager, request, load=True)
         assert isinstance(session, Session)
         return session
 
-    async def _generation(self, steward: Steward, request: rq.ReadGeneration) -> rq.Generation:
+    async def _generation(self, manager: ShardManager, request: rq.ReadGeneration) -> rq.Generation:
         """For an id with no known past it needs no proof, since `_open` checks it anyway."""
-        shard = steward.shard
+        shard = manager.shard
         try:
-            generation = naming.generation_in(await self._look_up(steward, request, load=False))
+            generation = naming.generation_in(await self._look_up(manager, request, load=False))
         except NotFound:
             if not request.opening:
                 raise
@@ -233,34 +233,34 @@ class Service:
 
     # Writing
 
-    async def _open(self, steward: Steward, request: rq.Open) -> rq.SessionStatus:
+    async def _open(self, manager: ShardManager, request: rq.Open) -> rq.SessionStatus:
         rt, tenant = self._rt, request.tenant or ""
         _check_size(request.args)
-        session, waited_s = await self._find_own(steward, request, load=True), 0.0
+        session, waited_s = await self._find_own(manager, request, load=True), 0.0
         while session is None:
-            key = naming.free_key(steward.shard, request)
+            key = naming.free_key(manager.shard, request)
             program = self._program_for(request.agent)
             if not waited_s:
                 await rt.executor.check_args(tenant, program.version, request.agent, request.args)
-                if session := await self._find_own(steward, request, load=True):
+                if session := await self._find_own(manager, request, load=True):
                     break  # A copy of this request got there first.
-                key = naming.free_key(steward.shard, request)
+                key = naming.free_key(manager.shard, request)
             moment_s = self._door.admit(request.session, tenant, request.ticket, waited_s)
             if moment_s:
                 await asyncio.sleep(moment_s)
                 waited_s += moment_s
-                session = await self._find_own(steward, request, load=True)
+                session = await self._find_own(manager, request, load=True)
                 continue
             uid = uid_of(key, request.generation)
             opened = Opened(
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall(),
                 request.private,
             )  # fmt: skip
-            rt.handle(events.Open(steward.shard.state, key, opened))
-            session = steward.shard.sessions[key]
+            rt.handle(events.Open(manager.shard.state, key, opened))
+            session = manager.shard.sessions[key]
         assert isinstance(session, Session)
         if not naming.is_meant(session, request):
-            naming.require_unused(steward.shard, request)
+            naming.require_unused(manager.shard, request)
         opened = session.history.opened
         if (opened.tenant, opened.agent) != (tenant, request.agent) or not _same(
             opened.args, request.args
@@ -270,8 +270,8 @@ class Service:
             raise Stale(f"another request has opened session {request.session!r} meanwhile")
         if request.stream:
             rt.handle(events.Listen(session))
-        await self._barrier(steward.shard, session.id)
-        await self._await_replay(steward.shard, session)
+        await self._barrier(manager.shard, session.id)
+        await self._await_replay(manager.shard, session)
         return self._status(session)
 
     async def _send(self, shard: Shard, session: Session, request: rq.Send) -> None:
@@ -310,10 +310,10 @@ class Service:
         if not self._rt.state.may_store(session, len(value)):
             raise Unavailable(self._rt.state.paused[session.tenant])
 
-    async def _delete(self, steward: Steward, session: Session) -> None:
-        shard, deadline_s = steward.shard, self._rt.now() + DELETE_WAIT_S
-        steward.delete(session)
-        while steward.is_deleting(session):
+    async def _delete(self, manager: ShardManager, session: Session) -> None:
+        shard, deadline_s = manager.shard, self._rt.now() + DELETE_WAIT_S
+        manager.delete(session)
+        while manager.is_deleting(session):
             if (left_s := deadline_s - self._rt.now()) <= 0:
                 raise Unavailable(f"session {session.name!r} is closed, and still being deleted")
             await self._await_news(shard, session.id, left_s)
@@ -329,22 +329,22 @@ class Service:
 
     # Reading
 
-    async def _describe(self, steward: Steward, request: rq.Describe) -> rq.SessionStatus:
+    async def _describe(self, manager: ShardManager, request: rq.Describe) -> rq.SessionStatus:
         poll = rq.ReadEvents(request.session, request.tenant, _NO_EVENTS, request.wait_s)
         poll.generation, poll.caller = request.generation, request.caller
-        return (await self._poll(steward, poll)).status
+        return (await self._poll(manager, poll)).status
 
-    async def _poll(self, steward: Steward, request: rq.ReadEvents) -> rq.Events:
+    async def _poll(self, manager: ShardManager, request: rq.ReadEvents) -> rq.Events:
         """A poll that waits is mostly ended by the commit that it needs, and so costs none."""
-        shard, id, now = steward.shard, naming.key_of(steward.shard, request), self._rt.now
+        shard, id, now = manager.shard, naming.key_of(manager.shard, request), self._rt.now
         deadline_s, fresh_seq = now() + request.wait_s, shard.log.unbuilt
         # Most working sessions have a poll, so one does not hurry a replay until its time is up.
         while id in shard.backlog and (left_s := deadline_s - now()) > 0:
             await self._await_news(shard, id, left_s)
         while True:
-            found = await self._look_up(steward, request, load=False)
+            found = await self._look_up(manager, request, load=False)
             if isinstance(found, Row) and (found.events > request.after or found.state in _OVER):
-                found = await self._session(steward, request)
+                found = await self._session(manager, request)
             id = naming.key_of(shard, request)
             if isinstance(found, Session) and found.waking and deadline_s < now() + STATUS_WAIT_S:
                 await self._await_replay(shard, found)

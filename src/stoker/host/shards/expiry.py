@@ -22,5 +22,5 @@ def seems_idle(row: Row, uptime_s: float, config: ClusterConfig) -> bool:
 
 def is_idle(session: Session, row: Row) -> bool:
     """Whether a session that seemed idle by its row is so, now that it is in memory."""
-    untouched = session.row is row and not session.unfolded and session.tree is None
+    untouched = session.row is row and not session.uncompacted and session.tree is None
     return untouched and session.state == "waiting" and not session.history.inbox

@@ -11,7 +11,7 @@ from math import inf
 from msgspec import Struct
 
 from stoker.context import NodeContext
-from stoker.host.core.patience import Patience, Strain
+from stoker.host.core.failure_detector import FailureDetector, Strain
 from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
 from stoker.protocol import stored
@@ -35,7 +35,7 @@ class Adoption(Struct, array_like=True, frozen=True, order=True):
     replaced: tuple[str, ...] = ()
 
 
-class Beat(Struct, array_like=True):
+class Heartbeat(Struct, array_like=True):
     incarnation: str
     address: str
     count: int
@@ -59,7 +59,7 @@ class Beat(Struct, array_like=True):
 
 @dataclass(slots=True)
 class Watch:
-    beat: Beat
+    beat: Heartbeat
     fit_s: float
     """When it was last seen alive and fit, or else first seen, unless it was draining then."""
     silent_s: float = 0.0
@@ -68,16 +68,16 @@ class Watch:
     """It has been seen to beat. Until then it may be a host that was removed long ago."""
 
 
-class Heartbeat:
+class HeartbeatMonitor:
     def __init__(self, ctx: NodeContext, ledger: Ledger) -> None:
-        self.hosts: dict[str, Beat] = {}
+        self.hosts: dict[str, Heartbeat] = {}
         """The live hosts, by incarnation."""
         self.watches: dict[str, Watch] = {}
         """Of every host that has ever beaten here, by name."""
         self.count = 0
         """How many of its own beats are known to have landed."""
         self.full = False
-        self.patience = Patience(SUSPECT_S)
+        self.patience = FailureDetector(SUSPECT_S)
         self._ctx = ctx
         self._ledger = ledger
         self._key = _BEATS + ctx.node.name.encode()
@@ -111,9 +111,9 @@ class Heartbeat:
     async def last_adoption(self) -> Adoption:
         """Of this node's earlier process, whose beat the first of this one replaces."""
         (found,) = (await self._ledger.txn([], [], [Range.key(self._key)])).reads
-        return stored.decode(found[0][1], Beat).adopted if found else Adoption()
+        return stored.decode(found[0][1], Heartbeat).adopted if found else Adoption()
 
-    async def beat(self, beat: Beat, reads: list[Range]) -> list[Items]:
+    async def beat(self, beat: Heartbeat, reads: list[Range]) -> list[Items]:
         """Write the beat, and read the other hosts' with `reads`. Raises `LedgerUnavailable`."""
         asked_s, cpu_s = self._now(), self._ctx.cpu_s()
         gap_s = asked_s - self._beaten[0]
@@ -147,7 +147,7 @@ class Heartbeat:
         self.hosts = {}
         for key, value in beats:
             name = key[len(_BEATS) :].decode()
-            beat, watch = stored.decode(value, Beat), self.watches.get(name)
+            beat, watch = stored.decode(value, Heartbeat), self.watches.get(name)
             if watch is None or watch.beat.incarnation != beat.incarnation:
                 watch = self.watches[name] = Watch(beat, -inf if beat.draining else now)
             elif watch.beat.count != beat.count:
@@ -162,12 +162,12 @@ class Heartbeat:
                 self.hosts[beat.incarnation] = beat
                 watch.fit_s = now if beat.fit else watch.fit_s
 
-    def _may_be_starved(self, beat: Beat) -> bool:
+    def _may_be_starved(self, beat: Heartbeat) -> bool:
         """A replay can starve a host with no warning, and so can what slows two others."""
         strained = sum(w.beat.strained and not w.dead for w in self.watches.values())
         return beat.strained or beat.recovering or strained > 1
 
-    def _limit_s(self, beat: Beat, now: float) -> float:
+    def _limit_s(self, beat: Heartbeat, now: float) -> float:
         """How long a host may be silent. One that was prompt until then is absent, not slow."""
         if self._may_be_starved(beat) and not self._ctx.endpoint.refused(beat.address):
             return self.patience.limit_s(now)

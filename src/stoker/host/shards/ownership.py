@@ -14,7 +14,14 @@ from typing import Protocol
 from stoker.context import NodeContext
 from stoker.host.shards import adoption, placement
 from stoker.host.shards.clocks import ClusterClock, Reading
-from stoker.host.shards.heartbeat import BEAT_S, FULL, SUSPECT_S, Adoption, Beat, Heartbeat
+from stoker.host.shards.heartbeat import (
+    BEAT_S,
+    FULL,
+    SUSPECT_S,
+    Adoption,
+    Heartbeat,
+    HeartbeatMonitor,
+)
 from stoker.host.storage.records import HEADS, Head, head_key
 from stoker.ledger.clocks import CLOCKS, read_clocks
 from stoker.ledger.interface import Guard, Items, LedgerUnavailable, Put, Range, ledger_of
@@ -53,8 +60,8 @@ class Ownership:
         on_moved: Callable[[int], None],
         versions: tuple[str, ...],
     ) -> None:
-        self.heartbeats = [Heartbeat(ctx, ledger) for ledger in ctx.ledgers]
-        self.hosts: dict[str, Beat] = {}
+        self.heartbeats = [HeartbeatMonitor(ctx, ledger) for ledger in ctx.ledgers]
+        self.hosts: dict[str, Heartbeat] = {}
         """The hosts that are alive in some ledger that this one reaches, by incarnation."""
         self.cut_off = False
         """Most of them are out of this one's reach, so their clients cannot get at its shards."""
@@ -81,7 +88,7 @@ class Ownership:
         """The cluster's time of day: this host's, unless other clocks outvote it."""
         return self._clock.time(self._now(), self._ctx.wall())
 
-    def heartbeat_of(self, shard: int) -> Heartbeat:
+    def heartbeat_of(self, shard: int) -> HeartbeatMonitor:
         return ledger_of(self.heartbeats, shard)
 
     def confirms(self, shard: int) -> bool:
@@ -111,7 +118,7 @@ class Ownership:
         for poked in self._pokes.values():
             poked.set()
 
-    async def run(self, heartbeat: Heartbeat) -> None:
+    async def run(self, heartbeat: HeartbeatMonitor) -> None:
         """Tend the shards of one ledger."""
         poked = self._pokes[heartbeat]
         while True:
@@ -127,10 +134,10 @@ class Ownership:
                 async with asyncio.timeout(BEAT_S):
                     await poked.wait()
 
-    def _reached(self) -> list[Heartbeat]:
+    def _reached(self) -> list[HeartbeatMonitor]:
         return [heartbeat for heartbeat in self.heartbeats if heartbeat.confirmed]
 
-    async def _beat(self, heartbeat: Heartbeat) -> None:
+    async def _beat(self, heartbeat: HeartbeatMonitor) -> None:
         if not heartbeat.count:
             earlier = await heartbeat.last_adoption()
             self._adopted = max(self._adopted, earlier)
@@ -151,7 +158,7 @@ class Ownership:
         if reached[:1] == [heartbeat]:
             self._observe_clocks(heartbeat, clocks, asked_s)
 
-    def _describe(self, heartbeat: Heartbeat) -> Beat:
+    def _describe(self, heartbeat: HeartbeatMonitor) -> Heartbeat:
         ctx, able = self._ctx, not self._holder.draining()
         reach = self._holder.reach() if able else {}
         behind = any(self._is_better(other, reach) for other in self.hosts.values())
@@ -159,13 +166,15 @@ class Ownership:
         trusted = self._clock.settled or not heartbeat.count
         fit = able and trusted and self.prepared() and beats < BEATS_BEHIND_MAX
         proven = self._holder.proven_reach(self._now()) if able else {}
-        beat = Beat(ctx.incarnation, ctx.endpoint.address, heartbeat.count, fit, self._home, proven)
+        beat = Heartbeat(
+            ctx.incarnation, ctx.endpoint.address, heartbeat.count, fit, self._home, proven
+        )
         beat.cut_off, beat.recovering = self.cut_off, self._holder.recovering()
         beat.wall, beat.shift_s, beat.draining = ctx.wall(), self._clock.shift_s, not able
         beat.versions, beat.adopted = self._versions, self._adopted
         return beat
 
-    def _is_fit(self, beat: Beat) -> bool:
+    def _is_fit(self, beat: Heartbeat) -> bool:
         """A host that misses a ledger which this one reaches could not take that one's shards."""
         return beat.fit and all(beat.incarnation in each.hosts for each in self._reached())
 
@@ -175,7 +184,7 @@ class Ownership:
         else:
             self._ctx.warnings.pop(topic, None)
 
-    def _observe_clocks(self, heartbeat: Heartbeat, members: Items, asked_s: float) -> None:
+    def _observe_clocks(self, heartbeat: HeartbeatMonitor, members: Items, asked_s: float) -> None:
         readings = {name: Reading(wall, False) for name, wall in read_clocks(members).items()}
         for name, watch in heartbeat.watches.items():
             if not watch.dead and (beat := watch.beat).incarnation != self._ctx.incarnation:
@@ -183,7 +192,7 @@ class Ownership:
         self._clock.observe(readings, asked_s, self._now(), self._ctx.wall())
         self._warn("clocks", self._clock.warning)
 
-    def _is_better(self, other: Beat, reach: dict[str, int]) -> bool:
+    def _is_better(self, other: Heartbeat, reach: dict[str, int]) -> bool:
         """Reaching instances comes first: without them a session makes no progress at all."""
         if placement.outreached(reach, other.reach):
             return True
@@ -202,7 +211,7 @@ class Ownership:
             self._moved_s = self._now()
             self._on_moved(shard)
 
-    async def _move_shards(self, heartbeat: Heartbeat) -> None:
+    async def _move_shards(self, heartbeat: HeartbeatMonitor) -> None:
         """The plan is for all shards, and each ledger's heartbeat carries out its own part."""
         me, held = self._ctx.incarnation, self._holder.held()
         # A head that names us but that we do not hold is a takeover whose answer was lost.
@@ -227,7 +236,7 @@ class Ownership:
         await asyncio.gather(*(self._take(s) for s in wanted if self.heartbeat_of(s) is heartbeat))
 
     def _working_allowed(
-        self, heartbeat: Heartbeat, owners: list[str], hosts: dict[str, placement.Candidate]
+        self, heartbeat: HeartbeatMonitor, owners: list[str], hosts: dict[str, placement.Candidate]
     ) -> int:
         """How many working shards this host may give up now."""
         me, now = self._ctx.incarnation, self._now()

@@ -10,9 +10,9 @@ from stoker.host.core.backlog import Stored
 from stoker.host.core.events import Recovered, ShardRead
 from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
+from stoker.host.shards.compaction import Compactor
 from stoker.host.shards.shard import ENDINGS, Shard
 from stoker.host.storage import chunks
-from stoker.host.storage.folding import Folder
 from stoker.host.storage.history import History, weight
 from stoker.host.storage.records import (
     Finished,
@@ -55,7 +55,7 @@ class Recovery:
         self._turns = turns
         self._waking: list[Session] = []
 
-    async def read(self, folder: Folder) -> None:
+    async def read(self, compactor: Compactor) -> None:
         """Fill the backlog. From then on, the sessions that are not in it are served."""
         shard, prefix = self._shard, row_prefix(self._shard.number)
         # The head has moved, so nothing that an earlier owner sent can change what is read.
@@ -64,8 +64,8 @@ class Recovery:
         )
         shard.tombstones.inherit(tombstones, self._rt.now())
         contents = _Contents()
-        await self._in_slices(contents.sort(len(prefix), found, log, folder.usage))
-        folder.inherit(log, contents.weights)
+        await self._in_slices(contents.sort(len(prefix), found, log, compactor.usage))
+        compactor.inherit(log, contents.weights)
         self._rt.handle(ShardRead(shard.state, contents.idle, contents.active, contents.live))
         shard.interrupt_polls()
 
@@ -135,8 +135,8 @@ class Recovery:
 
 def _rebuild(shard: int, id: str, found: Stored) -> Sliced[History]:
     row = found.row
-    folded = (yield from chunks.unpacking(shard, id, row, found.chunks or [])) if row else None
-    return (yield from chunks.applying(found.tail, folded))
+    compacted = (yield from chunks.unpacking(shard, id, row, found.chunks or [])) if row else None
+    return (yield from chunks.applying(found.tail, compacted))
 
 
 class _Contents:

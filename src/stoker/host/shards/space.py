@@ -12,7 +12,7 @@ from functools import partial
 from math import inf
 
 from stoker.context import NodeContext
-from stoker.host.storage.log import Chore
+from stoker.host.storage.log import BackgroundWrite
 from stoker.host.storage.quotas import LedgerUsage, Quotas
 from stoker.host.storage.records import USAGES, usage_key
 from stoker.host.storage.usage import Usage, UsageMeter
@@ -81,7 +81,9 @@ class SpaceMonitor:
         if not busy:
             value = stored.encode(meter.read())
             put = Put(usage_key(meter.log.shard), value)
-            meter.log.add_chore(Chore([put], len(value), partial(self._on_stored, meter)))
+            meter.log.add_background_write(
+                BackgroundWrite([put], len(value), partial(self._on_stored, meter))
+            )
 
     def review_growth(self) -> None:
         """Judge a value before the next is taken, since many can come in one turn of the loop."""

@@ -6,7 +6,7 @@ from itertools import count
 from stoker.errors import Unavailable
 from stoker.host.storage import log, packing, slicing
 from stoker.host.storage.history import RECORD_BYTES, History
-from stoker.host.storage.log import Chore
+from stoker.host.storage.log import BackgroundWrite
 from stoker.host.storage.records import (
     Item,
     Opened,
@@ -27,14 +27,14 @@ APPLY_RECORDS = 1000
 
 def pack(
     shard: int, session: str, seq: int, value: History | list[Record]
-) -> Iterator[tuple[int, list[Chore]]]:
-    """The size of each slice of the work, and a chore for each part of the chunk that it ends.
-    Parts count only once a row names them. A history is stored as it is at this call."""
+) -> Iterator[tuple[int, list[BackgroundWrite]]]:
+    """The size of each slice of the work, and a background write for each part of the chunk that it
+    ends. Parts count only once a row names them. A history is stored as it is at this call."""
     numbers = count()
 
-    def put(part: bytes) -> Chore:
+    def put(part: bytes) -> BackgroundWrite:
         key = chunk_key(shard, session, seq, next(numbers))
-        return Chore([Put(key, stored.encode(part))], len(part))
+        return BackgroundWrite([Put(key, stored.encode(part))], len(part))
 
     work = packing.compressing(slicing.encode(value), log.PIECE_BYTES)
     return ((size, [*map(put, parts)]) for size, parts in work)
@@ -62,7 +62,7 @@ def unpacking(shard: int, session: str, row: Row, found: Items) -> Sliced[Histor
     def expanding(seq: int, parts: int) -> Sliced[bytearray]:
         keys = [chunk_key(shard, session, seq, number) for number in range(parts)]
         if not all(key in values for key in keys):
-            raise Unavailable(f"session {session} has been folded by a newer owner")
+            raise Unavailable(f"session {session} has been compacted by a newer owner")
         return packing.expanding(stored.decode(values[key], bytes) for key in keys)
 
     history = yield from slicing.decoding_history((yield from expanding(*row.chunks[0])))

@@ -17,7 +17,7 @@ from stoker.ledger.interface import (
     Range,
     Write,
 )
-from stoker.net.beat import Beat
+from stoker.net.commit_tick import CommitTick
 
 RETRY_S = 0.02
 TIMER_S = 0.001
@@ -30,15 +30,15 @@ class Committer:
         self,
         ledger: Ledger,
         counters: Counter[str],
-        beat: Beat,
+        tick: CommitTick,
         pause_s: Callable[[], float],
         after_commit: Callable[[], None],
     ) -> None:
-        """`pause_s` gives the time until the next beat, or 0 if commits are not to wait for it."""
+        """`pause_s` gives the time until the next tick, or 0 if commits are not to wait for it."""
         self.latencies_s: deque[float] = deque(maxlen=1000)
         self._ledger = ledger
         self._counters = counters
-        self._beat = beat
+        self._tick = tick
         self._pause_s = pause_s
         self._after_commit = after_commit
         self._waiting: dict[ShardLog, None] = {}
@@ -49,14 +49,14 @@ class Committer:
         self._due: asyncio.Future[None] = self._loop.create_future()
         self._idle = False
         """`run` waits for `_due`, and no timer is set for that."""
-        self._next_beat_s = 0.0
-        """The beat after the one that the next commit belongs to."""
+        self._next_tick_s = 0.0
+        """The tick after the one that the next commit belongs to."""
 
     def wake(self, log: ShardLog) -> None:
         self._waiting[log] = None
         if self._idle:
             self._idle = False
-            if not self._await_beat(behind=False):
+            if not self._await_tick(behind=False):
                 self._ring()
 
     async def run(self) -> None:
@@ -66,7 +66,7 @@ class Committer:
             self._due, self._idle = loop.create_future(), resting or not (behind or self._waiting)
             if resting:
                 loop.call_later(max(self._pacing.rested_s - loop.time(), TIMER_S), self._ring)
-            if self._idle or self._await_beat(behind):
+            if self._idle or self._await_tick(behind):
                 await self._due
             else:
                 await asyncio.sleep(0)  # What the last commit has set going comes first.
@@ -83,7 +83,7 @@ class Committer:
                 if log.pending:
                     self._waiting[log] = None
             self._after_commit()
-            behind = behind or loop.time() > self._next_beat_s
+            behind = behind or loop.time() > self._next_tick_s
 
     def _pace(self, batch: list[tuple[ShardLog, Commit]], began_s: float) -> None:
         heavy = [
@@ -96,13 +96,13 @@ class Committer:
         size = sum(commit.size for _, commit in batch)
         self._pacing.on_commit(heavy, sessions, size, began_s, self._loop.time())
 
-    def _await_beat(self, behind: bool) -> bool:
-        """Set a timer for the next beat, unless the commit must not wait for it."""
+    def _await_tick(self, behind: bool) -> bool:
+        """Set a timer for the next tick, unless the commit must not wait for it."""
         pause_s = self._pause_s()
-        self._next_beat_s = self._loop.time() + pause_s
+        self._next_tick_s = self._loop.time() + pause_s
         if behind or not pause_s or any(map(_URGENT, self._waiting)):
             return False
-        self._next_beat_s += self._beat.period_s
+        self._next_tick_s += self._tick.period_s
         self._loop.call_later(pause_s, self._ring, context=self._context)
         return True
 

@@ -31,7 +31,8 @@ from stoker.protocol.outputs import ENVELOPE_OPENING
 RECORD_BYTES = 96
 """What a record is taken to weigh besides its values."""
 LONG_JOURNAL = 50_000
-"""Emptying more entries would hold the event loop, so their memory waits for the next fold."""
+"""Emptying more entries would hold the event loop, so their memory waits for the next
+compaction."""
 _REFORMAT_BYTES_MAX = 64_000
 _decode_exactly = msgspec.json.Decoder(float_hook=Decimal).decode
 _encode_sorted = msgspec.json.Encoder(order="sorted", decimal_format="number").encode

@@ -22,15 +22,15 @@ PIECE_BYTES = 200_000
 BULK_BYTES = 200_000
 """A transaction's room for more than each shard's `LIGHT_BYTES`. It is small because every step of
 every host waits behind a large transaction."""
-CHORE_BYTES = 64_000
-"""The most that small chores add to one commit."""
+BACKGROUND_WRITE_BYTES = 64_000
+"""The most that small background writes add to one commit."""
 SHARD_OPS_MAX = 24
 KEY_BYTES = 120
 """About what a ledger needs for a key, besides its value."""
 
 
-class Chore(NamedTuple):
-    """Writes that land together, after every chore before them."""
+class BackgroundWrite(NamedTuple):
+    """Writes that land together, after every background write before them."""
 
     writes: list[Write]
     size: int
@@ -99,7 +99,7 @@ class ShardLog:
         self.uptime_s = head.uptime_s
         """To be stored with the head when that is next written."""
         self.grown_bytes = 0
-        """The weight of the records applied since the last fold."""
+        """The weight of the records applied since the last compaction."""
         self.written: defaultdict[str, float] = defaultdict(float)
         """The bytes that each session has added to the log, until someone takes the count."""
         self.bytes_until_notice = inf
@@ -111,7 +111,7 @@ class ShardLog:
         self.queues = RecordQueues(PIECE_BYTES)
         self._wake = wake
         self._head_guard = Guard(head_key(shard), stored.encode(head))
-        self._chores: deque[Chore] = deque()
+        self._background_writes: deque[BackgroundWrite] = deque()
         self._large: _LargeRecord | None = None
         self._turn = self._purges = 0
         self._leaving = False
@@ -119,12 +119,12 @@ class ShardLog:
 
     @property
     def pending(self) -> bool:
-        work = self._commit or not self.queues.empty or self._chores or self._leaving
+        work = self._commit or not self.queues.empty or self._background_writes or self._leaving
         return not self.gone and bool(work)
 
     @property
     def backlogged(self) -> bool:
-        return not self.gone and bool(self._chores or self.queues.backlog)
+        return not self.gone and bool(self._background_writes or self.queues.backlog)
 
     @property
     def needs_room(self) -> bool:
@@ -168,14 +168,14 @@ class ShardLog:
         self.queues.add_barrier(session, done)
         self._wake(self)
 
-    def add_chore(self, chore: Chore) -> None:
-        self._chores.append(chore)
+    def add_background_write(self, background_write: BackgroundWrite) -> None:
+        self._background_writes.append(background_write)
         self._wake(self)
 
     def leave(self, done: Callable[[], None]) -> None:
         """Commit the records that wait, and no later ones. Then let the shard go."""
         self._leaving = True
-        self._chores.clear()
+        self._background_writes.clear()
         self.barrier(done)
 
     def next_commit(self, room: int = BULK_BYTES) -> Commit:
@@ -207,16 +207,17 @@ class ShardLog:
     def lost(self) -> None:
         if not self.gone:
             self.gone = True
-            self._chores.clear()
+            self._background_writes.clear()
             self.on_lost()
 
     def _build(self, room: int) -> Commit:
-        """Chores, batches and large records take turns to have the first claim on the room."""
+        """Background writes, batches and large records take turns to have the first claim on the
+        room."""
         self._turn += room > 0
-        chores, queues = self._chores, self.queues
-        chores_first = bool(chores) and self._turn % 3 == 0
+        background_writes, queues = self._background_writes, self.queues
+        background_writes_first = bool(background_writes) and self._turn % 3 == 0
         large_first = self._large is not None and self._turn % 3 == 1
-        batch = queues.take(0 if chores_first or large_first or room < 0 else room)
+        batch = queues.take(0 if background_writes_first or large_first or room < 0 else room)
         guard, bulk = self._head_guard, max(batch.cost - LIGHT_BYTES, 0)
         commit = Commit([guard], self.applied, self.head, guard, [], 0, bulk, batch, [])
         for record in batch.bindings:
@@ -225,9 +226,9 @@ class ShardLog:
             self._add_piece(commit, Piece(True, True, packing.pack(batch.items)))
             ratio = (commit.size + KEY_BYTES) / sum(batch.weights)
             commit.sizes = [each * ratio for each in batch.weights]
-        if queues.backlog and bulk < room and not chores_first:
+        if queues.backlog and bulk < room and not background_writes_first:
             self._add_large_piece(commit)
-        if commit.seq > self.applied and not chores and not self._leaving:
+        if commit.seq > self.applied and not background_writes and not self._leaving:
             commit.guards.append(Guard(commit.writes[-1][0], None))
         else:
             self._add_head(commit, room)
@@ -256,8 +257,10 @@ class ShardLog:
         self._add_piece(commit, Piece(seq == large.first_seq, large.pieces.ended, data))
 
     def _add_head(self, commit: Commit, room: int) -> None:
-        """With the chores that fit."""
-        size = self._take_chores(commit.writes, commit.batch.callbacks, commit.bulk < room)
+        """With the background writes that fit."""
+        size = self._take_background_writes(
+            commit.writes, commit.batch.callbacks, commit.bulk < room
+        )
         commit.size += size
         commit.bulk += size
         commit.seq = max(commit.seq, self.applied + 1)
@@ -267,20 +270,22 @@ class ShardLog:
         commit.head_guard = Guard(key, value)
         commit.writes.append(Put(key, value))
 
-    def _take_chores(
+    def _take_background_writes(
         self, writes: list[Write], callbacks: list[Callable[[], None]], has_room: bool
     ) -> int:
         size = 0
-        while self._chores:
-            chore = self._chores[0]
-            fits = size + chore.size <= (CHORE_BYTES if has_room else LIGHT_BYTES)
+        while self._background_writes:
+            background_write = self._background_writes[0]
+            fits = size + background_write.size <= (
+                BACKGROUND_WRITE_BYTES if has_room else LIGHT_BYTES
+            )
             if not (fits or (has_room and not size)):
                 break
-            if len(writes) + len(chore.writes) >= SHARD_OPS_MAX:
+            if len(writes) + len(background_write.writes) >= SHARD_OPS_MAX:
                 break
-            self._chores.popleft()
-            writes += chore.writes
-            size += chore.size
-            if chore.done:
-                callbacks.append(chore.done)
+            self._background_writes.popleft()
+            writes += background_write.writes
+            size += background_write.size
+            if background_write.done:
+                callbacks.append(background_write.done)
         return size

@@ -15,7 +15,7 @@ LARGE_RECORD_BYTES = 32_000
 FREE_BYTES, FREE_BYTES_PER_S = MIB, MIB
 """What heavy sessions may write with no rests: at once, and over time."""
 DEBT_BYTES_MAX = 32 * MIB
-"""So the rests outlast a long flood by half a minute, in which its sessions are folded."""
+"""So the rests outlast a long flood by half a minute, in which its sessions are compacted."""
 BULKY_BYTES = 100_000
 REST, REST_MAX_S = 3, 0.05
 """A commit of `BULKY_BYTES` is followed by a rest of this many times its length."""

@@ -33,8 +33,8 @@ class UsageMeter:
         self.log = log
         self._tenant_of = tenant_of
         self._chunks: Counter[str] = Counter()
-        self._folded: Counter[str] = Counter()
-        """The change to the chunks in a fold that has yet to trim the log."""
+        self._compacted: Counter[str] = Counter()
+        """The change to the chunks in a compaction that has yet to trim the log."""
         self._sealed: Counter[str] = Counter()
         self._unsealed: Counter[str] = Counter()
 
@@ -63,12 +63,15 @@ class UsageMeter:
         return added
 
     def replace_row(self, old: Row | None, new: Row) -> None:
-        """This counts from the end of the fold, since the log is charged for its copy till then."""
-        self._folded[new.tenant] += packed_bytes(new) - (packed_bytes(old) if old else -ROW_BYTES)
+        """This counts from the end of the compaction, since the log is charged for its copy till
+        then."""
+        self._compacted[new.tenant] += packed_bytes(new) - (
+            packed_bytes(old) if old else -ROW_BYTES
+        )
 
-    def end_fold(self, trimmed: list[Counter[str]]) -> None:
-        self._chunks.update(self._folded)
-        self._folded.clear()
+    def end_compact(self, trimmed: list[Counter[str]]) -> None:
+        self._chunks.update(self._compacted)
+        self._compacted.clear()
         for sealed in trimmed:
             self._sealed -= sealed
 

@@ -18,10 +18,10 @@ from msgspec.structs import replace
 
 from stoker.errors import ConfigError
 from stoker.ledger.binary import Version
-from stoker.ledger.durable import durable_file
 from stoker.ledger.supervisor.admission import RESCUE, Log, Start
 from stoker.ledger.supervisor.wal import digest, read_log, segments
 from stoker.protocol import stored
+from stoker.system.durable import durable_file
 
 OVERRIDE_S = 600
 _PEER_URL = re.compile(rb'"peerURLs":\["(https?://[\w.:\[\]-]+)"')

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.ledger.supervisor import reports
-from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.raft_membership import RaftMembership
 from stoker.ledger.wire import etcd_pb2 as pb
 
 log = logging.getLogger(__name__)
@@ -35,7 +35,7 @@ class Leadership:
     off, and makes every commit late."""
 
     def __init__(
-        self, ledger: LedgerConfig, name: str, tls: TlsConfig | None, membership: Membership
+        self, ledger: LedgerConfig, name: str, tls: TlsConfig | None, membership: RaftMembership
     ) -> None:
         self._ledger = ledger
         self._name = name

@@ -30,8 +30,8 @@ from stoker.ledger.supervisor.admission import (
 )
 from stoker.ledger.supervisor.folder import Folder
 from stoker.ledger.supervisor.member import check_ports, coarsen_timers, etcd_command, url
-from stoker.ledger.supervisor.membership import Membership
-from stoker.ledger.supervisor.tending import POLL_S, UPKEEP_S, Run, Setting
+from stoker.ledger.supervisor.raft_membership import RaftMembership
+from stoker.ledger.supervisor.tending import MAINTENANCE_S, POLL_S, Run, Setting
 from stoker.ledger.supervisor.wal import commit_whole_log
 from stoker.ledger.supervisor.witnesses import Witnesses
 from stoker.net.tls import server_context
@@ -113,11 +113,11 @@ class Supervisor:
         while True:
             await self._outlast_earlier_etcd()
             await asyncio.to_thread(self._folder.clear_leftovers)
-            membership = Membership(self._ledger, self._member, self._tls)
+            membership = RaftMembership(self._ledger, self._member, self._tls)
             async with contextlib.aclosing(membership):
                 served = await self._run_etcd(*await self._admitted(membership), membership)
             await self._read_disk()
-            await asyncio.sleep(POLL_S if served else UPKEEP_S)
+            await asyncio.sleep(POLL_S if served else MAINTENANCE_S)
 
     def _vet_etcd(self) -> Version:
         """An etcd that fails to start costs the member its disk, so rule the program out first."""
@@ -192,7 +192,7 @@ class Supervisor:
                 return ""
         return f"{self._folder.path} has under {FREE_BYTES_MIN >> 20} MiB free"
 
-    async def _admitted(self, membership: Membership) -> tuple[Version, list[str]]:
+    async def _admitted(self, membership: RaftMembership) -> tuple[Version, list[str]]:
         """Wait until it is safe to start, and return etcd's version and command."""
         clock = asyncio.get_running_loop().time
         complained_at = clock()
@@ -210,7 +210,7 @@ class Supervisor:
                 complained_at = clock()
             await asyncio.sleep(POLL_S)
 
-    async def _decide(self, membership: Membership) -> Start | Wait:
+    async def _decide(self, membership: RaftMembership) -> Start | Wait:
         if self._proof and await self._may_carry_on():
             self._proof = ""
             return Start.RESUME
@@ -256,7 +256,7 @@ class Supervisor:
             await self._witnesses.tell(self._proof)
         self._proof, self._vouching = "", False
 
-    async def _decide_without_majority(self, membership: Membership) -> Start | Wait:
+    async def _decide_without_majority(self, membership: RaftMembership) -> Start | Wait:
         name, strangers = self._member.name, list[LedgerMember]()
         gathered = await self._gather(strangers.append)
         if rescued := ", ".join(rescuers(self._log, gathered)):
@@ -300,7 +300,7 @@ class Supervisor:
         return verdict
 
     async def _has_partner(
-        self, membership: Membership, gathered: Mapping[str, Report | None]
+        self, membership: RaftMembership, gathered: Mapping[str, Report | None]
     ) -> bool:
         """Whether it may resume as one of only two voters, as after a rescue or a replacement."""
         for name, report in gathered.items():
@@ -332,7 +332,7 @@ class Supervisor:
             raise ConfigError(cause)
         return Wait(cause)  # It may be the other member's file that is wrong.
 
-    async def _prepare(self, start: Start, membership: Membership) -> tuple[Version, list[str]]:
+    async def _prepare(self, start: Start, membership: RaftMembership) -> tuple[Version, list[str]]:
         version, peers = self._vet_etcd(), None
         settings = self._ledger, self._member, self._folder.data, self._tls, self._shards
         command = partial(etcd_command, version, *settings)
@@ -354,7 +354,9 @@ class Supervisor:
         log.info("starting etcd", extra={"how": start.name.lower()})
         return version, command(peers) + (["--force-new-cluster"] if start is Start.ALONE else [])
 
-    async def _run_etcd(self, version: Version, command: list[str], membership: Membership) -> bool:
+    async def _run_etcd(
+        self, version: Version, command: list[str], membership: RaftMembership
+    ) -> bool:
         """Returns whether it ever answered."""
         self._run = run = Run(self._setting, membership, self._log, self._patience_s)
         run.proven, self._vouching = self._vouching, False

@@ -12,25 +12,25 @@ from stoker.ledger.clocks import keep_telling_time
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.history import mark_term
 from stoker.ledger.interface import LedgerUnavailable
-from stoker.ledger.leash import leashed
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Log, Report, Wait, starters
 from stoker.ledger.supervisor.comparison import Verdict, examine
 from stoker.ledger.supervisor.folder import Folder, OpenLog
 from stoker.ledger.supervisor.leadership import Leadership
 from stoker.ledger.supervisor.links import Links
+from stoker.ledger.supervisor.maintenance import Maintenance
 from stoker.ledger.supervisor.member import etcd_environment, url
-from stoker.ledger.supervisor.membership import Membership
-from stoker.ledger.supervisor.shredder import Shredder
+from stoker.ledger.supervisor.raft_membership import RaftMembership
 from stoker.ledger.supervisor.sockets import Sockets
 from stoker.ledger.supervisor.tail import Tail
-from stoker.ledger.supervisor.upkeep import Upkeep
+from stoker.ledger.supervisor.wal_reclaimer import WalReclaimer
 from stoker.ledger.wire import etcd_pb2 as pb
+from stoker.system.parent_death import dying_with_parent
 
 log = logging.getLogger(__name__)
 
 POLL_S = 0.1
-UPKEEP_S = 1.0
+MAINTENANCE_S = 1.0
 _STOP_GRACE_S = 1.5
 _CHECK_EVERY_S = 600.0
 _OPENING_S = 4.0
@@ -48,7 +48,7 @@ class Setting(NamedTuple):
 
 class Run:
     def __init__(
-        self, setting: Setting, membership: Membership, disk: Log | None, patience_s: float
+        self, setting: Setting, membership: RaftMembership, disk: Log | None, patience_s: float
     ) -> None:
         self._ledger, self._member, self._folder, self._tls = setting
         self._membership = membership
@@ -99,20 +99,22 @@ class Run:
 
     async def until_exit(self, version: Version, command: list[str]) -> int:
         """Returns etcd's exit code. If cancelled, it stops etcd first."""
-        etcd = await asyncio.create_subprocess_exec(*leashed(command), env=etcd_environment())
+        etcd = await asyncio.create_subprocess_exec(
+            *dying_with_parent(command), env=etcd_environment()
+        )
         ledger, data = self._membership.ledger, self._folder.data
-        upkeep = Upkeep(self._ledger, ledger, self._membership.own, data)
+        maintenance = Maintenance(self._ledger, ledger, self._membership.own, data)
         chores = [
             self._await_exit(etcd),
-            self._tend(version, upkeep),
+            self._tend(version, maintenance),
             self._keep_checking(),
             self._keep_abreast(),
             self._time_commits(),
             self._watch_links(),
             self._watch(),
             self._follow_log_once_voting(etcd),
-            self._shred(),
-            upkeep.keep_compacting(),
+            self._reclaim_wal(),
+            maintenance.keep_compacting(),
             keep_telling_time(ledger, self._member.name),
         ]
         if version.series >= (3, 5):
@@ -167,7 +169,7 @@ class Run:
         self.stopped = True
         self._over.set()
 
-    async def _tend(self, version: Version, upkeep: Upkeep) -> None:
+    async def _tend(self, version: Version, maintenance: Maintenance) -> None:
         membership = self._membership
         while True:
             # etcd answers only once it has committed its own arrival.
@@ -194,13 +196,13 @@ class Run:
                 if self._folder.override():
                     await membership.own.commit_nothing()
                     self._folder.drop_override()
-                await upkeep.step(status)
+                await maintenance.step(status)
                 await membership.record(index)
             except LedgerUnavailable as error:
-                log.debug("upkeep failed", extra={"cause": str(error)})
-            if await upkeep.needs_restart(self._ledger.members.index(self._member)):
+                log.debug("maintenance failed", extra={"cause": str(error)})
+            if await maintenance.needs_restart(self._ledger.members.index(self._member)):
                 return self._end("the ledger is full, and needs a restart with room to delete")
-            await asyncio.sleep(UPKEEP_S)
+            await asyncio.sleep(MAINTENANCE_S)
 
     async def _label(self, version: Version, status: pb.StatusResponse) -> bool:
         """Stamp the disk and mark the term, which comes before voting or serving. Returns whether
@@ -251,7 +253,7 @@ class Run:
         async with self._own_connections() as ledger:
             own = ledger.channels[self._ledger.members.index(self._member)]
             while len(ledger.channels) > 1:
-                await asyncio.sleep(UPKEEP_S)
+                await asyncio.sleep(MAINTENANCE_S)
                 if not self.checked:
                     continue
                 statuses = await ledger.statuses()
@@ -262,12 +264,12 @@ class Run:
                         await asyncio.sleep(_ALERT_GAP_S)
 
     async def _time_commits(self) -> None:
-        """Apart from the upkeep, whose commits time out when the leader is slow."""
+        """Apart from the maintenance, whose commits time out when the leader is slow."""
         clock = asyncio.get_running_loop().time
         async with self._own_connections() as ledger:
             own = ledger.channels[self._ledger.members.index(self._member)]
             while len(ledger.channels) > 1:
-                await asyncio.sleep(UPKEEP_S)
+                await asyncio.sleep(MAINTENANCE_S)
                 leading, began = self._leading, clock()
                 with contextlib.suppress(LedgerUnavailable):
                     if leading:
@@ -283,7 +285,7 @@ class Run:
                 self.links.note(await reports.fetch(self._member.client, "/metrics", self._tls))
             except reports.NO_ANSWER:
                 self.links.note(None)
-            due = clock() + UPKEEP_S
+            due = clock() + MAINTENANCE_S
             with contextlib.suppress(LedgerUnavailable):
                 if self.links.flaky and self._leading:
                     await self._leadership.leave_flaky_link()
@@ -335,8 +337,8 @@ class Run:
         # Members that wait for each other must not all give way at once.
         turn_s = limit_s * (2 + self._ledger.members.index(self._member) / 2)
         while self._open_log.in_place():
-            await asyncio.sleep(UPKEEP_S)
-            self._silent_s += UPKEEP_S
+            await asyncio.sleep(MAINTENANCE_S)
+            self._silent_s += MAINTENANCE_S
             if self._listening and self._silent_s < limit_s:
                 continue
             listens = await self._listens(POLL_S * 3 if self._silent_s < limit_s else limit_s / 4)
@@ -361,11 +363,11 @@ class Run:
         gathered[self._member.name] = Report(self.log, unfit=True, delayed=True)
         return not isinstance(starters(gathered), Wait)
 
-    async def _shred(self) -> None:
-        with contextlib.closing(Shredder(self._folder.data)) as shredder:
+    async def _reclaim_wal(self) -> None:
+        with contextlib.closing(WalReclaimer(self._folder.data)) as wal_reclaimer:
             while True:
-                shredder.step()
-                await asyncio.sleep(UPKEEP_S)
+                wal_reclaimer.step()
+                await asyncio.sleep(MAINTENANCE_S)
 
 
 async def _tend_sockets(
@@ -373,10 +375,10 @@ async def _tend_sockets(
 ) -> None:
     try:
         with contextlib.closing(Sockets(pid)) as sockets:
-            await asyncio.sleep(UPKEEP_S)
+            await asyncio.sleep(MAINTENANCE_S)
             while wanted():
                 visit(sockets)
-                await asyncio.sleep(UPKEEP_S)
+                await asyncio.sleep(MAINTENANCE_S)
     except OSError as error:
         if not isinstance(error, FileNotFoundError | ProcessLookupError):  # etcd has exited.
             log.warning(

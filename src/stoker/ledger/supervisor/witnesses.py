@@ -21,11 +21,11 @@ from collections.abc import Iterable, Mapping, Set
 import msgspec
 from msgspec import Struct
 
-from stoker.ledger.durable import durable_file
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Report
 from stoker.ledger.supervisor.tending import Setting
+from stoker.system.durable import durable_file
 
 _ROOM_BYTES = 1 << 16
 

@@ -1,5 +1,5 @@
 """Kills that the kernel carries out, so that they happen even while the node is paused.
 
-The fuse's process loads this package by itself, on the standard library alone. So the modules that
-it needs import each other by relative names, and nothing else of Stoker.
+The lease watchdog's process loads this package by itself, on the standard library alone. So the
+modules that it needs import each other by relative names, and nothing else of Stoker.
 """

@@ -10,8 +10,8 @@ import math
 import select
 import socket
 
-from .tether import kill_on_event
-from .timer import fuse_clock
+from .kill_switch import kill_on_event
+from .timer import watchdog_clock
 
 SHORTEST_S = 1.0
 """The kernel first looks at an alarm when it is this old."""
@@ -36,7 +36,7 @@ class Alarm:
     """Never rings before its deadline. It is up to an eighth of its last wait late."""
 
     def __init__(self, port: int, group: int, deadline: float) -> None:
-        """Raises `OSError`. Times are of `fuse_clock`."""
+        """Raises `OSError`. Times are of `watchdog_clock`."""
         while True:
             self._socket = socket.socket()
             try:
@@ -45,7 +45,7 @@ class Alarm:
                 self.cancel()
                 raise
             # The kernel counts from the connect. A stall just before it would make the alarm late.
-            if fuse_clock() - self.started < _START_ERROR_S:
+            if watchdog_clock() - self.started < _START_ERROR_S:
                 break
             self.cancel()
         kill_on_event(self._socket.fileno(), group)
@@ -65,7 +65,7 @@ class Alarm:
         own.setsockopt(socket.IPPROTO_TCP, socket.TCP_SYNCNT, _TRIES_MAX)
         address = (str(_FIRST_ADDRESS + 1 + own.fileno()), port)
         own.bind(address)
-        self.started = fuse_clock()
+        self.started = watchdog_clock()
         self.postpone(deadline)
         own.connect_ex(address)
         poller = select.poll()

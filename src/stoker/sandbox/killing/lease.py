@@ -1,4 +1,4 @@
-"""A stateful worker's side of the fuse."""
+"""A stateful worker's side of the lease watchdog."""
 
 import mmap
 import os
@@ -6,17 +6,17 @@ import signal
 import socket
 import threading
 
-from stoker.sandbox.killing.timer import KernelTimer, fuse_clock
+from stoker.sandbox.killing.timer import KernelTimer, watchdog_clock
 
 
 class Lease:
     """Puts this worker, which leads its group, under the lease. It dies if that cannot be done.
 
     The worker has a timer of its own as well. A suspended machine's alarms stand still, and its
-    fuse can die only on waking, but this timer's signal is pending by then. Python runs the handler
-    before the main thread's next instruction, so the worker also never reports what became of a
-    child that an alarm killed. Unlike SIGKILL from that timer, a handler does no harm to a healthy
-    tool that holds the GIL for longer than a lease.
+    lease watchdog can die only on waking, but this timer's signal is pending by then. Python runs
+    the handler before the main thread's next instruction, so the worker also never reports what
+    became of a child that an alarm killed. Unlike SIGKILL from that timer, a handler does no harm
+    to a healthy tool that holds the GIL for longer than a lease.
     """
 
     def __init__(self, requests: int, memory: int) -> None:
@@ -46,10 +46,10 @@ class Lease:
             with theirs:
                 socket.send_fds(self._requests, [b"%d" % group], [theirs.fileno()])
             if not answer.recv(1):
-                raise OSError("the fuse has blown, or is out of descriptors")
+                raise OSError("the lease watchdog has fired, or is out of descriptors")
 
     def _check(self, *_: object) -> None:
-        now, until = fuse_clock(), self._until[0]
+        now, until = watchdog_clock(), self._until[0]
         if now >= until:
             os.killpg(0, signal.SIGKILL)
         self._timer.ring_at(until)

@@ -7,7 +7,7 @@ _TIMER_ABSTIME = 1
 _SIGEV_THREAD_ID = 4
 
 
-def fuse_clock() -> float:
+def watchdog_clock() -> float:
     """Unlike the loop's clock, it also runs while the machine is suspended."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
@@ -23,7 +23,7 @@ class _SignalEvent(ctypes.Structure):
 
 
 class KernelTimer:
-    """Sends a signal to this process, or to one of its threads, at a time of `fuse_clock`."""
+    """Sends a signal to this process, or to one of its threads, at a time of `watchdog_clock`."""
 
     def __init__(self, number: int, thread: int = 0) -> None:
         libc = ctypes.CDLL(None)

@@ -10,7 +10,7 @@ import sys
 from contextlib import suppress
 
 from stoker.config import ClusterConfig
-from stoker.sandbox.killing.tether import Tether
+from stoker.sandbox.killing.kill_switch import KillSwitch
 from stoker.sandbox.pipe import END_FORKER, FIRST_FORKER, FORK_REQUEST, FORK_SHARED, FORK_SOLO
 from stoker.workflow.keeping import open_copies
 
@@ -21,7 +21,7 @@ class Forker:
     def __init__(self, cluster: ClusterConfig, hidden: tuple[str, ...], sources: str = "") -> None:
         self._folder = sources
         marks = os.path.abspath(os.path.join(cluster.data, "tools.wrote"))
-        self._args = (cluster.app, repr(cluster.beat_s), json.dumps(hidden), marks)
+        self._args = (cluster.app, repr(cluster.tick_s), json.dumps(hidden), marks)
         self._sources: int | None = None
         """The file in which the first process leaves the app's source for those after it."""
         self._process: subprocess.Popen[bytes] | None = None
@@ -66,7 +66,7 @@ class Forker:
         process, self._process = self._process, None
         if process is None:
             return None
-        self._tether.cut()
+        self._kill_switch.cut()
         self._socket.close()
         return process.wait()
 
@@ -85,4 +85,4 @@ class Forker:
                 pass_fds=given,
                 start_new_session=True,
             )
-        self._tether = Tether(self._process.pid)
+        self._kill_switch = KillSwitch(self._process.pid)

@@ -12,10 +12,10 @@ from functools import partial
 
 from stoker.protocol.outcomes import Result
 from stoker.sandbox.jobs import Job
-from stoker.sandbox.killing.fuse import Fuse
+from stoker.sandbox.killing.kill_switch import KillSwitch
 from stoker.sandbox.killing.memory import shared_memory
-from stoker.sandbox.killing.tether import Tether
 from stoker.sandbox.killing.trees import children_of, kill_tree
+from stoker.sandbox.killing.watchdog import LeaseWatchdog
 from stoker.sandbox.pipe import SLOT_BYTES, FromWorker, Pipe
 
 
@@ -25,7 +25,7 @@ class Worker:
         fork: Callable[[bool, list[int]], None],
         stateful: bool,
         shared: bool,
-        fuse: Fuse | None,
+        watchdog: LeaseWatchdog | None,
         receive: Callable[["Worker", FromWorker], None],
     ) -> None:
         self.stateful, self.shared = stateful, shared
@@ -61,7 +61,7 @@ class Worker:
                 given.append(slot := shared_memory(SLOT_BYTES))
                 theirs.callback(os.close, slot)
                 self._slot = mmap.mmap(slot, SLOT_BYTES)
-            fork(shared, [*given, *(fuse.for_workers if fuse else ())])
+            fork(shared, [*given, *(watchdog.for_workers if watchdog else ())])
         self.pipe: Pipe[FromWorker] = Pipe(
             pipe, FromWorker, partial(receive, self), self._ending.set
         )
@@ -98,7 +98,7 @@ class Worker:
             if not (line := await _read_line(fate)).startswith(b"pid"):
                 return _exit_code(line)
             pid = int(line.split()[1])
-            stack.callback((tether := Tether(pid)).cut)
+            stack.callback((kill_switch := KillSwitch(pid)).cut)
             death = asyncio.create_task(_read_line(fate))
             death.add_done_callback(lambda _: self._ending.set())
             stack.callback(death.cancel)
@@ -106,7 +106,7 @@ class Worker:
             await self._ending.wait()
             if self.killed and not death.done() and children_of(pid):
                 await asyncio.to_thread(kill_tree, pid)
-            tether.cut()
+            kill_switch.cut()
             return _exit_code(await death)
         return -signal.SIGKILL
 

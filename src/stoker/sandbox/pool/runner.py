@@ -12,9 +12,9 @@ from stoker.context import NodeContext
 from stoker.errors import ConfigError
 from stoker.protocol.outcomes import Status
 from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
-from stoker.sandbox.killing.fuse import Fuse, program
-from stoker.sandbox.killing.tether import KERNEL_TETHERS
-from stoker.sandbox.killing.timer import fuse_clock
+from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES
+from stoker.sandbox.killing.timer import watchdog_clock
+from stoker.sandbox.killing.watchdog import LeaseWatchdog, program
 from stoker.sandbox.pipe import (
     Begin,
     Broken,
@@ -73,8 +73,8 @@ class WorkerPool:
         self._untidy: set[str] = set()
         """Tools whose leftovers have been logged."""
         self._room = Room()
-        self._fuse: Fuse | None = None
-        self._fuses_program = program()
+        self._watchdog: LeaseWatchdog | None = None
+        self._watchdog_program = program()
         self._allowed_until = 0.0
         self._running = False
         self._broken = ""
@@ -97,7 +97,7 @@ class WorkerPool:
     async def run(self, events: RunnerEvents) -> None:
         self._events, self._running = events, True
         self._now = asyncio.get_running_loop().time
-        if not KERNEL_TETHERS:
+        if not KERNEL_KILL_SWITCHES:
             log.warning("off Linux, the tools of a paused sandbox can outlive its lease")
         try:
             while True:
@@ -118,24 +118,26 @@ class WorkerPool:
                 await asyncio.gather(*self._lives.values())
 
     def clock(self) -> float:
-        return fuse_clock() if KERNEL_TETHERS else 0.0
+        return watchdog_clock() if KERNEL_KILL_SWITCHES else 0.0
 
     def allow(self, until: float) -> None:
-        if not KERNEL_TETHERS or not self._running:
+        if not KERNEL_KILL_SWITCHES or not self._running:
             return
         self._allowed_until = until
-        if self._fuse:
-            self._fuse.set(until)
-        self._tend_fuse()
+        if self._watchdog:
+            self._watchdog.set(until)
+        self._tend_watchdog()
 
-    def _tend_fuse(self) -> None:
+    def _tend_watchdog(self) -> None:
         wanted = any(crew.stateful and crew.lacking > 0 for crew in self._crews)
-        if wanted and self._allowed_until and self._running and self._fuse is None:
-            self._fuse = Fuse(self._fuses_program, self._allowed_until, self._fuse_changed)
+        if wanted and self._allowed_until and self._running and self._watchdog is None:
+            self._watchdog = LeaseWatchdog(
+                self._watchdog_program, self._allowed_until, self._watchdog_changed
+            )
 
-    def _fuse_changed(self) -> None:
-        if self._fuse and self._fuse.blown:
-            self._events.fuse_blew()
+    def _watchdog_changed(self) -> None:
+        if self._watchdog and self._watchdog.blown:
+            self._events.watchdog_fired()
             self.lapse()
         self._replenish_all()
 
@@ -143,11 +145,11 @@ class WorkerPool:
         for worker, crew in self._crew_of.items():
             if crew.stateful:
                 crew.dismiss(worker)
-        if self._fuse:
-            self._fuse.close()
-            self._fuse = None
+        if self._watchdog:
+            self._watchdog.close()
+            self._watchdog = None
 
-    # What the keeper asks for.
+    # What the sandbox state asks for.
 
     def begin(self, job: Job) -> None:
         if not self._routines:
@@ -250,8 +252,8 @@ class WorkerPool:
 
     def _tend(self) -> None:
         self._forker.resume()
-        if self._fuse:
-            self._fuse.resume()
+        if self._watchdog:
+            self._watchdog.resume()
         now, tight = self._now(), self._room.tight(self._processes)
         full = tight and bool(self._room.lacks(self._processes))
         for team in self._crews.tend(now, tight, full):
@@ -337,14 +339,14 @@ class WorkerPool:
         return may
 
     def _spawn(self, crew: Crew) -> bool:
-        fuse = self._fuse if crew.stateful else None
-        unfused = crew.stateful and KERNEL_TETHERS and not (fuse and fuse.armed)
-        if unfused or (self._broken and not self._may_retry) or not self._running:
+        watchdog = self._watchdog if crew.stateful else None
+        unwatched = crew.stateful and KERNEL_KILL_SWITCHES and not (watchdog and watchdog.armed)
+        if unwatched or (self._broken and not self._may_retry) or not self._running:
             return False
         self._may_retry = False
         fork = partial(self._forker.fork, crew.team)
         try:
-            worker = Worker(fork, crew.stateful, crew.shared, fuse, self._receive)
+            worker = Worker(fork, crew.stateful, crew.shared, watchdog, self._receive)
         except OSError as error:
             self._cannot_start(str(error))
             return False
@@ -433,7 +435,7 @@ class WorkerPool:
         self._routines = catalog.routines
         kinds = {(t.shared, t.stateful) for code in self._routines.values() for t in code.values()}
         self._crews.warm_up(kinds)
-        self._tend_fuse()
+        self._tend_watchdog()
         while self._early:
             self.begin(self._early.pop(next(iter(self._early))))
 
@@ -444,8 +446,8 @@ class WorkerPool:
             del self._crew_of[worker]
             return worker.close()
         exit_code, crew, culprit = life.result(), self._crew_of[worker], None
-        if worker.stateful and self._fuse and self._fuse.blown:
-            self._fuse_changed()
+        if worker.stateful and self._watchdog and self._watchdog.blown:
+            self._watchdog_changed()
         if not worker.ready:
             self._died_loading(worker, crew.team, exit_code)
         elif exit_code == CANNOT_SHARE and worker.shared and worker.stateful:

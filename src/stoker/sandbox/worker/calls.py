@@ -14,7 +14,7 @@ from functools import partial
 from typing import Any, NamedTuple, NoReturn
 
 from stoker.errors import ConfigError
-from stoker.net.beat import Beat
+from stoker.net.commit_tick import CommitTick
 from stoker.protocol.outcomes import OK, Retry, failed
 from stoker.protocol.steps import Invoke
 from stoker.sandbox.execution import execute
@@ -243,7 +243,7 @@ def _is_stateless(begin: Begin) -> bool:
 
 
 def _die() -> NoReturn:
-    """The node is gone. Where there are no kernel tethers, this is what ends the group."""
+    """The node is gone. Where there are no kernel kill switches, this is what ends the group."""
     os.killpg(0, signal.SIGKILL)
     os._exit(1)
 
@@ -270,7 +270,8 @@ async def _start(app: App | ConfigError, loop: PacedLoop, link: Link) -> None:
 
 
 def become_worker(shared: bool, descriptors: list[int], drew: bool) -> Link:
-    """The descriptors are the pipe, the slot if `shared`, and the fuse's two if it is stateful."""
+    """The descriptors are the pipe, the slot if `shared`, and the lease watchdog's two if it is
+    stateful."""
     sigterm.disregard()
     faulthandler.enable()
     node, slot = socket.socket(fileno=descriptors.pop(0)), None
@@ -284,9 +285,9 @@ def become_worker(shared: bool, descriptors: list[int], drew: bool) -> Link:
     return Link(node, slot, drew)
 
 
-def serve(app: App | ConfigError, beat_s: float, link: Link) -> None:
+def serve(app: App | ConfigError, tick_s: float, link: Link) -> None:
     """Be a worker for the rest of this process's life."""
-    runner = OffLoop(loop := PacedLoop(Beat(beat_s)))
+    runner = OffLoop(loop := PacedLoop(CommitTick(tick_s)))
     if isinstance(app, App):
         runner.adopt(app)
     runner.run(_start(app, loop, link))

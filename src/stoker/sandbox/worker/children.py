@@ -25,8 +25,8 @@ from weakref import WeakValueDictionary
 import psutil
 
 from stoker.sandbox.killing.interpreter import PYTHON
+from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES, KillSwitch
 from stoker.sandbox.killing.lease import Lease
-from stoker.sandbox.killing.tether import KERNEL_TETHERS, Tether
 from stoker.sandbox.killing.trees import children_of, kill_tree
 from stoker.sandbox.worker import gate
 
@@ -41,7 +41,7 @@ _reaper = 0
 """Set in a worker."""
 _shared = False
 _lease: Lease | None = None
-_tethered: WeakValueDictionary[int, Tether] = WeakValueDictionary()
+_with_kill_switch: WeakValueDictionary[int, KillSwitch] = WeakValueDictionary()
 on_start: list[Callable[[], None]] = []
 """Called when a tool starts a process by any means."""
 _searcher = ThreadPoolExecutor(4, "stoker-killer")
@@ -49,7 +49,7 @@ _searcher = ThreadPoolExecutor(4, "stoker-killer")
 
 class Child(NamedTuple):
     process: "subprocess.Popen[Any]"
-    tethers: list[Tether]
+    kill_switches: list[KillSwitch]
 
 
 def spawn(process: "subprocess.Popen[Any]", call: int, args: Any, options: Any) -> Child | None:
@@ -66,8 +66,10 @@ def spawn(process: "subprocess.Popen[Any]", call: int, args: Any, options: Any) 
     _started()
     if chosen:
         return None
-    child = Child(process, [Tether(group) for group in (*groups, process.pid)])
-    _tethered.update({tether.group: tether for tether in child.tethers})
+    child = Child(process, [KillSwitch(group) for group in (*groups, process.pid)])
+    _with_kill_switch.update(
+        {kill_switch.group: kill_switch for kill_switch in child.kill_switches}
+    )
     return child
 
 
@@ -89,11 +91,11 @@ def _new_group() -> Iterator[int]:
 def prune(children: list[Child]) -> None:
     """Let go of the groups that have ended."""
     for child in list(children):
-        if all(tether.slack for tether in child.tethers):
+        if all(kill_switch.slack for kill_switch in child.kill_switches):
             with contextlib.suppress(ValueError):  # Another thread was first.
                 children.remove(child)
-                for tether in child.tethers:
-                    tether.cut()
+                for kill_switch in child.kill_switches:
+                    kill_switch.cut()
 
 
 async def kill_all(call: int, children: list[Child]) -> None:
@@ -101,16 +103,16 @@ async def kill_all(call: int, children: list[Child]) -> None:
 
 
 def _kill_all(call: int, children: list[Child]) -> None:
-    tethers: list[Tether] = []
+    kill_switches: list[KillSwitch] = []
     while children:
-        process, its_tethers = children.pop()
-        tethers += its_tethers
+        process, its_kill_switches = children.pop()
+        kill_switches += its_kill_switches
         if process.returncode is None:
             kill_tree(process.pid)
     # Before the groups die: a dying parent has no mark, and its children are not yet adopted.
     _kill_marked(str(call))
-    for tether in tethers:
-        tether.cut()
+    for kill_switch in kill_switches:
+        kill_switch.cut()
 
 
 def _kill_marked(mark: str) -> None:
@@ -214,7 +216,7 @@ def _noted(start: Callable[..., Any]) -> Callable[..., Any]:
 def _started() -> None:
     for listener in on_start:
         listener()
-    if KERNEL_TETHERS and _reaper == os.getppid():  # Not in the forker, or in a tool's fork.
+    if KERNEL_KILL_SWITCHES and _reaper == os.getppid():  # Not in the forker, or in a tool's fork.
         _start_patrol_once()
 
 
@@ -226,17 +228,21 @@ def _start_patrol_once() -> None:
 
 def _patrol() -> None:
     """Tether the groups that descendants make for themselves."""
-    tethers: dict[int, Tether] = {}
+    kill_switches: dict[int, KillSwitch] = {}
     while True:
         time.sleep(PATROL_S)
-        for group in [group for group, tether in tethers.items() if tether.slack]:
-            tethers.pop(group).cut()
+        for group in [group for group, kill_switch in kill_switches.items() if kill_switch.slack]:
+            kill_switches.pop(group).cut()
         found = _children_and_orphans()
         for pid in found:
             found += children_of(pid)
             with contextlib.suppress(OSError):
                 group = os.getpgid(pid)
-                if group != os.getpid() and group not in tethers and group not in _tethered:
+                if (
+                    group != os.getpid()
+                    and group not in kill_switches
+                    and group not in _with_kill_switch
+                ):
                     if _lease:
                         _lease.cover(group)
-                    tethers[group] = Tether(group)
+                    kill_switches[group] = KillSwitch(group)

@@ -230,7 +230,7 @@ def _stand_by() -> None:
 
 
 def _lead_a_group(shared: bool, fate: int) -> None:
-    """The node tethers the group as soon as it has the pid, so the group comes first."""
+    """The node kill switches the group as soon as it has the pid, so the group comes first."""
     if shared:
         os.setsid()
     else:
@@ -264,7 +264,7 @@ def _redact_logs() -> None:
 
 
 def main() -> None:
-    spec, beat_s, hidden, marks, node_fd, sources_fd, whose, place = sys.argv[1:]
+    spec, tick_s, hidden, marks, node_fd, sources_fd, whose, place = sys.argv[1:]
     signal.signal(signal.SIGTERM, lambda *_: None)
     covers = Covers(json.loads(hidden))
     node = socket.socket(fileno=int(node_fd))
@@ -281,7 +281,7 @@ def main() -> None:
     try:
         app = Preloader(place, forker).load(load)
         sources.tools_begin()
-        serve(app, float(beat_s), forker.link)
+        serve(app, float(tick_s), forker.link)
     except BaseException:
         traceback.print_exc()
     finally:

@@ -10,11 +10,11 @@ from contextvars import Context
 from math import inf
 from typing import Any, TypeVarTuple
 
-from stoker.net.beat import Beat
+from stoker.net.commit_tick import CommitTick
 from stoker.sandbox.worker.scopes import CURRENT, UNOWNED
 
 CROWD = 128
-"""With fewer calls than this, too few end in one beat for waiting to pay."""
+"""With fewer calls than this, too few end in one tick for waiting to pay."""
 TURNS_A_POLL = 3
 STARTS_S = 0.05
 """How long one turn of the loop may spend on starting processes."""
@@ -28,10 +28,10 @@ Args = TypeVarTuple("Args")
 class PacedLoop(asyncio.SelectorEventLoop):
     """Unlike uvloop, it starts processes through `subprocess`, where they can be tethered."""
 
-    def __init__(self, beat: Beat) -> None:
+    def __init__(self, tick: CommitTick) -> None:
         super().__init__()
         vars(self)["time"] = time.monotonic  # As the method does, without a call in Python.
-        self._beat = beat
+        self._tick = tick
         self._starts_until = inf
         self.calls = 0
 
@@ -55,9 +55,9 @@ class PacedLoop(asyncio.SelectorEventLoop):
         *args: *Args,
         context: Context | None = None,
     ) -> asyncio.TimerHandle:
-        if self.calls >= CROWD and (ahead_s := when - self.time()) >= self._beat.long_s:
+        if self.calls >= CROWD and (ahead_s := when - self.time()) >= self._tick.long_s:
             # A little short of the batch, so that its timers keep their order.
-            when += 0.99 * self._beat.wait_s(time.time() + ahead_s)
+            when += 0.99 * self._tick.wait_s(time.time() + ahead_s)
         timer = super().call_at(when, callback, *args, context=context)
         # The worker's own timers have None for a scope. A blank context has nothing.
         if scope := (CURRENT.get(UNOWNED) if context is None else context.get(CURRENT, UNOWNED)):
@@ -82,7 +82,7 @@ class PacedLoop(asyncio.SelectorEventLoop):
 
     def hold_s(self, began_at: float) -> float:
         """How long the result of a call that has just ended should wait for others."""
-        if self.calls < CROWD or self.time() - began_at < self._beat.long_s:
+        if self.calls < CROWD or self.time() - began_at < self._tick.long_s:
             return 0.0
-        wait_s = self._beat.wait_s(time.time())
+        wait_s = self._tick.wait_s(time.time())
         return wait_s if wait_s > _RESOLUTION_S else 0.0

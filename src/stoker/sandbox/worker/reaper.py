@@ -1,7 +1,7 @@
 """A worker's parent, which stands where `init` does for a plain program.
 
 It adopts and reaps the orphans of the worker's tools, so the worker has no children but those that
-its tools started. It runs none of the app's code and has no tether. So it outlives the worker,
+its tools started. It runs none of the app's code and has no kill switch. So it outlives the worker,
 whatever ended that, and kills what is left.
 """
 
@@ -14,7 +14,7 @@ import sys
 import time
 from typing import NoReturn
 
-from stoker.sandbox.killing.tether import KERNEL_TETHERS, signal_on_event
+from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES, signal_on_event
 from stoker.sandbox.killing.trees import adopt_orphans, kill_children, resume_tree
 
 STOPPED_S = 1.0
@@ -43,8 +43,9 @@ def fork_worker(fate: int, given: list[int]) -> None:
         os._exit(0)
     if not worker:
         signal.signal(signal.SIGCHLD, on_child or signal.SIG_DFL)
-        # Like a tether, this pipe signals when the worker dies. A paused node's reaper then wakes.
-        for end in os.pipe() if KERNEL_TETHERS else ():
+        # Like a kill switch, this pipe signals when the worker dies. A paused node's reaper then
+        # wakes.
+        for end in os.pipe() if KERNEL_KILL_SWITCHES else ():
             signal_on_event(end, reaper, signal.SIGCONT)
         return
     for descriptor in given:

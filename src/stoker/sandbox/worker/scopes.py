@@ -188,7 +188,9 @@ def _note_start() -> None:
 
 
 def _watch_processes() -> None:
-    def spawn_tethered(process: "subprocess.Popen[Any]", *args: Any, **options: Any) -> None:
+    def spawn_with_kill_switch(
+        process: "subprocess.Popen[Any]", *args: Any, **options: Any
+    ) -> None:
         scope = CURRENT.get() or UNOWNED
         unscoped = CURRENT.set(None)  # If `Popen` forks, that is not the tool's fork.
         try:
@@ -206,6 +208,6 @@ def _watch_processes() -> None:
         if scope := CURRENT.get():
             scope.forked = True
 
-    subprocess.Popen.__init__ = spawn_tethered  # type: ignore[method-assign, assignment]
+    subprocess.Popen.__init__ = spawn_with_kill_switch  # type: ignore[method-assign, assignment]
     os.register_at_fork(before=note_fork)
     on_start.append(_note_start)

@@ -16,7 +16,7 @@ import msgspec
 from stoker.errors import BadRequest, ConfigError
 from stoker.protocol import stored
 from stoker.workflow.encoding.values import Codec, codec_for
-from stoker.workflow.objects.format2 import mends, plain
+from stoker.workflow.objects.format2 import fixups, plain
 from stoker.workflow.objects.format2.search import Search
 from stoker.workflow.objects.format2.variables import Scope
 from stoker.workflow.objects.graph.layouts import ABSENT
@@ -85,7 +85,9 @@ def restore(old: Old, cls: type, outside: Outside | None) -> dict[str, Any]:
     found = table.pop(_MENDS, None)
     values = {key: _value(key, packed, cls, search) for key, packed in table.items()}
     if found:
-        mends.apply(values, {k: v for k, v in found[2].items() if _is_whole(k, table, cls, search)})
+        fixups.apply(
+            values, {k: v for k, v in found[2].items() if _is_whole(k, table, cls, search)}
+        )
     own = {*old.attributes, *(key for key in values if _is_of_format_1(key, old, search))}
     attributes = {key: value for key, value in values.items() if key in own}
     for key, value in (values | dict.fromkeys(old.unset or (), ABSENT)).items():

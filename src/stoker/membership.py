@@ -50,7 +50,7 @@ def _current(entries: Iterable[Member]) -> dict[str, Member]:
     return dict(sorted(members.items()))
 
 
-class Directory:
+class Membership:
     """A node's copy of the membership. Polling it costs one small read while nothing changes."""
 
     def __init__(

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 _PR_SET_PDEATHSIG = 1
 
 
-def leashed(command: Sequence[str]) -> list[str]:
+def dying_with_parent(command: Sequence[str]) -> list[str]:
     """Start the result from a long-lived thread: the kernel watches the thread, not the process."""
     return [sys.executable, "-I", "-S", __file__, str(os.getpid()), *command]
 

@@ -26,7 +26,7 @@ _MADE_TOO_LATE = -(1 << 62)
 """As `Work.waiting`: a dependency had failed before the call was made. Any below 0 means failed."""
 
 
-class Book:
+class PendingCalls:
     __slots__ = (
         "_advancing", "_fresh", "_loop", "_queue", "cancels", "cause", "errors", "fed", "frozen",
         "next_index", "open", "unhandled",

@@ -22,7 +22,7 @@ NO_ROUND = 0
 """The number of a `Sync` whose answer proves nothing about the steps that it leaves out."""
 
 
-class Rounds:
+class Reconciler:
     def __init__(self, runtime: Runtime) -> None:
         self._rt = runtime
         self._unread: dict[Node, Holding] = {}

@@ -5,7 +5,7 @@ import pytest
 from stoker.config import LedgerConfig
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.snapshot import HOLDS
-from stoker.ledger.supervisor.upkeep import Upkeep, compaction_due
+from stoker.ledger.supervisor.maintenance import Maintenance, compaction_due
 from stoker.ledger.wire import etcd_pb2 as pb
 
 QUOTA = 1000
@@ -52,8 +52,8 @@ class Member:
         return reply()
 
 
-def upkeep_of(member, folder):
-    return Upkeep(LedgerConfig(members=[], quota_bytes=QUOTA), member, member, folder)
+def maintenance_of(member, folder):
+    return Maintenance(LedgerConfig(members=[], quota_bytes=QUOTA), member, member, folder)
 
 
 async def test_a_full_ledger_recovers_though_a_follower_has_not_counted_what_was_freed(tmp_path):
@@ -61,7 +61,7 @@ async def test_a_full_ledger_recovers_though_a_follower_has_not_counted_what_was
     leader, follower = Member(True, 10, 10, alarms), Member(False, 10, 2 * QUOTA, alarms)
     leader.cluster = follower.cluster = [leader, follower]
     for member in (leader, follower, leader):
-        await upkeep_of(member, tmp_path).step(await member.status())
+        await maintenance_of(member, tmp_path).step(await member.status())
     assert follower.size == 10 and not alarms
 
 
@@ -73,8 +73,8 @@ async def test_a_follower_with_a_higher_limit_does_not_keep_the_ledger_full(tmp_
     leader, follower = Member(True, 10, 10, alarms), Member(False, 10, 10, alarms)
     leader.size = follower.size = 2 * QUOTA
     leader.cluster = follower.cluster = [leader, follower]
-    await upkeep_of(follower, tmp_path / "follower").step(await follower.status())
-    await upkeep_of(leader, tmp_path / "leader").step(await leader.status())
+    await maintenance_of(follower, tmp_path / "follower").step(await follower.status())
+    await maintenance_of(leader, tmp_path / "leader").step(await leader.status())
     assert (leader.size, follower.size, alarms) == (10, 2 * QUOTA, set())
 
 
@@ -82,18 +82,18 @@ async def test_a_member_that_may_be_sent_a_copy_does_not_defragment(tmp_path):
     follower = Member(False, 10, 10, {8})
     follower.size, follower.in_touch = 2 * QUOTA, False
     with pytest.raises(LedgerUnavailable):
-        await upkeep_of(follower, tmp_path).step(await follower.status())
+        await maintenance_of(follower, tmp_path).step(await follower.status())
     assert follower.size == 2 * QUOTA
 
 
 async def test_pages_that_a_copy_pinned_do_not_put_off_the_next_compaction(tmp_path):
     leader = Member(True, 100, 300, set())
-    upkeep = upkeep_of(leader, tmp_path)
-    await upkeep._compact(0)
+    maintenance = maintenance_of(leader, tmp_path)
+    await maintenance._compact(0)
     for in_use in (100, 120):
         leader.in_use = in_use
-        await upkeep.step(await leader.status())
-    assert compaction_due(30, upkeep._used_bytes, upkeep._compacted_bytes)
+        await maintenance.step(await leader.status())
+    assert compaction_due(30, maintenance._used_bytes, maintenance._compacted_bytes)
 
 
 async def test_a_full_ledger_is_compacted_though_a_lapsed_hold_cannot_be_deleted(tmp_path):
@@ -111,7 +111,7 @@ async def test_a_full_ledger_is_compacted_though_a_lapsed_hold_cannot_be_deleted
         async def status(self):
             return None
 
-    upkeep = Upkeep(LedgerConfig(members=[]), Full(), Full(), tmp_path)
+    maintenance = Maintenance(LedgerConfig(members=[]), Full(), Full(), tmp_path)
     for now in (0, 31):
-        await upkeep._compact(now)
+        await maintenance._compact(now)
     assert compacted == [9]

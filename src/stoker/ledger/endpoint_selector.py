@@ -5,7 +5,7 @@ _PATIENCE_MAX_S = 4.0
 _SLOWEST_BYTES_PER_S = 5e6
 
 
-class Steering:
+class EndpointSelector:
     """A short deadline finds a dead leader quickly. It stretches when every member in turn has
     missed it twice, or when answers come slowly, so a slow cluster is not taken for a dead one."""
 

@@ -1,4 +1,4 @@
-"""Sessions that work through many folds, so that their records are partly in the log."""
+"""Sessions that work through many compactions, so that their records are partly in the log."""
 
 import asyncio
 from collections import Counter
@@ -45,7 +45,7 @@ def random_lanes(rng):
 async def test_a_takeover_finds_every_step_of_a_partly_folded_session(c, monkeypatch, seed, short):
     """With a `short` log, sessions add many more chunks between two crashes."""
     if short:
-        monkeypatch.setattr("stoker.host.storage.folding.STRETCHES_MAX", 1)
+        monkeypatch.setattr("stoker.host.shards.compaction.STRETCHES_MAX", 1)
     kinds, pack, rng = Counter(), chunks.pack, Random(seed)
 
     def counting(shard, session, seq, value):

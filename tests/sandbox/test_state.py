@@ -11,24 +11,25 @@ from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import Result, Status, Timing
 from stoker.protocol.steps import Discard, Release, Target
 from stoker.sandbox.jobs import Refusal
-from stoker.sandbox.keeper import Freed, Keeper
+from stoker.sandbox.state import Freed, SandboxState
 from tests.sandbox.rig import step
 
 
 class Sandbox:
-    """A keeper with its runner. Only the fuse acts on time; all else waits in `world.later`."""
+    """A sandbox state with its runner. Only the lease watchdog acts on time; all else waits in
+    `world.later`."""
 
     def __init__(self, name, world):
         self.name, self.world = name, world
-        self.keeper = Keeper(name, self)
-        self.fuse_until = -inf
+        self.state = SandboxState(name, self)
+        self.watchdog_until = -inf
         self.running = {}
         self.renewing = self.reading = False
 
     def begin(self, job):
         target = job.invoke.target
         assert all(j.invoke.target.object != target.object for j in self.running), "an overlap"
-        self.running[job] = self.world.now < self.fuse_until
+        self.running[job] = self.world.now < self.watchdog_until
         if self.running[job]:
             self.world.newest_fence = max(self.world.newest_fence, target.fence)
         if self.world.rng.random() < 0.5:
@@ -37,12 +38,12 @@ class Sandbox:
     def stop(self, job):
         def end():
             if self.running.pop(job, None) is not None:
-                self.keeper.ended(job, Result(Status.OK, b"1", Timing()))
+                self.state.ended(job, Result(Status.OK, b"1", Timing()))
 
         self.world.later.append(end)
 
     def forget(self, object_id):
-        self.world.later.append(lambda: self.keeper.gone(object_id))
+        self.world.later.append(lambda: self.state.gone(object_id))
 
     def lapse(self):
         self.world.seen["lapse"] += 1
@@ -50,7 +51,7 @@ class Sandbox:
     def renew(self):
         def answered(revocations):
             self.renewing = False
-            self.keeper.renewed(sent_at, self.world.now, revocations)
+            self.state.renewed(sent_at, self.world.now, revocations)
 
         if not self.renewing:
             self.renewing, sent_at = True, self.world.now
@@ -58,28 +59,28 @@ class Sandbox:
 
     def attend(self):
         """What the shell does after each event."""
-        keeper, world = self.keeper, self.world
-        if world.now >= self.fuse_until:
+        state, world = self.state, self.world
+        if world.now >= self.watchdog_until:
             self.running = dict.fromkeys(self.running, False)
-        if keeper.work_until == keeper.lease_until > -inf:
-            self.fuse_until = keeper.lease_until
-        while keeper.notices:
-            notice = keeper.notices.popleft()
+        if state.work_until == state.lease_until > -inf:
+            self.watchdog_until = state.lease_until
+        while state.notices:
+            notice = state.notices.popleft()
             if isinstance(notice, Freed):
                 world.later.append(lambda freed=notice: world.released(self.name, freed.fence))
-            elif keeper.claim(notice):
+            elif state.claim(notice):
                 world.seen["unbound" if notice.verdict is Refusal.UNBOUND else "answer"] += 1
-        if not self.reading and (reads := keeper.take_reads()):
+        if not self.reading and (reads := state.take_reads()):
             self.reading = True
             world.read(lambda: world.binding, lambda found: self._binding_read(*reads, found))
-        keeper.check_invariants()
+        state.check_invariants()
 
     def _binding_read(self, read, binding):
         self.reading = False
         if self.world.rng.random() < 0.1:
-            self.keeper.read_failed(read)
+            self.state.read_failed(read)
         else:
-            self.keeper.read(read, binding, self.world.now)
+            self.state.read(read, binding, self.world.now)
 
 
 class World:
@@ -117,16 +118,16 @@ class World:
         elif chance < 0.1:
             self.binding, self.revoked, self.revoked_at = None, binding, self.now
         else:
-            keeper = self.boxes[binding.instance].keeper
+            state = self.boxes[binding.instance].state
             if chance < 0.15:
                 message = Release(binding.instance, "s", 0, 1, binding.fence)
-                return self.later.append(lambda: keeper.release(message))
+                return self.later.append(lambda: state.release(message))
             self.order += 1
             target = Target(self.rng.choice("xy"), binding.fence, self.order, b"{}", "")
             run = step("Box.call", target=target, instance=binding.instance)
-            self.later += [lambda: keeper.start(run, self.now)] * self.rng.choice([1, 1, 2])
+            self.later += [lambda: state.start(run, self.now)] * self.rng.choice([1, 1, 2])
             if chance < 0.3:
-                self.later.append(lambda: keeper.abort(run))
+                self.later.append(lambda: state.abort(run))
 
     def turn(self, calm=False):
         chance, box = self.rng.random(), self.boxes[self.rng.choice("ab")]
@@ -138,9 +139,9 @@ class World:
         elif chance < 0.87:
             box.renew()
         elif chance < 0.89:
-            box.keeper.sweep(box.keeper.sessions())
+            box.state.sweep(box.state.sessions())
         elif chance < 0.91:
-            box.keeper.check_lease(self.now)
+            box.state.check_lease(self.now)
         else:
             self.now += self.rng.choice([0.05, 0.2, 0.5, 0.5, LEASE_S - 0.5])
         for each in self.boxes.values():
@@ -179,12 +180,12 @@ def test_nothing_is_remembered_of_a_session_that_has_left_the_ledger(seed):
     world = play(seed, Counter())
     world.binding = world.revoked = None
     if seed % 2:
-        world.boxes["a"].keeper.discard(Discard("a", "s", ["x", "never seen"]))
+        world.boxes["a"].state.discard(Discard("a", "s", ["x", "never seen"]))
     for _ in range(10):
         for box in world.boxes.values():
             box.renew()
-            box.keeper.sweep(box.keeper.sessions())
+            box.state.sweep(box.state.sessions())
         world.turn(calm=True)
         while world.later:
             world.turn(calm=True)
-    assert not any(any(box.keeper.sizes().values()) for box in world.boxes.values())
+    assert not any(any(box.state.sizes().values()) for box in world.boxes.values())

@@ -35,7 +35,7 @@ _NO_MAJORITY = "no majority of the ledger answers"
 _FOUNDING_KEY = OWN_PREFIX + b"founding"
 
 
-class Membership:
+class RaftMembership:
     """One member's seat in the cluster. Every call may raise `LedgerUnavailable`."""
 
     def __init__(self, config: LedgerConfig, member: LedgerMember, tls: TlsConfig | None) -> None:

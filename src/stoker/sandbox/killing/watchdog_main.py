@@ -1,4 +1,5 @@
-"""The fuse's process: it keeps every process group of stateful work, until the kernel kills it.
+"""The lease watchdog's process: it keeps every process group of stateful work, until the kernel
+kills it.
 
 It runs no user code, so nothing can keep it from postponing its timers. Each packet on its standard
 input is a new deadline. Its arguments are two descriptors: a socket on which `Lease.cover` asks,
@@ -14,21 +15,22 @@ import socket
 import sys
 
 from .alarm import LIFE_S, SHORTEST_S, Alarm, reserve_port
-from .tether import Tether, exists
-from .timer import KernelTimer, fuse_clock
+from .kill_switch import KillSwitch, exists
+from .timer import KernelTimer, watchdog_clock
 
 
 class _Group:
-    """The tether kills it when the fuse dies. The alarm does if the fuse is frozen, and cannot."""
+    """The kill switch kills it when the lease watchdog dies. The alarm does if the lease watchdog
+    is frozen, and cannot."""
 
     def __init__(self, number: int) -> None:
-        self.tether = Tether(number)
+        self.kill_switch = KillSwitch(number)
         self.alarm: Alarm | None = None
 
     @property
     def ended(self) -> bool:
         """A process can make its group for as long as it lives."""
-        return not exists(self.tether.group) and self.tether.outlived
+        return not exists(self.kill_switch.group) and self.kill_switch.outlived
 
     def replace_alarm(self, alarm: Alarm | None) -> None:
         if self.alarm:
@@ -36,7 +38,7 @@ class _Group:
         self.alarm = alarm
 
 
-class _Fuse:
+class _LeaseWatchdog:
     def __init__(self, published: "memoryview[float]") -> None:
         self._published = published
         self._timer = KernelTimer(signal.SIGKILL)
@@ -46,7 +48,8 @@ class _Fuse:
         self._warned = False
 
     def postpone(self, deadline: float) -> None:
-        """In this order, an alarm can ring only after the fuse has blown and workers know it."""
+        """In this order, an alarm can ring only after the lease watchdog has fired and workers know
+        it."""
         for group in self._groups:
             if group.alarm:
                 group.alarm.postpone(deadline)
@@ -73,16 +76,16 @@ class _Fuse:
         for group in groups:
             if group.ended:
                 group.replace_alarm(None)
-                group.tether.cut()
+                group.kill_switch.cut()
                 continue
             self._groups.append(group)
-            due = not group.alarm or fuse_clock() > group.alarm.started + LIFE_S
+            due = not group.alarm or watchdog_clock() > group.alarm.started + LIFE_S
             if due and self._time_for_an_alarm:
-                group.replace_alarm(self._alarm(group.tether.group))
+                group.replace_alarm(self._alarm(group.kill_switch.group))
 
     @property
     def _time_for_an_alarm(self) -> bool:
-        return fuse_clock() + SHORTEST_S <= self._published[0]
+        return watchdog_clock() + SHORTEST_S <= self._published[0]
 
     def _alarm(self, number: int) -> Alarm | None:
         try:
@@ -101,19 +104,19 @@ def main() -> None:
     _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
     node, requests = socket.socket(fileno=0), socket.socket(fileno=int(sys.argv[1]))
-    fuse = _Fuse(memoryview(mmap.mmap(int(sys.argv[2]), 0)).cast("d"))
-    fuse.postpone(_newest_deadline(node))
+    watchdog = _LeaseWatchdog(memoryview(mmap.mmap(int(sys.argv[2]), 0)).cast("d"))
+    watchdog.postpone(_newest_deadline(node))
     node.send(b"armed")
     while True:
         # Renewals come first, so that no number of requests can keep one waiting.
         if node in select.select([node, requests], [], [])[0]:
-            fuse.postpone(_newest_deadline(node))
-            fuse.tend()
+            watchdog.postpone(_newest_deadline(node))
+            watchdog.tend()
         else:
             number, askers, _, _ = socket.recv_fds(requests, 64, 1)
             for asker in askers:
-                fuse.take(int(number), socket.socket(fileno=asker))
-        fuse.answer()
+                watchdog.take(int(number), socket.socket(fileno=asker))
+        watchdog.answer()
 
 
 def _newest_deadline(node: socket.socket) -> float:

@@ -6,9 +6,9 @@ from collections.abc import Collection, Iterable
 
 from stoker.context import NodeContext
 from stoker.control.election import BEAT_S, TERM_KEY, Candidate, Term, supersedes
-from stoker.ledger.directory import Directory, Member
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
+from stoker.membership import Member, Membership
 from stoker.policy.interface import Planner
 from stoker.protocol import stored
 from stoker.protocol.messages import Message
@@ -68,7 +68,7 @@ class GlobalNode:
         self._ctx = ctx
         self._overview = Overview()
         self._candidate = Candidate(ctx.node.name, ctx.incarnation)
-        self._directory = Directory(ctx.ledgers[0], ctx.incarnation, self._on_membership)
+        self._membership = Membership(ctx.ledgers[0], ctx.incarnation, self._on_membership)
 
     @property
     def acting(self) -> bool:
@@ -83,7 +83,7 @@ class GlobalNode:
         )
         member = Member(ctx.node.name, "global", ctx.endpoint.address, ctx.incarnation)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._directory.keep(lambda: member))
+            tasks.create_task(self._membership.keep(lambda: member))
             tasks.create_task(self._stand())
             while True:
                 await asyncio.sleep(ctx.tick_s)
@@ -91,8 +91,8 @@ class GlobalNode:
                     await self._act()
 
     def _on_membership(self) -> None:
-        directory = self._directory
-        self._overview.on_membership(directory.members.values(), directory.draining)
+        membership = self._membership
+        self._overview.on_membership(membership.members.values(), membership.draining)
 
     async def _act(self) -> None:
         """Publish for one term, with a planner that starts from the last directive."""
@@ -105,7 +105,7 @@ class GlobalNode:
             deposed = overview.published and overview.published.election > current.election
             if not deposed and overview.summaries(self._now()):
                 publish = overview.plan(planner, current.election, self._now())
-                for member in self._directory.members.values():
+                for member in self._membership.members.values():
                     if member.name != ctx.node.name:
                         ctx.endpoint.send(member.address, publish)
             await asyncio.sleep(ctx.tick_s)

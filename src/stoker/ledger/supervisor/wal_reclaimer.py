@@ -11,7 +11,7 @@ _STEPS = 16
 _BACKLOG_BYTES_MAX = 512 << 20
 
 
-class Shredder:
+class WalReclaimer:
     """etcd deletes half a minute's segments at once, and the file system then delays its syncs by
     tens of milliseconds. A deleted file that is held open keeps its space until it is cut down."""
 

@@ -12,7 +12,7 @@ from stoker.workflow.encoding.values import assign, sort_set
 from stoker.workflow.objects.format2.plain import CONTAINERS, unpack
 
 
-class Mend(Struct, omit_defaults=True):
+class Fixup(Struct, omit_defaults=True):
     """Turns one restored value into the one that was saved. The fields apply in this order."""
 
     plain: Any = UNSET
@@ -24,35 +24,35 @@ class Mend(Struct, omit_defaults=True):
     """A time zone's key, and the fold."""
     shared: int = 0
     """Values with the same number are one object."""
-    parts: list[tuple[int | str, Mend]] = []
+    parts: list[tuple[int | str, Fixup]] = []
     """By position, or by the attribute's name."""
 
 
 def apply(restored: dict[str, Any], stored: Any) -> None:
     shared: dict[int, Any] = {}
-    for name, mend in msgspec.convert(stored, dict[str, Mend]).items():
+    for name, fixup in msgspec.convert(stored, dict[str, Fixup]).items():
         if name in restored:
-            restored[name] = _apply(restored[name], mend, shared)
+            restored[name] = _apply(restored[name], fixup, shared)
 
 
-def _apply(value: Any, mend: Mend, shared: dict[int, Any]) -> Any:
-    if mend.shared in shared:
-        return shared[mend.shared]
-    if mend.plain is not UNSET:
-        value = unpack(mend.plain)
-    if mend.order is not None:
-        value = list(map(sort_set(value).__getitem__, mend.order))
-    if mend.container:
-        value = CONTAINERS[mend.container](value)
-    if mend.zone:
-        value = value.replace(tzinfo=ZoneInfo(mend.zone[0]), fold=mend.zone[1])
-    if mend.shared:
-        shared[mend.shared] = value
-    if not mend.parts:
+def _apply(value: Any, fixup: Fixup, shared: dict[int, Any]) -> Any:
+    if fixup.shared in shared:
+        return shared[fixup.shared]
+    if fixup.plain is not UNSET:
+        value = unpack(fixup.plain)
+    if fixup.order is not None:
+        value = list(map(sort_set(value).__getitem__, fixup.order))
+    if fixup.container:
+        value = CONTAINERS[fixup.container](value)
+    if fixup.zone:
+        value = value.replace(tzinfo=ZoneInfo(fixup.zone[0]), fold=fixup.zone[1])
+    if fixup.shared:
+        shared[fixup.shared] = value
+    if not fixup.parts:
         return value
     parts = list(value) if isinstance(value, tuple) else value
     keys: Any = list(value) if isinstance(value, dict) else None
-    for key, inner in mend.parts:
+    for key, inner in fixup.parts:
         if isinstance(key, str):
             # A deploy may have removed the field.
             if hasattr(value, key) or inner.plain is not UNSET or inner.shared in shared:

@@ -13,14 +13,14 @@ from stoker.host.core.events import Close, Deleted, Evict, Loaded, ReleaseSandbo
 from stoker.host.core.state import SKEW_S, Session
 from stoker.host.runtime import Runtime
 from stoker.host.shards.clocks import Uptime
+from stoker.host.shards.compaction import Compactor, commit_background_writes
 from stoker.host.shards.expiry import has_expired, is_idle, seems_idle
 from stoker.host.shards.recovery import RETRY_S, Recovery
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.space import SpaceMonitor
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage import chunks
-from stoker.host.storage.folding import Folder, commit_chores
-from stoker.host.storage.log import Chore, ShardLog
+from stoker.host.storage.log import BackgroundWrite, ShardLog
 from stoker.host.storage.records import Row, row_key
 from stoker.host.storage.slicing import drive
 from stoker.ledger.interface import Ledger, Range, Write
@@ -28,19 +28,19 @@ from stoker.protocol.sharding import id_in, own_key
 
 logger = logging.getLogger(__name__)
 
-FOLD_EVERY_S = 40.0
-PRESSED_FOLD_S = 2.0
+COMPACT_EVERY_S = 40.0
+PRESSED_COMPACT_S = 2.0
 """The same, while a tenant is held back for lack of space."""
 EVICT_AFTER_S = 60.0
 SLICE_BYTES = 100_000
-"""How much is folded before the event loop gets a turn."""
+"""How much is compacted before the event loop gets a turn."""
 SLICE_GAP_S = 0.015
 """Between slices that can wait. Back to back, they would take half of a busy host for a while."""
 EVICTION_BYTES = 30_000
 """What an eviction counts for, of a slice."""
 SLICE_ROWS = 2000
 DELETES_AT_ONCE = 500
-DELETES_A_CHORE = 8
+DELETES_A_BACKGROUND_WRITE = 8
 """With their tombstone, they must fit in a commit's `SHARD_OPS_MAX` writes."""
 CLOSES_MAX = 1000
 """Of idle sessions, in one pass. Each stays in memory until the next."""
@@ -57,7 +57,7 @@ def _read_uptime(uptime: Uptime, runtime: Runtime, log: ShardLog) -> float:
     return log.uptime_s
 
 
-class Steward:
+class ShardManager:
     def __init__(
         self,
         runtime: Runtime,
@@ -78,7 +78,7 @@ class Steward:
         self._space = space
         uptime = Uptime(shard.log.uptime_s, runtime.now(), runtime.wall())
         self._uptime_s = partial(_read_uptime, uptime, runtime, shard.log)
-        self._folder = Folder(shard, self._uptime_s)
+        self._compactor = Compactor(shard, self._uptime_s)
         self._tended_s = runtime.now()
         self._loading: dict[str, asyncio.Future[Exception | None]] = {}
         """Each gives why the session could not be read, or None."""
@@ -91,12 +91,12 @@ class Steward:
         try:
             await self._recover()
             while True:
-                due_s = self._rt.now() + FOLD_EVERY_S * self._rt.rng.uniform(0.5, 1.5)
-                while self._rt.now() < due_s and not self._folder.overdue:
-                    await self._between_folds()
+                due_s = self._rt.now() + COMPACT_EVERY_S * self._rt.rng.uniform(0.5, 1.5)
+                while self._rt.now() < due_s and not self._compactor.overdue:
+                    await self._between_compactions()
                 await self._tend()
         finally:
-            self._space.forget(self._folder.usage)
+            self._space.forget(self._compactor.usage)
 
     async def load(self, id: str) -> Session | None:
         """The session, read from the ledger if need be. None if there is none.
@@ -151,8 +151,8 @@ class Steward:
         began_s = self._rt.now()
         async with asyncio.TaskGroup() as group:
             claims = group.create_task(self._await_claims(self.shard))
-            await self._recovery.read(self._folder)
-            self._space.watch(self._folder.usage)
+            await self._recovery.read(self._compactor)
+            self._space.watch(self._compactor.usage)
             rows = self.shard.rows.copy()  # One that is read meanwhile needs its alarm too.
             async for id, row in self._rows(rows, lambda row: bool(row.wake_at), gap_s=0):
                 self._set_alarm(id, row)
@@ -166,7 +166,7 @@ class Steward:
             self.shard.number, read_s - began_s, count, self._rt.now() - read_s,
         )  # fmt: skip
 
-    async def _between_folds(self) -> None:
+    async def _between_compactions(self) -> None:
         """Wait a second. Space is freed sooner than usual if someone waits for it."""
         with suppress(TimeoutError):
             async with asyncio.timeout(1):
@@ -174,23 +174,23 @@ class Steward:
         self._poked.clear()
         self._uptime_s()
         await self._delete_doomed()
-        if self._space.quotas.pressed and self._rt.now() > self._tended_s + PRESSED_FOLD_S:
-            await self._tend(fold=self._is_pressed())
+        if self._space.quotas.pressed and self._rt.now() > self._tended_s + PRESSED_COMPACT_S:
+            await self._tend(compact=self._is_pressed())
 
     def _is_pressed(self) -> bool:
         """A tenant that is held back has records in the log, which count double."""
         refused = self._space.quotas.refused
-        return bool(refused and refused.keys() & self._folder.usage.read().log.keys())
+        return bool(refused and refused.keys() & self._compactor.usage.read().log.keys())
 
-    async def _tend(self, fold: bool = True) -> None:
+    async def _tend(self, compact: bool = True) -> None:
         await self._delete_doomed()
         await self._evict()
-        if fold:
-            wrote = await self._folder.fold(self._breathe, everything=self._is_pressed())
+        if compact:
+            wrote = await self._compactor.compact(self._breathe, everything=self._is_pressed())
             self._rt.counters["folds"] += wrote
             await self._evict()  # or an ended session that is read now and then would never expire
         await self._expire()
-        self._space.store(self._folder.usage)  # which stores the uptime too
+        self._space.store(self._compactor.usage)  # which stores the uptime too
         self._tended_s = self._rt.now()
 
     async def _breathe(self, size: int, gap_s: float = SLICE_GAP_S) -> None:
@@ -198,7 +198,7 @@ class Steward:
         if self._sliced_bytes > SLICE_BYTES:
             self._sliced_bytes = 0
             self._uptime_s()
-            hurry = self._folder.overdue or self._doomed or self._space.quotas.paused
+            hurry = self._compactor.overdue or self._doomed or self._space.quotas.paused
             await asyncio.sleep(0 if hurry else gap_s)
 
     async def _rows(
@@ -226,7 +226,7 @@ class Steward:
                 continue
             if not session.unbound:
                 self._rt.handle(ReleaseSandbox(session))
-            elif self._folder.is_folded(session):
+            elif self._compactor.is_compacted(session):
                 self._rt.handle(Evict(session))
                 self._set_alarm(session.id, shard.rows[session.id])
                 await self._breathe(EVICTION_BYTES)
@@ -257,13 +257,13 @@ class Steward:
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
             except Unreadable:
-                await asyncio.sleep(FOLD_EVERY_S)
+                await asyncio.sleep(COMPACT_EVERY_S)
 
     # Closing and deleting
 
     async def _expire(self) -> None:
         """A session is deleted once the log has none of its records, which would bring it back."""
-        config, uptime_s, trimmed = self._rt.config, self._uptime_s(), self._folder.trimmed
+        config, uptime_s, trimmed = self._rt.config, self._uptime_s(), self._compactor.trimmed
         oldest_s = uptime_s - min(config.retention_s, config.idle_expiry_s)
         deletes: list[tuple[str, Row | None]] = []
         closes = 0
@@ -297,18 +297,19 @@ class Steward:
                 deletes.append((id, session.row))
         if deletes:
             await self._delete(deletes, purge=True)
-            self._space.store(self._folder.usage)
+            self._space.store(self._compactor.usage)
 
     async def _delete(self, sessions: list[tuple[str, Row | None]], purge: bool) -> None:
         starts = enumerate(
-            range(0, len(sessions), DELETES_A_CHORE), self.shard.tombstones.count + 1
+            range(0, len(sessions), DELETES_A_BACKGROUND_WRITE), self.shard.tombstones.count + 1
         )
-        chores = [
-            self._deletion(n, dict(sessions[at : at + DELETES_A_CHORE]), purge) for n, at in starts
+        background_writes = [
+            self._deletion(n, dict(sessions[at : at + DELETES_A_BACKGROUND_WRITE]), purge)
+            for n, at in starts
         ]
-        await commit_chores(self.shard.log, chores)
+        await commit_background_writes(self.shard.log, background_writes)
 
-    def _deletion(self, number: int, rows: dict[str, Row | None], purge: bool) -> Chore:
+    def _deletion(self, number: int, rows: dict[str, Row | None], purge: bool) -> BackgroundWrite:
         shard = self.shard
         names = [own_key(id_in(id), shard.tenant_of(id) or "") for id in rows]
         names += map(shard.uid_of, rows)
@@ -320,7 +321,7 @@ class Steward:
             shard.tombstones.on_committed(tombstone, self._rt.now())
             for id, row in rows.items():
                 self._cancel_alarm(id)
-                self._folder.forget(id, row)
+                self._compactor.forget(id, row)
                 self._doomed.pop(id, None)
                 self._rt.handle(Deleted(shard.state, id))
                 if purge:
@@ -330,4 +331,4 @@ class Steward:
         writes: list[Write] = [put, *shard.tombstones.make_room(number, self._rt.now())]
         for id in rows:
             writes += chunks.chunks_of(shard.number, id), Range.key(row_key(shard.number, id))
-        return Chore(writes, len(put.value), on_deleted)
+        return BackgroundWrite(writes, len(put.value), on_deleted)

@@ -1,7 +1,7 @@
 """Kills stateful work when the lease ends, even if this node, or all of it, is paused.
 
-A kernel timer kills the fuse's process, which closes a tether on each process group of that work.
-Where processes are frozen so that none can exit, each group's alarm kills it instead.
+A kernel timer kills the lease watchdog's process, which closes a kill switch on each process group
+of that work. Where processes are frozen so that none can exit, each group's alarm kills it instead.
 No process has to run for any of it.
 """
 
@@ -20,12 +20,12 @@ from zipfile import ZipFile
 
 from stoker.sandbox.killing.interpreter import PYTHON
 from stoker.sandbox.killing.memory import shared_memory
-from stoker.sandbox.killing.timer import fuse_clock
+from stoker.sandbox.killing.timer import watchdog_clock
 
 _PACKAGE = Path(__file__).parent
 _START = (
     "import sys; sys.path.insert(0, '/proc/self/fd/' + sys.argv.pop()); "
-    "from killing.fuse_main import main; main()"
+    "from killing.watchdog_main import main; main()"
 )
 
 
@@ -37,7 +37,7 @@ def program() -> bytes:
     return data.getvalue()
 
 
-class Fuse:
+class LeaseWatchdog:
     """`changed` is called when it becomes armed, and when it is found to have blown."""
 
     def __init__(self, code: bytes, deadline: float, changed: Callable[[], None]) -> None:
@@ -80,7 +80,7 @@ class Fuse:
     def blown(self) -> bool:
         poller = select.poll()
         poller.register(self._socket, select.POLLHUP)
-        return bool(poller.poll(0)) or fuse_clock() >= self._published[0] > 0
+        return bool(poller.poll(0)) or watchdog_clock() >= self._published[0] > 0
 
     def close(self) -> None:
         """Blow it now."""

@@ -11,9 +11,9 @@ WIDTH = 12
 
 @pytest.fixture(autouse=True)
 def crowded(monkeypatch):
-    monkeypatch.setattr("stoker.host.shards.rounds.STEPS_A_SYNC", 1)
-    monkeypatch.setattr("stoker.host.shards.rounds.SLICE_KEYS", 1)
-    monkeypatch.setattr("stoker.host.shards.rounds.SLICE_GAP_S", 0.2)
+    monkeypatch.setattr("stoker.host.shards.reconciler.STEPS_A_SYNC", 1)
+    monkeypatch.setattr("stoker.host.shards.reconciler.SLICE_KEYS", 1)
+    monkeypatch.setattr("stoker.host.shards.reconciler.SLICE_GAP_S", 0.2)
 
 
 def answers():

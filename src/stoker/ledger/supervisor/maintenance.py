@@ -59,7 +59,7 @@ def is_tight(used_bytes: int, quota_bytes: int) -> bool:
     return used_bytes > quota_bytes * 2 // 3
 
 
-class Upkeep:
+class Maintenance:
     """Each member shrinks its own file. The leader's supervisor does what is done only once."""
 
     def __init__(self, config: LedgerConfig, ledger: EtcdLedger, own: Channel, data: Path) -> None:

@@ -13,7 +13,7 @@ from stoker.bench.planning.layout import Layout, lay_out, model_specs, setup_for
 from stoker.bench.planning.plan import Plan
 from stoker.bench.runs import POOLED, Job
 from stoker.bench.staging.standins import place_standins
-from stoker.bench.users.generator import Charge
+from stoker.bench.users.generator import LoadSpec
 from stoker.cluster.configuration.credentials import (
     authority_key_path,
     issue_certificates,
@@ -25,11 +25,11 @@ from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.standins.server import Fleet
 
-_FILE = "charter.json"
+_FILE = "run.json"
 _GLOBALS = 2
 
 
-class Charter(Struct, kw_only=True):
+class RunSpec(Struct, kw_only=True):
     format: int = 1
     job: Job
     layout: Layout
@@ -41,15 +41,15 @@ class Charter(Struct, kw_only=True):
     """Where each machine hands out its records. Its processes listen on the ports above."""
     token: str
 
-    def charge(self, index: int, records: Path) -> Charge:
-        """For that load generator, on the machine that read this charter."""
+    def load_spec(self, index: int, records: Path) -> LoadSpec:
+        """For that load generator, on the machine that read this run spec."""
         job, config = self.job, self.config
         hosts = [f"https://{node.http}" for node in config.nodes if node.role == "host"]
         setup = setup_for(Plan(job.scenario), job.speed, str(records))
-        return Charge(job, setup, self.layout.crowds[index], hosts, config.tls, self.token)
+        return LoadSpec(job, setup, self.layout.crowds[index], hosts, config.tls, self.token)
 
 
-def write_charter(
+def write_run_spec(
     job: Job,
     ledger: Sequence[str],
     others: Sequence[str],
@@ -57,7 +57,7 @@ def write_charter(
     folder: Path,
     load: Sequence[str] = (),
     reread: bool = True,
-) -> Charter:
+) -> RunSpec:
     """Ledger members go round `ledger`, and load generators round `load` if it names any. Other
     processes go round `others`, each stand-in beside its controllers. Unless the scenario says
     otherwise, there is one for every machine.
@@ -107,7 +107,7 @@ def write_charter(
     machines: dict[str, list[str]] = {}
     for name, machine in machine_of.items():
         machines.setdefault(machine, []).append(name)
-    charter = Charter(
+    run_spec = RunSpec(
         job=job,
         layout=layout,
         config=config,
@@ -117,19 +117,19 @@ def write_charter(
         token=token,
     )
     with open(os.open(folder / _FILE, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(msgspec.json.encode(charter))
-    return charter
+        file.write(msgspec.json.encode(run_spec))
+    return run_spec
 
 
-def read_charter(folder: Path) -> Charter:
+def read_run_spec(folder: Path) -> RunSpec:
     try:
-        charter = msgspec.json.decode((folder / _FILE).read_bytes(), type=Charter)
+        run_spec = msgspec.json.decode((folder / _FILE).read_bytes(), type=RunSpec)
     except (OSError, msgspec.DecodeError) as error:
         raise ConfigError(
             f"{folder} is not a folder from `stoker remote-bench plan`: {error}"
         ) from None
-    charter.config.tls = tls_files(folder.resolve() / "tls")
-    return charter
+    run_spec.config.tls = tls_files(folder.resolve() / "tls")
+    return run_spec
 
 
 def _sized(job: Job, machines: int, load_machines: int) -> Job:

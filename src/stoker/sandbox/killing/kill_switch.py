@@ -7,7 +7,7 @@ import signal
 import struct
 import sys
 
-KERNEL_TETHERS = sys.platform == "linux"
+KERNEL_KILL_SWITCHES = sys.platform == "linux"
 _F_GETOWN_EX = 16
 
 
@@ -36,7 +36,7 @@ def exists(target: int) -> bool:
     return True
 
 
-class Tether:
+class KillSwitch:
     """Kills a process group when cut, or when the process that holds it dies.
 
     It is a pipe. When one end closes, that is an event for the other.
@@ -46,7 +46,7 @@ class Tether:
     def __init__(self, group: int) -> None:
         self.group = group
         self.ends = list(os.pipe())
-        if KERNEL_TETHERS:
+        if KERNEL_KILL_SWITCHES:
             for end in self.ends:
                 kill_on_event(end, group)
 
@@ -63,7 +63,7 @@ class Tether:
         return not owner or not exists(-self.group)
 
     def cut(self) -> None:
-        if self.ends and not KERNEL_TETHERS and exists(-self.group):
+        if self.ends and not KERNEL_KILL_SWITCHES and exists(-self.group):
             os.killpg(self.group, signal.SIGKILL)
         while self.ends:
             os.close(self.ends.pop())

@@ -1,4 +1,4 @@
-"""The shards that this host runs: their stewards and their committers."""
+"""The shards that this host runs: their shard managers and their committers."""
 
 import asyncio
 from collections.abc import Callable, Coroutine
@@ -8,15 +8,15 @@ from math import inf
 from stoker.context import NodeContext
 from stoker.host.core.events import Unload
 from stoker.host.runtime import Runtime
-from stoker.host.shards.rounds import Rounds
+from stoker.host.shards.manager import ShardManager
+from stoker.host.shards.reconciler import Reconciler
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.space import SpaceMonitor
-from stoker.host.shards.steward import Steward
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head
 from stoker.ledger.interface import ledger_of
-from stoker.net.beat import Beat
+from stoker.net.commit_tick import CommitTick
 
 PACED_SESSIONS_MIN = 16
 UNLOAD_SESSIONS = 4
@@ -25,7 +25,7 @@ UNLOAD_GAP_S = 0.001
 Spawn = Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
 
 
-class Holdings:
+class OwnedShards:
     def __init__(
         self,
         ctx: NodeContext,
@@ -35,13 +35,13 @@ class Holdings:
         poke_hosts: Callable[[], None],
         space: SpaceMonitor,
     ) -> None:
-        self.stewards: dict[int, Steward] = {}
-        self._beat = Beat(ctx.cluster.beat_s)
+        self.managers: dict[int, ShardManager] = {}
+        self._commit_tick = CommitTick(ctx.cluster.tick_s)
         self.committers = [
-            Committer(ledger, ctx.counters, self._beat, self._pause_s, runtime.after_commit)
+            Committer(ledger, ctx.counters, self._commit_tick, self._pause_s, runtime.after_commit)
             for ledger in ctx.ledgers
         ]
-        self.rounds = Rounds(runtime)
+        self.reconciler = Reconciler(runtime)
         self.draining = draining
         self.reach, self.proven_reach = runtime.fleet.reach, runtime.fleet.proven_reach
         self._ctx = ctx
@@ -55,10 +55,10 @@ class Holdings:
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
     def _pause_s(self) -> float:
-        """A few sessions commit at once. Many wait for the next beat of the wall clock: a commit
+        """A few sessions commit at once. Many wait for the next tick of the wall clock: a commit
         costs about the same whatever it holds, and hosts that commit together share an fsync."""
         paced = len(self._rt.state.working) >= PACED_SESSIONS_MIN
-        return self._beat.left_s(self._rt.wall()) if paced else 0.0
+        return self._commit_tick.left_s(self._rt.wall()) if paced else 0.0
 
     def held(self) -> dict[int, int]:
         """A shard must not come back while its old sessions still have steps in the table."""
@@ -80,15 +80,21 @@ class Holdings:
         log.on_lost = partial(self._stop, shard)
         owned = self._rt.take_shard(log)
         ledger = ledger_of(self._ctx.ledgers, shard)
-        steward = Steward(
-            self._rt, owned, ledger, self._spawn, self.rounds.await_claims, self._turns, self._space
+        manager = ShardManager(
+            self._rt,
+            owned,
+            ledger,
+            self._spawn,
+            self.reconciler.await_claims,
+            self._turns,
+            self._space,
         )
-        self.stewards[shard] = steward
-        self._tasks[shard] = self._spawn(steward.run())
+        self.managers[shard] = manager
+        self._tasks[shard] = self._spawn(manager.run())
         self._poke_hosts()
 
     def give_up(self, shard: int) -> None:
-        if shard in self.stewards:
+        if shard in self.managers:
             self._ctx.counters["shards_given"] += 1
             self._stop(shard)
             self._logs[shard].leave(self._poke_hosts)
@@ -97,21 +103,21 @@ class Holdings:
         self._logs[shard].lost()
 
     def stop_all(self) -> None:
-        for shard in list(self.stewards):
+        for shard in list(self.managers):
             self._abandon(shard)
         for abandoned in self._unloading.values():
             self._rt.handle(Unload(abandoned.state, inf))
 
     def _stop(self, shard: int) -> None:
-        if shard in self.stewards:
+        if shard in self.managers:
             self._abandon(shard)
             self._spawn(self._unload(self._unloading[shard]))
 
     def _abandon(self, shard: int) -> None:
-        steward = self.stewards.pop(shard)
+        manager = self.managers.pop(shard)
         self._tasks.pop(shard).cancel()
-        self._unloading[shard] = steward.shard
-        self._rt.abandon_shard(steward.shard)
+        self._unloading[shard] = manager.shard
+        self._rt.abandon_shard(manager.shard)
 
     async def _unload(self, shard: Shard) -> None:
         """In one go, a large shard would stop the host for long enough to lose it the others."""

@@ -15,7 +15,7 @@ from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage import chunks
 from stoker.host.storage.history import History, may_end_agent, weight
-from stoker.host.storage.log import CHORE_BYTES, KEY_BYTES, Chore, ShardLog
+from stoker.host.storage.log import BACKGROUND_WRITE_BYTES, KEY_BYTES, BackgroundWrite, ShardLog
 from stoker.host.storage.records import (
     Record,
     Row,
@@ -101,15 +101,15 @@ def _row_is_stale(session: Session) -> bool:
     return row is None or (row.state, row.wake_at) != (session.state, session.wake_at())
 
 
-async def commit_chores(log: ShardLog, chores: list[Chore]) -> None:
+async def commit_background_writes(log: ShardLog, background_writes: list[BackgroundWrite]) -> None:
     """Wait for these, and so for all earlier ones."""
     done = asyncio.Event()
-    for chore in (*chores, Chore([], 0, done.set)):
-        log.add_chore(chore)
+    for background_write in (*background_writes, BackgroundWrite([], 0, done.set)):
+        log.add_background_write(background_write)
     await done.wait()
 
 
-class Folder:
+class Compactor:
     def __init__(self, shard: Shard, uptime_s: Callable[[], float]) -> None:
         self.trimmed = shard.log.applied
         """The ledger has no log key of this shard up to this sequence number."""
@@ -124,8 +124,8 @@ class Folder:
 
     def inherit(self, found: Items, weights: Mapping[str, int]) -> None:
         """The log as earlier owners left it, and the weight of each tenant's records in it. They
-        must join their sessions' `unfolded`. The log counts for its compressed size, so a takeover
-        is seldom followed by copying it all."""
+        must join their sessions' `uncompacted`. The log counts for its compressed size, so a
+        takeover is seldom followed by copying it all."""
         if found:
             self.trimmed = log_seq(found[0][0]) - 1
             self._inherited_cuts = [log_seq(key) for key, _ in found[TRIM_KEYS::TRIM_KEYS]]
@@ -137,9 +137,9 @@ class Folder:
     def overdue(self) -> bool:
         return self._shard.log.grown_bytes > max(STRETCH_BYTES_MIN, self._working_bytes // 3)
 
-    def is_folded(self, session: Session) -> bool:
+    def is_compacted(self, session: Session) -> bool:
         """Whether its row and chunks say all that there is to say of it."""
-        return not (session.unfolded or self._in_log(session) or _row_is_stale(session))
+        return not (session.uncompacted or self._in_log(session) or _row_is_stale(session))
 
     def forget(self, id: str, row: Row | None) -> None:
         """A session has been deleted, between two passes."""
@@ -147,7 +147,7 @@ class Folder:
         for stretch in self._stretches:
             stretch.tails.pop(id, None)
 
-    async def fold(self, breathe: Breathe, everything: bool) -> bool:
+    async def compact(self, breathe: Breathe, everything: bool) -> bool:
         """One pass, which ends once its writes have committed. Returns whether there were any.
         With `everything`, the log keeps nothing of what it has now."""
         sessions = [session for session in self._shard.sessions.values() if session.opened]
@@ -160,12 +160,12 @@ class Folder:
             wrote = wrote or size > 0
             await breathe(3 * size + 2000)
         del self._stretches[: len(old)]
-        trims = [chore for stretch in old for chore in self._trim(stretch)]
+        trims = [background_write for stretch in old for background_write in self._trim(stretch)]
         if wrote or trims:
-            await commit_chores(self._shard.log, trims)
+            await commit_background_writes(self._shard.log, trims)
         if old:
             self.trimmed = old[-1].through
-        self.usage.end_fold([stretch.bytes_by_tenant for stretch in old])
+        self.usage.end_compact([stretch.bytes_by_tenant for stretch in old])
         return wrote or bool(trims)
 
     def _seal(self) -> None:
@@ -185,11 +185,13 @@ class Folder:
             count += 1
         return count
 
-    def _trim(self, stretch: _Stretch) -> list[Chore]:
+    def _trim(self, stretch: _Stretch) -> list[BackgroundWrite]:
         number = self._shard.number
         ends = (log_key(number, seq) for seq in (*stretch.cuts, stretch.through + 1))
         spans = pairwise([log_prefix(number), *ends]) if stretch.size else ()
-        return [Chore([Range(start, end)], CHORE_BYTES) for start, end in spans]
+        return [
+            BackgroundWrite([Range(start, end)], BACKGROUND_WRITE_BYTES) for start, end in spans
+        ]
 
     def _in_log(self, session: Session) -> bool:
         return any(session.id in stretch.tails for stretch in self._stretches)
@@ -212,8 +214,8 @@ class Folder:
         Returns the size of its new row, if any. Later records commit while this goes on."""
         log, history = self._shard.log, session.history
         through = log.applied
-        if fresh := session.unfolded:
-            self._stretches[-1].tails[session.id], session.unfolded = _Tail(through, fresh), []
+        if fresh := session.uncompacted:
+            self._stretches[-1].tails[session.id], session.uncompacted = _Tail(through, fresh), []
             if True in [any(map(may_end_agent, run)) async for run in _runs(fresh, breathe)]:
                 await self._prune(session, breathe)
         tails = self._take(session, old if session.state == "working" else self._stretches)
@@ -231,7 +233,7 @@ class Folder:
             size = value.size
         elif row is None or (records and _is_wasteful(history, row, size, pressed)):
             self._take(session, self._stretches)
-            value, through, size, session.unfolded = history, log.applied, history.size, []
+            value, through, size, session.uncompacted = history, log.applied, history.size, []
         chunk = await self._write(session.id, through, value, breathe)
         return self._store(session, through, chunk, size)
 
@@ -241,13 +243,13 @@ class Folder:
         log, chunk = self._shard.log, _Chunk(isinstance(value, History))
         for size, parts in chunks.pack(log.shard, id, seq, value) if value else ():
             for part in parts:
-                log.add_chore(part)
+                log.add_background_write(part)
                 chunk.parts += 1
                 chunk.size += part.size + KEY_BYTES
                 self._queued_bytes += part.size
             if self._queued_bytes > QUEUED_BYTES_MAX:
                 self._queued_bytes = 0
-                await commit_chores(log, [])
+                await commit_background_writes(log, [])
             await breathe(size)
         return chunk
 
@@ -269,5 +271,5 @@ class Folder:
         self.usage.replace_row(old, row)
         encoded = stored.encode(row)
         writes.append(Put(row_key(number, id), encoded))
-        self._shard.log.add_chore(Chore(writes, len(encoded)))
+        self._shard.log.add_background_write(BackgroundWrite(writes, len(encoded)))
         return len(encoded)

@@ -66,7 +66,7 @@ class BindingRead(NamedTuple):
     jobs: list[Job]
 
 
-class Keeper:
+class SandboxState:
     """The shell takes from `notices` and `take_reads` after each event."""
 
     def __init__(self, incarnation: str, runner: Runner) -> None:

@@ -18,7 +18,7 @@ class Strain:
     """Whether a host is short of CPU or of a quick ledger, as its heartbeats show.
 
     One that is starved is late again and again. One that is paused or cut off is late once, and
-    then as prompt as before. Only the first kind deserves `Patience`.
+    then as prompt as before. Only the first kind deserves `FailureDetector`.
     """
 
     def __init__(self) -> None:
@@ -47,7 +47,7 @@ class Strain:
         return now - self._late_s[0] < RECOVERED_S or now - sign_s < REMEMBERED_S
 
 
-class Patience:
+class FailureDetector:
     """Acting on a silence moves work, which loads the machines, which makes more silences.
 
     A scare is a silence that ended by itself after half the wait or more. Starved machines give

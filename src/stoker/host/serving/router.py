@@ -13,11 +13,11 @@ from stoker.host.runtime import Runtime
 from stoker.host.serving import overview
 from stoker.host.serving.forwarding import CHASE_S, Forwarder
 from stoker.host.serving.service import Service, ShardMoved
-from stoker.host.shards.heartbeat import Beat
-from stoker.host.shards.holdings import Holdings
+from stoker.host.shards.heartbeat import Heartbeat
+from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
-from stoker.ledger.directory import Directory
 from stoker.limits import NAME_CHARS_MAX
+from stoker.membership import Membership
 from stoker.protocol import requests as rq
 from stoker.protocol.pinning import Change, Poll, generation_in, pin_change, poll_one_session
 from stoker.protocol.sharding import id_in, shard_of
@@ -33,25 +33,25 @@ RETRY_MAX_S = 0.4
 _SESSION_ID = re.compile(rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}")
 
 
-class FrontDesk:
+class RequestRouter:
     def __init__(
         self,
         ctx: NodeContext,
         runtime: Runtime,
         *,
         service: Service,
-        holdings: Holdings,
+        owned_shards: OwnedShards,
         ownership: Ownership,
-        directory: Directory,
+        membership: Membership,
         forwarder: Forwarder,
         cluster_stats: Callable[[], rq.ClusterStats],
     ) -> None:
         self._ctx = ctx
         self._rt = runtime
         self._service = service
-        self._holdings = holdings
+        self._owned_shards = owned_shards
         self._ownership = ownership
-        self._directory = directory
+        self._membership = membership
         self._forwarder = forwarder
         self._cluster_stats = cluster_stats
 
@@ -90,7 +90,7 @@ class FrontDesk:
             self._require_ledger(shard)
             address = self._ownership.owner_address(shard)
             try:
-                if shard in self._holdings.stewards:
+                if shard in self._owned_shards.managers:
                     return await self.answer(request)
                 if address is not None and address != self._ctx.endpoint.address:
                     return await self._forwarder.ask(address, request, shard)
@@ -113,14 +113,16 @@ class FrontDesk:
                 stats.instances = overview.instance_stats(self._rt) if own else []
                 return stats
             case rq.Drain():
-                shards = len(self._holdings.held()) if request.name == self._ctx.node.name else 0
+                shards = (
+                    len(self._owned_shards.held()) if request.name == self._ctx.node.name else 0
+                )
                 served = [shard.number for shard in self._service.served()]
                 return rq.Drained(shards + overview.still_held(self._rt, request.name), served)
         shard = shard_of(request.session, self._ctx.cluster.shards)
-        steward = self._holdings.stewards.get(shard)
-        if steward is None or not self._ownership.confirms(shard):
+        manager = self._owned_shards.managers.get(shard)
+        if manager is None or not self._ownership.confirms(shard):
             raise ShardMoved("this host does not serve the session's shard now")
-        reply = await self._service.serve(steward, request)
+        reply = await self._service.serve(manager, request)
         self._require_ledger(shard)
         if isinstance(request, rq.Close) and request.delete and isinstance(reply, rq.SessionStatus):
             reply.result = None  # A large reply may have to be asked for again, and this cannot.
@@ -136,7 +138,7 @@ class FrontDesk:
             unreached = self._forwarder.chase(beats, stalled=now() - slept_s > 2 * CHASE_S)
             ownership.cut_off = unreached > len(beats) - unreached + 1
 
-    def _others(self) -> list[Beat]:
+    def _others(self) -> list[Heartbeat]:
         me = self._ctx.incarnation
         return [beat for name, beat in self._ownership.hosts.items() if name != me]
 
@@ -176,9 +178,9 @@ class FrontDesk:
             return None
 
     async def _set_draining(self, request: rq.Drain) -> None:
-        directory, name = self._directory, request.name
-        await directory.refresh()
-        if name not in directory.members and name not in self._rt.fleet.servers:
+        membership, name = self._membership, request.name
+        await membership.refresh()
+        if name not in membership.members and name not in self._rt.fleet.servers:
             raise NotFound(f"there is no node or instance named {name!r}")
-        if request.undo or name not in directory.draining:
-            await directory.set_draining(name, not request.undo)
+        if request.undo or name not in membership.draining:
+            await membership.set_draining(name, not request.undo)
