@@ -1,6 +1,6 @@
 # Open bugs in clean-up
 
-Their tests are in `tests/known/test_replay_loop.py`. All are the price of [the present rule](bug-clean-up-guesses-what-it-waits-for.md).
+Their tests are in `tests/known/test_replay_loop.py`. All are the price of [the present rule](bugs/clean-up-guesses-what-it-waits-for.md).
 
 **Tied work starts calls after a cancel.** `finally: await log(); task.cancel()` lets the task run during `log`, as plain asyncio and loop
 rules 2 do. Holding such a task until the clean-up seemed to wait for it was tried, and mended four times. Each version dropped some work
@@ -19,7 +19,7 @@ other reads would narrow it. That needs an analysis of writes and aliases, and w
 either, since some of their tasks read a dict that the clean-up writes.
 
 **A leftover task that waits for an endless child never ends.** `asyncio.run` and loop rules 2 cancel both together. Doing so here would
-bring back [the clean-up that was cut short in silence](bug-gathered-clean-up-cut-short.md), since `finally: await child; await destroy()`
+bring back [the clean-up that was cut short in silence](bugs/gathered-clean-up-cut-short.md), since `finally: await child; await destroy()`
 reads the same whether or not the child will end.
 It is a regression, and needs no cancel: a return is enough. A generator's clean-up, an older sibling, and an event that the child sets as it
 exits show it too.
@@ -39,7 +39,7 @@ is cancelled once". The other two forms lost nothing that I saw loop rules 2 giv
 and that `close` ends, for a clean-up that is dropped unseen.
 
 **A task that the clean-up finds by a computed name is cancelled.** Ties are read from the names in the code, and
-`getattr(it, kind + "_task")` has none for it. [The fix for indirect ties](bug-indirect-ties-are-missed.md) left this, and the helper that
+`getattr(it, kind + "_task")` has none for it. [The fix for indirect ties](bugs/indirect-ties-are-missed.md) left this, and the helper that
 checked the changed tests added its test. No fix was tried.
 
 **A gathered clean-up never gets the lock of a task that shares its data.** A tester found it. The clean-up sleeps, so a list that both

@@ -22,7 +22,7 @@ A witness that stops *cleanly* could pass the token on. That was not built: with
 
 Each etcd exits, and each supervisor finds no running witness. When there is room again, both wait for C. Nothing is lost.
 
-A supervisor could keep its proof, and answer no report, until its disk has room. To the others that is a long pause, so it is safe. It was not built, because it makes commoner cases worse. `stoker ledger members` could no longer say that the disk is full, and with five members two silent ones would keep three healthy ones from forming a majority. Keeping the proof only when there is no witness does not help: the member that fills first has left its token with the second, and a witness's tokens end with its etcd. Keeping the proof after reporting is the attempt that lost writes in `bug-ledger-dead-etcds-waited-for-each-other.md`.
+A supervisor could keep its proof, and answer no report, until its disk has room. To the others that is a long pause, so it is safe. It was not built, because it makes commoner cases worse. `stoker ledger members` could no longer say that the disk is full, and with five members two silent ones would keep three healthy ones from forming a majority. Keeping the proof only when there is no witness does not help: the member that fills first has left its token with the second, and a witness's tokens end with its etcd. Keeping the proof after reporting is the attempt that lost writes in `bugs/ledger-dead-etcds-waited-for-each-other.md`.
 
 ## A lead that did not repeat: a silent connection stalls a host for 30 s
 

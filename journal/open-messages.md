@@ -9,7 +9,7 @@ The plain rule is that such a receive gives its message to the next one that is 
 an agent that holds `name` across a failed `gather` and then asks whether to retry, since the name is taken as the answer. That agent works
 in plain asyncio and under loop rules 2. Whether it reads `name` depends on the very message that is being assigned, so no rule that decides
 at that moment can serve both. A wrong answer is worse than a late one, and the change was undone.
-`test_a_question_after_a_failure_is_not_answered_by_a_held_message` pins that agent. [Two earlier attempts](bug-messages-skipped-or-out-of-order.md)
+`test_a_question_after_a_failure_is_not_answered_by_a_held_message` pins that agent. [Two earlier attempts](bugs/messages-skipped-or-out-of-order.md)
 failed alike.
 
 **An agent that never ends, and keeps a failed future, is never failed.** An agent may handle a failure however late. One that gathers its
@@ -18,14 +18,14 @@ list on a later message is in the same state as one that never will, so failing 
 built. The step's timeline shows it.
 
 **A receive can still lose its place after a wait that other work ended.** It is a regression of loop rules 3, and
-[partly fixed](bug-a-finished-wait-swaps-messages.md). Two forms remain.
+[partly fixed](bugs/a-finished-wait-swaps-messages.md). Two forms remain.
 
 - A receive that is made after the wait passes it.
 - If the wait was for a task, `gather` or `shield` around the receive, or was an `as_completed`, any later receive passes it.
 
 Three rules were built, and each made sound agents skip or lose a message, which is worse than the swap. Under the first, no later receive may pass.
-Under the second, none may pass if [every path awaits the receive](bug-a-wrapped-receive-loses-its-place.md). The third asks for
-[a straight path with no handler](bug-a-receive-that-is-never-awaited-takes-a-message.md). Whether the agent comes back for the receive
+Under the second, none may pass if [every path awaits the receive](bugs/a-wrapped-receive-loses-its-place.md). The third asks for
+[a straight path with no handler](bugs/a-receive-that-is-never-awaited-takes-a-message.md). Whether the agent comes back for the receive
 can depend on the very message that is being assigned.
 
 **A receive that keeps its place after such a wait can hang its agent.** A tester of that fix found it in 4 of 23 programs: the wait's pending set

@@ -4,10 +4,10 @@ Each has a test in `tests/known/test_engines.py`, but for the first, which is in
 
 **Tenants share the cache of an engine that has no way to part them.** That is a server behind the
 `openai` adapter, an old vLLM or SGLang, or vLLM's V0 engine with its prefix cache on.
-`bug-tenants-share-a-cache-without-salts.md` has what was tried.
+`bugs/tenants-share-a-cache-without-salts.md` has what was tried.
 
 **A piece that a proxy drops from a stream, or repeats where pieces are not counted, is committed.**
-`bug-a-proxy-repeats-a-piece.md` has what counts do show. For the rest no check is possible: the
+`bugs/a-proxy-repeats-a-piece.md` has what counts do show. For the rest no check is possible: the
 faulty stream is, byte for byte, a sound stream of another reply. Only never streaming would close
 it. Asking again whenever two pieces are equal would end everyday gateway streams, such as those
 that hold "100", in an error. SGLang 1.0 refuses `return_token_ids` in a stream. Its `logprobs` list
@@ -16,11 +16,11 @@ character, so a sound stream would look as if it had lost a piece.
 
 **An older vLLM's abort is committed if a proxy strips every mark of vLLM.** The reply is then, byte
 for byte, another server's whole reply with fewer calls. Only paying twice for every server's tool
-calls would show it. `bug-a-proxy-disguises-an-older-vllm.md` has the marks that are read. The same holds for streams from a vLLM before 0.20, if a proxy's fallback answers the one request that checks it and no whole reply has yet come from the vLLM.
+calls would show it. `bugs/a-proxy-disguises-an-older-vllm.md` has the marks that are read. The same holds for streams from a vLLM before 0.20, if a proxy's fallback answers the one request that checks it and no whole reply has yet come from the vLLM.
 
 **A sound stream whose closing chunk has another `id` and opens a `role` again is refused.** Another
 `id` alone is taken. With the `role`, the stream is byte for byte one that broke off and that a proxy
-finished with a new, empty reply. `bug-a-replayed-stream-is-committed-doubled.md` has the looser check
+finished with a new, empty reply. `bugs/a-replayed-stream-is-committed-doubled.md` has the looser check
 that was undone.
 
 **A request with no `timeout` that hangs on every attempt takes three hours to fail.** An honest

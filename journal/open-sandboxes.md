@@ -6,7 +6,7 @@ Five of the tests were also run on 7b4c84e. A module that a program rewrites, an
 
 ## A program's write, or a release
 
-A module that a program rewrote in an earlier call, and one that a release changed by itself, leave the same disk. Only the kernel knows the writer, and fanotify tells only root (`bug-generated-code-is-pinned.md`). The two tests want opposite answers for that one state.
+A module that a program rewrote in an earlier call, and one that a release changed by itself, leave the same disk. Only the kernel knows the writer, and fanotify tells only root (`bugs/generated-code-is-pinned.md`). The two tests want opposite answers for that one state.
 
 ## A repeated import that empties a folder
 
@@ -26,4 +26,4 @@ A host needs the key, and imports the app in its own process. A cover cannot kee
 
 ## Data files, and a deleted environment
 
-See `bug-old-code-with-new-data.md` and `bug-a-deleted-environment-stops-a-node.md`.
+See `bugs/old-code-with-new-data.md` and `bugs/a-deleted-environment-stops-a-node.md`.

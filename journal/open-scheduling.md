@@ -4,7 +4,7 @@ Each has a test in `tests/known/test_fairness.py` or `tests/known/test_pauses.py
 
 ## Users beside wide batch jobs
 
-[Holding wide turns](bug-users-late-beside-wide-turns.md) cured this at scale 0.02. At scale 0.003, which has one model server, the users' short steps still take 6.6x between 200 and 400 s.
+[Holding wide turns](bugs/users-late-beside-wide-turns.md) cured this at scale 0.02. At scale 0.003, which has one model server, the users' short steps still take 6.6x between 200 and 400 s.
 The tries below are from before that fix.
 
 In `noisy-tenant` at scale 0.01, shortened to 600, 900 and 600 s, the users' short steps take 4.3x before slots were shared among tenants and 5.9x after, on one seed. No stall is over 35 s.
@@ -19,22 +19,22 @@ The batch's agents start cold, a hundred at a time, and make some steps late. Th
 
 ## A burst on an idle fleet
 
-At the door, 200 sessions that will stay idle look the same as a crowd that will speak in 3 s. One of the two must be treated wrongly, and a refusal is the one that can be undone ([the choice](bug-silent-crowd-is-admitted.md)).
+At the door, 200 sessions that will stay idle look the same as a crowd that will speak in 3 s. One of the two must be treated wrongly, and a refusal is the one that can be undone ([the choice](bugs/silent-crowd-is-admitted.md)).
 Only a session that declares its load when it opens could cure both.
 Holding the request for 5 s would turn the refusal into a wait, but the door answers within a second, and many HTTP clients give up at five.
 
 ## Long calls that look like short ones
 
 Nothing is pre-empted, so a call that looks like its session's short ones can take a kept slot and hold it. Only a declared duration, or running more calls than there are slots, could cure that.
-[Words](bug-long-command-opens-like-a-short-one.md) tell them apart once two have ended, unless only a number differs.
+[Words](bugs/long-command-opens-like-a-short-one.md) tell them apart once two have ended, unless only a number differs.
 
 ## An occasional step beside long calls
 
-Two ways of keeping a last slot were built and [undone](bug-no-slot-for-an-occasional-step.md).
+Two ways of keeping a last slot were built and [undone](bugs/no-slot-for-an-occasional-step.md).
 
 ## A first call beside an idle kept slot
 
-[Half of the kept slots are lent](bug-first-call-starves-beside-kept-slots.md) to a short queue. With one kept slot left, or a longer queue, the call waits for a long one to end. Lending all would let a long call stop every short step.
+[Half of the kept slots are lent](bugs/first-call-starves-beside-kept-slots.md) to a short queue. With one kept slot left, or a longer queue, the call waits for a long one to end. Lending all would let a long call stop every short step.
 This is a regression from 7b4c84e, whose model servers kept no slots. Undoing that would bring back short steps of 40x beside any backlog of long calls.
 
 Three rules were tried as patches on the simulated cluster, on a model server, one run each. Long calls take 600 s, and a stream is one session's 0.5 s calls. The first four rows are the longest
@@ -58,7 +58,7 @@ The last rule is the nearest. It cures half of the cases, and gives the margin f
 Eight users a second open a session, and make one 0.25 s model call 3 s later, on 16 idle slots. With the sandbox idle, 28 of 320 are refused, none in the second half. With 4 of its 8 slots busy, 213 are, and 291 on 7b4c84e.
 A small fleet's places are sized by its busiest pool, and users who are typing hold them. The pass for spare pools adds only about two sessions a second.
 
-| Tried, one run each, before [the pass was mended](bug-spare-room-given-out-twice.md) | Light users refused | p99 of a heavy crowd on 8 model slots |
+| Tried, one run each, before [the pass was mended](bugs/spare-room-given-out-twice.md) | Light users refused | p99 of a heavy crowd on 8 model slots |
 |---|---|---|
 | No change | 209 | 2.3x |
 | Free a tenant of spare pools from the small fleet's places | 20 | **15x** |
@@ -76,7 +76,7 @@ On the first ten seeds the step lies between `387b7af` and `f08533d`, where the 
 
 ## A long wait at the gate
 
-[The faster line](bug-line-of-turns-moves-too-slowly.md) is off while caches are over half full or short steps queue. Starting more turns there would make every session's steps late.
+[The faster line](bugs/line-of-turns-moves-too-slowly.md) is off while caches are over half full or short steps queue. Starting more turns there would make every session's steps late.
 On overloaded `gpu-prefixes` the longest wait was 98 to 163 s on three seeds.
 
 ## Not tried

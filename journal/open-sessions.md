@@ -2,7 +2,7 @@
 
 Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_hosts.py`.
 
-**A late plain request can reach a reused id.** No fix is possible that keeps plain requests. Take two histories: in one a proxy delivers an old `PUT` after the id's deletion, and in the other the user sends that `PUT` again on purpose. The host gets the same bytes on an open connection, in the same state, and must refuse the first and serve the second. `bug-late-plain-request.md` has the attempt that refused both. Refusing only after a deletion that named a generation would pass the shared script, and leave every user of plain requests as exposed as before, so it was not built.
+**A late plain request can reach a reused id.** No fix is possible that keeps plain requests. Take two histories: in one a proxy delivers an old `PUT` after the id's deletion, and in the other the user sends that `PUT` again on purpose. The host gets the same bytes on an open connection, in the same state, and must refuse the first and serve the second. `bugs/late-plain-request.md` has the attempt that refused both. Refusing only after a deletion that named a generation would pass the shared script, and leave every user of plain requests as exposed as before, so it was not built.
 
 **A proxy's copy of a refused `open` can still land.** To stop it, the refusal must be stored, since the copy may come after a takeover. The door refuses when the ledger or the cluster is full, so that is a write for each refusal at the worst moment. It was not built.
 
@@ -16,10 +16,10 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 
 **Sandboxes that reach the hosts but not a ledger run no stateless tool.** A tester of the core found it, and the release of format 2 has it too. Controllers, hosts and policies know an instance only as up or down, and a sandbox with no lease is down. Leaving it up is no fix: a host moves objects away because their sandbox is lost, and the policy would bind new ones to it, so one such sandbox would stall sessions that today move in 7 s. A fix needs a third state in the reports, the bindings and the policy's interface. Counting a sandbox with no lease as up only while no other has one was also considered. The keeper would still fence it. But each host and the global controller would decide that from its own view, reports would need a new field, and stateful calls would be bound to such a sandbox and wait in the slots that stateless ones need. Neither was tried. Nothing is lost.
 
-**A host whose reachable model servers all refuse work keeps its shards.** Leaving such servers out of its reach made shards bounce, and was undone: see `bug-host-without-a-pool-keeps-its-shards.md`. What is left to try is to keep the host unfit until the missing server is heard again.
+**A host whose reachable model servers all refuse work keeps its shards.** Leaving such servers out of its reach made shards bounce, and was undone: see `bugs/host-without-a-pool-keeps-its-shards.md`. What is left to try is to keep the host unfit until the missing server is heard again.
 
 **In a rollback, the drain of the last host that has the newer version takes 60 s.** A tester of the operator's tools found it on real processes: that drain took 62 s, and the other seven 1 to 2 s. No session paused for over 2 s, and nothing was lost. `passed_over` in `shards/adoption.py` keeps shards from the hosts that were rolled back until `RETURNING_S` after a host with the newer version was last fit, so the draining host is the only one that may own them. A draining host could be left out of that count. But the hosts see just the same when the only host with a new version is drained for a restart, and the others have missed the deploy. They would then take its shards at once and park its new sessions, which is what the wait prevents. To tell the two apart, the operator would have to declare a rollback, so no fix was tried. The test is `tests/known/test_hosts.py::test_the_last_host_of_a_rollback_drains_at_once`.
 
 **A sandbox that holds a paused tenant's result does not finish draining.** A tester of the operator's tools found it, and the release of format 2 does the same. A result that a pause leaves no room for stays on its sandbox, and `still_held` in `serving/overview.py` counts it until the pause ends. The count is true: the sandbox has the only copy, and a restart would run the call again, which a drain is meant to avoid. To store the result would let the tenant pass its share. A fix has to move such results to the host's memory or to another sandbox, and was not tried. Nothing is lost. The test is `tests/known/test_hosts.py::test_a_sandbox_drains_while_a_tenant_is_paused`.
 
-**Agents' results are stored in spite of a pause for space.** Making them wait made some pauses permanent and some cancels hang, and was undone. Both attempts are in `bug-agents-results-ignore-the-pause.md`.
+**Agents' results are stored in spite of a pause for space.** Making them wait made some pauses permanent and some cancels hang, and was undone. Both attempts are in `bugs/agents-results-ignore-the-pause.md`.

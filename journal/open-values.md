@@ -15,7 +15,7 @@ I tried having the Python client put a `literal` note around every plain dict. T
 - The same message from an older client or from `curl` had another digest, so a repeat became a conflict.
 
 Both obstacles have since gone: an old host refuses a request with notes, and a digest overlooks notes that only one try has. So a
-client's records now name their class (bug-a-record-arrives-as-another.md). I still left plain dicts alone. A web server that forwards a
+client's records now name their class (bugs/a-record-arrives-as-another.md). I still left plain dicts alone. A web server that forwards a
 browser's JSON through the Python client means the model by it, gets the model in both releases, and would silently get a dict. Inside an agent, text for `bytes` must stay base64, since that is how a model
 spells it in `tool(**call.args)`.
 
@@ -62,7 +62,7 @@ only the copy.
 
 Its method must run, and uses its class's validator, which splits text for `str | Iterable[Part]` into characters. The value is refused
 unless its writer knew the class and marked it `literal`. Reading all such types as Python data was tried, and gave wrong answers
-(`bug-an-iterable-changes-how-other-fields-are-read.md`).
+(`bugs/an-iterable-changes-how-other-fields-are-read.md`).
 
 ## A repeat after a class has been renamed
 
@@ -81,7 +81,7 @@ set off by `list()`. A plain list fails loudly here, but writes hidden fields, a
 They cannot tell a validator's conversion from a union's mistake, and once places are merged they confuse one field with another. The walks
 that take all notes follow every path of a graph, also where a serializer writes only names. No fix was tried for these.
 
-Two wrong answers are left after `bug-enums-and-root-models-pass-the-check-of-members.md`:
+Two wrong answers are left after `bugs/enums-and-root-models-pass-the-check-of-members.md`:
 
 - **A one-sided `RootModel` around a field or key named `root`.** A note spells both steps alike. Taking either for the other would refuse a
   sound `Tree | Node`, where `Tree.root` holds a `Node`, so such a note is checked only as it is spelt.
@@ -93,7 +93,7 @@ Two wrong answers are left after `bug-enums-and-root-models-pass-the-check-of-me
 A tester found this on real processes. No fix was built.
 
 `while batch := list(islice(job.rows, 2))` never ends, since the field is now a list. It is a cost of
-`bug-an-iterable-field-arrives-empty.md`, and 7b4c84e does not have it.
+`bugs/an-iterable-field-arrives-empty.md`, and 7b4c84e does not have it.
 
 No object can serve both kinds of program. A batch and a search that stops early make the same calls: `iter`, and `next` a few times. The
 loop that follows must go on from there after the batch, and start again after the search. Going on is Pydantic's way, but then a validator
@@ -106,16 +106,16 @@ Making it a list stopped a client from sending it empty. A tester then showed th
 
 A `map` or a `filter` that the app has read cannot be told from an empty one, and refusing all empty ones would fail every filter that
 finds nothing. A serializer that draws the items itself and writes them as text is not seen either. An agent's own second use is fixed
-(`bug-an-agent-sends-a-validators-iterator-empty.md`).
+(`bugs/an-agent-sends-a-validators-iterator-empty.md`).
 
 One with far more items than its JSON stays an iterator, so a second loop finds it empty, as in 7b4c84e. Listing it whole was tried, and
-filled a worker's memory when it was endless (`bug-a-validators-endless-iterator-is-read-for-ever.md`).
+filled a worker's memory when it was endless (`bugs/a-validators-endless-iterator-is-read-for-ever.md`).
 
 ## What an event leaves out
 
 An event has no type of its own, so nothing is compared when it is emitted, and leaving a field out is often the point. Its JSON lacks an
 attrs class's `_x`, an excluded field, and one that `exclude_if` drops. A reader that has such a field gets the default. It is refused where
-that is surely wrong (`bug-a-one-way-alias-is-read-as-the-default.md`). Refusing the rest would fail every reader whose default is right,
+that is surely wrong (`bugs/a-one-way-alias-is-read-as-the-default.md`). Refusing the rest would fail every reader whose default is right,
 and a note with the value would publish what the class hides. Neither was built.
 
 ## Text for `Decimal | str`
@@ -125,7 +125,7 @@ path or bytes does the same, and so does the release of format 2. Reading JSON, 
 value back and then mark it `literal`, but an event has no type to be read back as.
 
 We tried a note that counted the text in such fields, with a reader that read the event again as `literal` if it found less. That broke sound
-events, and was undone (`bug-one-text-changes-a-whole-event.md`). Marking every such event `literal` would turn the `Decimal` in
+events, and was undone (`bugs/one-text-changes-a-whole-event.md`). Marking every such event `literal` would turn the `Decimal` in
 `[Decimal("1.5"), "unknown"]` into text, and a trial in the agent would run validators at each `emit`. A sound fix needs a note that settles
 one place and leaves the rest of the event alone. It was not built.
 
@@ -135,13 +135,13 @@ Keeping it text would change what those clients' numbers arrive as.
 ## A field that is written where an `AliasPath` begins
 
 `user: str = Field("nobody", validation_alias=AliasPath("user", "login"))` is written as `{"user": "ann"}`, and that is read as the default.
-Refusing it also refused an API's `{"user": null}` (`bug-a-path-that-ends-early-is-refused.md`). The JSON does not say whether `null`, a list
+Refusing it also refused an API's `{"user": null}` (`bugs/a-path-that-ends-early-is-refused.md`). The JSON does not say whether `null`, a list
 or a dict is the field's value or the start of its path. Guessing from its shape was not tried.
 
 ## A Pydantic dataclass with aliases, across the upgrade
 
 Since dc7c418 such a class is written by its aliases, and before that by its names. A message that an older session receives as that class is
-fixed (`bug-an-older-session-drops-aliased-fields.md`). If it has no type or another class, the host does not know the aliases, and the client
+fixed (`bugs/an-older-session-drops-aliased-fields.md`). If it has no type or another class, the host does not know the aliases, and the client
 does not know the session's rules. The client's notes would have to give each alias's name, which changes what is stored. That was not built.
 
 An older session's events and an older client's messages have the names, and are refused unless the class has `populate_by_name`. The tester

@@ -6,7 +6,7 @@ Figures are written `slowdown.p99` / `short_steps.p99_warm` unless a column says
 
     stoker bench SCENARIO --sim --seed SEED --set run.drain_s=1500
 
-Seeds 81521 and 81522 were chosen before any result, and no other was run. A first start on `ff0d193` was stopped after six minutes, with no run finished, because [the door changed](bug-spare-room-given-out-twice.md).
+Seeds 81521 and 81522 were chosen before any result, and no other was run. A first start on `ff0d193` was stopped after six minutes, with no run finished, because [the door changed](bugs/spare-room-given-out-twice.md).
 All twelve runs were valid, with no wrong answer or violation. They took 15 to 31 minutes each on a busy machine, and `noisy-tenant` an hour.
 
 | scenario | short steps (target 3) | warm | longest stall, s | slowdown p99 | unfinished turns, % |
@@ -22,7 +22,7 @@ For `noisy-tenant`, the short steps and stalls are those of the kind `coding`. I
 Every row keeps short steps within 3x. The kind `refactor` of `gpu-prefixes` alone took 3.82x and 1.64x, and the few short runs of `tests` in `head-of-line` took 37x on the first seed.
 That seed's stalls of 83 s in `head-of-line` and 34 s in `peak` are longer than those of earlier seeds, which were at most 28 and 5 s. They were not traced, and no older policy was run on that seed.
 
-The crowds of docs/policy.md were run again too. Five cases held as often as before or more often. The case with faults [crashed](bug-simulated-nodes-share-a-hint.md), and held on 19 of 20 once that was fixed. The case of 4 slots [got worse](open-scheduling.md#a-crowd-on-four-slots).
+The crowds of docs/policy.md were run again too. Five cases held as often as before or more often. The case with faults [crashed](bugs/simulated-nodes-share-a-hint.md), and held on 19 of 20 once that was fixed. The case of 4 slots [got worse](open-scheduling.md#a-crowd-on-four-slots).
 
 `experiments/cuts/cut.toml` gave these short steps. Reports now cover a longer time after a fault, so they cannot be compared with [the earlier ones](cuts.md).
 
@@ -49,7 +49,7 @@ The command and the VMs are as in the next section, and the seeds were fresh. Al
 | release 0.2.0, on a slower VM: `head-of-line`; the gateway | 8834 | 1.27 / 2.62; 3.15 / 10.8 | 89; 978 | each other |
 
 - The two misses looked like regressions, so I ran 0.2.0 on that seed. It misses too: the seed is harder, and seed 101 alone had flattered both rows. One step through the gateway
-  had 164 s of overhead (227 s on 0.2.0), which [a later run](bug-a-wait-at-the-door-shown-as-a-stall.md) traced to a wait at the door.
+  had 164 s of overhead (227 s on 0.2.0), which [a later run](bugs/a-wait-at-the-door-shown-as-a-stall.md) traced to a wait at the door.
 - The peer's cap was tuned on other seeds, and not again for this one.
 - The baseline's run on seed 8834 did not start, because its environment lacked `grpcio`. Its figure is still that of seed 101.
 - Restate's comparison and the controllers' cost were run on a VM about half as fast as before. There 0.2.0's local decisions took 137 to 318 µs at p99, against 169 to 317 now, in one run each.

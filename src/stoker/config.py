@@ -110,7 +110,7 @@ class ClusterConfig(_Table, kw_only=True):
     allow_media_urls: bool = False
     """Lets gateway clients name media by address, which the engine then fetches. It is off, since a
     client could so reach the engine's own network and files. Turn it on if the engines restrict
-    what they fetch. See journal/bug-media-urls.md."""
+    what they fetch. See journal/bugs/media-urls.md."""
     hide_node_files: bool = True
     """Keeps the key, this file and the ledger's folders from the workers of tools and agents."""
     ledgers: list[LedgerConfig] = []

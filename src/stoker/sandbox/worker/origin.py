@@ -2,7 +2,7 @@
 
 The forker itself goes on, and serves the first tenant. For each other one this process forks a
 forker, which makes that draw anew and runs the rest of the import. See
-journal/bug-tenants-share-what-the-import-draws.md.
+journal/bugs/tenants-share-what-the-import-draws.md.
 """
 
 import os
