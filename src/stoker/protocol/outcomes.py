@@ -27,6 +27,8 @@ class Retry(IntEnum):
     """The step itself failed: try again while the call has retries left."""
     FREE = 2
     """The instance failed (down, overloaded, lease lost): try again, elsewhere if possible."""
+    PARK = 3
+    """The code must be mended: commit nothing, park the session, and try again once it resumes."""
 
 
 class Failure(Struct):

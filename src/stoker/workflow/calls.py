@@ -12,7 +12,7 @@ from msgspec import Struct
 from stoker.protocol.outcomes import Entry, Status
 from stoker.protocol.transcript import Transcript
 
-LOOP_RULES = 3
+LOOP_RULES = 4
 """The version of the rules by which an agent's loop runs things. A new session records it, and
 all its agents follow those rules until its first agent restarts, which records the newest."""
 KNOWN_LOOP_RULES = range(1, LOOP_RULES + 1)

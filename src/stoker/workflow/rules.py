@@ -8,8 +8,12 @@ import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from typing import NoReturn
 
-from stoker.workflow.calls import LOOP_RULES
+from stoker.workflow.calls import LOOP_RULES, Parked
+
+CONTRACT_RULES = 4
+"""The first rules with today's contracts for objects, values, messages and cancellation."""
 
 _RULES: ContextVar[int] = ContextVar("stoker.rules", default=0)
 follow = _RULES.set
@@ -29,3 +33,11 @@ def following(rules: int) -> Iterator[None]:
         yield
     finally:
         _RULES.reset(token)
+
+
+def refuse(error: Exception) -> NoReturn:
+    """Raises what a contract refuses. A session that began before the contracts parks instead:
+    its code never expected the error, and might catch it and go on to another answer."""
+    if current_rules() >= CONTRACT_RULES:
+        raise error
+    raise Parked(f"this release refuses what the session's first one allowed: {error}") from error
