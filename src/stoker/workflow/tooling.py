@@ -25,6 +25,7 @@ from msgspec import Struct
 
 from stoker.errors import BadRequest, NotFound, StokerError, TooLarge
 from stoker.protocol.outcomes import Result, Retry, failed
+from stoker.workflow.calls import Parked
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.encoding.writing import SIMPLE
 from stoker.workflow.failures import describe
@@ -82,9 +83,16 @@ class Routine:
     """It is stopped by killing its worker at once, and is not cancelled first."""
     shared: bool
     """It runs in one worker with other sessions' calls. All of a class's methods agree on both."""
+    across_tenants: bool = False
+    """It is `shared`, and those calls may be other tenants'."""
     cls: type | None = None
     constructor: Signature | None = None
     restore_timeout_s: float | None = None
+
+    @property
+    def forks(self) -> bool:
+        """Each call needs a process that has run nothing else, and that ends with the call."""
+        return self.cls is not None and not self.shared and not hasattr(self.cls, "restore")
 
     def prepare(self) -> None:
         """Do now what the first call would work out from the code alone."""
@@ -155,4 +163,6 @@ def result_of(error: BaseException) -> Result:
     """A value that does not fit, or is too large, would fail again, so it is not retried."""
     failure = describe(error)
     retry = Retry.NEVER if isinstance(error, BadRequest | TooLarge | NotFound) else Retry.COUNTED
+    if isinstance(error, Parked):
+        retry = Retry.PARK
     return failed(failure.kind, failure.message, retry, failure.traceback)

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import inspect
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from functools import cache, partial
 from itertools import pairwise
 from types import CoroutineType
@@ -42,8 +42,13 @@ _alone = False
 _off_loop: OffLoop | None = None
 
 
-def claim_process() -> None:
-    """This process will serve one object and nothing else."""
+def advice() -> list[str]:
+    """What this process's calls could do faster, for the node to log once."""
+    return []
+
+
+def claim_process(programs: Callable[[], Collection[int]] | None = None) -> None:
+    """This process will serve one object and nothing else. `programs` lists those it started."""
     global _alone
     _alone = True
 

@@ -192,6 +192,7 @@ SETTINGS = {
     ),
     "limit on CSV fields": Setting(csv.field_size_limit, csv.field_size_limit),
 }
+READERS = {name: setting.read for name, setting in SETTINGS.items()}
 _GENERATORS = {
     "random": Setting(random.getstate, random.setstate),
     "numpy.random": Setting(
