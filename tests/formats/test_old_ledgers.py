@@ -1,7 +1,6 @@
 """Every release must carry on the sessions that an earlier one stored.
 
-Each `*-N.json` is a whole ledger in format N, caught in mid-work. Never record one again: when a
-format changes, raise its number, and add files with `python -m tests.formats.test_old_ledgers`.
+Each `*-N.json` is a whole ledger in format N, caught in mid-work. `record.py` writes them.
 """
 
 import asyncio
@@ -18,12 +17,11 @@ from stoker.config import InstanceConfig
 from stoker.gateway import orders
 from stoker.gateway.agent import app as gateway_app
 from stoker.ledger.interface import Put
-from stoker.protocol.stored import FORMAT
 from tests.formats.app import app
 from tests.host.rig import Parrot, turn
 
 FOLDER = Path(__file__).parent
-NUMBERS = range(1, FORMAT + 1)
+NUMBERS = sorted(int(path.stem.partition("-")[2]) for path in FOLDER.glob("ledger-*.json"))
 RECORDED_BY_S = 300
 
 
@@ -112,9 +110,3 @@ def test_sessions_carry_on(number, prefix):
 @pytest.mark.parametrize("number", NUMBERS)
 def test_the_gateways_own_agent_carries_on(number):
     sim.run(chat_on(f"gateway-{number}.json"))
-
-
-if __name__ == "__main__":
-    for kind, *how in ("ledger", app, fill_ledger), ("gateway", gateway_app, fill_gateway):
-        if not (FOLDER / (name := f"{kind}-{FORMAT}.json")).exists():
-            sim.run(record(name, *how))

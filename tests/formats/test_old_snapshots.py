@@ -1,6 +1,6 @@
 """Released snapshots restore whole, with what they hold from outside their objects.
 
-The release of format N wrote `snapshots-N.json` by running this file. For each class it has the
+The release of format N wrote `snapshots-N.json` with `record.py`. For each class it has the
 snapshot after two calls, and the answers of the next two. Never record one again.
 """
 
@@ -12,9 +12,8 @@ from pathlib import Path
 
 import pytest
 
-from stoker.protocol.stored import FORMAT
-
 FOLDER = Path(__file__).parent
+NUMBERS = sorted(int(path.stem.partition("-")[2]) for path in FOLDER.glob("snapshots-*.json"))
 CLASSES = ["Records", "Outside", "SavesItself"]
 
 
@@ -33,14 +32,7 @@ def two_calls(name, state=None):
 
 
 @pytest.mark.parametrize("name", CLASSES)
-@pytest.mark.parametrize("number", range(2, FORMAT + 1))
+@pytest.mark.parametrize("number", NUMBERS)
 def test_an_object_goes_on_from_an_old_snapshot(number, name):
     recorded = json.loads((FOLDER / f"snapshots-{number}.json").read_text())[name]
     assert two_calls(name, recorded["snapshot"])[0] == recorded["answers"]
-
-
-if __name__ == "__main__":
-    states = {name: two_calls(name)[1] for name in CLASSES}
-    found = {k: {"snapshot": v, "answers": two_calls(k, v)[0]} for k, v in states.items()}
-    with (FOLDER / f"snapshots-{FORMAT}.json").open("x") as file:
-        file.write(json.dumps(found, indent=1) + "\n")

@@ -6,7 +6,7 @@ import msgspec
 
 from stoker.errors import ConfigError
 
-FORMAT = 3
+FORMAT = 4
 """The newest. The types also read every earlier format, whose values lack later fields."""
 
 T = TypeVar("T")

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from msgspec import json
 from msgspec.structs import replace
 
 from stoker.config import SANDBOX_POOL
@@ -25,7 +26,7 @@ from stoker.host.core.state import (
 )
 from stoker.host.storage.records import Suspected
 from stoker.limits import MIB
-from stoker.protocol.outcomes import OK, Result, Retry, Suspicion, failed
+from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.protocol.steps import (
     Advise,
@@ -369,8 +370,19 @@ class Dispatch:
             delay_s = min(BACKOFF_S * 2 ** min(step.failures, 10), BACKOFF_MAX_S)
             step.failures += 1
             self._again(step, delay_s * self._state.rng.uniform(0.5, 1))
+        elif result.retry is Retry.PARK:
+            self._drop(done.instance, done.key, done.shard)
+            self._park(step, json.decode(result.value, type=Failure))
         else:
             self._accept(step, done, result)
+
+    def _park(self, step: Step, failure: Failure) -> None:
+        """The call gets no entry, so the replay that follows a resume makes it again."""
+        tree = step.session.tree
+        assert tree is not None
+        tree.refusal = f"a call of {step.name} was refused: {failure.message}"
+        step.attempt = NO_ATTEMPT
+        self._state.stirred[step.session] = None
 
     def _accept(self, step: Step, done: Done, result: Result) -> None:
         if step.instance != done.instance:

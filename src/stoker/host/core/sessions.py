@@ -173,6 +173,9 @@ class Sessions:
         tree = session.tree
         if tree is None or session.finishing or not session.shard.owned:
             return
+        if tree.refusal:
+            self._halt(session, tree.refusal)
+            return
         if tree.withheld:
             self._proposals.release_withheld(session, tree)
         if its_turn:
@@ -247,19 +250,27 @@ class Sessions:
             self._state.stirred[session] = None
 
     def park(self, session: Session, reason: Parked) -> None:
-        logger.warning("session %s is parked: %s", session.id, reason)
         tree, blocking = session.tree, isinstance(reason, Blocking)
         # Clean-up that has merely failed to replay, as after a bad deploy, can still be finished.
         hopeless = blocking or (tree and (not tree.waking or tree.cancelled_unseen))
         if tree and tree.live[ROOT].cancelled and hopeless:
             self.close(session, "cancelled")  # as if the cancellation had come after the parking
-            return
-        unrun = self._agents.unrun(session, tree) if tree else {}
+        elif blocking:
+            self._halt(session, str(reason))
+        else:
+            self._stop_running(session, str(reason))
+
+    def _halt(self, session: Session, reason: str) -> None:
+        """Park it so that only a resume, and no takeover, runs it again."""
+        unrun = self._agents.unrun(session, session.tree) if session.tree else {}
+        self._stop_running(session, reason)
+        self._proposals.propose(session, Halted(reason, unrun))
+
+    def _stop_running(self, session: Session, reason: str) -> None:
+        logger.warning("session %s is parked: %s", session.id, reason)
         self._state.counters["parked"] += 1
-        session.parked = Failure("Parked", str(reason))
+        session.parked = Failure("Parked", reason)
         self._unload(session)
-        if blocking:
-            self._proposals.propose(session, Halted(str(reason), unrun))
         self._bindings.release(session)
         notify(self._outbox, session)
 

@@ -114,6 +114,8 @@ class Tree:
     """While it wakes after a takeover: what controllers have said of its steps."""
     deferred: bool = False
     """A `Resume` is on its way."""
+    refusal: str = ""
+    """Why a step has asked for the session to park, which it does when it next advances."""
 
     @property
     def busy(self) -> bool:

@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import Entry, Suspicion
+from stoker.protocol.stored import FORMAT
 
 Ending = Literal["done", "failed", "cancelled", "closed"]
 
@@ -92,7 +93,8 @@ class Rebound(_Record, tag=7):
 
 
 class Halted(_Record, tag=8):
-    """An agent blocked its host, so no owner may replay it unasked. Empty: it was resumed."""
+    """No owner may replay the session unasked, since that would block a host or run a refused step
+    again. With an empty reason: it was resumed."""
 
     reason: str
     unrun: dict[str, int] = {}
@@ -136,7 +138,7 @@ Item = tuple[str, Record]
 
 
 class Head(Struct, array_like=True, frozen=True):
-    stored_format: ClassVar[int] = 3
+    stored_format: ClassVar[int] = FORMAT
     """Always the newest, so that an earlier release can never take the shard back."""
     epoch: int
     owner: str
