@@ -1,14 +1,16 @@
 """A tenant that fills its share of the ledger stops only itself, and can free the space."""
 
 import asyncio
+from collections import Counter
 from contextlib import suppress
+from random import Random
 
 import pytest
 
 import stoker
 from stoker.config import TenantConfig
 from stoker.host.storage.quotas import LedgerUsage, Quotas
-from stoker.host.storage.usage import Usage
+from stoker.host.storage.usage import Usage, UsageMeter
 from stoker.ledger.interface import Health, LedgerUnavailable
 from stoker.limits import MIB
 from stoker.protocol import requests as rq
@@ -218,9 +220,11 @@ async def test_a_ledger_that_is_out_of_space_is_not_said_to_have_lost_its_majori
     await reach(lambda: "space" not in warnings(c))
 
 
-def judged(held, used=None, tenants=("a", "b", "c"), quotas=None):
-    quotas = quotas or Quotas(tenants)
-    quotas.review([LedgerUsage(1000, used or sum(held.values()), [Usage(held, {})])])
+def judged(held, used=None, ledger=None):
+    quotas, ledger = Quotas("abc"), ledger or LedgerUsage(1000)
+    ledger.used_bytes = used or sum(held.values())
+    ledger.update(0, Usage(held, {}))
+    quotas.review([ledger])
     return sorted(quotas.refused.keys() - quotas.paused.keys()), sorted(quotas.paused)
 
 
@@ -245,9 +249,42 @@ def test_who_is_held_back(held, used, refused, paused):
 
 
 def test_a_pause_does_not_flap_at_its_threshold():
-    quotas = Quotas("ab")
-    paused = [judged({"a": size}, quotas=quotas)[1] for size in (745, 755, 745, 720)]
+    ledger = LedgerUsage(1000)
+    paused = [judged({"a": size}, ledger=ledger)[1] for size in (745, 755, 745, 720)]
     assert paused == [[], ["a"], ["a"], []]
+
+
+def test_running_totals_equal_the_sum_of_all_shards():
+    rng, ledger, shards = Random(1), LedgerUsage(), {}
+    for _ in range(500):
+        held = {tenant: rng.randrange(4) for tenant in rng.sample("abcdef", rng.randrange(7))}
+        shards[shard := rng.randrange(4)] = Counter(held)
+        ledger.update(shard, Usage(held, {}))
+        expected = sum(shards.values(), Counter())
+        assert (ledger.chunks.by_tenant, ledger.chunks.total) == (dict(expected), expected.total())
+
+
+@simulated(tenants=TENANTS, hosts=3)
+async def test_a_host_that_starts_during_a_pause_agrees_with_the_others(c, monkeypatch):
+    """A tenant that holds half is paused when 83% is in use, and goes on below 81%."""
+    await limit_ledger(c)
+    health, used = c.ledgers[0].health, [0]
+
+    def with_overhead():
+        members, quota_bytes = health()
+        return Health([each._replace(used_bytes=used[0]) for each in members], quota_bytes)
+
+    async def hosts_that_pause(share):
+        used[0] = int(share * QUOTA)
+        await asyncio.sleep(10)
+        return sum(bool(host._space.quotas.paused) for host in c.hosts.values())
+
+    held = {"noisy": QUOTA // 2 // c.config.shards}
+    monkeypatch.setattr(UsageMeter, "read", lambda *_: Usage(held, {}))
+    monkeypatch.setattr(c.ledgers[0], "health", with_overhead)
+    assert [await hosts_that_pause(share) for share in (0.825, 0.85, 0.825)] == [0, 3, 3]
+    await c.fault("kill", "host", ["host-0"], 0.3)
+    assert [await hosts_that_pause(share) for share in (0.825, 0.8, 0.825)] == [3, 0, 0]
 
 
 @simulated()

@@ -78,8 +78,9 @@ async def test_a_paused_session_with_a_large_event_can_be_cancelled(c, monkeypat
 @known("format 1 has no sizes, so its chunks are taken to fill all that is in use, the log too")
 def test_an_upgraded_ledger_s_log_counts_only_twice():
     """Of 100 bytes, 81 are chunks and 4 are log."""
-    quotas = Quotas([])
-    quotas.review([LedgerUsage(100, 85, [Usage(chunks={"default": 160}, log={"default": 4})])])
+    quotas, ledger = Quotas([]), LedgerUsage(100, 85)
+    ledger.update(0, Usage(chunks={"default": 160}, log={"default": 4}))
+    quotas.review([ledger])
     assert not quotas.paused
 
 

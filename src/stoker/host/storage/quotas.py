@@ -5,11 +5,11 @@ ledger, several large ones get equal shares, and there is always room left for a
 switches share their buffers by the same rule, as dynamic thresholds.
 """
 
-from collections import Counter
 from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from stoker.host.storage.usage import Usage
+from stoker.host.storage.usage import Totals, Usage
 
 
 class Thresholds(NamedTuple):
@@ -38,21 +38,67 @@ _ADVICE = (
 _STILL_WORKS = "They can be closed, or cancelled if they have little left to store"
 
 
-class LedgerUsage(NamedTuple):
-    quota_bytes: int
-    used_bytes: int
-    """As the ledger reports it: with its own overhead, and with history until that is compacted."""
-    shards: list[Usage]
+@dataclass(slots=True)
+class Verdict:
+    """Whom one ledger holds back."""
 
-    def charges(self) -> Counter[str]:
-        """The log counts twice, since it is copied into chunks before it is trimmed."""
-        chunks: Counter[str] = Counter()
-        log: Counter[str] = Counter()
-        for usage in self.shards:
-            chunks.update(usage.chunks)
-            log.update(usage.log)
-        scale = min(self.used_bytes / (chunks.total() or 1), 1)  # Some sizes are upper bounds.
-        return Counter({tenant: int(size * scale) for tenant, size in chunks.items()}) + log + log
+    refused: list[str] = field(default_factory=list)
+    paused: list[str] = field(default_factory=list)
+    crowded: bool = False
+    """All tenants are refused."""
+    full: bool = False
+    """All tenants are paused."""
+
+
+class LedgerUsage:
+    """Running totals over one ledger's shards."""
+
+    def __init__(self, quota_bytes: int = 0, used_bytes: int = 0) -> None:
+        self.quota_bytes = quota_bytes
+        """0 until the ledger has reported it."""
+        self.used_bytes = used_bytes
+        """As the ledger reports it: with its overhead, and with history until that is compacted."""
+        self.chunks, self.log = Totals(), Totals()
+        self.verdict = Verdict()
+        self._shards: dict[int, Usage] = {}
+        self._pausing: dict[int, Usage] = {}
+        """The shards whose owners have paused a tenant."""
+
+    def update(self, shard: int, usage: Usage) -> None:
+        old = self._shards.get(shard) or Usage({}, {})
+        self._shards[shard] = usage
+        self.chunks.replace(old.chunks, usage.chunks)
+        self.log.replace(old.log, usage.log)
+        self._pausing.pop(shard, None)
+        if usage.paused or usage.full:
+            self._pausing[shard] = usage
+
+    def holders(self) -> set[str]:
+        return self.chunks.by_tenant.keys() | self.log.by_tenant.keys()
+
+    def judge(self, limits: Thresholds, tenants: int) -> Verdict:
+        """A pause that any host has begun lasts on all of them until usage is down to `RESUME`.
+        The log counts twice, since it is copied into chunks before it is trimmed."""
+        quota, used, chunks, log = self.quota_bytes, self.used_bytes, self.chunks, self.log
+        earlier: list[Verdict | Usage] = [self.verdict, *self._pausing.values()]
+        was_paused = {tenant for each in earlier for tenant in each.paused}
+        slack = RESUME if any(each.full for each in earlier) else 1.0
+        self.verdict = verdict = Verdict(
+            crowded=used > limits.refuse_all * quota, full=used > slack * PAUSE_ALL * quota
+        )
+        scale = min(used / (chunks.total or 1), 1)  # Some sizes are upper bounds.
+        charged = scale * chunks.total + 2 * log.total
+        free, reserved = quota - max(used, charged), RESERVE * quota / (tenants or 1)
+        refuse_above = max(limits.refuse * free, RESUME * reserved)
+        pause_above = max(limits.pause * free, reserved)
+        for tenant in self.holders() if charged > refuse_above else ():
+            charge = scale * chunks.by_tenant.get(tenant, 0) + 2 * log.by_tenant.get(tenant, 0)
+            if charge > refuse_above:
+                slack = RESUME if tenant in was_paused else 1.0
+                (verdict.paused if charge > slack * pause_above else verdict.refused).append(tenant)
+        verdict.refused.sort()
+        verdict.paused.sort()
+        return verdict
 
 
 class Quotas:
@@ -90,23 +136,18 @@ class Quotas:
     def _review_one(
         self, ledger: LedgerUsage, refused: dict[str, str], paused: dict[str, str]
     ) -> None:
-        quota, used, charges = ledger.quota_bytes, ledger.used_bytes, ledger.charges()
-        tenants = dict.fromkeys([*self._tenants, *charges])
+        tenants = ledger.holders().union(self._tenants)
         limits = SHARED if len(tenants) > 1 else ALONE
-        free, reserved = quota - max(used, charges.total()), RESERVE * quota / (len(tenants) or 1)
-        if crowded := used > limits.refuse_all * quota:
+        verdict = ledger.judge(limits, len(tenants))
+        if verdict.crowded:
             self._all_refused = _refused("")
-        for tenant in tenants:
-            charge, slack = charges[tenant], RESUME if tenant in self.paused else 1.0
-            who = f"tenant {tenant!r}" if limits is SHARED else ""
-            if used > slack * PAUSE_ALL * quota:
-                paused[tenant] = _paused("")
-            elif charge > slack * max(limits.pause * free, reserved):
-                paused[tenant] = _paused(who)
-            elif charge > max(limits.refuse * free, RESUME * reserved):
-                refused[tenant] = _refused(who)
-            elif crowded:
-                refused[tenant] = _refused("")
+            refused |= dict.fromkeys(sorted(tenants), self._all_refused)
+        for tenant in verdict.refused:
+            refused[tenant] = _refused(f"tenant {tenant!r}" if limits is SHARED else "")
+        for tenant in verdict.paused:
+            paused[tenant] = _paused(f"tenant {tenant!r}" if limits is SHARED else "")
+        if verdict.full:
+            paused |= dict.fromkeys(sorted(tenants), _paused(""))
 
 
 def _paused(who: str) -> str:
