@@ -11,7 +11,7 @@ from stoker.ledger.checksums import seal
 from stoker.ledger.interface import TXN_BYTES_MAX, Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.vetting import IDENTITY_KEY
-from stoker.membership import LINEAGE
+from stoker.membership import LINEAGE, VERSION, Member, Membership
 from stoker.protocol import stored
 from stoker.system.durable import durable_file
 
@@ -24,7 +24,7 @@ def fresh():
 
 def data_of(ledgers):
     """All but the records that a restore writes by itself."""
-    own = (IDENTITY_KEY, USAGE_KEY, LINEAGE)
+    own = (IDENTITY_KEY, USAGE_KEY, LINEAGE, VERSION)
     return [{k: v for k, v in ledger.items.items() if k not in own} for ledger in ledgers]
 
 
@@ -43,6 +43,7 @@ async def test_a_restore_gives_the_same_keys_and_never_overwrites(saved):
     items, path = saved
     await restore(target := fresh(), EIGHT, path)
     assert data_of(target) == items
+    await Membership(target[0], "a").enrol(Member("host", "host", "127.0.0.1:1", "a"))
     with pytest.raises(ConfigError, match="never overwrites"):
         await restore(target, EIGHT, path)
     with pytest.raises(ConfigError, match="the backup has 8 shards on 2"):

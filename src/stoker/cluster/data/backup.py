@@ -4,10 +4,12 @@ A file is one checksummed Zstandard stream of length-prefixed records: a header,
 """
 
 import contextlib
+import hashlib
 import secrets
 import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
@@ -38,7 +40,7 @@ from stoker.ledger.interface import (
 from stoker.ledger.retry import patiently
 from stoker.ledger.snapshot import DATA, snapshot
 from stoker.ledger.vetting import IDENTITY_KEY
-from stoker.membership import DRAINING, LINEAGE
+from stoker.membership import DRAINING, LINEAGE, VERSION
 from stoker.protocol import stored
 from stoker.system.durable import durable_file
 
@@ -157,11 +159,17 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
     stamps = [await _read_stamp(ledger) for ledger in ledgers]
     # Nodes check the first ledger first, and it is finished last: its mark speaks for them all.
     unfinished = stamps[0] is not None and stored.decode(stamps[0], Shape).restoring
+    # The membership's version names the backup until the first node enrols, and so replaces it.
+    receipt = Put(VERSION, stored.encode(_digest(path)))
     if any(stamps) and not unfinished:
+        found = await patiently(partial(ledgers[0].read, RUNNING_NODES))
+        if all(stamps) and list(chain(*found)) == [(receipt.key, receipt.value)]:
+            return summary
         raise ConfigError(
             "the ledger is in use, and a restore never overwrites. Stop every node and member, "
             "move the members' data away, start the members alone, and restore again"
         )
+    await _check_room(ledgers, path)
     marks = [stored.encode(replace(shape, restoring=secrets.token_hex(8))) for shape in shapes]
     for ledger, stamp, mark in zip(ledgers, stamps, marks, strict=True):
         # The clearing changes its own guard, so a late repeat cannot delete what is restored.
@@ -172,12 +180,32 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
             for batch in _batches([each for each in record.items if not _in(_NOT_RESTORED, each)]):
                 await _write(ledgers[record.position], mark, batch, mark)
     lineage = Put(LINEAGE, stored.encode(secrets.token_hex(4)))
-    await _write(ledgers[0], marks[0], [Put(USAGE_KEY, stored.encode(usage)), lineage], marks[0])
+    facts: list[Write] = [Put(USAGE_KEY, stored.encode(usage)), lineage, receipt]
+    await _write(ledgers[0], marks[0], facts, marks[0])
     identity = Put(IDENTITY_KEY, stored.encode(Identity.draw(config)))
     for ledger, mark, shape in reversed(list(zip(ledgers, marks, shapes, strict=True))):
         stamp = stored.encode(shape)
         await _write(ledger, mark, [Put(SHAPE_KEY, stamp), identity], stamp)
     return summary
+
+
+def _digest(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+async def _check_room(ledgers: Sequence[Ledger], path: Path) -> None:
+    sizes = [0] * len(ledgers)
+    for record in _reading(path):
+        if isinstance(record, Page):
+            sizes[record.position] += sum(len(key) + len(value) for key, value in record.items)
+    for position, (ledger, size) in enumerate(zip(ledgers, sizes, strict=True)):
+        quota = (await patiently(ledger.health)).quota_bytes
+        if quota and size > quota:
+            raise ConfigError(
+                f"the backup holds {size:,} bytes for ledgers[{position}], whose `quota_bytes` is "
+                f"{quota:,}. Raise it to {2 * size:_} or more, restart the members, and try again"
+            )
 
 
 async def _read_stamp(ledger: Ledger, key: bytes = SHAPE_KEY) -> bytes | None:
