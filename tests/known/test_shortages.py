@@ -1,14 +1,12 @@
 """Open bugs on a machine that is short of threads or files."""
 
 import errno
-from pathlib import Path
 
 import psutil
 import pytest
 
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.execution.interface import AgentParked
-from stoker.ledger.supervisor.folder import Folder
 from stoker.sandbox.pool.room import Room
 from tests.execution import agents
 from tests.execution.rig import running
@@ -45,11 +43,3 @@ def no_files(*_):
 def test_a_sandbox_s_look_at_its_memory_outlasts_a_shortage_of_files(monkeypatch):
     monkeypatch.setattr(psutil, "virtual_memory", no_files)
     assert Room().tight(0) in (False, True)
-
-
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the error ends the supervisor")
-def test_a_supervisor_s_look_for_force_start_outlasts_a_shortage_of_files(tmp_path, monkeypatch):
-    folder = Folder(tmp_path)
-    with monkeypatch.context() as patch:
-        patch.setattr(Path, "read_bytes", no_files)
-        assert folder.override() is None

@@ -9,6 +9,7 @@ from stoker.cluster.nodes import runtime
 from stoker.cluster.nodes.preflight import check_machine
 from stoker.ledger.supervisor.shell import Supervisor
 from stoker.observe import logs
+from stoker.system.shortages import outlast_shortages
 
 
 def run_named(path: Path, name: str, embedded: bool = False) -> None:
@@ -24,4 +25,6 @@ def run_named(path: Path, name: str, embedded: bool = False) -> None:
     else:
         ledger, member = find_member(config, name)
         folder, shards = Path(config.data) / name, config.shards // len(config.ledgers)
-        runtime.run(Supervisor(ledger, member, folder, config.tls, shards).run())
+        # Each try gets a new supervisor, which knows only what one in a new process would.
+        settings = ledger, member, folder, config.tls, shards
+        runtime.run(outlast_shortages(lambda: Supervisor(*settings).run()))

@@ -22,6 +22,7 @@ from stoker.ledger.supervisor.admission import RESCUE, Log, Start
 from stoker.ledger.supervisor.wal import digest, read_log, segments
 from stoker.protocol import stored
 from stoker.system.durable import durable_file
+from stoker.system.shortages import is_shortage
 
 OVERRIDE_S = 600
 _PEER_URL = re.compile(rb'"peerURLs":\["(https?://[\w.:\[\]-]+)"')
@@ -88,7 +89,9 @@ class Folder:
         """A blank one if the disk has none that can be read."""
         try:
             stamp = stored.decode(self._stamp.read_bytes(), Stamp)
-        except (OSError, IndexError, ValueError, ConfigError, msgspec.DecodeError):
+        except (OSError, IndexError, ValueError, ConfigError, msgspec.DecodeError) as error:
+            if is_shortage(error):
+                raise
             return Stamp()
         return stamp if not stamp.checksum or stamp == stamp.sealed() else Stamp()
 
@@ -108,7 +111,9 @@ class Folder:
                 mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as db,
             ):
                 return {url.decode() for url in _PEER_URL.findall(db)}
-        except (OSError, ValueError):  # There is no file, or an empty one.
+        except (OSError, ValueError) as error:  # There is no file, or an empty one.
+            if is_shortage(error):
+                raise
             return set()
 
     def amend_stamp(self, **facts: object) -> Stamp:

@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from typing import NamedTuple
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
@@ -26,6 +27,7 @@ from stoker.ledger.supervisor.tail import Tail
 from stoker.ledger.supervisor.wal_reclaimer import WalReclaimer
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.system.parent_death import dying_with_parent
+from stoker.system.shortages import is_shortage, outlast_shortages
 
 log = logging.getLogger(__name__)
 
@@ -104,26 +106,27 @@ class Run:
         )
         ledger, data = self._membership.ledger, self._folder.data
         maintenance = Maintenance(self._ledger, ledger, self._membership.own, data)
-        chores = [
-            self._await_exit(etcd),
-            self._tend(version, maintenance),
-            self._keep_checking(),
-            self._keep_abreast(),
-            self._time_commits(),
-            self._watch_links(),
-            self._watch(),
-            self._follow_log_once_voting(etcd),
-            self._reclaim_wal(),
-            maintenance.keep_compacting(),
-            keep_telling_time(ledger, self._member.name),
+        jobs: list[Callable[[], Awaitable[None]]] = [
+            partial(self._await_exit, etcd),
+            partial(self._tend, version, maintenance),
+            self._keep_checking,
+            self._keep_abreast,
+            self._time_commits,
+            self._watch_links,
+            self._watch,
+            partial(self._follow_log_once_voting, etcd),
+            self._reclaim_wal,
+            maintenance.keep_compacting,
+            partial(keep_telling_time, ledger, self._member.name),
         ]
+        tend_sockets = partial(_tend_sockets, etcd.pid)
         if version.series >= (3, 5):
-            chores.append(_tend_sockets(etcd.pid, Sockets.limit_new, lambda: True))
+            jobs.append(partial(tend_sockets, Sockets.limit_new, lambda: True))
         if not self._listening:
-            chores.append(_tend_sockets(etcd.pid, Sockets.hang_up_old, lambda: not self._listening))
+            jobs.append(partial(tend_sockets, Sockets.hang_up_old, lambda: not self._listening))
         try:
             async with asyncio.TaskGroup() as tasks:
-                running = [tasks.create_task(chore) for chore in chores]
+                running = [tasks.create_task(outlast_shortages(job)) for job in jobs]
                 self.under_way = True
                 await self._over.wait()
                 self.under_way = False
@@ -293,7 +296,7 @@ class Run:
 
     @contextlib.asynccontextmanager
     async def _own_connections(self) -> AsyncIterator[EtcdLedger]:
-        """A call's timeout may close its connection, and so end another chore's long call."""
+        """A call's timeout may close its connection, and so end another job's long call."""
         ledger = EtcdLedger(self._ledger, self._tls, unchecked=True)
         try:
             yield ledger
@@ -380,6 +383,8 @@ async def _tend_sockets(
                 visit(sockets)
                 await asyncio.sleep(MAINTENANCE_S)
     except OSError as error:
+        if is_shortage(error):
+            raise
         if not isinstance(error, FileNotFoundError | ProcessLookupError):  # etcd has exited.
             log.warning(
                 "this etcd will be slow to give up on a silent peer, and cannot restart while the "
