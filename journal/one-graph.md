@@ -1,6 +1,6 @@
 # Snapshots as one graph
 
-Snapshots used to guess. A search followed the names in methods' bytecode to find what could change, annotations said how to encode it, a second pass mended what the encoding had lost, and a deploy ran the statements of `__init__` that seemed to make a new attribute. A wrong guess was silent, and testers showed over a hundred forms of it. This entry describes what replaced that. Each bug has its own `bug-` file.
+Snapshots used to guess. A search followed the names in methods' bytecode to find what could change, annotations said how to encode it, a second pass mended what the encoding had lost, and a deploy ran the statements of `__init__` that seemed to make a new attribute. A wrong guess was silent, and testers showed over a hundred forms of it. This entry describes what replaced that. Each bug has its own file in `bugs/`.
 
 ## The parts
 

@@ -24,15 +24,10 @@ Each etcd exits, and each supervisor finds no running witness. When there is roo
 
 A supervisor could keep its proof, and answer no report, until its disk has room. To the others that is a long pause, so it is safe. It was not built, because it makes commoner cases worse. `stoker ledger members` could no longer say that the disk is full, and with five members two silent ones would keep three healthy ones from forming a majority. Keeping the proof only when there is no witness does not help: the member that fills first has left its token with the second, and a witness's tokens end with its etcd. Keeping the proof after reporting is the attempt that lost writes in `bugs/ledger-dead-etcds-waited-for-each-other.md`.
 
+**Raising etcd's NOSPACE alarm before the disk is full does not help.** The hope was that etcd would then stop writing, stay up and keep its witness. But etcd checks that alarm when it applies an entry, which is after the entry is in every member's log. On three members of 3.5.16 with the alarm raised, 600 writes of 500 KB were all refused, and one member's folder still grew from 138 to 382 MiB in under 6 s. Hosts repeat refused commits, so the disk would fill all the same. The alarm also stops the whole ledger, where one full disk of three stops nothing today, and it cannot keep another program from taking the space. So this stays a limit.
+
 ## A lead that did not repeat: a silent connection stalls a host for 30 s
 
 On real processes, with and without TLS, packets were dropped between a host and the leader: on one connection in either direction or both, on every connection, on the supervisor's too, and only when large. The slowest message took 0.37 s. It took up to 1.1 s with the leader killed as well, and 4.4 s with the host restarted. With any of a host's connections, up to all three, dropped for good every 5 s under load, the slowest turn took 3.2 s. With those between members it took 0.5 s.
 
 The first version of that last run did show stalls of 50 s. Its rules dropped by port alone, and the load's own client had been given the same port again, so it waited out its timeout. Stoker's client has one of 30 s. The tester's script was not at hand, so whether it had the same flaw is not known.
-
-## Two restores that fail with the wrong words
-
-A tester repeated both on real processes. Nothing is lost, and no fix was tried.
-
-- A restore that is killed after its last write is whole, but a ledger that has only been restored looks like one in use. A second run tells the operator to wipe it.
-- Nothing compares a backup with `quota_bytes`. On three members, one at 112% of the quota was restored, one at 136% only at the second try, and one at 200% not at all until the quota was raised.

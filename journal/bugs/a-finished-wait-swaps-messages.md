@@ -20,7 +20,7 @@ and 1,000 random agents passed. But these three agents, which had read every mes
 | replaces that attribute in each turn of a loop | 1, 2, 3 | 1, 3, 4 |
 
 A receive in a set or an attribute counts as readable, so these look like an agent that will come back for it. New receives therefore still pass.
-That form [stays open](open-messages.md), as does a receive inside a task, `gather` or `shield`.
+That form [stays open](../open-messages.md), as does a receive inside a task, `gather` or `shield`.
 
 **Tests.** In `tests/workflow/test_mail_order.py`, those from `test_random_agents_keep_their_order_after_waits_that_other_work_ended` on.
 

@@ -13,4 +13,4 @@ two must hang. The one that has work to finish is kept, and the other is now an 
 
 **Tests.** Those of a child that is cancelled, in `tests/workflow/test_ties.py`.
 
-**Cost.** Ties are searched for once more when the function ends. A child that is awaited by name is [still open](open-clean-up.md).
+**Cost.** Ties are searched for once more when the function ends. A child that is awaited by name is [still open](../open-clean-up.md).

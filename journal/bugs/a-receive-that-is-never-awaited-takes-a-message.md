@@ -28,5 +28,5 @@ Any call on the path can do this. A rule that allows no call would serve little 
 
 **Tests.** In `tests/workflow/test_outlasted_receives.py`, those from `test_a_receive_may_cancel_a_gather_by_a_callback` on.
 
-**Cost.** The swaps are [open again](open-messages.md), with expected failures in `tests/known/test_replay_loop.py`. Loop rules 3 serve receives
+**Cost.** The swaps are [open again](../open-messages.md), with expected failures in `tests/known/test_replay_loop.py`. Loop rules 3 serve receives
 as they did on 04c8ee3.

@@ -1,6 +1,6 @@
 # A receive in a task, a `gather` or a `shield` lost its place after a `wait`
 
-**This fix was [undone](a-receive-that-is-never-awaited-takes-a-message.md), and the bug is [open](open-messages.md).** What follows describes the attempt.
+**This fix was [undone](a-receive-that-is-never-awaited-takes-a-message.md), and the bug is [open](../open-messages.md).** What follows describes the attempt.
 
 **Found by** a tester who compared the system with 7b4c84e. [The first fix](a-finished-wait-swaps-messages.md) left it open.
 
@@ -42,4 +42,4 @@ With a bare receive, a `gather` or a `shield`, the unread message comes back and
 
 **Cost.** An agent that relied on the swap now needs two messages before the later receive ends, as it did on 7b4c84e. For each entry, the
 variables of the task that waited are searched while such a receive stands before another. That was not measured. This changes what loop rules 3
-replay, and leaves rules 1 and 2 as they were. [Some forms stay open](open-messages.md).
+replay, and leaves rules 1 and 2 as they were. [Some forms stay open](../open-messages.md).

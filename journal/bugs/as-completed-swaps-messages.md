@@ -1,6 +1,6 @@
 # Two receives swapped messages after `as_completed`
 
-**This fix was [undone](a-receive-that-is-never-awaited-takes-a-message.md), and the bug is [open](open-messages.md).** What follows describes the attempt.
+**This fix was [undone](a-receive-that-is-never-awaited-takes-a-message.md), and the bug is [open](../open-messages.md).** What follows describes the attempt.
 
 **Found by** a tester who compared the system with 7b4c84e.
 
@@ -17,4 +17,4 @@ programs from that other fix showed this, when it was run with `as_completed` in
 
 **Tests.** Those in `tests/workflow/test_outlasted_receives.py` that use `as_completed`.
 
-**Cost.** That of the other fix. [The same forms stay open](open-messages.md).
+**Cost.** That of the other fix. [The same forms stay open](../open-messages.md).

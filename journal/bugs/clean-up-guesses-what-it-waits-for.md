@@ -34,7 +34,7 @@ are at the end of `test_clean_up.py`. Tests that expected tied work to be frozen
 records in one shared object and sleep in their clean-ups, which now ties all their tasks, so they fail. I first
 hid their sleeps to make them pass, which was wrong: the failure is real. They are now expected to fail, beside those variants.
 
-**Cost.** Tied work can start calls between a cancel and the end of the clean-up: see [what is open](open-clean-up.md). Each task that the
+**Cost.** Tied work can start calls between a cancel and the end of the clean-up: see [what is open](../open-clean-up.md). Each task that the
 sweep cancels costs one search of what its handlers can refer to, and large data that they share is searched once. With 50 tasks that share
 20,000 records, driven by hand on a busy machine, the cancel's step went from 0.04 to 0.28 s of CPU, and from 2.5 to 0.36 s if each has a task
 of its own. Ordinary steps are not touched.

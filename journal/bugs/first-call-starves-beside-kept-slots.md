@@ -10,4 +10,4 @@
 
 **Test.** `tests/policy/test_slots.py::test_a_lone_first_call_gets_a_kept_slot`.
 
-**Cost.** The first such call is still a second late. A long call can take half of the kept slots. [What remains](open-scheduling.md).
+**Cost.** The first such call is still a second late. A long call can take half of the kept slots. [What remains](../open-scheduling.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Any name in `__init__`'s bytecode was taken for a call on `self`, so `file.close()` brought in the class's own `close`. Statements were then picked from the source by name and run, or else all of `__init__` was run in the live process.
 
-**Fix.** Construction is watched, and the snapshot records which functions ran and which attributes they made. If those functions are unchanged, a restore runs nothing. Otherwise all of `__init__` runs in a fork, which an audit hook stops before any effect and whose descriptors are spoilt. If it is stopped, a new attribute must be a constant or an argument, or the call fails and names it. An old snapshot has no record, so only names that real calls on `self` can store count as new. See [one-graph.md](one-graph.md).
+**Fix.** Construction is watched, and the snapshot records which functions ran and which attributes they made. If those functions are unchanged, a restore runs nothing. Otherwise all of `__init__` runs in a fork, which an audit hook stops before any effect and whose descriptors are spoilt. If it is stopped, a new attribute must be a constant or an argument, or the call fails and names it. An old snapshot has no record, so only names that real calls on `self` can store count as new. See [one-graph.md](../one-graph.md).
 
 The audit hook alone would not have been enough: writing to a file that the import opened raises no event. Hence the descriptors.
 

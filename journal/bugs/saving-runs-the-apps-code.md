@@ -6,7 +6,7 @@
 
 **Cause.** Values went through JSON by their annotations. To find what that lost, each snapshot decoded itself and compared, which ran constructors and finalizers. Both directions recursed. Attributes and globals shared one table of names, told apart by a colon.
 
-**Fix.** One table of nodes, written from raw attributes and built-in layouts, with no recursion and no annotations. Globals are restored in place. Only a built-in set is swapped in the live object, and only in what holds it. See [one-graph.md](one-graph.md).
+**Fix.** One table of nodes, written from raw attributes and built-in layouts, with no recursion and no annotations. Globals are restored in place. Only a built-in set is swapped in the live object, and only in what holds it. See [one-graph.md](../one-graph.md).
 
 The first version refused dateutil's zones and numpy's numbers, which the old code had accepted. A case script showed the first, and a sweep over common libraries the second.
 

@@ -16,4 +16,4 @@ Letting any class borrow half of the kept slots gave 3.0x in one real run on two
 
 **Cost.** Up to a quarter of a model server's slots can stand free while long calls wait. Each step costs the host a few hashes and two table entries, and its hint is longer. That CPU time was not measured.
 
-**Still open.** Long calls that look like their session's short ones: see [the open list](open-scheduling.md).
+**Still open.** Long calls that look like their session's short ones: see [the open list](../open-scheduling.md).

@@ -1,6 +1,6 @@
 # The door gave out a spare pool's room twice
 
-**Found by** a developer, on the simulated cluster, in the control runs for [another bug](open-scheduling.md#light-users-beside-a-partly-busy-pool). It was a regression from [the pass for spare pools](door-shut-for-the-wrong-reason.md).
+**Found by** a developer, on the simulated cluster, in the control runs for [another bug](../open-scheduling.md#light-users-beside-a-partly-busy-pool). It was a regression from [the pass for spare pools](door-shut-for-the-wrong-reason.md).
 
 **How it showed.** Jobs held 20 of 32 sandbox slots. A crowd opened sessions, typed for 3 s, and then made 1 s calls on 8 model slots. The door admitted 18, and their steps took 13x at p99. 7b4c84e admitted 12, at 2.0x.
 
