@@ -17,7 +17,7 @@ from tests.host.rig import make_app, simulated, turn
 from tests.host.test_absent_nodes import restart_all_on
 from tests.host.test_bad_moments import crash_hosts, pause_everyone
 from tests.host.test_held_for_space import add_report
-from tests.host.test_ledger_space import QUOTA, TENANTS, limit_ledger, settle
+from tests.host.test_ledger_space import QUOTA, TENANTS, limit_ledger
 from tests.host.test_reach import alter_reports
 
 TRUSTING_HOST = """
@@ -117,22 +117,6 @@ async def test_the_last_host_of_a_rollback_drains_at_once(c):
     await c.user.drain("host-1")
     await asyncio.sleep(20)
     assert not c.hosts["host-1"].shards
-
-
-@known("a result that a pause leaves no room for stays on its sandbox, and counts as work")
-@simulated(tenants=TENANTS)
-async def test_a_sandbox_drains_while_a_tenant_is_paused(c):
-    await limit_ledger(c)
-    opens = (c.user.open("keeper", {"size": 500_000}, tenant="noisy") for _ in range(12))
-    await asyncio.gather(*opens)
-    await settle(c)
-    remaining = 0
-    for name in "instances-0", "instances-1":
-        await c.user.drain(name)
-        await asyncio.sleep(120)
-        remaining += await c.user.drain(name)
-        await c.user.drain(name, undo=True)
-    assert not remaining
 
 
 @known("an agent's result is stored in spite of a pause")

@@ -4,20 +4,24 @@ from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
 from typing import cast
 
+from stoker.control.backpressure import Backpressure
 from stoker.control.blame import SUSPECT_CRASHES
 from stoker.control.chats import Chats
 from stoker.control.effects import Abort, Outbox, Retain, Send, Start, StartWarm, WakeAt
-from stoker.control.held import FINISHED, OFFERED, QUEUED, RUNNING, Held, fence_of
+from stoker.control.held import BLOCKED, FINISHED, OFFERED, QUEUED, RUNNING, Held, fence_of
 from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.policy.interface import CacheOrder, Evict, Job, Scheduler, Warm
+from stoker.protocol.messages import Message
 from stoker.protocol.moves import COPY_ATTEMPT, Answer, Offer
-from stoker.protocol.outcomes import Result, Status, Suspicion
+from stoker.protocol.outcomes import OK, Result, Suspicion
 from stoker.protocol.signals import Directive, Instance, Load
 from stoker.protocol.steps import (
     Advise,
     Done,
     Drop,
+    Fetch,
+    Kept,
     Moved,
     Need,
     Prompt,
@@ -29,6 +33,8 @@ from stoker.protocol.steps import (
 
 REPEAT_AFTER_S = (0.5, 0.9, 1.9, 3.9)
 """A kept result is repeated ever more seldom: the usual cause is a ledger that is down."""
+REPEAT_BYTES_MAX = 4096
+"""A larger result is sent once to each owner, and again only if that asks for it."""
 
 _NO_MESSAGES: list[bytes] = []
 
@@ -62,6 +68,7 @@ class Controller:
         self._chats = Chats(instance)
         self._shards: defaultdict[int, dict[str, Held]] = defaultdict(dict)
         self._finished: dict[Held, None] = {}
+        self._backpressure = Backpressure()
         self._slotless: set[Held] = set()
         """Running steps that the scheduler takes for ended."""
         self._alarm_s: float | None = None
@@ -86,10 +93,18 @@ class Controller:
     def on_drop(self, drop: Drop, now: float) -> None:
         step = self._shards[drop.shard].get(drop.key)
         if step is not None:
+            may_unblock = bool(self._backpressure.blocked)
             self._withdraw(step, now)
             if step.phase is not FINISHED:
                 self._counters[f"dropped_{step.phase}"] += 1
                 self._advance(now)
+            elif may_unblock:
+                self._advance(now)
+
+    def on_fetch(self, fetch: Fetch, now: float) -> None:
+        step = self._shards[fetch.shard].get(fetch.key)
+        if step is not None and step.phase is FINISHED:
+            self._send_result(step, now)
 
     def on_advise(self, advise: Advise, now: float) -> None:
         if advise.prompt is None:
@@ -113,7 +128,7 @@ class Controller:
             shard = step.run.shard
             if shard not in held:
                 continue
-            if step.result.status is not Status.OK:
+            if step.result.status is not OK:
                 failures.add(step.key)
             if step.told_epoch != self._owners.epochs[shard]:
                 step.repeats = 0
@@ -121,15 +136,19 @@ class Controller:
                 step.repeats = min(step.repeats + 1, len(REPEAT_AFTER_S) - 1)
             else:
                 continue
-            self._counters["results_repeated"] += 1
-            self._send_result(step, now)
+            if step.large_bytes and step.repeats:
+                step.since_s = now
+                self._tell(step.run, Kept(self.name, step.key, step.large_bytes))
+            else:
+                self._counters["results_repeated"] += 1
+                self._send_result(step, now)
         if failures:
             return {shard: [k for k in keys if k not in failures] for shard, keys in held.items()}
         return held
 
     def queued(self, shards: Iterable[int]) -> list[str]:
         steps = (step for shard in shards for step in self._shards[shard].values())
-        return [step.key for step in steps if step.phase is QUEUED]
+        return [step.key for step in steps if step.phase in (QUEUED, BLOCKED)]
 
     def on_directive(self, directive: Directive, now: float) -> None:
         """Takes effect at the next event or tick."""
@@ -145,13 +164,17 @@ class Controller:
         timing.instance, timing.moves, timing.warmed_s = self.name, step.moves, step.warmed_s
         timing.queued_s, timing.service_s = step.since_s - step.arrived_s, now - step.since_s
         if step.transcript is not None:
-            if result.status is Status.OK:
+            if result.status is OK:
                 step.transcript.append(result.value)
             elif result.suspicion is not None and step.chat is not None:
                 self._chats.forget(step.chat)  # or it might be warmed, and crash the engine again
             self._give_back(step)
         step.phase, step.result, step.repeats = FINISHED, result, 0
         self._finished[step] = None
+        step.large_bytes = 0
+        if result.size > REPEAT_BYTES_MAX and result.status is OK:
+            step.large_bytes = result.size
+            self._backpressure.keep(step)
         self._ended(step, result, now)
         self._send_result(step, now)
         self._advance(now)
@@ -268,7 +291,8 @@ class Controller:
             self._counters["moves_unanswered"] += 1
             self._return(step, now)
         if not self._takes_work:
-            for step in [s for s in self.steps() if s.phase is QUEUED and not fence_of(s.run)]:
+            waiting = (step for step in self.steps() if step.phase in (QUEUED, BLOCKED))
+            for step in [step for step in waiting if not fence_of(step.run)]:
                 self._return(step, now)
         self._advance(now)
         if not self.serving:
@@ -293,7 +317,7 @@ class Controller:
         """Whether the step that is held already answers `run`. If not, it is withdrawn."""
         if run.attempt <= held.attempt:
             return True
-        failure = held.phase is FINISHED and held.result.status is not Status.OK
+        failure = held.phase is FINISHED and held.result.status is not OK
         other = run.fingerprint != held.run.fingerprint or fence_of(run) != fence_of(held.run)
         if failure or other or held.phase is OFFERED:
             self._withdraw(held, now)
@@ -351,10 +375,15 @@ class Controller:
         del self._shards[step.run.shard][step.key]
         if step.phase is FINISHED:
             del self._finished[step]
+            for blocked in self._backpressure.drop(step) if step.large_bytes else ():
+                blocked.phase = QUEUED
+                self._scheduler.enqueue(blocked, now)
             return
         self._give_back(step)
         if step.phase is QUEUED:
             self._scheduler.remove(step, now)
+        elif step.phase is BLOCKED:
+            self._backpressure.withdraw(step)
         elif step.phase is OFFERED:
             del self.mover.open[step.move]
         else:
@@ -383,7 +412,7 @@ class Controller:
     def steps(self) -> Iterator[Held]:
         return (step for steps in self._shards.values() for step in steps.values())
 
-    def _tell(self, run: Run, message: Done | Need | Returned | Moved | Tokens | Trial) -> None:
+    def _tell(self, run: Run, message: Message) -> None:
         self._outbox.append(Send(self._owners.addresses[run.shard], message))
 
     def _send_result(self, step: Held, now: float) -> None:
@@ -401,6 +430,11 @@ class Controller:
         while (job := scheduler.next_job(now)) is not None:
             step: Held = job  # type: ignore[assignment]
             assert step.phase is QUEUED
+            if self._backpressure.blocked and self._backpressure.block(step):
+                self._counters["steps_blocked"] += 1
+                step.phase = BLOCKED
+                scheduler.finished(step, None, now)
+                continue
             step.phase, step.since_s = RUNNING, now
             messages = _NO_MESSAGES if step.transcript is None else step.transcript.messages
             outbox.append(Start(step.run, messages, step.engine_priority))

@@ -5,6 +5,7 @@
             v  | declined
            OFFERED -> (accepted: Moved; no answer: Returned)
 
+A step that backpressure keeps from starting is BLOCKED, and later QUEUED again.
 A Drop ends it in any phase.
 """
 
@@ -15,6 +16,7 @@ from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Invoke, Run
 
 QUEUED: Final = "queued"
+BLOCKED: Final = "blocked"
 OFFERED: Final = "offered"
 RUNNING: Final = "running"
 FINISHED: Final = "finished"
@@ -24,8 +26,8 @@ class Held(Job):
     """The scheduler's `Job`, with the controller's own fields in the same allocation."""
 
     __slots__ = (
-        "attempt", "move", "phase", "repeats", "result", "run", "since_s", "streamed_chars",
-        "told_epoch", "warmed_s",
+        "attempt", "large_bytes", "move", "phase", "repeats", "result", "run", "since_s",
+        "streamed_chars", "told_epoch", "warmed_s",
     )  # fmt: skip
 
     run: Run
@@ -37,6 +39,8 @@ class Held(Job):
     move: int
     streamed_chars: int
     result: Result
+    large_bytes: int
+    """The size of its result, if that is a success and too large to repeat unasked. Else 0."""
     told_epoch: int
     repeats: int
     warmed_s: float

@@ -17,7 +17,18 @@ from stoker.policy.interface import Scheduler
 from stoker.protocol.messages import Message
 from stoker.protocol.moves import Answer, Offer
 from stoker.protocol.signals import Instance, Load
-from stoker.protocol.steps import Advise, Drop, Drops, Holding, Publish, Report, Returned, Run, Sync
+from stoker.protocol.steps import (
+    Advise,
+    Drop,
+    Drops,
+    Fetch,
+    Holding,
+    Publish,
+    Report,
+    Returned,
+    Run,
+    Sync,
+)
 
 _Kin = tuple[str, tuple[str, ...]]
 
@@ -100,6 +111,10 @@ class Switchboard:
                 controller.on_answer(message, now)
         elif type(message) is Sync:
             self._on_sync(sender, message, now)
+        elif type(message) is Fetch:
+            controller = self.controllers.get(message.instance)
+            if self.admits(message.shard, message.epoch, sender) and controller:
+                controller.on_fetch(message, now)
         elif type(message) is Publish:
             self._on_publish(message, now)
 

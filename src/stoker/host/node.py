@@ -41,8 +41,9 @@ TICK_MAX_S = 0.1
 LOST_S = 120.0
 """A host that is silent for this long is taken to have lost its clients."""
 _FROM_CONTROLLERS = frozenset(
-    (steps.Done, steps.Need, steps.Returned, steps.Moved, steps.Tokens, steps.Trial, steps.Released)
-)
+    (steps.Done, steps.Kept, steps.Need, steps.Returned, steps.Moved, steps.Tokens, steps.Trial,
+     steps.Released)
+)  # fmt: skip
 _SECRET = b"door/secret"
 
 
@@ -81,7 +82,7 @@ class Host:
         ours = builtin.versions() if builtin else {}
         self._rt = rt = Runtime(ctx, program.versions() | ours, workers)
         rt.state.previous = frozenset(program.versions()) - {program.version}
-        self._space = SpaceMonitor(ctx, lambda reasons: rt.handle(events.TenantsPaused(reasons)))
+        self._space = SpaceMonitor(ctx, lambda *pauses: rt.handle(events.TenantsPaused(*pauses)))
         rt.judge_space = self._space.review_growth
         self._door = Door(rt, self._space.quotas)
         self._owned_shards = OwnedShards(

@@ -7,5 +7,5 @@ Message = (
     | steps.Moved | steps.Tokens | steps.Sync | steps.Holding | steps.Advise | steps.Discard
     | steps.Release | steps.Released | steps.Report | steps.Summarise | steps.Publish
     | moves.Offer | moves.Answer | requests.Ask | requests.Told | requests.Poke
-    | requests.Chase | requests.Chased | steps.Trial
+    | requests.Chase | requests.Chased | steps.Trial | steps.Kept | steps.Fetch
 )  # fmt: skip

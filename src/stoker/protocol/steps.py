@@ -83,6 +83,8 @@ class Run(Wire):
     """Of the call. An agent that strays on a replay may make another call under the same key."""
     pool: str = ""
     """No instance of another may run it. The sender may not know that a name has changed hands."""
+    clean_up: bool = False
+    """Its session has been cancelled."""
 
 
 class Done(Wire):
@@ -96,6 +98,23 @@ class Done(Wire):
     fence: int = 0
     fingerprint: int = 0
     """That of the `Run` which it answers."""
+
+
+class Kept(Wire):
+    """Controller to host, in place of repeating a large `Done`: I still have this result."""
+
+    instance: str
+    key: str
+    size: int
+
+
+class Fetch(Wire):
+    """Host to controller: I lack that result and have room for it, so send `Done` again."""
+
+    instance: str
+    key: str
+    shard: int
+    epoch: int
 
 
 class Drop(Wire):
@@ -163,7 +182,7 @@ class Trial(Wire):
 
 class Sync(Wire):
     """Host to node, about once a second and on a takeover. The node answers with `Holding`, and
-    repeats `Done` for the results of these shards that it has kept for long or sent elsewhere."""
+    sends `Done` or `Kept` for these shards' results that it has kept for long or sent elsewhere."""
 
     round: int
     epochs: dict[int, int]

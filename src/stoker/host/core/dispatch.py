@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from stoker.config import SANDBOX_POOL
 from stoker.host.core.backlog import Heard, session_of
 from stoker.host.core.effects import Outbox, Send
+from stoker.host.core.fetching import Fetcher
 from stoker.host.core.fleet import Node, Server
 from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
@@ -34,6 +35,7 @@ from stoker.protocol.steps import (
     Drop,
     Drops,
     Invoke,
+    Kept,
     Moved,
     Need,
     Prompt,
@@ -60,6 +62,7 @@ _DROP_BYTES = 4000
 
 class Dispatch:
     def __init__(self, state: HostState, outbox: Outbox, proposals: Proposals) -> None:
+        self.fetcher = Fetcher(state, outbox)
         self._state = state
         self._outbox = outbox
         self._proposals = proposals
@@ -100,6 +103,7 @@ class Dispatch:
     def finish(self, step: Step, drop: bool) -> None:
         """Its cancellation has committed, or its session is leaving this host."""
         move(self._state, step, OVER)
+        self._state.held_result_bytes -= self._state.held_results.pop(step, 0)
         if drop and step.instance is not None:
             self._drop(step.instance, step.key, step.session.shard.number)
         if step in self._set_aside:
@@ -120,7 +124,8 @@ class Dispatch:
                 drop = Drop(instance, step.key, shard.number, shard.epoch)
                 self._drops[servers[instance].node].append(drop)
                 self._drops_bytes += _DROP_BYTES + result.size
-            if self._set_aside:
+            if self._set_aside or state.held_results:
+                state.held_result_bytes -= state.held_results.pop(step, 0)
                 self._take_up(step)
             step.agent.steps_done += 1
             self._policy.step_ended(step, result, now)
@@ -153,10 +158,10 @@ class Dispatch:
         if step.phase is NEW and step.instance is not None:
             self._announce(step)
 
-    def _announce(self, step: Step) -> None:
+    def _announce(self, step: Step, in_a_pause: bool = False) -> None:
         """Show it to the policy, and send it unless it is held back or already runs. While its
         tenant is paused it stays new, or its turn would keep a place that others could use."""
-        if self._state.paused and not self._state.may_store(step.session, 0):
+        if self._state.paused and not (in_a_pause or self._state.may_store(step.session, 0)):
             self._paused[step] = None
             return
         step.announced = True
@@ -235,6 +240,7 @@ class Dispatch:
         run = Run(
             instance, step.key, shard.number, shard.epoch, step.attempt, session.uid,
             work, call.timeout_s, hint, step.sends or 1, call.fingerprint, step.pool,
+            session.clean_up_limit > 0,
         )  # fmt: skip
         self._outbox.append(Send(self._servers[instance].node.member.address, run))
 
@@ -313,6 +319,8 @@ class Dispatch:
         if step is None:
             self._on_unknown_result(done)
             return
+        if self.fetcher.windows:
+            self.fetcher.on_result(step)
         if step.phase is SETTLED:
             return
         if done.fingerprint != step.future.call.fingerprint:
@@ -325,18 +333,39 @@ class Dispatch:
         if step.phase is NEW:
             if step.instance is None:
                 self._claimed_elsewhere(step, done.instance, self._state.round)
-            self._announce(step)
+            self._announce(step, in_a_pause=state.may_hold(done.instance, result.size))
             if step.phase in (NEW, SETTLED):
                 return
         if result.status is OK:
             if not state.paused or state.may_store(step.session, result.size):
                 self._accept(step, done, result)
-            else:  # The controller repeats it later.
+            elif state.may_hold(done.instance, result.size):
+                self._accept(step, done, result, withhold=True)
+                self._hold(step)
+            else:  # The controller offers it again later.
                 self._put_aside(step)
         elif self.current(done.key, done.attempt):
             self._on_failure(step, done, result)
         elif step.instance != done.instance or step.phase is not SENT:
             self._drop(done.instance, done.key, done.shard)
+
+    def on_kept(self, kept: Kept) -> None:
+        if (step := self._state.steps.get(kept.key)) is None:
+            return
+        if step in self._state.held_results:
+            self._drop(kept.instance, kept.key, step.session.shard.number)
+        else:
+            self.fetcher.on_kept(step, kept)
+
+    def _hold(self, step: Step) -> None:
+        """Its result waits here for room. If its instance drains, that need not keep a copy."""
+        state, result, instance = self._state, step.result, step.instance
+        if result is None or instance is None or step in state.held_results:
+            return
+        if state.may_hold(instance, result.size):
+            state.held_results[step] = result.size
+            state.held_result_bytes += result.size
+            self._drop(instance, step.key, step.session.shard.number)
 
     def _on_stray(self, step: Step, done: Done) -> None:
         """The result is of another call, which the agent made under this key before a replay."""
@@ -384,7 +413,7 @@ class Dispatch:
         step.attempt = NO_ATTEMPT
         self._state.stirred[step.session] = None
 
-    def _accept(self, step: Step, done: Done, result: Result) -> None:
+    def _accept(self, step: Step, done: Done, result: Result, withhold: bool = False) -> None:
         if step.instance != done.instance:
             if step.instance is not None:
                 self._drop(step.instance, step.key, done.shard)
@@ -396,7 +425,7 @@ class Dispatch:
             item = step.future.call.object
             assert item is not None
             item.fence = done.fence
-        self._proposals.resolve(step, result)
+        self._proposals.resolve(step, result, withhold)
 
     def on_need(self, need: Need) -> None:
         step = self.current(need.key, need.attempt)
@@ -490,6 +519,7 @@ class Dispatch:
         for step in state.steps.values() if state.paused else ():
             if step.phase is SETTLED and not state.may_store(step.session, 0):
                 self._put_aside(step)
+                self._hold(step)
         state.round += 1
 
     def recall_from(self, lost: set[str]) -> None:

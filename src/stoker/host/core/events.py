@@ -11,7 +11,7 @@ from stoker.host.storage.history import History
 from stoker.host.storage.records import Item, Opened, Record, Row
 from stoker.membership import Member
 from stoker.protocol.signals import Directive
-from stoker.protocol.steps import Done, Moved, Need, Released, Report, Returned, Tokens, Trial
+from stoker.protocol.steps import Done, Kept, Moved, Need, Released, Report, Returned, Tokens, Trial
 
 # Shards
 
@@ -167,6 +167,8 @@ class TenantsPaused(Struct):
     """Their sessions start no call and take no result until a later event leaves them out."""
 
     reasons: dict[str, str]
+    overdrawn: frozenset[str] = frozenset()
+    """Those of them whose agents' results wait too."""
 
 
 # Time
@@ -191,7 +193,7 @@ Event = (
     | Open | Loaded | Recovered | Evict | Deleted
     | Wake | Post | Cancel | Close | Unpark | Listen | ReleaseSandbox | Resume
     | AgentRan | AgentParked
-    | Done | Need | Returned | Moved | Tokens | Trial | Released
+    | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released
     | Reported | Claimed | RoundBegan | MembershipChanged | Directed | TenantsPaused
     | Tick | TimeUp | Flush
 )  # fmt: skip

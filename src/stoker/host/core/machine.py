@@ -23,7 +23,7 @@ from stoker.host.storage.records import Record
 from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.requests import Provisional
-from stoker.protocol.steps import Done, Moved, Need, Released, Returned, Tokens, Trial
+from stoker.protocol.steps import Done, Kept, Moved, Need, Released, Returned, Tokens, Trial
 from stoker.workflow.calls import Parked
 
 logger = logging.getLogger(__name__)
@@ -73,6 +73,7 @@ class HostCore:
             AgentRan: self._on_ran,
             AgentParked: self._on_parked,
             Done: dispatch.on_done,
+            Kept: dispatch.on_kept,
             Need: dispatch.on_need,
             Returned: dispatch.on_returned,
             Moved: dispatch.on_moved,
@@ -223,6 +224,8 @@ class HostCore:
     def _on_paused(self, event: ev.TenantsPaused) -> None:
         state = self.state
         freed, state.paused = state.paused.keys() - event.reasons.keys(), event.reasons
+        freed |= state.overdrawn - event.overdrawn
+        state.overdrawn = event.overdrawn
         for shard in state.shards.values() if freed else ():
             for session in shard.sessions.values():
                 if session.tenant in freed:
@@ -264,6 +267,7 @@ class HostCore:
         self._dispatch.flush()
         self._dispatch.send_drops()
         self._dispatch.place_waiting()
+        self._dispatch.fetcher.tick()
         self._calls.review_fan_outs()
         self._poll_policy()
 

@@ -34,11 +34,11 @@ class Proposals:
         if session.shard.owned:
             self._outbox.append(Append(session.shard.number, (session.id, record), size))
 
-    def offer(self, session: Session, record: Entry | Emitted) -> None:
+    def offer(self, session: Session, record: Entry | Emitted, withhold: bool = False) -> None:
         """Propose a result or an event, in order, once there is room for it."""
         tree = session.tree
         assert tree is not None
-        if tree.withheld or session.unsettled_bytes >= UNSETTLED_BYTES_MAX:
+        if withhold or tree.withheld or session.unsettled_bytes >= UNSETTLED_BYTES_MAX:
             self._state.counters["records_withheld"] += 1
             tree.withheld.append(record)
             if session.tenant in self._state.paused:
@@ -69,7 +69,7 @@ class Proposals:
             at = max(self.wall(session), not_before)
             self.propose(session, _entry(future, status, value, at))
 
-    def resolve(self, step: Step, result: Result) -> None:
+    def resolve(self, step: Step, result: Result, withhold: bool = False) -> None:
         state, session, future = self._state, step.session, step.future
         move(state, step, SETTLED)
         if self.refuse_if_full(future, result.size):
@@ -80,7 +80,7 @@ class Proposals:
         entry.state, entry.state_version = result.state, result.state_version
         if result.cache_shared:  # These would tell one tenant what another has asked.
             entry.timing = replace(result.timing, cached_tokens=-1, recompute_s=0.0, warmed_s=0.0)
-        self.offer(session, entry)
+        self.offer(session, entry, withhold)
 
     def refuse_if_full(self, future: Future, size: int) -> bool:
         """Fail the call if its value would take the session past its limit."""

@@ -18,6 +18,7 @@ from stoker.host.core.timers import Timer, Timers
 from stoker.host.execution.interface import AgentTask
 from stoker.host.storage.history import History
 from stoker.host.storage.records import ROOT, Emitted, Record, Row
+from stoker.limits import MIB
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
 from stoker.protocol.requests import GATEWAY_AGENT, Provisional, Span, State
@@ -28,6 +29,8 @@ SKEW_S = 1.0
 """A record from further in the future than this was made on a clock that is ahead of ours."""
 UNJUDGED_BYTES_MAX = 128_000
 """Once the core has proposed this much, space is judged before another session's calls go on."""
+HELD_RESULT_BYTES_MAX = 256 * MIB
+"""Of paused tenants' results that a host takes from draining instances. Then a drain waits."""
 
 Timed: TypeAlias = "Step | Future | Session"
 """What a timer can be for: a step's backoff, a sleep, or a session's revoked lease."""
@@ -89,6 +92,8 @@ class Tree:
     """Calls that wait for their tenant's pause to end, or for `unheeded` to be lifted."""
     withheld: deque[Entry | Emitted] = field(default_factory=deque)
     """Results and events that wait for the session's earlier records to commit."""
+    ends: dict[Agent, Ended] = field(default_factory=dict)
+    """Agents that have ended, and wait for room for their results."""
     in_flight: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
     """Its steps in the table, by pool."""
     steps: int = 0
@@ -121,7 +126,7 @@ class Tree:
     def busy(self) -> bool:
         """Something is under way besides timers and receives."""
         return bool(self.steps or self.unfed) or any(
-            (self.todo, self.held, self.paused, self.withheld, self.unlaunched)
+            (self.todo, self.held, self.paused, self.withheld, self.ends, self.unlaunched)
         )
 
     @property
@@ -394,6 +399,11 @@ class HostState:
     timers: Timers[Timed] = field(default_factory=Timers)
     paused: dict[str, str] = field(default_factory=dict)
     """The tenants that may store nothing more, and why."""
+    overdrawn: frozenset[str] = frozenset()
+    """Those of them that are so far past their shares that their agents' results wait too."""
+    held_results: dict[Step, int] = field(default_factory=dict)
+    """The sizes of the results that wait here for room, so that their instances can drain."""
+    held_result_bytes: int = 0
     proposed_bytes: int = 0
     """By the event in hand."""
     round: int = 0
@@ -409,3 +419,9 @@ class HostState:
         if session.tenant not in self.paused:
             return True
         return session.history.size + session.unsettled_bytes + size < session.clean_up_limit
+
+    def may_hold(self, instance: str | None, size: int) -> bool:
+        """Whether to take a result that cannot be stored yet, because its instance is draining."""
+        server = self.fleet.servers.get(instance or "")
+        fits = self.held_result_bytes + size <= HELD_RESULT_BYTES_MAX
+        return fits and server is not None and server.draining

@@ -30,7 +30,7 @@ def still_held(runtime: Runtime, name: str) -> int:
     servers = runtime.fleet.servers.items()
     names = {key: server for key, server in servers if name in (key, server.node.member.name)}
     held = (step for step in runtime.state.steps.values() if step.phase in (NEW, SENT, SETTLED))
-    steps = sum(step.instance in names for step in held)
+    steps = sum(step.instance in names and step not in runtime.state.held_results for step in held)
     bound = (session.history.binding for session in runtime.state.bound.values())
     bindings = sum(binding is not None and binding.instance in names for binding in bound)
     unaware = sum(not server.draining for server in names.values())

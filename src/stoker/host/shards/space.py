@@ -34,7 +34,9 @@ that it has yet to commit as if the others had as many, up to this many times.""
 
 
 class SpaceMonitor:
-    def __init__(self, ctx: NodeContext, on_paused: Callable[[dict[str, str]], None]) -> None:
+    def __init__(
+        self, ctx: NodeContext, on_paused: Callable[[dict[str, str], frozenset[str]], None]
+    ) -> None:
         self.quotas = Quotas(ctx.cluster.tenants)
         self._ctx = ctx
         self._on_paused = on_paused
@@ -162,13 +164,14 @@ class SpaceMonitor:
             ledger.used_bytes = max(each.used_bytes for each in health.members if each.current)
 
     def _review(self) -> None:
-        quotas, was_paused = self.quotas, self.quotas.paused
+        quotas = self.quotas
+        was_paused, was_overdrawn = quotas.paused, quotas.overdrawn
         quotas.review(ledger for ledger in self._ledgers if ledger.quota_bytes)
         self._ctx.warnings.pop("ledger space", None)
         if warning := quotas.warning:
             self._ctx.warnings["ledger space"] = warning
-        if quotas.paused != was_paused:
+        if (quotas.paused, quotas.overdrawn) != (was_paused, was_overdrawn):
             self._ctx.counters["tenants_paused"] += len(quotas.paused.keys() - was_paused.keys())
             for meter in self._meters.values():
                 self.store(meter)
-            self._on_paused(quotas.paused)
+            self._on_paused(quotas.paused, quotas.overdrawn)

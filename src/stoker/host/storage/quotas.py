@@ -44,6 +44,8 @@ class Verdict:
 
     refused: list[str] = field(default_factory=list)
     paused: list[str] = field(default_factory=list)
+    overdrawn: set[str] = field(default_factory=set)
+    """Those of the paused ones that are past the share that `PAUSE_ALL` of the quota would give."""
     crowded: bool = False
     """All tenants are refused."""
     full: bool = False
@@ -91,11 +93,14 @@ class LedgerUsage:
         free, reserved = quota - max(used, charged), RESERVE * quota / (tenants or 1)
         refuse_above = max(limits.refuse * free, RESUME * reserved)
         pause_above = max(limits.pause * free, reserved)
+        overdrawn_above = max(limits.pause * (free + (PAUSE_ALL - 1) * quota), PAUSE_ALL * reserved)
         for tenant in self.holders() if charged > refuse_above else ():
             charge = scale * chunks.by_tenant.get(tenant, 0) + 2 * log.by_tenant.get(tenant, 0)
             if charge > refuse_above:
                 slack = RESUME if tenant in was_paused else 1.0
                 (verdict.paused if charge > slack * pause_above else verdict.refused).append(tenant)
+                if charge > overdrawn_above:
+                    verdict.overdrawn.add(tenant)
         verdict.refused.sort()
         verdict.paused.sort()
         return verdict
@@ -107,6 +112,8 @@ class Quotas:
         self.refused: dict[str, str] = {}
         """The tenants that may open no session, and why. It includes the paused ones."""
         self.paused: dict[str, str] = {}
+        self.overdrawn: frozenset[str] = frozenset()
+        """An agent's end frees its journal, so it is stored even in a pause, but for these."""
         self._tenants = tenants
         self._all_refused = ""
 
@@ -128,7 +135,7 @@ class Quotas:
     def review(self, ledgers: Iterable[LedgerUsage]) -> None:
         refused: dict[str, str] = {}
         paused: dict[str, str] = {}
-        self._all_refused = ""
+        self._all_refused, self.overdrawn = "", frozenset()
         for ledger in ledgers:
             self._review_one(ledger, refused, paused)
         self.refused, self.paused = refused | paused, paused
@@ -146,6 +153,7 @@ class Quotas:
             refused[tenant] = _refused(f"tenant {tenant!r}" if limits is SHARED else "")
         for tenant in verdict.paused:
             paused[tenant] = _paused(f"tenant {tenant!r}" if limits is SHARED else "")
+        self.overdrawn |= tenants if verdict.full else verdict.overdrawn
         if verdict.full:
             paused |= dict.fromkeys(sorted(tenants), _paused(""))
 
