@@ -38,6 +38,7 @@ from stoker.workflow.encoding.notes import (
 )
 from stoker.workflow.encoding.reading import Manner, Reader
 from stoker.workflow.encoding.records import copied
+from stoker.workflow.encoding.simple import simple_test
 from stoker.workflow.encoding.splicing import split
 from stoker.workflow.encoding.unions import count_records, require_same_members
 from stoker.workflow.encoding.values import Owned, check_size
@@ -46,6 +47,7 @@ from stoker.workflow.encoding.writing import (
     Writer,
     check_depth,
     is_same_data,
+    is_spelt_as,
     is_written_as,
     parse,
 )
@@ -55,6 +57,7 @@ _LARGE_BYTES = 1 << 18
 _IMMUTABLE = SIMPLE | {float, bytes}
 _NOTHING = nullcontext()
 _LITERAL = Note(literal=True)
+_encode = msgspec.json.Encoder().encode
 
 
 class _Use(Enum):
@@ -101,10 +104,11 @@ def _write_untyped(
 class CheckedCodec:
     """Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
-    __slots__ = ("_has_sets", "_may_move", "_reader", "_terms", "kind")
+    __slots__ = ("_has_sets", "_is_simple", "_may_move", "_reader", "_terms", "kind")
 
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, Reader(kind)
+        self._is_simple = None if self._reader.has_pydantic else simple_test(kind)
         self._has_sets = has_noted_sets(kind)
         self._may_move = self._reader.may_rearrange and may_move_items(kind)
         self._terms = terms_of_rules(kind) if self._reader.has_rules else Terms.NONE
@@ -134,6 +138,12 @@ class CheckedCodec:
         loose: Collection[int],
         holes: list[Any] | None = None,
     ) -> bytes:
+        if self._is_simple is not None and use is not _Use.OUTPUT:
+            try:
+                if self._is_simple([value]):
+                    return check_size(_encode(value), what)
+            except (AttributeError, ValueError):
+                pass  # The writer says why.
         owned: list[Owned] = []
         outward = use is _Use.OUTPUT
         writer = Writer(None if holes is None else owned, outward=outward)
@@ -349,6 +359,8 @@ class CheckedCodec:
     def _take(self, data: bytes, notes: list[Note], what: str, terms: Terms) -> tuple[Any, bytes]:
         value = self._read(data, notes, what, sealed=False)
         if self.kind is Any or self.kind is str:
+            return value, wrap(data, notes)
+        if self._is_simple is not None and is_spelt_as(value, data):
             return value, wrap(data, notes)
         try:
             plain = parse(data)

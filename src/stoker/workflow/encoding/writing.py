@@ -84,6 +84,14 @@ def is_written_as(value: Any, data: bytes) -> bool:
         return False
 
 
+def is_spelt_as(value: Any, data: bytes) -> bool:
+    """A quick proof that reading `data` has lost no key or digit, and filled in no default."""
+    try:
+        return msgspec.json.encode(value, enc_hook=_roughly) == data
+    except Exception:  # A model's own serializers may raise anything.
+        return False
+
+
 def _roughly(part: Any) -> Any:
     if records.is_pydantic(type(part)):
         return Raw(_serialized(part))
