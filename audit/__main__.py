@@ -59,13 +59,11 @@ def main():
 @_planning
 @click.option("--no-cuts", is_flag=True, help="Use loopback, where there are no namespaces.")
 @click.option("--hurried", is_flag=True, help="Fold, evict and batch as a long, large run does.")
-@click.option("--trusting", is_flag=True, help="Let busy hosts run agents on their own loops.")
 @_without
-def run(no_cuts, hurried, trusting, without, **options):
+def run(no_cuts, hurried, without, **options):
     """Run a whole audit on this machine, in the new FOLDER."""
     if not no_cuts:
         network.enter()
-    options |= {"trust_agents": True} if trusting else {}
     plan = _plan(["127.0.0.1"] if no_cuts else [], **options)
     if edits := sabotage.EDITS.get(without, []) + sabotage.HURRY * hurried:
         sabotage.install(edits, plan.folder)

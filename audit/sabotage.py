@@ -32,7 +32,7 @@ EDITS = {
             "elif chat.lent:",
         )
     ],
-    "early-end": [("workflow/replay/run.py", "== 2 and not pending.open and not", "== 2 and not")],
+    "early-end": [("workflow/replay/run.py", "elif not pending.open and not", "elif not")],
     "late-cancel": [("host/core/agents.py", "        if future.unwanted:", "        if False:")],
     "unhandled": [("workflow/calls.py", "\nLOOP_RULES = ", "\nLOOP_RULES = 1  # ")],
     "whole-replies": [
@@ -59,12 +59,7 @@ _THRESHOLDS = {
     "host/core/calls.py": {"STEPS_BEYOND_SLOTS": 2},
     "host/core/proposals.py": {"UNSETTLED_BYTES_MAX": 4000},
     "host/shards/reconciler.py": {"STEPS_A_SYNC": 8, "SLICE_KEYS": 2},
-    "host/execution/trust.py": {
-        "BUSY_STEPS_A_S": 1,
-        "AGENT_STEPS_MIN": 10,
-        "TENANT_SUSPECT_S": 1.0,
-        "SEVERE_SUSPECT_S": 2.0,
-    },
+    "host/execution/incidents.py": {"TENANT_SUSPECT_S": 1.0, "SEVERE_SUSPECT_S": 2.0},
     "sandbox/worker/pace.py": {"CROWD": 2},
 }
 HURRY = [

@@ -42,13 +42,6 @@ JOBS = [
     _probes("unruly_agents"),
     _probes("unruly_veterans", "unruly_crowds"),
     _probes("crowds_own_tenant")._replace(known=("turns of its own tenant are on time",)),
-    _probes("trusted_veterans")._replace(
-        known=(
-            "one that crashes ends no host",
-            "one that makes a long call into C ends no host",
-            "turns of another tenant are on time",
-        )
-    ),
     _probes("late_copies", "reuse_in_a_storm"),
     _probes("failed_copies", "late_imports", "stale_handles"),
     _probes("large_values_in_a_storm"),
@@ -72,7 +65,6 @@ JOBS = [
     *map(_run, ["ledger", "deploy", "tangle", "overload", "clocks", "crowd"]),
     _run("waking")._replace(known=("short_steps_on_time",)),
     *(_run(profile, "--hurried") for profile in ["families", "calendar", "marathon", "deposed"]),
-    _run("thinkers", "--hurried --trusting")._replace(name="trusting"),
     _without("lease", "leftovers", "one_holder"),
     _without("fence", "deposed", "one_value", "same_events", "right_ending", "idempotent_chats"),
     _without("class-state", "sandboxes", "right_state"),

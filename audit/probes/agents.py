@@ -114,12 +114,6 @@ async def unruly_veterans(lab):
         await _misdeed(lab, how, 1)
 
 
-async def trusted_veterans(lab):
-    async with lab.configured(trust_agents=True):
-        await lab.wire.ready()
-        await unruly_veterans(lab)
-
-
 async def lost_workers(lab):
     """A fault never stops a session, even if it keeps meeting the same long step."""
 
@@ -151,5 +145,4 @@ async def lost_workers(lab):
         lab.expect("  and no tool runs again", len(begun), len(set(begun)))
 
 
-PROBES = [unruly_agents, unruly_crowds, unruly_veterans, lost_workers]
-PROBES += [crowds_own_tenant, trusted_veterans]
+PROBES = [unruly_agents, unruly_crowds, unruly_veterans, lost_workers, crowds_own_tenant]

@@ -99,11 +99,6 @@ class ClusterConfig(_Table, kw_only=True):
     """How long a session may wait for a message before it is closed."""
     commit_every_ms: float = 10.0
     """The tick on which busy hosts commit. A longer one saves CPU, and adds to each step."""
-    trust_agents: bool = False
-    """Lets a busy host run agents with a long clean record in its own process, which saves about a
-    quarter of its CPU. It is off because one rare input can then make an agent stall or end a host.
-    Turn it on if hosts are short of CPU, and agents give no user's input to native code. See
-    journal/agents-in-workers.md."""
     allow_open: bool = False
     """Lets a cluster that has had tokens start with none. It is off, so that a lost or older file
     cannot open a cluster. Turn it on to give tokens up. See journal/data-folders.md."""

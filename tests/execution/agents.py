@@ -11,7 +11,6 @@ import signal
 import time
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
 from pathlib import Path
 from random import Random
 
@@ -26,18 +25,9 @@ app = stoker.App("heavy")
 model = app.model("m")
 
 
-def on_loop():
-    return os.environ.get("TEST_HOST_PID") == str(os.getpid())
-
-
 def burn(seconds):
     end_s = time.thread_time() + seconds
     while time.thread_time() < end_s:
-        pass
-
-
-def spin_on_loop():
-    while on_loop():
         pass
 
 
@@ -92,14 +82,11 @@ class Box:
 
 
 @app.agent
-async def blocker(how: str, anywhere: bool = False) -> bool:
+async def blocker(how: str) -> None:
     await echo()
-    if how in WRECKERS:
-        spin_on_loop()
-    if anywhere or on_loop():
+    if how:
         await (BLOCKERS | WRECKERS)[how]()
     await echo()
-    return on_loop()
 
 
 @app.agent
@@ -142,11 +129,10 @@ async def hoarder() -> int:
 
 
 @app.agent
-async def thinker(step_s: float, steps: int, asleep: bool = False) -> bool:
+async def thinker(step_s: float, steps: int, asleep: bool = False) -> None:
     for _ in range(steps):
         (time.sleep if asleep else burn)(step_s)
         await echo()
-    return on_loop()
 
 
 TABLE = {}
@@ -161,21 +147,10 @@ async def filler() -> int:
     return len(TABLE)
 
 
-@cache
-def vocabulary():
-    burn(0.15)
-
-
 @app.agent
-async def cacher() -> int:
-    vocabulary()
-    return os.getpid()
-
-
-@app.agent
-async def importer(module: str) -> bool:
+async def importer(module: str) -> None:
     importlib.import_module(module)
-    return await thinker.function(0, 3)
+    await thinker.function(0, 3)
 
 
 @app.agent
@@ -185,13 +160,12 @@ async def edition(module: str) -> int:
 
 @app.agent
 async def fan(count: int) -> int:
-    spin_on_loop()
     return sum(await asyncio.gather(*map(echo, range(count))))
 
 
 @app.agent
-async def reader(rows: list[list[int]] | str = "") -> tuple[int, int, bool]:
-    return len(rows), len(await echo()), on_loop()
+async def reader(rows: list[list[int]] | str = "") -> tuple[int, int]:
+    return len(rows), len(await echo())
 
 
 @dataclass
@@ -200,7 +174,7 @@ class Picky:
 
     def __post_init__(self):
         if self.text == "slow":
-            spin_on_loop()
+            burn(0.1)
             raise ValueError("refused in a worker")
         if self.text == "fatal":
             os._exit(1)
@@ -221,16 +195,15 @@ async def late_listener(steps: int) -> int:
 
 
 @app.agent
-async def fickle() -> None:
-    calls = [echo() for _ in range(2 if on_loop() else 3)]
+async def fickle(mark: str) -> None:
+    """Makes one more call once the file `mark` exists."""
+    calls = [echo() for _ in range(2 + Path(mark).exists())]  # noqa: ASYNC240
     await calls[0]
-    spin_on_loop()
 
 
 @app.agent
 async def held(gate: str) -> list[bool]:
     """Stays inside its second step until the file `gate` exists."""
-    spin_on_loop()
     await echo()
     replaying = stoker.info().replaying
     Path(f"{gate}.reached").touch()  # noqa: ASYNC240
@@ -241,16 +214,16 @@ async def held(gate: str) -> list[bool]:
 
 
 @app.agent
-async def talker(seed: int, move_at: int | None) -> int:
-    return await talk(seed, move_at, copies=True)
+async def talker(seed: int) -> int:
+    return await talk(seed, copies=True)
 
 
 @app.agent
-async def plain_talker(seed: int, move_at: int | None) -> int:
-    return await talk(seed, move_at, copies=False)
+async def plain_talker(seed: int) -> int:
+    return await talk(seed, copies=False)
 
 
-async def talk(seed, move_at, copies):
+async def talk(seed, copies):
     """Does random things with chats and objects, many at once."""
     rng = Random(seed)
     chats, boxes, pending = [model.chat("first")], [Box("first")], []
@@ -274,8 +247,6 @@ async def talk(seed, move_at, copies):
                     chats.remove(chat)
                 case _:
                     pending.append(chat.ask(f"question {turn}"))
-            if turn == move_at:
-                spin_on_loop()
             if pending and rng.random() < 0.4:
                 call = pending.pop(rng.randrange(len(pending)))
                 if rng.random() < 0.2:

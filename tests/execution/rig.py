@@ -35,12 +35,12 @@ class Core:
         self._changed.set()
         self.then(event)
 
-    def start(self, name, journal=(), tenant="a", uid=None, recovered=False, **args):
+    def start(self, name, journal=(), tenant="a", uid=None, **args):
         uid = uid or f"u{next(self._numbers)}"
         start = Start(uid, uid, tenant, "0", name, msgspec.json.encode(args), 1000.0)
         task = AgentTask(start, self.version)
         self._due[task] = 1 + len(journal)
-        self.executor.start(StartAgent(task, list(journal), bool(journal), recovered))
+        self.executor.start(StartAgent(task, list(journal), bool(journal)))
         return task
 
     def answer(self, task, call, value=None, status=Status.OK, **fields):

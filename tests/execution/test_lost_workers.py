@@ -69,7 +69,6 @@ def patient(monkeypatch):
     monkeypatch.setattr(pool, "RESTART_PAUSE_S", 0.01)
     monkeypatch.setattr(process.watchdog, "BLOCKING_S_MAX", 600)
     monkeypatch.setenv("TEST_BLOCKING_S_MAX", "600")
-    monkeypatch.setenv("TEST_HOST_PID", str(os.getpid()))
 
 
 @asynccontextmanager

@@ -12,8 +12,8 @@ async def test_a_healthy_run_does_not_wait_for_blocked_ones_to_be_given_up(monke
     monkeypatch.setenv("TEST_BLOCKING_S_MAX", "1e9")
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 1e9)
     async with running(agents.app, WorkerSpec((agents.__name__,))) as core:
-        stuck = [core.start("blocker", how="sleep", anywhere=True) for _ in range(12)]
-        healthy = core.start("blocker", how="sleep")
+        stuck = [core.start("blocker", how="sleep") for _ in range(12)]
+        healthy = core.start("blocker", how="")
         calls = [(await core.settled(task)).calls[0] for task in stuck]
         await core.settled(healthy)
         for task, call in zip(stuck, calls, strict=True):

@@ -9,32 +9,29 @@ import subprocess
 import sys
 import time
 from random import Random
-from types import SimpleNamespace
 
 import msgspec
 import psutil
 import pytest
 
 from stoker.errors import BadRequest, StokerError
-from stoker.host.execution import budget, executor, pool, trust
+from stoker.host.execution import budget, incidents, pool
 from stoker.host.execution.executor import WorkerSpec
-from stoker.host.execution.interface import AgentParked
+from stoker.host.execution.interface import AgentParked, AgentTask, StartAgent
 from stoker.host.execution.wire import Place
-from stoker.protocol.outcomes import Failure, Status
+from stoker.protocol.outcomes import Entry, Failure, Status
 from stoker.protocol.transcript import Transcript
-from stoker.workflow.calls import Blocking, Kind
+from stoker.workflow.calls import Blocking, Kind, Start
 from stoker.workflow.replay import watchdog
 from tests.execution import agents
 from tests.execution.rig import running
 
-SPEC = WorkerSpec((agents.__name__,), trust_agents=True)
+SPEC = WorkerSpec((agents.__name__,))
 ROWS = [[1]] * 200_000
 
 
 @pytest.fixture
-async def wary(monkeypatch):
-    """A host as it starts, which trusts no agent."""
-    monkeypatch.setenv("TEST_HOST_PID", str(os.getpid()))
+async def core():
     gc.disable()  # As on a host.
     try:
         async with running(agents.app, SPEC) as core:
@@ -44,17 +41,8 @@ async def wary(monkeypatch):
 
 
 @pytest.fixture
-def core(wary, monkeypatch):
-    """A host that trusts every agent until its tenant has had an incident."""
-    trust_all(wary, monkeypatch)
-    return wary
-
-
-def trust_all(core, monkeypatch):
-    for name in ("BUSY_STEPS_A_S", "AGENT_STEPS_MIN", "TENANT_STEPS_MIN"):
-        monkeypatch.setattr(trust, name, 0)
-    monkeypatch.setattr(executor, "RETURN_SHARE", 1e9)
-    core.executor.trust.tick()
+def all_heavy(core, monkeypatch):
+    monkeypatch.setattr(core.executor.incidents, "is_heavy", lambda start: True)
 
 
 def worker_of(core, task):
@@ -82,73 +70,71 @@ async def result_of(core, name, **args):
     return core.result(task)
 
 
-@pytest.mark.parametrize("how", agents.BLOCKERS)
-async def test_a_step_that_holds_the_loop_goes_on_in_a_worker(core, how):
-    journal = await core.play(task := core.start("blocker", how=how))
-    assert core.result(task) is False
-    assert [event.entry for event in core.of[task]] == [None, *journal]
-    assert [call.index for event in core.of[task] for call in event.calls] == [0, 1]
+async def place_after(core, name, **args):
+    await core.play(task := core.start(name, **args))
+    return worker_of(core, task).place
 
 
 @pytest.mark.parametrize("asleep", [False, True])
-async def test_a_run_of_steps_that_each_fit_the_budget_moves_too(core, asleep):
-    assert await result_of(core, "thinker", step_s=0.008, steps=60, asleep=asleep) is False
+async def test_a_run_of_many_slow_steps_moves_and_repeats_no_call(core, asleep):
+    journal = await core.play(task := core.start("thinker", step_s=0.008, steps=60, asleep=asleep))
+    assert worker_of(core, task).place is Place.HEAVY
+    assert [event.entry for event in core.of[task]] == [None, *journal]
+    assert [call.index for event in core.of[task] for call in event.calls] == list(range(60))
 
 
-async def test_steps_that_only_waited_for_a_core_move_nothing(core, monkeypatch):
-    ticks = itertools.count()
+@pytest.mark.parametrize("preempted", [True, False])
+def test_steps_that_only_waited_for_a_core_move_nothing(monkeypatch, preempted):
+    ticks, events, parks = itertools.count(), [], []
     monkeypatch.setattr(budget, "perf_counter", lambda: next(ticks) * 0.02)
-    monkeypatch.setattr(budget, "getrusage", lambda _: SimpleNamespace(ru_nivcsw=next(ticks)))
-    assert await result_of(core, "thinker", step_s=0, steps=60) is True
+    monkeypatch.setattr(budget, "_preemptions", lambda: next(ticks) * preempted)
+    start = Start("s", "u", "a", "0", "thinker", b'{"step_s":0,"steps":60}', 0.0)
+    order = StartAgent(AgentTask(start, "1"), [], False)
+    run = budget.MeteredPlayback(order, agents.app, None, events.append, parks.append)
+    run.advance()
+    while not (parks or events[-1].ended):
+        (call,) = events[-1].calls
+        run.journal.append(Entry("0", call.index, call.fingerprint, Status.OK, b"0", 0.0))
+        run.advance()
+    run.close()
+    assert [type(each.reason) for each in parks] == ([] if preempted else [budget.TooHeavy])
 
 
-async def test_ordinary_agents_stay_even_after_a_slow_import(core, tmp_path, monkeypatch):
+async def test_an_agent_is_not_taken_for_heavy_after_a_slow_import(tmp_path, monkeypatch):
     (tmp_path / "slow_module.py").write_text(f"import {agents.__name__} as a\na.burn(0.4)")
     monkeypatch.syspath_prepend(tmp_path)
-    assert await result_of(core, "importer", module="slow_module") is True
-    assert await result_of(core, "importer", module="slow_module") is True
-    assert await result_of(core, "thinker", step_s=0, steps=2000) is True
-    assert not core.counters["agents_moved"]
-
-
-async def test_a_crowd_of_heavy_runs_does_not_stall_the_loop_once_for_each(core, monkeypatch):
-    stalls, spin = [], agents.spin_on_loop
-    monkeypatch.setattr(agents, "spin_on_loop", lambda: (stalls.append(None), spin()))
-    tasks = [core.start("fan", count=1) for _ in range(100)]
-    for task in tasks:
-        await core.play(task)
-    assert len(stalls) == 1
-    await core.play(core.start("fan", tenant="other", count=1))
-    assert len({worker.tenant for worker in core.executor.pool.workers} - {None}) == 2
+    async with running(agents.app, SPEC) as core:
+        assert await place_after(core, "importer", module="slow_module") is not Place.HEAVY
+        assert (
+            await place_after(core, "thinker", tenant="b", step_s=0, steps=2000) is Place.ORDINARY
+        )
 
 
 async def test_runs_that_only_seemed_heavy_do_not_wait_behind_heavy_ones(core, monkeypatch):
-    monkeypatch.setattr(trust, "AGENT_SUSPECT_S", 1e9)
-    first, *later = [await result_of(core, "cacher") for _ in range(5)]
-    places = {worker.pid: worker.place for worker in core.executor.pool.workers}
-    assert places[first] is Place.HEAVY
-    assert {places[pid] for pid in later} == {Place.DOUBTFUL}
+    monkeypatch.setattr(incidents, "AGENT_SUSPECT_S", 1e9)
+    core.executor.incidents.add("a", "gated")
+    assert {await place_after(core, "gated") for _ in range(4)} == {Place.DOUBTFUL}
 
 
 async def test_a_table_that_is_filled_on_first_use_is_not_left_half_full(core):
     assert [await result_of(core, "filler") for _ in range(3)] == [100] * 3
 
 
-async def test_a_run_known_to_be_heavy_is_not_tried_on_the_loop_again(core, monkeypatch):
-    journal = await core.play(first := core.start("fan", uid="u", count=3))
+async def test_a_run_known_to_be_heavy_goes_straight_to_a_heavy_worker(core):
+    await core.play(first := core.start("thinker", uid="u", step_s=0.008, steps=30))
     core.stop(first)
-    monkeypatch.setattr(agents, "spin_on_loop", lambda: 1 / 0)
-    await core.settled(again := core.start("fan", journal, uid="u", count=3))
-    assert core.result(again) == 3
+    again = core.start("thinker", uid="u", step_s=0.008, steps=30)
+    assert worker_of(core, again).place is Place.HEAVY
 
 
-@pytest.mark.parametrize("value", [ROWS, "x" * 3_000_000], ids=["many parts", "large"])
-async def test_a_costly_argument_or_result_is_never_decoded_on_the_loop(core, value):
+async def test_a_large_argument_or_result_is_not_decoded_in_the_shared_worker(core):
+    value = "x" * 3_000_000
     for args, result in (({"rows": value}, ""), ({}, value)):
         task = core.start("reader", **args)
         core.answer(task, (await core.settled(task)).calls[0], result)
         await core.settled(task)
-        assert core.result(task) == [len(args.get("rows", "")), len(result), False]
+        assert core.result(task) == [len(args.get("rows", "")), len(result)]
+        assert worker_of(core, task).tenant == "a"
 
 
 async def test_costly_arguments_and_messages_are_checked_in_a_worker(core, monkeypatch):
@@ -187,10 +173,10 @@ def look(call):
     return item.number, item.init_args, item.state, item.state_version, item.fence
 
 
-async def converse(core, seed, move_at=None, kill_at=None, name="talker", before_answer=None):
+async def converse(core, seed, name, move_at=None, kill_at=None):
     """Answers in a seeded order, as a core does, and returns all that it saw."""
     rng, seen, unsettled, holders, replies, homes = Random(seed), [], {}, {}, {}, {}
-    task = core.start(name, seed=seed, move_at=move_at)
+    task = core.start(name, seed=seed)
 
     def on_event(event):
         if event.entry and (reply := replies.pop(event.entry.index, None)):
@@ -216,9 +202,10 @@ async def converse(core, seed, move_at=None, kill_at=None, name="talker", before
         gc.collect(0)
         assert all(look(call) == before for call, before in unsettled.values())
         call, _ = unsettled.pop(rng.choice(list(unsettled)))
-        if before_answer is not None:
-            before_answer(len(seen))
-        if len(seen) >= (kill_at or 1e9) and hasattr(core.executor._runs[task], "worker"):
+        if len(seen) >= (move_at or 1e9):
+            core.executor._runs[task]._move(Place.HEAVY)
+            move_at = None
+        elif len(seen) >= (kill_at or 1e9):
             os.kill(worker_of(core, task).pid, signal.SIGKILL)
             kill_at = None
         if rng.random() < 0.15:
@@ -234,13 +221,13 @@ async def converse(core, seed, move_at=None, kill_at=None, name="talker", before
     return seen
 
 
-async def test_chats_and_objects_are_the_same_wherever_a_run_moves(core, monkeypatch):
+@pytest.mark.parametrize("name", ["talker", "plain_talker"])
+async def test_chats_and_objects_are_the_same_wherever_a_run_moves(core, name):
     for seed in range(16):
-        core.executor.trust.suspects.clear()
         async with running(agents.app) as plain:
-            expected = await converse(plain, seed, None)
+            expected = await converse(plain, seed, name)
         kill_at = len(expected) * 3 // 4 if seed % 4 == 0 else None
-        assert await converse(core, seed, seed * 5, kill_at) == expected, seed
+        assert await converse(core, seed, name, 1 + seed * 4, kill_at) == expected, seed
     assert core.counters["agents_moved"] >= 16 and core.counters["agent_workers_lost"] >= 4
 
 
@@ -256,7 +243,9 @@ async def test_a_worker_that_dies_inside_a_fan_out_repeats_and_loses_no_call(cor
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
-async def test_a_dead_or_frozen_worker_costs_only_a_replay(core, tmp_path, monkeypatch, number):
+async def test_a_dead_or_frozen_worker_costs_only_a_replay(
+    core, all_heavy, tmp_path, monkeypatch, number
+):
     gate = tmp_path / "gate"
     playing = asyncio.create_task(core.play(task := core.start("held", gate=str(gate))))
     await eventually(gate.with_suffix(".reached").exists)
@@ -270,7 +259,7 @@ async def test_a_dead_or_frozen_worker_costs_only_a_replay(core, tmp_path, monke
 
 
 async def test_a_worker_that_wakes_just_before_it_would_be_killed_is_not_taken_for_stuck(
-    core, tmp_path
+    core, all_heavy, tmp_path
 ):
     gate = tmp_path / "gate"
     playing = asyncio.create_task(core.play(task := core.start("held", gate=str(gate))))
@@ -292,29 +281,31 @@ async def test_a_worker_that_wakes_just_before_it_would_be_killed_is_not_taken_f
 
 @pytest.mark.parametrize("how", [*agents.BLOCKERS, *agents.WRECKERS])
 async def test_an_agent_that_blocks_for_good_or_kills_workers_parks_alone(
-    core, short_limit, monkeypatch, how
+    short_limit, core, all_heavy, monkeypatch, how
 ):
     monkeypatch.setitem(pool.WORKERS_A_TENANT, Place.HEAVY, 1)
     neighbour = core.start("fan", count=2)
     await core.settled(neighbour)
-    task = core.start("blocker", how=how, anywhere=True)
+    task = core.start("blocker", how=how)
     core.answer(task, (await core.settled(task)).calls[0])
     assert isinstance((await core.settled(task)).reason, Blocking)
     await core.play(neighbour)
     assert core.result(neighbour) == 1
 
 
-async def test_one_long_call_into_c_does_not_delay_another_tenants_heavy_agents(core, monkeypatch):
+async def test_one_long_call_into_c_does_not_delay_another_tenants_heavy_agents(
+    core, all_heavy, monkeypatch
+):
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 1e9)
     monkeypatch.setitem(pool.WORKERS_A_TENANT, Place.HEAVY, 1)
-    stuck = core.start("blocker", how="ignore_signals", anywhere=True)
+    stuck = core.start("blocker", how="ignore_signals")
     core.answer(stuck, (await core.settled(stuck)).calls[0])
-    await eventually(lambda: core.counters["agents_moved"])
+    await eventually(lambda: worker_of(core, stuck).stalled)
     assert await result_of(core, "fan", tenant="b", count=3) == 3
     assert len(core.of[stuck]) == 1
 
 
-async def test_tenants_share_workers_beyond_the_limit(core, monkeypatch):
+async def test_tenants_share_workers_beyond_the_limit(core, all_heavy, monkeypatch):
     await eventually(lambda: core.executor.ready)
     monkeypatch.setattr(pool, "WORKERS_MAX", 3)
     for tenant in "abcd":
@@ -322,8 +313,12 @@ async def test_tenants_share_workers_beyond_the_limit(core, monkeypatch):
     assert core.counters["agent_workers_started"] == 3
 
 
-async def test_a_run_that_replays_differently_in_its_worker_parks(core):
-    core.answer(task := core.start("fickle"), (await core.settled(task)).calls[0])
+async def test_a_run_that_replays_differently_in_its_next_worker_parks(core, tmp_path):
+    task = core.start("fickle", mark=str(mark := tmp_path / "mark"))
+    call = (await core.settled(task)).calls[0]
+    mark.touch()
+    os.kill(worker_of(core, task).pid, signal.SIGKILL)
+    core.answer(task, call)
     assert "strayed" in str((await core.settled(task)).reason)
 
 
@@ -332,8 +327,7 @@ async def test_a_run_that_replays_differently_in_its_worker_parks(core):
     [("import stoker\napp = stoker.App('heavy', '2')", "could not load version '1'"),
      ("raise SystemExit", "no worker process would start")],
 )  # fmt: skip
-async def test_a_run_parks_if_workers_cannot_load_its_code(tmp_path, monkeypatch, source, words):
-    monkeypatch.setenv("TEST_HOST_PID", str(os.getpid()))
+async def test_a_run_parks_if_workers_cannot_load_its_code(tmp_path, source, words):
     (path := tmp_path / "changed.py").write_text(source)
     async with running(agents.app, WorkerSpec((str(path),))) as core:
         event = await core.settled(core.start("fan", count=1))
@@ -341,8 +335,7 @@ async def test_a_run_parks_if_workers_cannot_load_its_code(tmp_path, monkeypatch
     assert words in str(event.reason)
 
 
-async def test_workers_run_the_hosts_code_after_its_files_are_replaced(tmp_path, monkeypatch):
-    monkeypatch.setenv("TEST_HOST_PID", str(os.getpid()))
+async def test_workers_run_the_hosts_code_after_its_files_are_replaced(tmp_path):
     (path := tmp_path / "deployed.py").write_text(f"from {agents.__name__} import app")
     async with running(agents.app, WorkerSpec((str(path),))) as core:
         await eventually(lambda: core.executor.ready)
@@ -383,7 +376,7 @@ async def test_losing_the_process_that_forks_workers_costs_only_a_replay(core):
     assert core.result(task) == 3 == await result_of(core, "fan", tenant="b", count=3)
 
 
-async def test_a_heavy_worker_has_a_lower_priority_and_ends_when_idle(short_idle, core):
+async def test_a_heavy_worker_has_a_lower_priority_and_ends_when_idle(short_idle, core, all_heavy):
     await core.play(task := core.start("fan", count=1))
     process = psutil.Process(worker_of(core, task).pid)
     assert process.nice() > psutil.Process().nice() or process.nice() == 19
@@ -394,13 +387,12 @@ async def test_a_heavy_worker_has_a_lower_priority_and_ends_when_idle(short_idle
 
 
 HOST = """
-import asyncio, os
+import asyncio
 from tests.execution import agents, rig, test_workers
 async def main():
-    os.environ["TEST_HOST_PID"] = str(os.getpid())
     async with rig.running(agents.app, test_workers.SPEC) as core:
         await core.settled(core.start("fan", count=1))
-        task = core.start("blocker", how="ignore_signals", anywhere=True)
+        task = core.start("blocker", how="ignore_signals")
         core.answer(task, (await core.settled(task)).calls[0])
         await test_workers.eventually(lambda: core.executor.pool.workers[0].stalled)
         print(core.executor.pool.workers[0].pid, flush=True)
@@ -419,23 +411,5 @@ def test_a_stuck_worker_dies_with_its_host():
         assert host.stdout.read() == b""  # The worker holds this pipe for as long as it lives.
 
 
-STUCK = """
-import asyncio
-from stoker.host.execution import executor, trust
-from tests.execution import agents, rig, test_workers
-executor.STUCK_CPU_S = 2
-trust.Trust.allows_loop = lambda *_: True
-async def main():
-    async with rig.running(agents.app, test_workers.SPEC) as core:
-        await core.settled(core.start("poison", how="stick"))
-asyncio.run(main())
-"""
-
-
-def test_a_host_that_a_trusted_agent_holds_for_good_ends_and_says_where():
-    ended = subprocess.run([sys.executable, "-c", STUCK], capture_output=True, timeout=120)
-    assert ended.returncode == -signal.SIGVTALRM and b"in poison" in ended.stderr
-
-
-async def test_work_on_values_does_not_count_as_an_agents_own(short_limit, wary):
-    assert await result_of(wary, "writer", seconds=5 * watchdog.BLOCKING_S_MAX) is True
+async def test_work_on_values_does_not_count_as_an_agents_own(short_limit, core):
+    assert await result_of(core, "writer", seconds=5 * watchdog.BLOCKING_S_MAX) is True

@@ -2,10 +2,6 @@
 
 import asyncio
 import contextlib
-import signal
-import subprocess
-import sys
-from pathlib import Path
 
 import pytest
 
@@ -19,18 +15,6 @@ from tests.host.test_bad_moments import crash_hosts, pause_everyone
 from tests.host.test_held_for_space import add_report
 from tests.host.test_ledger_space import QUOTA, TENANTS, limit_ledger
 from tests.host.test_reach import alter_reports
-
-TRUSTING_HOST = """
-import asyncio, pytest
-from tests.execution.test_workers import SPEC, agents, running, trust_all
-
-async def main():
-    async with running(agents.app, SPEC) as core:
-        trust_all(core, pytest.MonkeyPatch())
-        await core.settled(core.start("poison", how="crash"))
-
-asyncio.run(main())
-"""
 
 
 def known(reason):
@@ -47,12 +31,6 @@ async def test_a_session_that_restarts_can_live_for_ever(c):
             for number in range(100):
                 await turn(session, str(number))
         assert (await session.status()).state != "failed"
-
-
-@known("a trusted agent runs in its host's process")
-def test_a_trusted_agent_cannot_end_its_host():
-    command = [sys.executable, "-c", TRUSTING_HOST]
-    assert subprocess.run(command, cwd=Path(__file__).parents[2]).returncode != -signal.SIGSEGV
 
 
 @known(

@@ -9,7 +9,7 @@ import pytest
 
 import stoker
 from stoker.workflow.calls import LOOP_RULES, Kind
-from stoker.workflow.replay.mailbox import UNREAD
+from stoker.workflow.replay.inbox import UNREAD
 from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, echo, other
 from tests.workflow.test_clean_up import Program, cancelled

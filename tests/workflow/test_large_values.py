@@ -47,7 +47,6 @@ def allow_an_agent_a_quarter_of(work, monkeypatch):
     work()
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", (time.thread_time() - began_s) / 4)
     monkeypatch.setattr(watchdog, "VALUES_TIMES_MAX", inf)
-    monkeypatch.setattr(watchdog, "FILL_S_MAX", 0)
 
 
 @pytest.mark.parametrize("door", [as_an_event, as_a_sessions_result, fan_out])

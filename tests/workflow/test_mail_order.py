@@ -13,7 +13,7 @@ import stoker
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import LOOP_RULES, Kind
 from stoker.workflow.replay import inbox
-from stoker.workflow.replay.mailbox import UNREAD
+from stoker.workflow.replay.inbox import UNREAD
 from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, echo, other
 from tests.workflow.test_receives import ring, send

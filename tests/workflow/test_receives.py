@@ -9,7 +9,7 @@ import pytest
 import stoker
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import KNOWN_LOOP_RULES, Kind
-from stoker.workflow.replay.mailbox import UNREAD
+from stoker.workflow.replay.inbox import UNREAD
 from tests.workflow.driver import Driver, echo
 
 

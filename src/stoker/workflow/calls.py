@@ -2,14 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import StrEnum
 from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
-from stoker.protocol.outcomes import Entry, Status
+from stoker.protocol.outcomes import Entry, Failure, Status
 from stoker.protocol.transcript import Transcript
 
 LOOP_RULES = 4
@@ -37,8 +37,6 @@ class ChatState:
     home: str | None = None
     """The host's to write: the instance that last held the first `home_count` messages."""
     home_count: int = 0
-    keeper: int | None = None
-    """The `id` of the object whose end empties it. None while it follows a chat in a worker."""
 
 
 @dataclass(slots=True, eq=False)
@@ -95,6 +93,8 @@ class Start(NamedTuple):
     """Those that its session recorded."""
     args_rules: int = 0
     """Those by which `args` were encoded, after a restart. 0: by `loop_rules`."""
+    confirmed: bool = False
+    """Its session was resumed after it had parked with `Unconfirmed`."""
 
 
 class Ended(NamedTuple):
@@ -110,6 +110,10 @@ class Parked(Exception):
 
 class Blocking(Parked):
     """The agent held its thread for too long, and would again on each replay."""
+
+
+class Unconfirmed(Parked):
+    """It is about to make a call that its session's first release would have held back."""
 
 
 class MessagesDropped(Parked):
@@ -132,17 +136,23 @@ class AgentRun(Protocol):
     which may be a result that was on its way."""
     ended: Ended | None
     """Set once the agent has returned and all its calls have settled."""
-    chats: list[ChatState]
-    objects: list[ObjectState]
-
-    def inherit(self, chats: Mapping[int, ChatState], objects: Mapping[int, ObjectState]) -> None:
-        """Before a replay: these, by number, are to be its own when it comes to make them."""
+    unread: int
+    """The messages that it has been given and has not read. A restart hands them on."""
 
     def start(self, replaying: bool) -> None:
         """Run until it waits. Raises `Parked`."""
 
     def feed(self, entry: Entry, replaying: bool) -> None:
         """Deliver one committed entry, and run until it waits. Raises `Parked`."""
+
+    def unhandled(self) -> Sequence[Failure] | None:
+        """The oldest failures that it has not handled. None if they are as when last asked."""
+
+    def is_plain(self) -> bool:
+        """Whether every release that replays its journal so far is sure to have the same calls
+        out. It is, unless a message went back or was read outside the agent's own task, a failure
+        is unhandled, an async generator is unfinished, or the agent is ending. A return or a
+        restart that leaves no task, timer or receive behind is plain too."""
 
     def close(self) -> None:
         """Abandon the run, with no further effects, and break its reference cycles."""

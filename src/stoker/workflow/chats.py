@@ -115,13 +115,12 @@ class _Log:
     __slots__ = ("count", "state")
 
     def __init__(self, state: ChatState) -> None:
-        self.state, state.keeper = state, id(self)
+        self.state = state
         self.count = len(state.transcript)
 
     def __del__(self) -> None:
         # The run keeps the state until it ends, but nothing can read these messages again.
-        if self.state.keeper == id(self):
-            self.state.transcript = _NO_MESSAGES
+        self.state.transcript = _NO_MESSAGES
 
     def read(self, run: Run) -> Transcript:
         """In a worker, the messages that the host has been sent may have been blanked."""

@@ -40,4 +40,7 @@ def refuse(error: Exception) -> NoReturn:
     its code never expected the error, and might catch it and go on to another answer."""
     if current_rules() >= CONTRACT_RULES:
         raise error
-    raise Parked(f"this release refuses what the session's first one allowed: {error}") from error
+    reason = Parked(f"this release refuses what the session's first one allowed: {error}")
+    if (abandon_step := getattr(asyncio._get_running_loop(), "abandon_step", None)) is not None:
+        abandon_step(reason)  # An agent is running, and must not be able to catch it.
+    raise reason from error

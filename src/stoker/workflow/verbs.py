@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import sys
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from random import Random
@@ -11,8 +12,8 @@ from uuid import UUID
 
 from stoker.errors import StokerError
 from stoker.workflow.encoding.codecs import codec_for, to_event
+from stoker.workflow.replay.emits import Emit
 from stoker.workflow.replay.futures import Future
-from stoker.workflow.replay.mailbox import Emit
 from stoker.workflow.replay.run import current
 
 T = TypeVar("T")
@@ -27,6 +28,11 @@ class Info:
     name: str
     replaying: bool
     """This line has run before. Use it to skip logging, never to decide what to call."""
+
+
+def _callers_line() -> str:
+    caller = sys._getframe(2)
+    return f"{caller.f_code.co_filename}:{caller.f_lineno}"
 
 
 def info() -> Info:
@@ -48,18 +54,18 @@ def receive(kind: type[T], /) -> Future[T]: ...
 @overload
 def receive(kind: Any = ..., /) -> Future[Any]: ...
 def receive(kind: Any = Any, /) -> Future[Any]:
-    """The client's next message. Waiting for it holds no slot."""
+    """The client's next message. One receive may be open at a time, and it holds no slot."""
     run = current("stoker.receive()")
     if "." in run.origin.agent:
         raise StokerError("only a session's first agent receives messages: pass them on from there")
-    return run.mailbox.receive(codec_for(kind))
+    return run.inbox.receive(codec_for(kind), _callers_line())
 
 
 def restart(*args: Any, **kwargs: Any) -> NoReturn:
     """Once its calls have settled, run this agent afresh with new arguments and no history."""
     run = current("stoker.restart()")
     holes: list[Future[Any]] = []
-    run.restart(run.signature.encode(args, kwargs, holes), holes)
+    run.restart(run.signature.encode(args, kwargs, holes), holes, _callers_line())
     raise asyncio.CancelledError
 
 

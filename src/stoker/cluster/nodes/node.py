@@ -115,7 +115,7 @@ def _start(
     host = None
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
-        workers = WorkerSpec(apps, name, ctx.cluster.trust_agents, ctx.hidden, ctx.sources)
+        workers = WorkerSpec(apps, name, ctx.hidden, ctx.sources)
         host = Host(ctx, _pinned_app(ctx.cluster.app, ctx.sources), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":

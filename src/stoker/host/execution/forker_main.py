@@ -92,7 +92,7 @@ def _reap(pid: int, askers: list[int]) -> None:
     killed = True
     if pid:
         os.kill(pid, signal.SIGKILL)
-        killed = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) in wire.KILLS
+        killed = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) in (*wire.KILLS, wire.NO_ROOM)
     for fd in askers:
         with suppress(OSError):
             os.write(fd, wire.KILLED if killed else wire.FAILED)

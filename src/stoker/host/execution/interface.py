@@ -11,7 +11,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from stoker.protocol.outcomes import Entry
+from stoker.protocol.outcomes import Entry, Failure
 from stoker.workflow.calls import Call, Ended, Parked, Start
 
 
@@ -59,10 +59,16 @@ class AgentRan(Struct, gc=False):
     """None for the start, and for each piece after the first."""
     calls: Sequence[Call]
     cancels: Sequence[int]
-    """Only in the last piece, as is `ended`."""
+    """Only in the last piece, as are `ended` and all that follows `more`."""
     ended: Ended | None
     more: bool = False
     """Another piece follows for the same start or entry."""
+    unhandled: Sequence[Failure] | None = None
+    """The run's oldest unhandled failures. None if they are as in its last event."""
+    plain: bool = True
+    """`AgentRun.is_plain`. It is worked out only for rules before `CONTRACT_RULES`."""
+    unread: int = 0
+    """`AgentRun.unread`."""
 
 
 class AgentParked(Struct, gc=False):

@@ -2,8 +2,9 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
+from stoker.host.execution.fairness import SessionQueue
 from stoker.host.execution.interface import AgentTask, FeedAgent, OnEvent, StartAgent, StopAgent
 from stoker.host.execution.playback import Playback
 from stoker.host.execution.slices import Slices
@@ -21,6 +22,7 @@ class LocalExecutor(Slices):
         super().__init__(asyncio.get_running_loop().time)
         self._programs, self._on_event, self._counters = programs, on_event, counters
         self._runs: dict[AgentTask, Playback] = {}
+        self._to_unwind: dict[Callable[[], None], None] = {}
 
     def start(self, order: StartAgent) -> None:
         task, emit = order.task, self._on_event
@@ -49,5 +51,21 @@ class LocalExecutor(Slices):
         try:
             await self._run_slices()
         finally:
+            for unwind in self._to_unwind:  # The garbage collector must not be the one to do it.
+                unwind()
             for run in self._runs.values():
                 run.close()
+
+    def _drop(self, run: Playback) -> None:
+        run.halted = True
+        if run.run is not None and run.run.ended is None:
+            self._unwind_later(run.queue, run.close)
+        self._queue.release(run.queue)
+
+    def _unwind_later(self, queue: SessionQueue, unwind: Callable[[], None]) -> None:
+        def work() -> None:
+            del self._to_unwind[unwind]
+            unwind()
+
+        self._to_unwind[unwind] = None
+        self._queue.add(queue, work)

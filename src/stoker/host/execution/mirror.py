@@ -13,7 +13,7 @@ from stoker.host.execution import wire
 from stoker.host.execution.interface import AgentRan
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.transcript import Transcript
-from stoker.workflow.calls import AgentRun, Call, ChatState, ObjectState
+from stoker.workflow.calls import Call, ChatState, ObjectState
 
 _SWEEP_MIN = 8
 _MESSAGE_OVERHEAD_BYTES = 64
@@ -64,6 +64,7 @@ class Reporter:
         ran = wire.Ran(
             self._job, self._changes, self._calls,
             entry is not None, accepted, [*event.cancels], ended, event.more,
+            event.unhandled, event.plain, event.unread,
         )  # fmt: skip
         self._changes, self._calls, self._size = [], [], 0
         self._send(ran)
@@ -118,50 +119,14 @@ class Reporter:
 
 
 class Mirror:
-    """The host's side. It takes over the chats and objects of `run`, which has halted. It lasts
-    through moves between workers, since each replay makes the same changes."""
+    """The host's side. It lasts through moves between workers, since each replay makes the same
+    changes."""
 
-    __slots__ = ("_chats", "_home_counts", "_objects")
+    __slots__ = ("_chats", "_objects")
 
-    def __init__(self, run: AgentRun | None) -> None:
-        self._chats = {chat.number: chat for chat in run.chats} if run else {}
-        self._objects = {item.number: item for item in run.objects} if run else {}
-        self._home_counts: list[int] = []
-        for chat in self._chats.values():
-            chat.keeper = None
-
-    def unwind(self, run: AgentRun) -> None:
-        """Close the run that was left behind. Its `finally` blocks get empty chats to spoil."""
-        undo = self._save()
-        for chat in run.chats:
-            chat.transcript = Transcript()
-        try:
-            run.close()
-        finally:
-            undo()
-
-    def lend(self, run: AgentRun) -> Callable[[], None]:
-        """Have a replay in this process use these chats and objects as its own. Before the core
-        next looks at them, call `give_up` or the function that this returns."""
-        run.inherit(self._chats, self._objects)
-        self._home_counts = [chat.home_count for chat in self._chats.values()]
-        return self._save()
-
-    def give_up(self) -> None:
-        for chat, home_count in zip(self._chats.values(), self._home_counts, strict=True):
-            chat.home_count = home_count
-
-    def _save(self) -> Callable[[], None]:
-        chats = [(chat, chat.transcript, chat.home_count) for chat in self._chats.values()]
-        objects = [(o, o.init_args, o.state, o.state_version) for o in self._objects.values()]
-
-        def undo() -> None:
-            for chat, transcript, home_count in chats:
-                chat.transcript, chat.home_count, chat.keeper = transcript, home_count, None
-            for item, init_args, state, version in objects:
-                item.init_args, item.state, item.state_version = init_args, state, version
-
-        return undo
+    def __init__(self) -> None:
+        self._chats: dict[int, ChatState] = {}
+        self._objects: dict[int, ObjectState] = {}
 
     def change_chat(self, change: wire.ChatChange, entry: Entry | None) -> bool:
         """False if the chat began otherwise before the run was replayed."""

@@ -8,6 +8,7 @@ from stoker.host.execution.fairness import SessionQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, StartAgent
 from stoker.protocol.outcomes import Entry
 from stoker.workflow.calls import AgentRun, Call, Parked, Program
+from stoker.workflow.rules import CONTRACT_RULES
 
 CALLS_A_PIECE = 32
 """A larger fan-out reaches the core in several events, with other tenants' work between them."""
@@ -38,11 +39,6 @@ class Playback:
         self._handed = 0
         """How many calls of a large fan-out have gone out in earlier pieces."""
 
-    @property
-    def owed(self) -> int:
-        """How many of its start and its entries have yet to have their last event."""
-        return len(self.journal) - self.fed + (not self.events or self._handed > 0)
-
     def advance(self) -> bool:
         """Make one event. True if its fan-out, or the journal of the order to start, has more."""
         if self.halted:
@@ -70,7 +66,9 @@ class Playback:
         if run.cancels:
             cancels = run.cancels.copy()
             run.cancels.clear()
-        self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended))
+        plain = self.task.start.loop_rules >= CONTRACT_RULES or run.is_plain()
+        news = run.unhandled(), plain, run.unread
+        self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended, False, *news))
         return self.fed < self._stretch
 
     def close(self) -> None:

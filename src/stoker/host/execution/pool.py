@@ -21,8 +21,8 @@ from math import inf
 from operator import attrgetter
 
 from stoker.errors import StokerError
+from stoker.host.execution.incidents import Incidents
 from stoker.host.execution.process import LOOK_S, ForkerProcess, Job, Loss, WorkerProcess
-from stoker.host.execution.trust import Trust
 from stoker.host.execution.wire import Place
 from stoker.system.parent_death import dying_with_parent
 from stoker.workflow.keeping import open_copies
@@ -54,8 +54,6 @@ class WorkerSpec:
     """As `load_app` takes them: the user's app, and Stoker's own."""
     node: str = "host"
     """The name in their logs."""
-    trust_agents: bool = False
-    """See `ClusterConfig.trust_agents`."""
     hidden: tuple[str, ...] = ()
     """The files that they must not read."""
     sources: str = ""
@@ -114,12 +112,16 @@ class WorkerPool:
     """`on_reports` is called after jobs have been given a batch of reports."""
 
     def __init__(
-        self, spec: WorkerSpec, trust: Trust, counters: Counter[str], on_reports: Callable[[], None]
+        self,
+        spec: WorkerSpec,
+        incidents: Incidents,
+        counters: Counter[str],
+        on_reports: Callable[[], None],
     ) -> None:
         self.ready = False
         self.workers: list[WorkerProcess] = []
         self.counters = counters
-        self.trust = trust
+        self.incidents = incidents
         self.chat_readers: set[str] = set()
         """The agents that have been seen to read their chats, and so keep their messages."""
         self._numbers = count(1)
@@ -136,9 +138,9 @@ class WorkerPool:
         """A worker at this place or beyond. `rescue`: for one of many long replays, perhaps."""
         owner: str | None = tenant
         if place is Place.ORDINARY:
-            if tenant not in self.trust.suspects:
+            if tenant not in self.incidents.suspects:
                 owner = None
-            elif self.trust.is_suspect(tenant, agent):
+            elif self.incidents.is_suspect(tenant, agent):
                 place = Place.DOUBTFUL
         alike = [worker for worker in self.workers if worker.place is place]
         own = [worker for worker in alike if worker.tenant == owner]
@@ -242,7 +244,7 @@ class WorkerPool:
                 if worker.stalled and worker.place is not Place.HEAVY:
                     # Its step goes on: one that is cut off could leave a shared table half full.
                     if (culprit := worker.culprit) is not None:
-                        self.trust.add_incident(culprit.tenant, culprit.agent, worker.held_s)
+                        self.incidents.add(culprit.tenant, culprit.agent, worker.held_s)
                         if self._is_needed(worker):
                             worker.end()
                             continue
@@ -295,6 +297,6 @@ class WorkerPool:
             log.warning("an agent worker was lost", extra={"jobs": len(losses)})
         for job, loss, _ in losses:
             if loss in (Loss.RUNNING, Loss.INTERRUPTED, Loss.STUCK):
-                self.trust.add_incident(job.tenant, job.agent, inf)
+                self.incidents.add(job.tenant, job.agent, inf)
         for job, loss, fed in losses:
             job.on_lost(loss, fed)

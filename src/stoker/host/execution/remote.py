@@ -8,9 +8,8 @@ from msgspec.structs import replace
 
 from stoker.host.execution import wire
 from stoker.host.execution.fairness import FairQueue
-from stoker.host.execution.interface import AgentParked, AgentRan, OnEvent
+from stoker.host.execution.interface import AgentParked, AgentRan, OnEvent, StartAgent
 from stoker.host.execution.mirror import Mirror
-from stoker.host.execution.playback import Playback
 from stoker.host.execution.pool import WorkerPool
 from stoker.host.execution.process import Loss, WorkerProcess
 from stoker.host.execution.wire import Place
@@ -45,44 +44,32 @@ class RemoteRun:
     the core has not had. Once it has lost a worker, it takes another only when it has work."""
 
     __slots__ = (
-        "_calls", "_emit", "_events", "_fed", "_losses", "_lost_at", "_on_rest", "_owed", "_place",
-        "_pool", "_ran_here", "_replay_count", "_replaying", "_sent", "_waiters", "_work", "agent",
-        "calls_made", "halted", "journal", "may_return", "mirror", "number", "queue", "task",
-        "tenant", "worker",
+        "_calls", "_calls_made", "_emit", "_events", "_fed", "_losses", "_mirror", "_owed",
+        "_place", "_pool", "_replay_count", "_replaying", "_sent", "_waiters", "_work", "agent",
+        "halted", "journal", "number", "queue", "task", "tenant", "worker",
     )  # fmt: skip
 
     def __init__(
-        self,
-        playback: Playback,
-        place: Place,
-        pool: WorkerPool,
-        work: FairQueue,
-        emit: OnEvent,
-        on_rest: Callable[["RemoteRun"], None],
+        self, order: StartAgent, place: Place, pool: WorkerPool, work: FairQueue, emit: OnEvent
     ) -> None:
-        """It carries on where `playback` halted, which may be before its start."""
-        self.task, self.journal, self.queue = playback.task, playback.journal, playback.queue
-        self.tenant, self.agent = self.task.start.tenant, self.task.start.name
-        self.mirror, self._ran_here = Mirror(playback.run), playback.run is not None
-        self.may_return = not self._ran_here
-        """Nothing is known that should keep it off the host's loop."""
+        self.task, self.journal, start = order.task, order.journal, order.task.start
+        self.tenant, self.agent = start.tenant, start.name
+        self.queue = work.hold(start.tenant, start.uid)
         self.halted = False
         self.worker: WorkerProcess | None = None
         self.number = 0
         """Of the job, while a worker has it."""
-        self._place, self._pool, self._work = place, pool, work
-        self._emit, self._on_rest = emit, on_rest
-        self._replaying, self._replay_count = playback.replaying, playback.replay_count
-        self._fed, self._events, self._owed = playback.fed, playback.events, playback.owed
-        self.calls_made, self._sent = playback.calls_made, 0
+        self._place, self._pool, self._work, self._emit = place, pool, work, emit
+        self._mirror = Mirror()
+        self._replaying, self._replay_count = order.replaying, len(order.journal)
+        self._fed = self._events = self._calls_made = self._sent = 0
+        self._owed = 1 + len(order.journal)
+        """How many of its start and its entries have yet to have their last event."""
         self._calls: list[Call] = []
         self._waiters: list[asyncio.Event] = []
-        self._lost_at, self._losses = (Loss.BYSTANDER, 0), 0
+        self._losses: tuple[tuple[Loss, int], ...] = ()
+        """How and where it has lost a worker, since it last had no work."""
         self._begin()
-
-    @property
-    def new_steps(self) -> int:
-        return self._fed - self._replay_count
 
     def feed(self, entry: Entry) -> None:
         self.journal.append(entry)
@@ -92,7 +79,7 @@ class RemoteRun:
         pool = self._pool
         if (worker := self.worker) is None:
             pool.strand(self)
-        elif pool.trust.suspects and self._is_misplaced(worker):
+        elif pool.incidents.suspects and self._is_misplaced(worker):
             self._move(self._place)
         elif self._sent + 1 == len(self.journal):
             self._send_entries(worker)
@@ -121,12 +108,11 @@ class RemoteRun:
         rescue = self._fed >= LONG_REPLAY_ENTRIES
         worker = self.worker = pool.choose(self.tenant, self.agent, self._place, rescue)
         self.number = worker.add(self)
-        self.may_return &= self._place is Place.ORDINARY
         self._calls, self._sent = [], 0
         begin = wire.Begin(
             self.number, start._replace(args=b""), start.args, version,
             self._replaying or self._events > 0, max(self._replay_count, self._fed),
-            self._events, self.calls_made, self._ran_here or self.agent in pool.chat_readers,
+            self._events, self._calls_made, self.agent in pool.chat_readers,
         )  # fmt: skip
         worker.send(begin)
         if self.journal:
@@ -149,7 +135,7 @@ class RemoteRun:
         self._pool.counters["agents_moved"] += 1
         self._place = max(self._place, place)
         if place is Place.HEAVY:
-            self._pool.trust.remember_heavy(self.task.start)
+            self._pool.incidents.remember_heavy(self.task.start)
         self._leave()
         self._begin()
 
@@ -175,7 +161,7 @@ class RemoteRun:
     def _is_misplaced(self, worker: WorkerProcess) -> bool:
         """A suspect leaves the worker that tenants share, between two of its steps."""
         shared = worker.tenant is None and self._owed == 1
-        return shared and self._pool.trust.is_suspect(self.tenant, self.agent)
+        return shared and self._pool.incidents.is_suspect(self.tenant, self.agent)
 
     def _should_leave(self, worker: WorkerProcess) -> bool:
         held_up = worker.stalled and worker.culprit is not self and worker.place is not Place.HEAVY
@@ -188,7 +174,8 @@ class RemoteRun:
                 self._pool.strand(self)
             return
         at = loss, self._events if loss is Loss.UNEXPLAINED else fed
-        self._lost_at, self._losses = at, self._losses + 1 if at == self._lost_at else 1
+        self._losses += (at,)
+        times = self._losses.count(at)
         limit = INTERRUPTIONS_MAX if loss is Loss.INTERRUPTED else LOSSES_MAX
         if loss is Loss.STUCK:
             self._give_up(
@@ -198,10 +185,10 @@ class RemoteRun:
                     "move this work into an @app.tool"
                 )
             )
-        elif self._losses < limit and loss is not Loss.UNEXPLAINED:
+        elif times < limit and loss is not Loss.UNEXPLAINED:
             self._move(Place.HEAVY)
-        elif self._losses < limit:  # The last try is among its own tenant's runs.
-            self._move(Place.ORDINARY if self._losses == 1 else Place.DOUBTFUL)
+        elif times < limit:  # The last try is among its own tenant's runs.
+            self._move(Place.ORDINARY if times == 1 else Place.DOUBTFUL)
         elif loss is Loss.UNEXPLAINED:
             why = f"no worker process would start and last for {self.agent}: see the host's log"
             self._give_up(Parked(why))
@@ -234,16 +221,16 @@ class RemoteRun:
                 assert self.worker is not None
                 self._send_entries(self.worker)
             case wire.TooHeavy():
-                self._pool.trust.add_incident(self.tenant, self.agent)
+                self._pool.incidents.add(self.tenant, self.agent)
                 self._move(Place.HEAVY)
             case wire.NeedsMessages():
                 self._pool.chat_readers.add(self.agent)
                 self._move(self._place)
             case wire.Halted():
-                self._park((Blocking if report.blocking else Parked)(report.reason))
+                self._park(report.parked())
 
     def _take_part(self, part: wire.Part) -> None:
-        mirror, journal = self.mirror, self.journal
+        mirror, journal = self._mirror, self.journal
         entry = journal[self._fed] if self._fed < len(journal) else None
         for change in part.changes:
             if not mirror.change_chat(change, entry):
@@ -261,15 +248,13 @@ class RemoteRun:
             entry = None
         self._calls = []
         self._events += 1
-        self.calls_made += len(calls)
+        self._calls_made += len(calls)
         self._owed -= not part.more
         if not self._owed:  # No step so far need end its worker.
-            self._losses = 0
+            self._losses = ()
         ended = None if part.ended is None else Ended(*part.ended)
-        self._emit(AgentRan(self.task, entry, calls, part.cancels, ended, part.more))
-        if not self._owed and self.new_steps > 0:
-            self.may_return &= ended is None and not self.halted
-            self._on_rest(self)
+        news = part.more, part.unhandled, part.plain, part.unread
+        self._emit(AgentRan(self.task, entry, calls, part.cancels, ended, *news))
 
     def _park(self, reason: Parked) -> None:
         self.halt()

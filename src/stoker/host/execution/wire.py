@@ -1,14 +1,16 @@
 """What a host and one of its agent workers say to each other. A job is a run or a check."""
 
+import os
 import signal
 import struct
+from collections.abc import Sequence
 from enum import IntEnum
 
 from msgspec import Struct
 
 from stoker.net.bulk import Weighers
-from stoker.protocol.outcomes import Entry, Status
-from stoker.workflow.calls import Call, Start
+from stoker.protocol.outcomes import Entry, Failure, Status
+from stoker.workflow.calls import Blocking, Call, Parked, Start, Unconfirmed
 
 BATCH_BYTES = 1 << 17
 """Journals and reports are cut into messages of about this size, which take little time each."""
@@ -20,9 +22,11 @@ TO_FORKER = struct.Struct("!QB")
 """A worker's number, and its `Place`, sent with its connection and its slot. Or 0, to kill it,
 perhaps with a socket on which the forker then says `KILLED` or `FAILED`."""
 KILLED, FAILED = b"k", b"f"
-"""A worker was ended by one of `KILLS`, or there was no room to fork it. Or it ended by itself."""
+"""A worker was ended by one of `KILLS`, or there was no room for it. Or it ended by itself."""
 KILLS = (-signal.SIGKILL, -signal.SIGTERM)
 """The exit codes of a process that an operator ends, or the kernel when it is short of memory."""
+NO_ROOM = os.EX_TEMPFAIL
+"""The exit code of a worker whose machine had no room for its thread."""
 
 
 class Place(IntEnum):
@@ -114,15 +118,25 @@ class Ran(Part, tag=1):
     cancels: list[int]
     ended: tuple[Status, bytes, int] | None
     more: bool
+    unhandled: Sequence[Failure] | None
+    plain: bool
+    unread: int
 
 
 class Fetch(_Wire, tag=2):
     pass
 
 
+_PARKS = {kind.__name__: kind for kind in (Blocking, Unconfirmed)}
+
+
 class Halted(_Wire, tag=3):
     reason: str
-    blocking: bool
+    kind: str = ""
+    """The name of the `Parked` class."""
+
+    def parked(self) -> Parked:
+        return _PARKS.get(self.kind, Parked)(self.reason)
 
 
 class TooHeavy(_Wire, tag=4):

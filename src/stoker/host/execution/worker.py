@@ -4,6 +4,7 @@ It holds nothing that its host cannot make again by a replay, so it may be kille
 """
 
 import asyncio
+import logging
 import mmap
 import os
 import socket
@@ -22,9 +23,11 @@ from stoker.host.execution.pipe import WorkerPipe
 from stoker.host.execution.playback import Playback
 from stoker.observe.garbage import collect_garbage
 from stoker.protocol.outcomes import Entry, Status
-from stoker.workflow.calls import Blocking, MessagesDropped, Parked, Program, strayed
+from stoker.workflow.calls import MessagesDropped, Parked, Program, strayed
 from stoker.workflow.replay import watchdog
 from stoker.workflow.replay.loop import run_watched
+
+log = logging.getLogger(__name__)
 
 _QUICKLY_CHECKED_BYTES_MAX = 256 << 10
 SLEEP_TICK_S = 0.25
@@ -90,7 +93,7 @@ class _Job:
             case MessagesDropped():
                 send(wire.NeedsMessages(job))
             case _:
-                send(wire.Halted(job, wire.text(reason), isinstance(reason, Blocking)))
+                send(wire.Halted(job, wire.text(reason), type(reason).__name__))
 
 
 class Worker:
@@ -112,7 +115,11 @@ class Worker:
 
     async def serve(self) -> None:
         """Until the host closes the connection."""
-        watchdog.WATCHDOG.start(SLEEP_TICK_S)
+        try:
+            watchdog.WATCHDOG.start(SLEEP_TICK_S)
+        except RuntimeError as error:
+            log.warning("an agent worker could not start: %s", error)
+            os._exit(wire.NO_ROOM)
         watchdog.WATCHDOG.on_progress = lambda: self.pulse(*self._at)
         self.pulse()
         await self._pipe.open()
@@ -180,7 +187,7 @@ class Worker:
 
     def _begin(self, begin: wire.Begin) -> None:
         if (program := self._programs.get(begin.version)) is None:
-            self.send(wire.Halted(begin.job, self._missing(begin.version), False))
+            self.send(wire.Halted(begin.job, self._missing(begin.version)))
             return
         job = self._jobs[begin.job] = _Job(self, begin, program)
         self.queue.add(job.playback.queue, job.advance)

@@ -12,7 +12,7 @@ import msgspec
 
 from stoker.errors import BadRequest, StokerError, TooLarge
 from stoker.limits import PENDING_CALLS_MAX
-from stoker.protocol.outcomes import OK, Entry, Failure, Status
+from stoker.protocol.outcomes import OK, Entry, Failure
 from stoker.workflow.calls import Call, Kind
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.futures import Future, Work, is_done
@@ -149,6 +149,10 @@ class PendingCalls:
         if call.kind is _EMIT:
             self._leave_lane(work)
 
+    def starting(self) -> list[Work]:
+        """What `hand_over` is about to hand over."""
+        return [work for work in self._fresh if not work.settled]
+
     def hand_over(self, calls: list[Call]) -> None:
         """Add the calls that started since the last entry, unless they were cancelled since."""
         for work in self._fresh:
@@ -174,9 +178,7 @@ class PendingCalls:
                 self._succeed(work, value, data)
         else:
             work.abandon(entry)
-            failure = Failure("Cancelled", "it was cancelled")
-            if entry.status is Status.FAILED:
-                failure = _FAILURE.decode(entry.value)
+            failure = _FAILURE.decode(entry.value)
             cause = failure.kind, failure.message, failure.traceback
             self._fail(work, CallFailed(work.call.name, *cause))
         if self._queue:
@@ -263,7 +265,7 @@ class PendingCalls:
             self._queue.append(lane[0])
 
     def forget(self) -> None:
-        """Drop everything, leaving no cycle. The book is frozen, so this only unlinks."""
+        """Drop everything, leaving no cycle. It is frozen, so this only unlinks."""
         for work in list(self.open.values()):
             for other in (work, *(work.lane or ()), *(work.dependents or ())):
                 other.future._work, other.holes = None, ()

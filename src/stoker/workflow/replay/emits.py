@@ -1,36 +1,14 @@
-"""An agent's traffic with its client: the events that it emits and the messages it receives."""
+"""The events that an agent sends to its client."""
 
 from __future__ import annotations
 
 from typing import Any
-
-import msgspec
 
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.outputs import split_output
 from stoker.workflow.calls import Call, Kind
 from stoker.workflow.encoding.codecs import fill
 from stoker.workflow.replay.futures import Future, Work, fingerprint
-
-UNREAD = "$unread"
-"""Beside the arguments of a restart: messages that were committed, but that nobody took."""
-
-MESSAGE = "the message"
-
-
-def receive_call() -> Call:
-    return Call(-1, Kind.RECEIVE, "receive", b"{}", fingerprint(Kind.RECEIVE, "receive", b""), 0.0)
-
-
-def inherited(unread: msgspec.Raw) -> list[bytes]:
-    return list(map(bytes, msgspec.json.decode(unread, type=list[msgspec.Raw])))
-
-
-def bequeath(args: bytes, unread: list[bytes]) -> bytes:
-    if not unread:
-        return args
-    fields: dict[str, Any] = msgspec.json.decode(args, type=dict[str, msgspec.Raw])
-    return msgspec.json.encode(fields | {UNREAD: list(map(msgspec.Raw, unread))})
 
 
 class Emit(Work):

@@ -1,0 +1,45 @@
+"""Finds the calls that background work starts while a cancelled agent cleans up.
+
+Rules 3 held such work back, and it now goes on, as in asyncio. A session that began under those
+rules may count on its `deploy` never starting, so it parks until someone confirms the call.
+"""
+
+import asyncio
+from collections.abc import Iterable
+from typing import Any
+
+from stoker.workflow.calls import Call, Kind, Unconfirmed
+from stoker.workflow.replay.futures import Work, describe_call
+
+HOLDING_RULES = 3
+
+
+class Background:
+    """The tasks and the unstarted calls that an agent had when it was cancelled."""
+
+    def __init__(self, tasks: Iterable[asyncio.Task[Any]], next_index: int) -> None:
+        self._tasks = {hash(task): task for task in tasks}
+        self._made_before = next_index
+
+    def _goes_on(self, task_hash: int) -> bool:
+        task = self._tasks.get(task_hash)
+        return task is not None and not task.cancelling()
+
+    def on_spawned(self, task: asyncio.Task[Any], parent: asyncio.Task[Any] | None) -> None:
+        if self._goes_on(hash(parent)):
+            self._tasks[hash(task)] = task
+
+    def started(self, work: Work) -> bool:
+        call = work.call
+        if call.index < self._made_before:
+            return call.kind not in (Kind.RECEIVE, Kind.EMIT)
+        return call.kind is not Kind.RECEIVE and self._goes_on(work.maker)
+
+
+def unconfirmed(agent: str, call: Call) -> Unconfirmed:
+    return Unconfirmed(
+        f"the agent {agent} is cleaning up after a cancel, and its background work is about to "
+        f"start {describe_call(call.kind, call.name)}. The release that began this session held "
+        "such calls back, and this one does not. Resume the session to let them start, or close "
+        "it. To stop such work before the clean-up, put it in an asyncio.TaskGroup"
+    )

@@ -1,0 +1,241 @@
+"""How a run ends: its outcome, and the order in which its tasks, generators and calls stop.
+
+Until the agent's function has ended, cancellation is asyncio's own. From then on there is one
+rule: whenever no task is being cancelled, cancel all that are left. Any change here needs a new
+`calls.LOOP_RULES`. See journal/cancellation-like-asyncio.md.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections.abc import Collection, Sequence
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from stoker.errors import StokerError
+from stoker.protocol.outcomes import Status
+from stoker.workflow.calls import Kind, Parked
+from stoker.workflow.encoding.codecs import fill
+from stoker.workflow.failures import describe
+from stoker.workflow.replay.futures import Future, Work
+from stoker.workflow.replay.loop import NumberedTask
+from stoker.workflow.rules import CONTRACT_RULES, refuse
+
+if TYPE_CHECKING:
+    from stoker.workflow.replay.run import Run
+
+_log = logging.getLogger("stoker.workflow")
+
+_RETURNS = Status.OK, Status.RESTARTED
+_STUCK = "the agent waits for something that can never happen"
+_STUCK_ON_A_GENERATOR = (
+    f"{_STUCK}. An async generator that it left unfinished may hold what it needs: "
+    "close that with contextlib.aclosing"
+)
+_STUCK_CLEAN_UP = (
+    "a clean-up waits for something that can never happen. Once the agent's function has ended, "
+    "its other tasks are cancelled together and no receive is served, so finish such work first"
+)
+
+
+class Ending:
+    __slots__ = (
+        "_callback_error", "_closer", "_forced", "_holes", "_run", "_spared", "_value",
+        "asked_to_stop", "main", "only_calls_left", "status",
+    )  # fmt: skip
+
+    main: NumberedTask
+    """The task that runs the agent's function."""
+
+    def __init__(self, run: Run) -> None:
+        self.status: Status | None = None
+        """The outcome so far. A return or a restart can still become a failure or a cancel."""
+        self.asked_to_stop = False
+        self.only_calls_left = False
+        """No task is left, and the calls that this outcome cancels have been cancelled."""
+        self._run = run
+        self._value = b"null"
+        self._holes: Sequence[Future[Any]] = ()
+        self._spared: Collection[int] = ()
+        """The calls that go on although leftover tasks, which await them, are cancelled."""
+        self._callback_error: Exception | None = None
+        self._closer: NumberedTask | None = None
+        """The task that is closing a generator."""
+        self._forced = False
+        """Clean-ups that were stuck have been cancelled."""
+
+    # The outcome
+
+    @property
+    def has_returned(self) -> bool:
+        return self.status in _RETURNS
+
+    def settle(
+        self, status: Status, value: bytes = b"null", holes: Sequence[Future[Any]] = ()
+    ) -> None:
+        if self.status is None:
+            self.status, self._value, self._holes = status, value, holes
+
+    def _overrule(self, status: Status, value: bytes = b"null") -> None:
+        self.status, self._value, self._holes, self.only_calls_left = status, value, (), False
+
+    def on_raised(self, error: BaseException) -> None:
+        """By the agent's function."""
+        if self.asked_to_stop and isinstance(error, asyncio.CancelledError):
+            self.settle(Status.CANCELLED)
+        elif self.status is None or (
+            self.has_returned and not isinstance(error, asyncio.CancelledError | GeneratorExit)
+        ):
+            self._fail(error)
+
+    def on_callback_error(self, error: Exception) -> None:
+        self._callback_error = self._callback_error or error
+
+    def stop(self) -> None:
+        """The agent has been cancelled."""
+        if self.status is None and not self.asked_to_stop:
+            self.main.cancel()
+        elif self.has_returned:
+            self._overrule(Status.CANCELLED)
+        self.asked_to_stop, self.only_calls_left = True, False
+
+    def abandon(self) -> None:
+        self._overrule(Status.CANCELLED)
+
+    def _fail(self, error: BaseException) -> None:
+        failure, run = describe(error), self._run
+        if "." not in run.origin.agent and not run.replaying:  # Its message may hold users' data.
+            session = run.origin.session
+            _log.warning("session %s fails with %s: see `stoker show`", session, failure.kind)
+        self._overrule(Status.FAILED, msgspec.json.encode(failure))
+
+    def outcome(self) -> tuple[Status, bytes]:
+        """Once every call has settled, and with it each future in a restart's arguments."""
+        assert self.status is not None
+        if not self._holes:
+            return self.status, self._value
+        try:
+            for hole in self._holes:
+                hole.result()
+            values = [hole._data for hole in self._holes]
+            return self.status, fill(self._value, values, self._run.signature.result_what)
+        except (Exception, asyncio.CancelledError) as error:
+            return Status.FAILED, msgspec.json.encode(describe(error))
+
+    # Winding down
+
+    def advance(self) -> bool:
+        """No callback is ready. Take one step towards the end, or return False to wait."""
+        run = self._run
+        may_fail = self._callback_error or run.pending.unhandled.lost_events or self.only_calls_left
+        if may_fail and self._fail_if_due():
+            return True
+        if self.main in run.tasks:
+            if not self._is_stuck():
+                return False
+            self._break_deadlock()
+        elif run.tasks:
+            leftovers = [t for t in run.tasks if not (t.cancelling() or t is self._closer)]
+            if len(leftovers) < len(run.tasks) and not self._is_stuck():
+                return False  # A clean-up is never interrupted, and it may need the other tasks.
+            if leftovers:
+                self._cancel_leftovers(leftovers)
+            else:
+                self._break_deadlock()
+        elif self.only_calls_left:
+            return False
+        elif (closer := run.close_generator()) is not None:
+            self._closer = closer
+        else:
+            self._cancel_calls()
+        return True
+
+    def _fail_if_due(self) -> bool:
+        pending = self._run.pending
+        resting = all(work.call.kind is Kind.RECEIVE for work in pending.open.values())
+        over = self.only_calls_left and not pending.open
+        error = self._callback_error or pending.unhandled.take(resting, over)
+        self._callback_error = None
+        if error is None or not (self.status is None or self.has_returned):
+            return False
+        if self.status is None and not (self.asked_to_stop and self.main.cancelling()):
+            self.main.cancel()
+        self._fail(error)
+        return True
+
+    def _is_stuck(self) -> bool:
+        """Only started calls count: one that waits for a receive that is not served never will."""
+        for work in self._run.pending.open.values():
+            if work.started >= 0:
+                return False
+        return self._run.next_timer() is None
+
+    def _break_deadlock(self) -> None:
+        run = self._run
+        if self.status is None:
+            if (error := run.pending.unhandled.take(resting=True, ending=True)) is not None:
+                self._fail(error)
+            elif run.has_unfinished_generator():
+                self._fail_by_contract(_STUCK_ON_A_GENERATOR)
+            else:
+                self._fail(StokerError(_STUCK))
+            self.main.cancel()
+        elif self.status is Status.RESTARTED:  # To fail would drop its unread messages.
+            run.abandon_step(Parked(f"after its restart, {_STUCK_CLEAN_UP}"))
+        elif self._forced:
+            run.close_tasks()
+        else:
+            self._forced = True
+            if self.status is not Status.FAILED:
+                self._fail_by_contract(_STUCK_CLEAN_UP)
+            for task in list(run.tasks):
+                task.cancel()
+
+    def _fail_by_contract(self, reason: str) -> None:
+        """For a deadlock that earlier rules might not have met."""
+        if self._run.rules < CONTRACT_RULES:
+            refuse(StokerError(reason))
+        self._fail(StokerError(reason))
+
+    def _cancel_leftovers(self, leftovers: list[NumberedTask]) -> None:
+        run, calls = self._run, self._run.pending.open
+        if run.rules >= 2:  # A leftover task takes with it only the calls that it made itself.
+            makers = set(map(hash, run.tasks))
+            self._spared = {
+                index
+                for index, work in calls.items()
+                if work.maker not in makers and work.call.kind is not Kind.RECEIVE
+            }
+        for task in leftovers:
+            task.cancel_as_leftover()
+        if not self.has_returned:  # These have had no effect, so no clean-up needs them.
+            for work in [work for work in calls.values() if work.started < 0][::-1]:
+                work.future.cancel()
+
+    def spare(self, work: Work) -> bool:
+        """Its future has just been cancelled. True: the call runs to its end all the same."""
+        if work.call.index not in self._spared or not self.has_returned:
+            return False
+        old = work.future
+        self._run.pending.renew(work)
+        self._holes = [work.future if each is old else each for each in self._holes]
+        return True
+
+    def _cancel_calls(self) -> None:
+        """After a return, calls run to their end. A wait for a person or a timer does not."""
+        run, self.only_calls_left = self._run, True
+        run.cancel_receives()
+        for work in reversed(list(run.pending.open.values())):
+            if not self.has_returned or work.call.kind is Kind.RECEIVE:
+                work.future.cancel()
+        run.cancel_timers()
+
+    def forget(self) -> None:
+        """Leave no cycle."""
+        self._closer = self._callback_error = None
+        self._holes = ()
+        del self._run
+        if hasattr(self, "main"):
+            del self.main
