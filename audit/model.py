@@ -57,7 +57,7 @@ async def version(_):
 
 
 async def models(request):
-    return web.json_response({"object": "list", "data": [{"id": "mock", "object": "model"}]})
+    return web.json_response({"object": "list", "data": [{"id": "mock", "owned_by": "vllm"}]})
 
 
 async def complete(request):
@@ -113,8 +113,10 @@ def _whole(content, finish="stop"):
 
 
 def _chunk(content, finish=None):
-    choice = {"index": 0, "delta": {"content": content}, "finish_reason": finish}
-    return f"data: {json.dumps({'choices': [choice]})}\n\n".encode()
+    """Each holds one token, and a stream has two."""
+    choice = {"index": 0, "delta": {"content": content}, "finish_reason": finish, "token_ids": [1]}
+    chunk = {"choices": [choice], "usage": {"completion_tokens": 2 if finish else 1}}
+    return f"data: {json.dumps(chunk)}\n\n".encode()
 
 
 if __name__ == "__main__":

@@ -27,12 +27,21 @@ class InstanceConfig(_Table, kw_only=True):
     slots: int = 8
     url: str = ""
     """A model server's base URL. `/v1` is added unless its path names a version."""
-    engine: str = "openai"
+    engine: str = ""
+    """Its adapter. If empty it is `openai`, but only a server that says what it is gets tools."""
     model: str = ""
     """The name that the engine knows the model by. The pool's name if empty."""
     api_key_env: str = ""
     cache_tokens: int = 0
     """The size of the prefix cache. 0: ask the engine."""
+    stream: Literal["checked", "trusted"] = "checked"
+    """`trusted` gives live text where the engine cannot show that a stream is whole. It is off,
+    since a piece that a proxy dropped would be committed. Turn it on if nothing between Stoker and
+    the model rewrites streams. See journal/stream-evidence.md."""
+    shared_cache: bool = False
+    """Lets several tenants use a server that is not known to keep their caches apart. It is off,
+    since one could then time another's prompts. Turn it on if the tenants trust each other, or the
+    server caches no prompts. See journal/unknown-servers.md."""
 
 
 class NodeConfig(_Table, kw_only=True):

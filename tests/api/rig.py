@@ -66,7 +66,13 @@ class Rig:
 @asynccontextmanager
 async def running():
     async with serving(Fleet([Served("writer-0")])) as urls:
-        model = InstanceConfig(name="writer-0", pool="writer", url=urls["writer-0"])
+        model = InstanceConfig(
+            name="writer-0",
+            pool="writer",
+            url=urls["writer-0"],
+            stream="trusted",
+            shared_cache=True,
+        )
         instances = [model, InstanceConfig(name="box-0"), InstanceConfig(name="box-1")]
         config = plan(ClusterConfig(app="", shards=4), [instances], hosts=1, globals=1, ledgers=0)
         ledgers, engine = [MemoryLedger()], open_engine(model)

@@ -111,6 +111,8 @@ async def mocked(*answers, pages=None):
 
 @asynccontextmanager
 async def engine_on(*answers, kind="openai", pages=None, **config):
+    """Most answers have no counts, so the operator vouches for streams unless a test says not."""
+    config.setdefault("stream", "trusted")
     async with mocked(*answers, pages=pages) as mock:
         engine = open_engine(
             InstanceConfig(name="m", pool="p", url=mock.url, engine=kind, **config)

@@ -63,9 +63,11 @@ async def test_a_release_that_drops_the_salt_gets_no_private_prompt(kind, versio
         ("standin", "", True, False),
     ],
 )
-async def test_an_optional_salt_is_served_anywhere_and_says_if_it_held(kind, version, sent, shared):
+async def test_an_optional_salt_on_a_shared_cache_is_served_and_says_if_it_held(
+    kind, version, sent, shared
+):
     pages = {page: {"version": version} for page in ("/server_info", "/version")}
-    async with engine_on(kind=kind, pages=pages) as (engine, mock):
+    async with engine_on(shared_cache=True, kind=kind, pages=pages) as (engine, mock):
         result = await ask(engine, cache_salt="ab", salt_optional=True)
     assert result.status is Status.OK
     assert ("cache_salt" in mock.chats[0], result.cache_shared) == (sent, shared)

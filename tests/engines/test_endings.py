@@ -6,7 +6,7 @@ import json
 import pytest
 from aiohttp import web
 
-from stoker.protocol.outcomes import Retry
+from stoker.protocol.outcomes import Retry, Status
 from tests.engines.mock import DONE, ask, delta, engine_on, failure, said, streamed
 
 CALLS = [{"id": n, "function": {"name": n, "arguments": "{}"}} for n in ("debit", "credit")]
@@ -186,3 +186,13 @@ async def test_a_server_that_looks_like_a_vllm_only_in_streams_is_doubted_once()
         for _ in range(2):
             await ask(engine, TOOLS, on_text=len)
     assert [chat["stream"] for chat in mock.chats] == [True, False, True]
+
+
+async def test_a_server_that_nothing_names_gets_no_call_with_tools():
+    """It could be an older vLLM whose every mark a proxy strips."""
+    async with engine_on(older(1, 2), kind="") as (engine, mock):
+        result = await ask(engine, TOOLS)
+        assert failure(result) == ("UnknownEngine", Retry.NEVER) and not mock.chats
+        assert b"Set `engine`" in result.value
+        mock.answers = [said()]
+        assert (await ask(engine)).status is Status.OK

@@ -31,13 +31,17 @@ async def test_llamacpp_reads_no_cache_for_a_tenant_among_others(salt, reads):
         ("", "Unrecognized request argument supplied: cache_salt"),
     ],
 )
-async def test_a_server_that_refuses_salts_serves_all_but_private_tenants(version, words):
+async def test_a_server_that_refuses_salts_serves_only_tenants_that_may_share(version, words):
     async def answer(request):
         if "cache_salt" not in await request.json():
             return web.json_response(said())
         return web.json_response({"error": {"message": words}}, status=400)
 
-    async with engine_on(answer, kind="vllm", pages=versioned(version)) as (engine, mock):
+    pages = versioned(version)
+    async with engine_on(answer, kind="vllm", pages=pages) as (engine, mock):
+        assert b"shared_cache" in (await ask(engine, **DEFAULT)).value
+        assert all("cache_salt" in chat for chat in mock.chats)
+    async with engine_on(answer, kind="vllm", pages=pages, shared_cache=True) as (engine, mock):
         for _ in range(2):
             result = await ask(engine, **DEFAULT)
             assert result.status is Status.OK and result.cache_shared
@@ -75,7 +79,7 @@ async def test_a_slow_version_page_takes_none_of_the_timeout():
 
 
 def owned_by(owner):
-    return {"/v1/models": {"data": [{"id": "m", "owned_by": owner}]}}
+    return {"/v1/models": {"data": [{"id": "p", "owned_by": owner}]}}
 
 
 @pytest.mark.parametrize(
@@ -89,7 +93,7 @@ def owned_by(owner):
     ],
 )
 async def test_the_default_adapter_parts_tenants_on_an_engine_that_names_itself(owner, fields):
-    async with engine_on(pages=owned_by(owner)) as (engine, mock):
+    async with engine_on(pages=owned_by(owner), shared_cache=True) as (engine, mock):
         await ask(engine)
         assert (await ask(engine, **DEFAULT)).cache_shared  # Its release may ignore salts.
         assert failure(await ask(engine, cache_salt="c")) == ("NoPrivateCache", Retry.NEVER)
@@ -104,7 +108,37 @@ async def test_the_default_adapter_drops_a_salt_that_an_old_vllm_refuses():
         words = "[{'loc': ('body', 'cache_salt'), 'msg': 'Extra inputs are not permitted'}]"
         return web.json_response({"object": "error", "message": words}, status=400)
 
-    async with engine_on(answer, pages=owned_by("vllm")) as (engine, mock):
+    async with engine_on(answer, pages=owned_by("vllm"), shared_cache=True) as (engine, mock):
         for _ in range(2):
             assert (await ask(engine, **DEFAULT)).status is Status.OK
     assert ["cache_salt" in chat for chat in mock.chats] == [True, False, False]
+
+
+@pytest.mark.parametrize(
+    ("kind", "pages", "parts"),
+    [
+        ("", {}, False),
+        ("openai", owned_by("openai") | versioned("0.36.0"), False),
+        ("", owned_by("vllm"), False),
+        ("", owned_by("vllm") | versioned("0.8.5"), False),
+        ("", owned_by("vllm") | versioned("0.9.0"), True),
+        ("", owned_by("sglang"), False),
+        ("", owned_by("llamacpp"), True),
+        ("llamacpp", {}, True),
+        ("vllm", {}, False),
+        ("vllm", versioned("0.8.5"), False),
+        ("vllm", versioned("0.36.0"), True),
+        ("sglang", versioned("0.5.10"), False),
+        ("sglang", versioned("1.0.1"), True),
+    ],
+)
+@pytest.mark.parametrize("shared", [False, True])
+async def test_tenants_share_a_cache_only_if_the_operator_says_so(kind, pages, parts, shared):
+    async with engine_on(kind=kind, pages=pages, shared_cache=shared) as (engine, mock):
+        result = await ask(engine, **DEFAULT)
+    if parts or shared:
+        assert result.status is Status.OK
+        assert shared or "cache_salt" in mock.chats[0] or not mock.chats[0]["cache_prompt"]
+    else:
+        assert failure(result) == ("NoPrivateCache", Retry.NEVER) and not mock.chats
+        assert b"shared_cache = true" in result.value

@@ -1,8 +1,9 @@
 """What a stream commits is the reply that the server made, or nothing."""
 
 import asyncio
+import gzip
 import json
-import random
+import zlib
 from contextlib import aclosing
 from itertools import accumulate, pairwise
 from random import Random
@@ -12,8 +13,6 @@ from aiohttp import web
 
 from stoker.config import InstanceConfig
 from stoker.engines import generic, open_engine
-from stoker.engines.failures import IrregularStream
-from stoker.engines.tallies import Tally
 from stoker.protocol.outcomes import Retry, Status
 from tests.engines.mock import DONE, ask, delta, either, engine_on, failure, said, streamed
 
@@ -245,119 +244,32 @@ async def test_the_unstreamed_request_has_the_whole_timeout():
     assert due_s[1] - due_s[0] > 0.05
 
 
-def counting(text, fault):
-    """Streams a token a piece, with the counts that it is asked for, through a faulty proxy."""
-
+@pytest.mark.parametrize("on_text", [None, len])
+@pytest.mark.parametrize(("name", "pack"), [("gzip", gzip.compress), ("deflate", zlib.compress)])
+async def test_a_compressed_reply_is_read(name, pack, on_text):
     async def answer(request):
-        asked, chunks = await request.json(), []
-        if not asked["stream"]:
-            return web.json_response(said(text))
-        for count, piece in enumerate([*text, ""], 1):
-            chunks.append(chunk := delta(None if piece else "stop", content=piece))
-            if asked["stream_options"].get("continuous_usage_stats"):
-                chunk["usage"] = {"completion_tokens": count}
-            if asked.get("timings_per_token"):
-                chunk["timings"] = {"predicted_n": count}
-            if asked.get("return_token_ids"):
-                chunk["choices"][0]["token_ids"] = [ord(piece or "$")]
-        usage = {"choices": [], "usage": {"completion_tokens": len(chunks)}}
-        return await streamed(*(chunks[at] for at in fault), usage, DONE)(request)
+        body = (
+            event(delta("stop", content="hello")) + DONE if on_text else json.dumps(said()).encode()
+        )
+        kind = "text/event-stream" if on_text else "application/json"
+        response = web.StreamResponse(headers={"Content-Type": kind, "Content-Encoding": name})
+        await response.prepare(request)
+        for byte in pack(body):
+            await response.write(bytes([byte]))
+            await asyncio.sleep(0)
+        return response
 
-    return answer
-
-
-ENGINES = ["vllm", "sglang", "llamacpp"]
+    async with engine_on(answer, answer, said()) as (engine, mock):
+        for _ in range(3):  # on one connection
+            assert json.loads((await ask(engine, on_text=on_text)).value)["content"] == "hello"
+    assert len(mock.chats) == 3
 
 
-@pytest.mark.parametrize(
-    ("kind", "fault", "requests"),
-    [
-        *((kind, [0, 1, 2, 3, 4], 1) for kind in (*ENGINES, "openai")),
-        *((kind, [0, 1, 2, 2, 3, 4], 2) for kind in ENGINES),
-        *((kind, [0, 1, 2, 0, 3, 4], 2) for kind in ENGINES),
-        ("vllm", [0, 1, 3, 4], 2),
-        ("openai", [0, 1, 2, 2, 2, 3, 4], 2),
-    ],
-)
-async def test_a_piece_that_a_proxy_repeats_or_drops_shows_in_the_counts(kind, fault, requests):
-    pages = {"/version": {"version": "0.36.0"}}
-    async with engine_on(counting("1003", fault), kind=kind, pages=pages) as (engine, mock):
-        assert json.loads((await ask(engine, on_text=len)).value)["content"] == "1003"
-    assert len(mock.chats) == requests
+@pytest.mark.parametrize(("name", "size", "words"), [("br", 9, b"'br'"), ("gzip", 1 << 25, b"MiB")])
+async def test_a_reply_that_cannot_be_inflated_fails_with_the_cause(name, size, words):
+    async def answer(request):
+        return web.Response(body=gzip.compress(bytes(size)), headers={"Content-Encoding": name})
 
-
-@pytest.mark.parametrize("fault", [[0, 1, 2, 3, 4], [0, 1, 3, 4], [0, 1, 2, 2, 3, 4]])
-async def test_the_default_adapter_asks_a_new_vllm_for_its_counts_too(fault):
-    pages = {"/v1/models": {"data": [{"owned_by": "vllm"}]}, "/version": {"version": "0.36.0"}}
-    async with engine_on(counting("1003", fault), pages=pages) as (engine, mock):
-        assert json.loads((await ask(engine, on_text=len)).value)["content"] == "1003"
-    assert len(mock.chats) == 1 + (len(fault) != 5)
-
-
-async def test_a_repeated_run_of_different_pieces_shows_in_the_total():
-    async with engine_on(counting("1234", [0, 1, 2, 1, 2, 3, 4])) as (engine, _):
-        assert json.loads((await ask(engine, on_text=len)).value)["content"] == "1234"
-
-
-def test_any_run_that_comes_again_at_once_shows_in_the_total():
-    rng = random.Random(1)
-    for _ in range(3000):
-        pieces = rng.choices("abcdef"[: rng.randint(1, 6)], k=rng.randint(1, 40))
-        start, end = sorted(rng.sample(range(len(pieces) + 1), 2))
-        tally = Tally()
-        for piece in pieces[:end] + pieces[start:end] * rng.randint(1, 2) + pieces[end:]:
-            tally.add(piece, b"", 0)
-        with pytest.raises(IrregularStream):
-            tally.check(len(pieces))
-
-
-def with_roles(ids, pieces):
-    pairs = zip(ids, pieces, strict=True)
-    return [delta(role="assistant", content=piece) | {"id": id} for id, piece in pairs]
-
-
-def named(id, *pieces, opens=False):
-    chunks = [delta(role="assistant")] * opens + [delta(content=each) for each in pieces]
-    return [chunk | {"id": id, "obfuscation": str(n)} for n, chunk in enumerate(chunks)]
-
-
-@pytest.mark.parametrize(
-    ("chunks", "tokens", "whole"),
-    [
-        (named("a", *"abcb", *"abcbd"), 5, False),
-        (named("a", *"xyz") + named("b", *"abcbd"), 5, False),
-        (named("a", "x", opens=True) + named("b", *"abcbd", opens=True), 0, False),
-        (named("a", opens=True) * 2 + named("b", *"abcbd", opens=True), 5, True),
-        (named("1700", *"abc", opens=True) + named("1701", *"bd"), 5, True),
-        ([named(str(n), piece)[0] for n, piece in enumerate("abcbd")], 2, True),
-        (named("a", *"xyz") + named("b", *"uv") + named("c", *"abcbd"), 5, False),
-        (named("a", *"wxyz") + named("b", "abc", "bd"), 5, False),
-        (named("a", *"xyz", opens=True) + named("b", opens=True), 1, False),
-        ([*named("a", *"xyz"), delta() | {"id": "b"}], 1, False),
-        (with_roles("aa", "xy") + with_roles("bbbbb", "abcbd"), 12, False),
-        (with_roles("a", "x") + named("b", *"abcbd", opens=True), 0, False),
-        (named("a", "x") + named("b", *"abcbd"), 5, False),
-        (with_roles("aaaaa", "abcbd"), 5, True),
-        (with_roles("12345", "abcbd"), 2, True),
-        (with_roles("a", "a") + named("b", *"bcbd"), 5, True),
-    ],
-)
-async def test_a_stream_that_a_proxy_begins_again_is_not_committed(chunks, tokens, whole):
-    end = delta("stop") | {"usage": {"completion_tokens": tokens}}
-    async with engine_on(either(streamed(*chunks, end, DONE), said("abcbd"))) as (engine, mock):
-        assert json.loads((await ask(engine, on_text=len)).value)["content"] == "abcbd"
-    assert len(mock.chats) == 2 - whole
-
-
-@pytest.mark.parametrize(
-    ("pieces", "last"),
-    [
-        ("a cat and a cool dog", {}),
-        (["1", "0", "0", " and", " 1", "0"], {"annotations": [{"type": "url_citation"}]}),
-    ],
-)
-async def test_a_whole_stream_may_have_more_pieces_than_tokens(pieces, last):
-    end = delta("stop") | {"usage": {"completion_tokens": 6}}
-    stream = streamed(*(delta(content=each) for each in pieces), delta(**last), end, DONE)
-    async with engine_on(either(stream, said("another"))) as (engine, _):
-        assert json.loads((await ask(engine, on_text=len)).value)["content"] == "".join(pieces)
+    async with engine_on(answer) as (engine, _):
+        result = await ask(engine)
+    assert result.retry is Retry.NEVER and words in result.value and result.suspicion is None

@@ -56,7 +56,8 @@ def gateway(until):
 
     @asynccontextmanager
     async def running(url, speed=1.0, tenants=TENANTS, **instance):
-        model = InstanceConfig(name="m", pool="coder", url=url, **{"slots": 64} | instance)
+        usual = {"slots": 64, "engine": "openai", "stream": "trusted", "shared_cache": True}
+        model = InstanceConfig(name="m", pool="coder", url=url, **usual | instance)
         base = ClusterConfig(app="", shards=4, tenants=tenants, speed=speed)
         config, ledgers = plan(base, [[model]], globals=0, ledgers=0), [MemoryLedger()]
         *on_hosts, on_model = contexts = [

@@ -63,7 +63,7 @@ async def model_url():
 async def test_it_survives_its_sandbox_being_killed_during_a_test_run(etcd, model_url, tmp_path):
     gate = str(tmp_path / "gate")
     groups = [[InstanceConfig(name=f"box-{n}")] for n in range(2)]
-    groups.append([InstanceConfig(name="model", pool="coder", url=model_url)])
+    groups.append([InstanceConfig(name="model", pool="coder", url=model_url, engine="openai")])
     base = ClusterConfig(app=AGENT, data=str(tmp_path / "data"), shards=2)
     config = layout.plan(base, groups, hosts=1, globals=1, members=1)
     files = {"calc.py": CALC, "test_calc.py": TESTS.format(gate=gate)}

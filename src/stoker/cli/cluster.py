@@ -5,7 +5,7 @@ import os
 from collections.abc import Callable
 from functools import wraps
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import click
 from click.core import ParameterSource
@@ -44,10 +44,17 @@ def _model_options(command: _Command) -> _Command:
         multiple=True,
         callback=_pools,
     )
-    @_option("--engine", "openai", "openai, vllm, sglang or llamacpp.")
+    @_option("--engine", "", "vllm, sglang, llamacpp, or openai for any other server.")
     @_option("--model-name", "", "What the servers call the model, if not the pool's name.")
     @_option("--api-key-env", "", "The variable that holds the servers' API key.")
     @_option("--slots", 32, "Requests that a server takes at once.", type=click.IntRange(1))
+    @_option(
+        "--stream",
+        "checked",
+        "With trusted, streams are used even if nothing shows that they are whole.",
+        type=click.Choice(["checked", "trusted"]),
+    )
+    @_option("--shared-cache", False, "Tenants may share the servers' caches.", is_flag=True)
     @wraps(command)
     def run(
         model: dict[str, list[str]],
@@ -55,12 +62,15 @@ def _model_options(command: _Command) -> _Command:
         model_name: str,
         api_key_env: str,
         slots: int,
+        stream: Literal["checked", "trusted"],
+        shared_cache: bool,
         **rest: Any,
     ) -> None:
         from stoker.cluster.configuration import starter
 
         source = click.get_current_context().get_parameter_source
-        for name in () if model else ("engine", "model_name", "api_key_env", "slots"):
+        names = "engine", "model_name", "api_key_env", "slots", "stream", "shared_cache"
+        for name in () if model else names:
             if source(name) is not ParameterSource.DEFAULT:
                 click.echo(f"--{name.replace('_', '-')} does nothing without --model.", err=True)
         models = [
@@ -72,6 +82,8 @@ def _model_options(command: _Command) -> _Command:
                 model=model_name,
                 api_key_env=api_key_env,
                 slots=slots,
+                stream=stream,
+                shared_cache=shared_cache,
             )
             for pool, urls in model.items()
             for index, url in enumerate(urls)

@@ -20,7 +20,7 @@ ENGINES: dict[str, type[OpenAIEngine]] = {
 
 def open_engine(config: InstanceConfig) -> Engine:
     """Connects on first use. Raises `ConfigError`."""
-    if config.engine not in ENGINES:
+    if (adapter := ENGINES.get(config.engine or "openai")) is None:
         known = ", ".join(ENGINES)
         raise ConfigError(f"{config.name}: engine {config.engine!r} is not one of {known}")
-    return ENGINES[config.engine](config)
+    return adapter(config)

@@ -68,11 +68,6 @@ class Endings:
         """Only its replies show that it is a vLLM."""
         return self._paged is None and self._replied is not None
 
-    @property
-    def lists_streams(self) -> bool:
-        """Its pages show a vLLM whose streams can list every token."""
-        return self._paged is not None and self.true_streamed
-
     def wants_tokens(self, options: bytes) -> bool:
         """Whether an unstreamed reply should list them, as proof of its ending."""
         return not self.true_unstreamed and bool(offered_tools(options))

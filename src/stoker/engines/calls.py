@@ -13,6 +13,7 @@ from stoker.control.executors import Completion
 from stoker.engines.aborts import TOKEN_IDS, Endings
 from stoker.engines.backoff import GUESS_S, Backoff, retry_after_s
 from stoker.engines.endings import LENGTH
+from stoker.engines.evidence import Evidence
 from stoker.engines.failures import (
     BAD_GATEWAY,
     BAD_REPLY,
@@ -27,6 +28,7 @@ from stoker.engines.failures import (
     SERVER_ERROR,
     UNAUTHORIZED,
     EngineError,
+    IrregularStream,
     UnvouchedStream,
     from_status,
     refuses_salt,
@@ -47,6 +49,7 @@ STAY_S = 2.0
 """The longest such wait for a call that may begin anew on another server."""
 NO_SALT = "no salt"
 """The quirk of vLLM's V0 engine, and of a proxy that refuses unknown fields."""
+SHARE_CACHE = "To let tenants share this server's cache, set `shared_cache = true` (--shared-cache)"
 _VAGUE = (ENGINE_ERROR, ENGINE_DOWN, UNAUTHORIZED)
 """What a dead engine, or a proxy that has lost its server, may seem to say."""
 
@@ -59,6 +62,12 @@ class Adapter(Protocol):
     roots: tuple[str, ...]
     context_tokens: int
     proven: bool
+    shares_cache: bool
+
+    @property
+    def evidence(self) -> Evidence | None: ...
+    @property
+    def ignores_names(self) -> bool: ...
 
     def send(
         self,
@@ -70,9 +79,12 @@ class Adapter(Protocol):
     ) -> int:
         """Asks for a stream if the exchange has a listener. Returns the prompt's size in bytes."""
 
-    async def check_salts(self) -> None:
-        """Raises `EngineError` unless a private prompt may go now."""
+    async def check_salts(self, private: bool) -> None:
+        """Raises `EngineError` unless a prompt with a salt may go now."""
 
+    def takes_tenants(self) -> bool: ...
+    async def check_model(self) -> None: ...
+    async def post(self, path: str, body: object) -> bytes: ...
     def salts(self, quirks: frozenset[str]) -> bool: ...
     def may_stream(self, options: bytes, now: float) -> bool: ...
     def note_stream(self, regular: bool, now: float) -> None: ...
@@ -110,10 +122,12 @@ class Call(asyncio.Future[Result]):
         return super().cancel(msg)
 
     def _send(self, stream: bool, now: float) -> None:
-        completion = self._completion
-        self._reply = Reply(completion, self._adapter.endings.unknown) if stream else None
+        completion, adapter = self._completion, self._adapter
+        self._reply = None
+        if stream:
+            self._reply = Reply(completion, adapter.endings.unknown, adapter.evidence)
         self._stop_timer()
-        if completion.cache_salt and not completion.salt_optional:
+        if completion.cache_salt and not (completion.salt_optional and adapter.takes_tenants()):
             self._wait_for(self._send_checked())
         else:
             self._write(now)
@@ -130,7 +144,7 @@ class Call(asyncio.Future[Result]):
 
     async def _send_checked(self) -> None:
         try:
-            await self._adapter.check_salts()
+            await self._adapter.check_salts(private=not self._completion.salt_optional)
         except EngineError as error:
             self._fail(error.kind, error, error.retry)
         else:
@@ -189,10 +203,21 @@ class Call(asyncio.Future[Result]):
             return self._on_error(error.with_traceback(None), streaming)
         if reply.vllm or not streaming:
             adapter.endings.note_reply(reply.vllm, self._suspected)
-        if reply.unproven and not adapter.endings.true_unstreamed and not self.done():
+        if self.done():  # A listener has cancelled it.
+            return
+        if reply.unproven and not adapter.endings.true_unstreamed:
             self._wait_for(self._check_ending(result, text, reply.last_token))
+        elif streaming and reply.evidence and not reply.evidence.is_plain(reply.tally):
+            self._wait_for(self._check_stream(result, reply, reply.evidence))
         else:
             self._on_reply(result, text, reply.in_doubt, streaming)
+
+    async def _check_stream(self, result: Result, reply: Reply, evidence: Evidence) -> None:
+        self._stop_timer()
+        if await evidence.proves(reply.tally, result, self._completion.options, self._adapter.post):
+            self._on_reply(result, "", reply.in_doubt, streamed=True)
+        else:
+            self._on_error(IrregularStream("nothing shows that it is whole"), streaming=True)
 
     async def _check_ending(self, result: Result, text: str, token: int | None) -> None:
         """This server says `tool_calls` of a reply that it aborted too. But the model ended the
@@ -235,6 +260,22 @@ class Call(asyncio.Future[Result]):
         self._send_again(stream=False)
 
     def _succeed(self, result: Result, unheard: str) -> None:
+        if self._adapter.ignores_names and not self.done():
+            self._wait_for(self._check_model(result, unheard))
+        else:
+            self._deliver(result, unheard)
+
+    async def _check_model(self, result: Result, unheard: str) -> None:
+        """Another model may have taken the server's address since it was last probed."""
+        self._stop_timer()
+        try:
+            await self._adapter.check_model()
+        except (EngineError, OSError) as error:
+            self._fail(ENGINE_DOWN, error, Retry.FREE)
+        else:
+            self._deliver(result, unheard)
+
+    def _deliver(self, result: Result, unheard: str) -> None:
         adapter, completion = self._adapter, self._completion
         result.cache_shared = not self._salted
         if not (self._repairs or self._quirks <= adapter.quirks):
@@ -310,8 +351,9 @@ class Call(asyncio.Future[Result]):
         words = str(error).lower() if error.kind == BAD_REQUEST else ""
         shown = {quirk for quirk in self._adapter.known_quirks if quirk in words}
         if completion.cache_salt and refuses_salt(error):
-            if not completion.salt_optional:
-                self._fail(NO_PRIVATE_CACHE, error, Retry.NEVER)
+            if not (completion.salt_optional and self._adapter.shares_cache):
+                fix = f". {SHARE_CACHE}" if completion.salt_optional else ""
+                self._fail(NO_PRIVATE_CACHE, Exception(f"{error}{fix}"), Retry.NEVER)
                 return True
             shown.add(NO_SALT)
         endings = self._adapter.endings

@@ -12,7 +12,7 @@ MESSAGE_CHARS_MAX = 1_000
 UNAUTHORIZED, BAD_REQUEST, BAD_REPLY = "Unauthorized", "BadRequest", "BadReply"
 BROKEN_STREAM, ENGINE_DOWN, ENGINE_ERROR = "BrokenStream", "EngineDown", "EngineError"
 EMPTY_REPLY, OVERLOADED, QUOTA_SPENT = "EmptyReply", "Overloaded", "QuotaSpent"
-NO_PRIVATE_CACHE = "NoPrivateCache"
+NO_PRIVATE_CACHE, UNKNOWN_ENGINE = "NoPrivateCache", "UnknownEngine"
 
 NOT_FOUND, SERVER_ERROR = 404, 500
 BAD_GATEWAY = 502

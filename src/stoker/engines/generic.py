@@ -2,21 +2,21 @@
 
 import asyncio
 import os
-import re
 from collections.abc import Sequence
 from contextlib import suppress
 from math import inf
 from typing import NamedTuple, TypeVar
 
 import msgspec
-from yarl import URL
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.aborts import TOKEN_IDS, Endings
+from stoker.engines.addresses import locate, unlike_an_api
 from stoker.engines.backoff import Backoff, retry_after_s
-from stoker.engines.calls import NO_SALT, Call
+from stoker.engines.calls import NO_SALT, SHARE_CACHE, Call
 from stoker.engines.deltas import Fields
+from stoker.engines.evidence import Evidence, evidence_of
 from stoker.engines.failures import (
     BAD_GATEWAY,
     ENGINE_DOWN,
@@ -26,12 +26,14 @@ from stoker.engines.failures import (
     NOT_FOUND,
     OVERLOADED,
     UNAUTHORIZED,
+    UNKNOWN_ENGINE,
     EngineError,
     from_status,
 )
 from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge, Response
+from stoker.engines.models import Model, ModelCheck, WrongModel, listed_in
 from stoker.engines.options import offered_tools
-from stoker.engines.releases import at_least
+from stoker.engines.releases import LLAMACPP, OWNERS, SGLANG, VLLM, VLLM_SALTS_SINCE, at_least
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.outcomes import Result, Retry, failed
@@ -47,10 +49,11 @@ _WRONG_KEY = 401
 _ABSENT = (_WRONG_KEY, 403, NOT_FOUND, 405, 501)
 """What servers and their proxies say of a page that they do not serve."""
 _NO_USAGE = "stream_options"
-_VLLM, _SGLANG, _LLAMACPP = _OWNERS = "vllm", "sglang", "llamacpp"
-"""What each engine says in `owned_by`, and the name of its adapter."""
-_API_VERSION = re.compile(r"/v\d+\w*(/|$)")
 _ONE_TOKEN = {"messages": [{"role": "user", "content": "hi"}], "max_tokens": 1, "stream": False}
+_NAME_THE_ENGINE = (
+    "the server does not say what it is, and a vLLM before 0.36 passes off aborted tool calls as "
+    'whole. Set `engine` (--engine): to "openai" for a hosted API, or whatever is no such vLLM'
+)
 
 T = TypeVar("T")
 
@@ -72,16 +75,6 @@ class Activity(NamedTuple):
     """Running or waiting."""
 
 
-class _Model(msgspec.Struct):
-    id: str = ""
-    owned_by: object = None
-    max_model_len: int | None = None
-
-
-class _Models(msgspec.Struct):
-    data: list[_Model]
-
-
 class _Build(msgspec.Struct):
     version: str = ""
 
@@ -97,8 +90,6 @@ class OpenAIEngine:
     so it gets only optional salts, and may ignore them."""
     has_releases = False
     """Whether that depends on its release, which `_read_release` reads."""
-    counts_pieces = False
-    """Whether it has `continuous_usage_stats`."""
     dead_statuses: tuple[int, ...] = (503,)
     """What `/health` says once the engine behind it has died."""
     known_quirks: tuple[str, ...] = (_NO_USAGE, TOKEN_IDS)
@@ -107,13 +98,18 @@ class OpenAIEngine:
 
     def __init__(self, config: InstanceConfig) -> None:
         self._config = config
-        self._model = config.model or config.pool
+        self._model = ModelCheck(config, self._chat)
+        self._model_lock, self._model_s = asyncio.Lock(), -inf
+        """When the last reading of its list of models after a reply began."""
+        self.shares_cache = config.shared_cache
+        self._trusts_streams = config.stream == "trusted"
+        self._reasoning_parser = ""
         self._key = os.environ.get(config.api_key_env, "").strip()
         if config.api_key_env and not self._key:
             raise ConfigError(f"{config.name}: the variable {config.api_key_env} is not set")
         if not (self._key.isascii() and self._key.isprintable()):
             raise ConfigError(f"{config.name}: {config.api_key_env} is not one line of ASCII")
-        base, self.roots = _locate(config)
+        base, self.roots = locate(config)
         """The paths where its API may be, the likeliest first."""
         self._http = HttpClient(base, self._key, self.keepalive_s)
         self._passed: set[str] = set()
@@ -149,14 +145,33 @@ class OpenAIEngine:
     def _root(self) -> str:
         return self.roots[0]
 
+    @property
+    def _engine(self) -> str:
+        """Which of `OWNERS` it is, by its operator's word or its own. Empty if it is none."""
+        return self._config.engine if self._config.engine in OWNERS else self._owner
+
+    @property
+    def ignores_names(self) -> bool:
+        return self._engine in (SGLANG, LLAMACPP)
+
+    @property
+    def evidence(self) -> Evidence | None:
+        """What its streams must show. None: nothing, or it is asked for none."""
+        return None if self._trusts_streams else self._own_evidence()
+
+    def _own_evidence(self) -> Evidence | None:
+        return evidence_of(self._engine, self._version, self._reasoning_parser)
+
     async def describe(self) -> Instance | None:
         config = self._config
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 cache = self._cache = await self._probe()
+                await self._model.require()
         except (EngineError, ReplyTooLarge, OSError) as error:
             self.unresponsive = isinstance(error, TimeoutError)
             self.answering = isinstance(error, EngineError) and not self._died
+            self.answering &= not isinstance(error, WrongModel)
             self._unread = True
             self._trouble = f"cannot serve, and gets no work ({self.explain(error)})."
             return None
@@ -171,6 +186,9 @@ class OpenAIEngine:
         now = call.get_loop().time()
         if completion.warming and self._skips_cache(completion):
             call.set_result(failed("Uncached", "no request would read what this one caches"))
+        elif not (self._config.engine or self._owner) and _may_call_tools(completion):
+            said = f"{self._config.name}: {_NAME_THE_ENGINE}"
+            call.set_result(failed(UNKNOWN_ENGINE, said, Retry.NEVER))
         elif self.backoff.holds(completion.chat, now):
             call.set_result(self.backoff.refusal(now))
         else:
@@ -182,22 +200,49 @@ class OpenAIEngine:
 
     def _skips_cache(self, completion: Completion) -> bool:
         """llama.cpp has no salts, so a prompt that must not share a cache reads none."""
-        return bool(completion.cache_salt) and _LLAMACPP in (self._config.engine, self._owner)
+        return bool(completion.cache_salt) and self._engine == LLAMACPP
 
-    async def check_salts(self) -> None:
+    def takes_tenants(self) -> bool:
+        """Whether it is known to keep tenants' caches apart, or its operator lets them share."""
+        if self.takes_salt or self.shares_cache or self._engine == LLAMACPP:
+            return True
+        return self._owner == VLLM and bool(at_least(self._version, VLLM_SALTS_SINCE))
+
+    async def check_model(self) -> None:
+        """Those who wait together share the next reading. If that fails, the last one stands."""
+        now = asyncio.get_running_loop().time
+        asked_s = now()
+        async with self._model_lock:
+            if self._model_s <= asked_s:
+                began_s = now()
+                with suppress(EngineError, ReplyTooLarge, OSError):
+                    async with asyncio.timeout(HEALTH_TIMEOUT_S):
+                        page = await self._read(f"{self._root}models")
+                    if models := listed_in(page):
+                        self._note_models(models)
+                self._model_s = began_s
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                await self._model.require()
+
+    async def post(self, path: str, body: object) -> bytes:
+        return await self._call(path, body)
+
+    async def check_salts(self, private: bool) -> None:
         """Behind a proxy, nothing need show that another release has taken the server's place."""
         error = await self._refresh_release() if self.has_releases else None
         if error and await self._is_down(error.status):
             raise EngineError(ENGINE_DOWN, str(error), Retry.FREE)
         if self.takes_salt:
             return
-        said = "this tenant's private cache needs vLLM 0.9 or SGLang 0.5.11, or newer"
+        said = "this tenant's private cache" if private else "keeping tenants' caches apart"
+        said += " needs vLLM 0.9 or SGLang 0.5.11, or newer"
         if error:
             said += f", and the server's version is unknown ({error})"
         elif self.takes_salt is None:
             said += ", and the server does not tell its version"
-        elif self._owner in (_VLLM, _SGLANG):
+        elif self._owner in (VLLM, SGLANG):
             said += f', with engine = "{self._owner}"'
+        said += "" if private else f". {SHARE_CACHE}"
         raise EngineError(NO_PRIVATE_CACHE, said, Retry.FREE if error else Retry.NEVER)
 
     async def _refresh_release(self) -> EngineError | None:
@@ -220,8 +265,11 @@ class OpenAIEngine:
             return self._release_error
 
     def may_stream(self, options: bytes, now: float) -> bool:
-        trusted = self.endings.true_streamed or not offered_tools(options)
-        return trusted and now >= self._streams_from_s
+        if now < self._streams_from_s:
+            return False
+        if self._trusts_streams:
+            return self.endings.true_streamed or not offered_tools(options)
+        return (evidence := self.evidence) is not None and evidence.covers(options)
 
     def note_stream(self, regular: bool, now: float) -> None:
         """Each irregular stream is paid for twice, and may end a gateway client's in an error."""
@@ -246,22 +294,24 @@ class OpenAIEngine:
         """Joins what is already encoded. Our fields come last, and so win over the options."""
         stream = exchange.listener is not None
         fields = self._dialect(completion, quirks, stream)
-        # An older vLLM's stream leaves out the tokens that its parsers take.
-        lists = (
-            self.endings.lists_streams if stream else self.endings.wants_tokens(completion.options)
-        )
+        evidence = self._own_evidence() if stream else None
+        lists = not stream and self.endings.wants_tokens(completion.options)
+        if evidence:
+            fields |= evidence.fields
+            # An older vLLM leaves out the tokens that its parsers take, so they would not add up.
+            lists = evidence.lists_tokens and (evidence.covers_parts or not self._trusts_streams)
         if lists and TOKEN_IDS not in quirks:
             fields[TOKEN_IDS] = True
         dropped = NO_SALT in quirks and completion.salt_optional
-        may_take = self.takes_salt is not False or self._owner in (_VLLM, _SGLANG)
+        may_take = self.takes_salt is not False or self._owner in (VLLM, SGLANG)
         if completion.cache_salt and may_take and not dropped:
             fields["cache_salt"] = completion.cache_salt
         elif self._skips_cache(completion):
             fields["cache_prompt"] = False
-        fields["model"] = self._model
+        fields["model"] = self._model.name
         fields["stream"] = stream
         if stream and _NO_USAGE not in quirks:
-            each = {"continuous_usage_stats": True} if self.counts_pieces else {}
+            each = evidence.stream_options if evidence else {}
             fields["stream_options"] = {"include_usage": True, **each}
         options = completion.options.strip()[1:-1].strip()
         ours = msgspec.json.encode(fields)[1:-1]
@@ -418,15 +468,12 @@ class OpenAIEngine:
         pages: dict[str, Response] = {}
         for root in self.roots:
             response = pages[root] = await self._http.request(b"%bmodels" % root.encode())
-            if (models := _listed(response)) is not None:
+            if (models := listed_in(response)) is not None:
                 self.roots = (root,)
-                self._note_owner([model.owned_by for model in models])
-                for model in models:
-                    if model.id == self._model:
-                        self.context_tokens = model.max_model_len or 0
+                self._note_models(models)
                 break
         else:
-            by_likelihood = sorted(self.roots, key=lambda root: _unlike_an_api(pages[root].status))
+            by_likelihood = sorted(self.roots, key=lambda root: unlike_an_api(pages[root].status))
             self.roots = tuple(by_likelihood)
         path, response = f"{self._root}models", pages[self._root]
         if response.status == 200 and len(self.roots) == 1:
@@ -439,11 +486,16 @@ class OpenAIEngine:
             await self._check_key(self._refusal(path, response))
         return serves
 
-    def _note_owner(self, owners: list[object]) -> None:
-        owner = next((name for name in _OWNERS if name in owners), "")
+    def _note_models(self, models: list[Model]) -> None:
+        owners = [model.owned_by for model in models]
+        owner = next((name for name in OWNERS if name in owners), "")
         if owner != self._owner and not self.has_releases:
-            self._owner, self._unread = owner, True
-            self.endings.note_vllm("" if owner == _VLLM else None)
+            self._owner, self._version, self._unread = owner, "", True
+            self.endings.note_vllm("" if owner == VLLM else None)
+        self._model.note(models, self._engine)
+        for model in models:
+            if model.id == self._model.name:
+                self.context_tokens = model.max_model_len or 0
 
     async def _read_vllm_version(self) -> str:
         return (await self._ask("version", _Build) or _Build()).version
@@ -463,13 +515,14 @@ class OpenAIEngine:
         with suppress(EngineError, ReplyTooLarge, OSError):
             async with asyncio.timeout(HEALTH_TIMEOUT_S):
                 await self._check(HEALTH)  # `has_died` believes only a page that has passed.
-        if self._owner == _VLLM:
+        if self._owner == VLLM:
             version = ""
             try:
                 with suppress(ReplyTooLarge, OSError):
                     async with asyncio.timeout(HEALTH_TIMEOUT_S):
                         version = await self._read_vllm_version()
             finally:
+                self._version = version
                 self.endings.note_vllm(version)
         return Cache()
 
@@ -479,7 +532,7 @@ class OpenAIEngine:
 
     async def _chat(self, **fields: object) -> bytes:
         """A request of Stoker's own, for one token."""
-        body = {"model": self._model, **_ONE_TOKEN, **fields}
+        body = {"model": self._model.name, **_ONE_TOKEN, **fields}
         return await self._call(f"{self._root}chat/completions", body)
 
     async def _call(self, path: str, body: object = None) -> bytes:
@@ -525,38 +578,11 @@ class OpenAIEngine:
         self._version, self.takes_salt = version, at_least(version, salts_since)
 
 
-def _listed(response: Response) -> list[_Model] | None:
-    with suppress(msgspec.DecodeError):
-        if response.status == 200:
-            return msgspec.json.decode(response.body or b"", type=_Models).data
-    return None
-
-
-def _unlike_an_api(status: int) -> int:
-    """Of paths that list no models, one that is busy or down is the likeliest to be the API's."""
-    return 0 if status == 429 or status >= 500 else 1 if status == _WRONG_KEY else 2
+def _may_call_tools(completion: Completion) -> bool:
+    return not completion.warming and bool(offered_tools(completion.options))
 
 
 def int32(priority: int) -> int:
     """Priorities rise with time, so they wrap round. That reorders the requests of one moment in
     over a year, where a limit would make all later ones equal."""
     return (priority + 2**31) % 2**32 - 2**31
-
-
-def _locate(config: InstanceConfig) -> tuple[URL, tuple[str, ...]]:
-    """The server's base, and the paths below it where its API may be, the likeliest first."""
-    given = config.url.rstrip("/")
-    api = given.removesuffix("/chat/completions")
-    try:
-        url = URL(api.removesuffix("/v1"))
-    except ValueError:
-        url = URL()
-    if url.scheme not in ("http", "https") or not url.host:
-        raise ConfigError(f"{config.name}: url must be like http://HOST:PORT")
-    if url.raw_user or url.raw_password or url.query_string:
-        raise ConfigError(f"{config.name}: url takes no password or query; use api_key_env")
-    if api.endswith("/v1"):
-        return url, ("v1/",)
-    if api != given:
-        return url, ("",)
-    return url, ("", "v1/") if _API_VERSION.search(url.raw_path) else ("v1/",)

@@ -1,11 +1,12 @@
 """A keep-alive HTTP/1.1 client for one server. A general one cost more than the rest of a step.
 
-httptools does the parsing. There are no redirects, cookies, proxies or content encodings.
+httptools does the parsing. There are no redirects, cookies or proxies.
 """
 
 import asyncio
 import socket
 import ssl
+import zlib
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -18,6 +19,8 @@ from msgspec import Struct
 from yarl import URL
 
 from stoker import limits
+from stoker.engines.failures import BAD_REPLY, EngineError
+from stoker.protocol.outcomes import Retry
 
 CONNECT_TIMEOUT_S = 5.0
 STREAM_BYTES_MAX = 8 * limits.VALUE_BYTES_MAX
@@ -27,6 +30,7 @@ _TCP_PROBES = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 3, "TCP_USE
 """A server whose machine lost power says nothing, as one that is thinking does. With these the
 kernel tells them apart in about 11 s."""
 _WAIT_HEADERS = (b"retry-after", b"retry-after-ms", b"date")
+_GZIP_OR_ZLIB = 32 + zlib.MAX_WBITS
 
 Listener = Callable[[bytes], None]
 
@@ -50,7 +54,7 @@ class Response(Struct, gc=False):
 
 class Exchange(Struct, eq=False):
     """A request under way. Unless it is aborted, `done` gets the response or what went wrong:
-    an `OSError`, `ReplyTooLarge`, or what the listener raised."""
+    an `OSError`, `ReplyTooLarge`, `EngineError`, or what the listener raised."""
 
     done: Callable[[Response | Exception], None]
     listener: Listener | None
@@ -80,6 +84,8 @@ class _Connection(asyncio.Protocol):
         self._headers: dict[bytes, bytes] = {}
         self.on_body = self._pieces.append
         self._parser = httptools.HttpResponseParser(self)
+        self._encoding = b""
+        self._inflate: Callable[[bytes, int], bytes] | None = None
         self._status = self._received = 0
         self._events = self._framed = self._complete = self._keep_alive = False
 
@@ -87,6 +93,8 @@ class _Connection(asyncio.Protocol):
         self._exchange, exchange.connection, exchange.sent = exchange, self, True
         self._status = self._received = 0
         self._events = self._framed = self._complete = False
+        if self._encoding:
+            self._encoding, self._inflate = b"", None
         if self._headers:
             self._headers = {}
         self.transport.writelines(pieces)
@@ -148,6 +156,8 @@ class _Connection(asyncio.Protocol):
             self._events = value.lower().startswith(b"text/event-stream")
         elif name in (b"content-length", b"transfer-encoding"):
             self._framed = True
+        elif name == b"content-encoding" and value.lower() != b"identity":
+            self._encoding = value.lower()
         elif name in _WAIT_HEADERS and self._parser.get_status_code() != 200:
             self._headers = self._headers | {name: value}
 
@@ -159,11 +169,14 @@ class _Connection(asyncio.Protocol):
         self._complete = self._status >= 200
 
     def _feed(self, data: bytes, listener: Listener | None) -> Response | None:
+        known = len(self._pieces)
         self._parser.feed_data(data)
         self._received += len(data)
         if self._status:
             self._events = self._events and listener is not None and self._status == 200
         most = STREAM_BYTES_MAX if self._events else limits.VALUE_BYTES_MAX
+        if self._encoding and len(self._pieces) > known:
+            self._inflate_from(known, most)
         if self._received > most:
             raise ReplyTooLarge(most)
         if self._events and listener and self._pieces:
@@ -171,6 +184,22 @@ class _Connection(asyncio.Protocol):
             self._pieces.clear()
             listener(piece)
         return self._response() if self._complete else None
+
+    def _inflate_from(self, start: int, most: int) -> None:
+        """Some proxies compress although they were asked not to."""
+        name = self._encoding.decode(errors="replace")
+        if name not in ("gzip", "x-gzip", "deflate"):
+            if self._status != 200:  # which says enough
+                return
+            said = f"the reply has the Content-Encoding {name[:40]!r}: turn that compression off"
+            raise EngineError(BAD_REPLY, said, Retry.NEVER)
+        self._inflate = self._inflate or zlib.decompressobj(_GZIP_OR_ZLIB).decompress
+        packed = b"".join(self._pieces[start:])
+        try:
+            self._pieces[start:] = [self._inflate(packed, most + 1)]
+        except zlib.error as error:
+            raise EngineError(BAD_REPLY, f"unreadable {name}: {error}", Retry.COUNTED) from None
+        self._received += max(len(self._pieces[start]) - len(packed), 0)
 
     def _response(self) -> Response:
         body = None if self._events else b"".join(self._pieces)
@@ -208,7 +237,7 @@ class HttpClient:
         exchange.connecting = asyncio.create_task(self._connect(exchange, [head, *body]))
 
     async def request(self, path: bytes, body: Sequence[bytes] = ()) -> Response:
-        """Raises `OSError` or `ReplyTooLarge`."""
+        """Raises `OSError`, `ReplyTooLarge`, or `EngineError` for a body that it cannot inflate."""
         outcomes: asyncio.Queue[Response | Exception] = asyncio.Queue(1)
         exchange = Exchange(outcomes.put_nowait, None)
         self.send(exchange, path, body, asyncio.get_running_loop().time())

@@ -44,7 +44,4 @@ class LlamaCppEngine(OpenAIEngine):
         return Cache(props.total_slots * props.default_generation_settings.n_ctx, block_tokens=1)
 
     def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
-        fields: Fields = {"cache_prompt": True}
-        if stream:
-            fields["timings_per_token"] = True  # So each piece has the count of tokens so far.
-        return fields
+        return {"cache_prompt": True}

@@ -19,9 +19,17 @@ def wants_several(options: bytes) -> bool:
     return isinstance(count, int | float) and count > 1
 
 
-def stops_at(options: bytes, text: str) -> bool:
+def hides_reasoning(options: bytes) -> bool:
+    return _option(options, "include_reasoning") is False
+
+
+def stop_strings(options: bytes) -> list[str]:
     stop = _option(options, "stop")
-    return text in (stop if isinstance(stop, list) else [stop])
+    return [it for it in (stop if isinstance(stop, list) else [stop]) if it and isinstance(it, str)]
+
+
+def stops_at(options: bytes, text: str) -> bool:
+    return text in stop_strings(options)
 
 
 def offered_tools(options: bytes) -> dict[str, dict[str, Any]]:

@@ -35,6 +35,7 @@ class RankedEngine(VllmEngine):
 
     def __init__(self, config: InstanceConfig) -> None:
         super().__init__(config)
+        self._trusts_streams = True  # No proxy stands before a stand-in.
         self._outbox = Outbox(partial(self._call, "ranks"), LINGER_S)
 
     def order(self, orders: Sequence[Rank | Evict]) -> None:

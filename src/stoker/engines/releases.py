@@ -1,6 +1,10 @@
-"""Compares the versions that engines tell."""
+"""The engines that Stoker knows, and the versions that they tell."""
 
 import re
+
+VLLM, SGLANG, LLAMACPP = OWNERS = "vllm", "sglang", "llamacpp"
+"""What each engine says in `owned_by`, and the name of its adapter."""
+VLLM_SALTS_SINCE = (0, 9, 0)
 
 
 def at_least(version: str, release: tuple[int, int, int]) -> bool | None:

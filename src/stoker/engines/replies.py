@@ -22,6 +22,7 @@ from stoker.engines.endings import (
     check_ending,
     meaning_of,
 )
+from stoker.engines.evidence import Evidence
 from stoker.engines.failures import (
     BAD_REPLY,
     BAD_REQUEST,
@@ -95,6 +96,12 @@ class _Timings(Struct, gc=False):
     predicted_n: Any = None
 
 
+class _Extras(Struct, gc=False):
+    """SGLang's own fields."""
+
+    output_ids: list[list[int]] | None = None
+
+
 class _Body(Struct, gc=False):
     choices: list[_Choice] | None = None
     usage: _Usage | None = None
@@ -102,7 +109,7 @@ class _Body(Struct, gc=False):
     error: Any = None
     object: str | None = None
     system_fingerprint: Any = None
-    id: Any = None
+    sglext: _Extras | None = None
 
 
 _decode_body = msgspec.json.Decoder(_Body | None).decode
@@ -150,6 +157,8 @@ class Reply(Struct, eq=False):
     _completion: Completion
     _wary: bool = False
     """A stream that may hold tool calls is given up as soon as it looks like a vLLM's."""
+    evidence: Evidence | None = None
+    """What must show that its stream is whole. None: the operator vouches for that."""
     vllm: str | None = None
     """The release of the vLLM that made it, if it shows one. Empty: it does not say which."""
     begun: bool = False
@@ -160,7 +169,7 @@ class Reply(Struct, eq=False):
     last_token: int | None = None
     _stopped: bool = False
     """The server named the stop string or token that ended it."""
-    _tally: Tally = msgspec.field(default_factory=Tally)
+    tally: Tally = msgspec.field(default_factory=Tally)
     _rest: bytes = b""
     _done: bool = False
     _failing: bool = False
@@ -262,6 +271,8 @@ class Reply(Struct, eq=False):
             raise self._blame(from_status(None, encoded))
         if body.usage or body.timings:
             self._count(body)
+        if body.sglext and body.sglext.output_ids:
+            self.tally.output_ids = body.sglext.output_ids[0]
         choices = body.choices or []
         if len(choices) > 1 or (choices and choices[0].index):
             choices = self._own(choices)
@@ -271,12 +282,19 @@ class Reply(Struct, eq=False):
         for choice in choices:
             if choice.token_ids is not _ABSENT:
                 self._suspect_vllm(choice)
-            if choice.delta is not None and body.id and type(body.id) is str:
-                self._tally.note_id(body.id, bool(choice.delta.get("role")))
             said += self._read_choice(choice)
         if self._streamed and (said or (self._latest is not latest and _is_made(self._latest))):
-            self._tally.add(said or repr(self._latest), encoded, _count_so_far(body))
+            self._count_piece(said, _count_so_far(body))
         return said
+
+    def _count_piece(self, text: str, count: int) -> None:
+        """A stream that can never be proved is given up at once, mostly before any text."""
+        if evidence := self.evidence:
+            if not (count or self.tally.listed):
+                raise IrregularStream("a piece does not count its tokens")
+            if not (text or evidence.covers_parts):
+                raise IrregularStream("this engine accounts only for plain text")
+        self.tally.add(text or repr(self._latest), count)
 
     def _suspect_vllm(self, choice: _Choice) -> None:
         if not self._streamed:
@@ -300,7 +318,7 @@ class Reply(Struct, eq=False):
             raise self._blame(from_error(None, choice.error))
         if (tokens := choice.token_ids) and type(tokens) is list and type(tokens[-1]) is int:
             self.last_token = tokens[-1]
-            self._tally.listed += len(tokens)
+            self.tally.listed += len(tokens)
         fields = choice.message or choice.delta
         if self._streamed:
             fields, self._summary = choice.delta, choice.message or self._summary
@@ -367,7 +385,7 @@ class Reply(Struct, eq=False):
             raise EngineError(EMPTY_REPLY, "the engine answered with nothing", Retry.COUNTED)
         reason = check_ending(self._finish_reason)
         if self._streamed and not wants_several(self._completion.options):
-            self._tally.check(max(self._output_tokens, self._in_total()))
+            self.tally.end(max(self._output_tokens, self._in_total()))
         message: Fields = {"role": "assistant", "content": join_text(self._texts)}
         if self._pieces:
             message |= join_fields([*self._pieces, {"content": message["content"]}])

@@ -19,6 +19,7 @@ class _ServerInfo(Struct):
     version: str = ""
     max_total_num_tokens: int | None = None
     page_size: int | None = None
+    reasoning_parser: str | None = None
     enable_priority_scheduling: bool = False
     schedule_low_priority_values_first: bool = False
     enable_session_radix_cache: bool = False
@@ -43,7 +44,7 @@ class SGLangEngine(OpenAIEngine):
     """Uses only what the server says that it was started with."""
 
     takes_salt: bool | None = None
-    has_releases = counts_pieces = True
+    has_releases = True
 
     def __init__(self, config: InstanceConfig) -> None:
         super().__init__(config)
@@ -86,7 +87,7 @@ class SGLangEngine(OpenAIEngine):
             or _ServerInfo()
         )
         self._note_version(info.version, _SALTS_SINCE)
-        self._info = info
+        self._info, self._reasoning_parser = info, info.reasoning_parser or ""
 
     def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
         info = self._info

@@ -7,6 +7,7 @@ from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
 from stoker.engines.failures import ENGINE_DOWN, SERVER_ERROR, EngineError
 from stoker.engines.generic import HEALTH, Activity, Cache, OpenAIEngine, int32
+from stoker.engines.releases import VLLM_SALTS_SINCE
 
 _CACHE_INFO = "vllm:cache_config_info"
 _PROGRESS = (
@@ -18,12 +19,11 @@ _PROGRESS = (
 _REQUESTS = ("vllm:num_requests_running", "vllm:num_requests_waiting")
 _NO_PRIORITY = "priority scheduling"
 """Some versions reject a priority unless started with `--scheduling-policy priority`."""
-_SALTS_SINCE = (0, 9, 0)
 
 
 class VllmEngine(OpenAIEngine):
     takes_salt: bool | None = None
-    has_releases = counts_pieces = True
+    has_releases = True
     known_quirks = (*OpenAIEngine.known_quirks, _NO_PRIORITY)
     dead_statuses = (500, 503)
 
@@ -78,7 +78,7 @@ class VllmEngine(OpenAIEngine):
 
     async def _read_release(self) -> None:
         version = await self._read_vllm_version()
-        self._note_version(version, _SALTS_SINCE)
+        self._note_version(version, VLLM_SALTS_SINCE)
         self.endings.note_vllm(version)
 
     def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:

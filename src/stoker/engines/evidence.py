@@ -1,0 +1,146 @@
+"""How each engine shows that a stream is the whole reply. See journal/stream-evidence.md.
+
+A proxy can drop or repeat a piece and leave a well-formed stream. So a call is streamed only if its
+engine can account for every token, and the stream is committed only once it has.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from itertools import groupby
+from typing import ClassVar, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from stoker.engines.deltas import Fields
+from stoker.engines.endings import LENGTH
+from stoker.engines.failures import EngineError
+from stoker.engines.http import ReplyTooLarge
+from stoker.engines.options import hides_reasoning, offered_tools, stop_strings, wants_several
+from stoker.engines.releases import LLAMACPP, SGLANG, VLLM, at_least
+from stoker.engines.tallies import Tally
+from stoker.protocol.outcomes import Result
+
+TOKENIZER_TIMEOUT_S = 5.0
+_VLLM_LISTS_TOKENS_SINCE = (0, 10, 2)
+_VLLM_LISTS_ALL_SINCE = (0, 36, 0)
+"""Earlier releases leave out the tokens that their parsers of reasoning and tool calls take."""
+_SGLANG_LISTS_TOKENS_SINCE = (1, 0, 1)
+_THINK_TAG_PARSERS = ("deepseek-r1", "deepseek-v3", "glm45", "qwen3", "qwen3-thinking")
+"""SGLang's parsers that take nothing out of a reply but `<think>` and `</think>`."""
+
+Post = Callable[[str, object], Awaitable[bytes]]
+T = TypeVar("T")
+
+
+class _Message(Struct):
+    content: str | None = None
+    reasoning_content: str = ""
+
+
+class _Text(Struct):
+    text: str
+
+
+class _Token(Struct):
+    piece: str | list[int]
+    """Bytes, if it is only a part of a character."""
+
+
+class _Tokens(Struct):
+    tokens: list[_Token]
+
+
+class Evidence(Struct, frozen=True):
+    """What any engine's counts show of a reply of plain text. An older vLLM has no more."""
+
+    covers_parts: bool = False
+    """Whether it also covers pieces that are not the reply's text, such as reasoning."""
+
+    fields: ClassVar[Fields] = {}
+    """What a request must add to get it."""
+    stream_options: ClassVar[Fields] = {"continuous_usage_stats": True}
+    lists_tokens: ClassVar[bool] = True
+
+    def covers(self, options: bytes) -> bool:
+        """A parser of tool calls, or a stop string, holds back tokens that no piece then counts."""
+        return not (wants_several(options) or offered_tools(options) or stop_strings(options))
+
+    def is_plain(self, tally: Tally) -> bool:
+        """Whether the stream proves itself, so that `proves` need not be awaited."""
+        return 0 < tally.listed == tally.total
+
+    async def proves(self, tally: Tally, result: Result, options: bytes, post: Post) -> bool:
+        return not tally.leaps and tally.reaches_end(result.finish_reason != LENGTH)
+
+
+class _Vllm(Evidence, frozen=True):
+    """Each piece lists its tokens."""
+
+    def covers(self, options: bytes) -> bool:
+        return not (wants_several(options) or hides_reasoning(options))
+
+    async def proves(self, tally: Tally, result: Result, options: bytes, post: Post) -> bool:
+        return super().covers(options) and await super().proves(tally, result, options, post)
+
+
+class _SGLang(Evidence, frozen=True):
+    """It lists the reply's tokens at the end, and says what text they make."""
+
+    fields: ClassVar[Fields] = {"return_output_ids_in_sglext": True}
+    lists_tokens: ClassVar[bool] = False
+
+    def covers(self, options: bytes) -> bool:
+        return not (wants_several(options) or offered_tools(options))
+
+    async def proves(self, tally: Tally, result: Result, options: bytes, post: Post) -> bool:
+        tokens = {"tokens": tally.output_ids}
+        if not (tally.output_ids and (made := await _ask(post, "detokenize", tokens, _Text))):
+            return super().covers(options) and await super().proves(tally, result, options, post)
+        text = made.text
+        for stop in stop_strings(options):
+            text = text.partition(stop)[0]
+        try:
+            message = msgspec.json.decode(result.value, type=_Message)
+        except msgspec.ValidationError:
+            return False
+        untagged = text.replace("<think>", "", 1).replace("</think>", "", 1)
+        said = message.reasoning_content + (message.content or "")
+        return said == text or (self.covers_parts and said == untagged)
+
+
+class _LlamaCpp(Evidence, frozen=True):
+    """It sends each token with its number, but joins those that each hold part of a character."""
+
+    fields: ClassVar[Fields] = {"timings_per_token": True}
+    stream_options: ClassVar[Fields] = {}
+    lists_tokens: ClassVar[bool] = False
+
+    async def proves(self, tally: Tally, result: Result, options: bytes, post: Post) -> bool:
+        if not tally.reaches_end(result.finish_reason != LENGTH):
+            return False
+        if not (leaps := list(dict.fromkeys(tally.leaps))):
+            return True
+        asked = {"content": "\n".join(said for said, _ in leaps), "with_pieces": True}
+        split = await _ask(post, "tokenize", asked, _Tokens) or _Tokens([])
+        runs = groupby(isinstance(token.piece, list) for token in split.tokens)
+        return [len([*run]) for partial, run in runs if partial] == [added for _, added in leaps]
+
+
+def evidence_of(engine: str, version: str, reasoning_parser: str) -> Evidence | None:
+    """None: it has none. One that hides its release is asked, and its stream shows what it has."""
+    if engine == VLLM and at_least(version, _VLLM_LISTS_ALL_SINCE):
+        return _Vllm(covers_parts=True)
+    if engine == VLLM and at_least(version, _VLLM_LISTS_TOKENS_SINCE) is not False:
+        return Evidence()
+    if engine == SGLANG and at_least(version, _SGLANG_LISTS_TOKENS_SINCE) is not False:
+        return _SGLang(covers_parts=reasoning_parser in _THINK_TAG_PARSERS)
+    return _LlamaCpp() if engine == LLAMACPP else None
+
+
+async def _ask(post: Post, path: str, body: object, kind: type[T]) -> T | None:
+    try:
+        async with asyncio.timeout(TOKENIZER_TIMEOUT_S):
+            return msgspec.json.decode(await post(path, body), type=kind)
+    except (EngineError, ReplyTooLarge, OSError, msgspec.DecodeError):
+        return None
