@@ -1,12 +1,18 @@
 """A benchmark that is killed leaves nothing running."""
 
 import asyncio
+import signal
 import subprocess
 import sys
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
+from click.testing import CliRunner
+
+from stoker.bench.kit import Kit
+from stoker.cli.bench import bench
+from tests.bench.tiny import write_tiny
 
 SMOKE = Path(__file__).parents[2] / "scenarios/smoke.toml"
 LATE_FAULT = '\n[[faults]]\nat_s = 500\ndo = "kill"\ntarget = "host"\ncount = 1\nfor_s = 1\n'
@@ -16,6 +22,25 @@ def alive(process):
     with suppress(psutil.NoSuchProcess):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
     return False
+
+
+def test_a_sigterm_that_lands_inside_an_agent_stops_a_simulation(tmp_path, monkeypatch):
+    deliveries = []
+
+    def record_delivery(*row):
+        deliveries.append(row)
+        if len(deliveries) == 10:
+            signal.raise_signal(signal.SIGTERM)
+
+    monkeypatch.setattr(Kit, "record_delivery", record_delivery)
+    handlers = {number: signal.getsignal(number) for number in (signal.SIGINT, signal.SIGTERM)}
+    try:
+        ran = CliRunner().invoke(bench, [write_tiny(tmp_path), "--sim", f"--out={tmp_path}/out"])
+    finally:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
+    assert ran.exit_code == 1 and "Aborted!" in ran.output
+    assert len(deliveries) < 20 and not list((tmp_path / "out").iterdir())
 
 
 async def test_load_generators_die_with_their_harness(etcd, tmp_path, until):

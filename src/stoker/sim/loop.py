@@ -3,9 +3,12 @@
 from __future__ import annotations
 
 import asyncio
+import signal
 import sys
+import threading
 from collections import deque
-from collections.abc import AsyncGenerator, Callable, Coroutine
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterator
+from contextlib import contextmanager
 from contextvars import Context, ContextVar, copy_context
 from functools import partial
 from heapq import heapify, heappop, heappush
@@ -189,12 +192,34 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         task: asyncio.Task[T] = self.create_task(main)
         task.add_done_callback(self._on_main_done)
         try:
-            self._spin()
+            with self._stopping_on_sigint():
+                self._spin()
             return task.result()
         finally:
             self._unwind()
             asyncio._set_running_loop(outer)
             sys.set_asyncgen_hooks(*hooks)
+
+    @contextmanager
+    def _stopping_on_sigint(self) -> Iterator[None]:
+        """Ctrl-C is raised between callbacks. Inside one, it would pass for a failure of whichever
+        agent or tool was running. As under `asyncio.run`, a second is raised at once."""
+
+        def stop(*_: object) -> None:
+            signal.signal(signal.SIGINT, usual)
+            self.fail(KeyboardInterrupt())
+
+        usual, in_main = (
+            signal.default_int_handler,
+            threading.current_thread() is threading.main_thread(),
+        )
+        if in_main and signal.getsignal(signal.SIGINT) is usual:
+            signal.signal(signal.SIGINT, stop)
+        try:
+            yield
+        finally:
+            if signal.getsignal(signal.SIGINT) is stop:
+                signal.signal(signal.SIGINT, usual)
 
     def _on_main_done(self, _: object) -> None:
         self._running = False
