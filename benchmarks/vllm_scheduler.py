@@ -54,6 +54,7 @@ LONG = Case(replace(SPEC, cache_tokens=1 << 19), (2, 6, 10, 16, 32), (10_000, 80
 TIGHT = Case(
     replace(SPEC, cache_tokens=1 << 17, block_tokens=64), (8, 24, 32, 64), (500, 2000), 400
 )
+COSTS = {"intake_ms": 2.2, "intake_ms_per_k": 0.19, "frontend_ms": 4.6, "frontend_ms_per_k": 0.6}
 CASES = {
     "short": SHORT,
     "short-host": SHORT._replace(
@@ -65,6 +66,14 @@ CASES = {
     ),
     "tight": TIGHT,
     "tight-priority": TIGHT._replace(seats=(32, 64), priorities=3),
+    "costs": LONG._replace(spec=replace(LONG.spec, **COSTS), seats=(2, 10, 32)),
+    "chunks": LONG._replace(spec=replace(LONG.spec, chunk_tokens=1024, **COSTS), seats=(2, 10, 32)),
+    "chunks-host": LONG._replace(
+        spec=replace(LONG.spec, chunk_tokens=1024, host_cache_tokens=1 << 20, **COSTS), seats=(16,)
+    ),
+    "chunks-tight": TIGHT._replace(
+        spec=replace(TIGHT.spec, chunk_tokens=512, **COSTS), seats=(32,)
+    ),
 }
 
 
@@ -143,10 +152,18 @@ class Vllm:
     def __init__(self, spec, prompts_only):
         self.spec, self.scheduler = spec, make_scheduler(spec, prompts_only)
         self.asks, self.decoding, self.loads, self.numbers = {}, set(), deque(), count()
-        self.step, self.wake_s = None, inf
+        self.step, self.due_s, self.arriving, self.new = None, inf, [], set()
         self.prefilled = self.loaded = self.preemptions = 0
 
+    @property
+    def wake_s(self):
+        return min(self.due_s, self.arriving[0][0] if self.arriving else inf)
+
     def submit(self, seat, ask, now):
+        delay_ms = self.spec.delay_ms(sum(length for _, length in ask.runs[:-1]))
+        heapq.heappush(self.arriving, (now + delay_ms / 1000, seat, ask))
+
+    def enqueue(self, now, seat, ask):
         from vllm.sampling_params import SamplingParams
         from vllm.utils.hashing import sha256
         from vllm.v1.core.kv_cache_utils import get_request_block_hasher
@@ -163,12 +180,16 @@ class Vllm:
         )
         self.asks[request.request_id] = seat, ask.runs[-1][0], request
         self.scheduler.add_request(request)
+        self.new.add(request.request_id)
         if self.step is None:
-            self.wake_s = now
+            self.due_s = now
 
     def advance(self, now):
+        if now < self.due_s:
+            self.enqueue(*heapq.heappop(self.arriving))
+            return []
         ended = self.end_step(self.step, now) if self.step else []
-        self.step, self.wake_s = None, inf
+        self.step, self.due_s = None, inf
         # An engine with nothing to compute goes on polling, with steps that take no time.
         for _ in range(4):
             if not self.scheduler.has_requests():
@@ -176,10 +197,10 @@ class Vllm:
             step = self.scheduler.schedule()
             step_s = self.begin_step(step, now)
             if step.total_num_scheduled_tokens:
-                self.step, self.wake_s = step, now + step_s
+                self.step, self.due_s = step, now + step_s
                 return ended
             self.end_step(step, now)
-        self.wake_s = self.loads[0][0] if self.loads else inf
+        self.due_s = self.loads[0][0] if self.loads else inf
         return ended
 
     def begin_step(self, step, now):
@@ -188,6 +209,9 @@ class Vllm:
         self.decoding -= step.preempted_req_ids
         for name, tokens in step.num_scheduled_tokens.items():
             end = self.asks[name][2].num_computed_tokens
+            if name in self.new:
+                self.new.remove(name)
+                ms += spec.taking_in_ms(self.asks[name][2].num_prompt_tokens)
             if name in self.decoding:
                 ms += spec.decode_ms(1, end)
             else:
@@ -270,6 +294,7 @@ def make_scheduler(spec, prompts_only):
                 is_encoder_decoder=False,
                 max_num_seqs=spec.slots,
                 max_num_batched_tokens=spec.step_tokens,
+                long_prefill_token_threshold=spec.chunk_tokens,
                 policy="priority",
                 async_scheduling=False,
             ),

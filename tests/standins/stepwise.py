@@ -23,7 +23,13 @@ class Stepwise:
         self.stepped_s = self.loaded_s = inf
 
     def play(self, jobs):
-        calls = [(job.arrives_s, 0, job.order[1], job) for job in jobs]
+        for job in jobs:
+            job.service_s = (
+                self.spec.frontend_ms + self.spec.frontend_ms_per_k * job.prompt / 1000
+            ) / 1000
+            job.order = job.order[0], (job.arrives_s + job.service_s, job.order[1])
+        jobs = [job for job in jobs if job.arrives_s + job.service_s <= job.leaves_s]
+        calls = [(job.arrives_s + job.service_s, 0, job.order[1], job) for job in jobs]
         calls += [(job.leaves_s, 1, job.order[1], job) for job in jobs if job.leaves_s < inf]
         for at, leaves, _, job in [*sorted(calls), (inf, 0, 0, None)]:
             while (now := min(self.stepped_s, self.loaded_s)) <= at and now < inf:
@@ -39,6 +45,8 @@ class Stepwise:
         if self.stepped_s < inf:
             return
         waited = len(self.waiting)
+        alone = len(self.waiting + self.loading + self.running) == 1
+        self.chunk = inf if alone else self.spec.chunk_tokens or inf
         for job in sorted(self.running, key=lambda job: not job.decoding):
             if job in self.running and self.budget():
                 if job.decoding and job.computed % self.size == 0:
@@ -51,6 +59,7 @@ class Stepwise:
             while self.waiting and self.budget() and self.start(now):
                 pass
         if self.step:
+            self.new = [job for job in self.step if not job.prefilled]
             self.step_s = self.spec.step_ms / 1000 + sum(map(self.cost_s, self.step))
             self.stepped_s = now + self.step_s
         for job, tokens in self.step.items():
@@ -68,6 +77,8 @@ class Stepwise:
             middle = tokens.start + len(tokens) / 2
             per_k = spec.prefill_ms_per_k + spec.prefill_ms_per_k_per_k * middle / 1000
             ms = len(tokens) / 1000 * per_k
+        if job in self.new:
+            ms += spec.intake_ms + spec.intake_ms_per_k * job.prompt / 1000
         return ms / 1000
 
     def start(self, now):
@@ -98,7 +109,7 @@ class Stepwise:
         return True
 
     def take(self, job, now):
-        end = min(job.length, job.computed + self.budget())
+        end = min(job.length, job.computed + min(self.budget(), self.chunk))
         if self.grow(job, end, now):
             self.step[job] = range(job.computed, end)
 

@@ -67,6 +67,35 @@ def test_a_step_takes_what_the_formula_says():
     assert costs.work_ms(10_000, 10_000, 3) == approx(1000 * alone.busy_s)
 
 
+REQUEST_COSTS = {"intake_ms": 100, "intake_ms_per_k": 10_000, "frontend_ms": 200}
+REQUEST_COSTS |= {"frontend_ms_per_k": 30_000, "frontend_ids_ms_per_k": 1000}
+
+
+def test_a_cached_request_still_pays_for_the_front_end_and_its_intake():
+    model = BatchedServer(costs := spec(**REQUEST_COSTS))
+    cold, warm = (serve(model, request("ab"), at=at) for at in (0, 10))
+    assert warm.cached_tokens == 8
+    assert cold.ended_s == approx(warm.ended_s - 10) == approx(0.47 + 0.19 + 1)
+    assert warm.service_s == approx(warm.ended_s - warm.started_s) == approx(costs.alone_s(9, 1, 1))
+    assert warm.busy_s == approx(0.19) == approx(costs.work_ms(9, 1, 1) / 1000)
+    ids = request("ab")
+    ids.as_ids = True
+    assert serve(model, ids, at=20).service_s == approx(0.209 + 0.19 + 1)
+
+
+def test_others_wait_for_an_intake_but_not_for_the_front_end():
+    alone = serve(BatchedServer(spec(**REQUEST_COSTS)), request("a", "b"))
+    beside, _ = serve(BatchedServer(spec(**REQUEST_COSTS)), request("a", "b"), request("cd"))
+    assert beside.ended_s - alone.ended_s == approx(0.19)
+    assert beside.prefills_s - alone.prefills_s == approx(0.19)
+
+
+def test_a_prefill_is_held_to_a_chunk_only_in_steps_that_it_shares():
+    assert serve(BatchedServer(spec(chunk_tokens=4)), request("abcd")).service_s == 1
+    _, long = serve(BatchedServer(spec(chunk_tokens=4)), request("x", "yz"), request("abcd"))
+    assert long.service_s == 5
+
+
 def test_a_slow_server_takes_longer_over_steps_and_loads():
     def ends_s(factor):
         model = BatchedServer(spec(3, 9, host_load_tokens_per_s=1, time_factor=factor))
@@ -195,7 +224,7 @@ def drawn_jobs(rng, blocks, count):
     return jobs
 
 
-@settings(max_examples=400, derandomize=True, deadline=None)
+@settings(max_examples=600, derandomize=True, deadline=None)
 @given(
     st.integers(0, 1 << 32),
     st.integers(2, 12),
@@ -209,6 +238,9 @@ def test_runs_of_steps_agree_with_single_steps(seed, blocks, host_blocks, slots,
     costs |= {key: rng.uniform(0, 1e5) for key in ("decode_ms_per_k_context", "prefill_ms_per_k")}
     costs |= {"prefill_ms_per_k_per_k": rng.uniform(0, 1e6)}
     costs |= {"host_load_tokens_per_s": rng.uniform(1, 20)}
+    for key in ("intake_ms", "frontend_ms"):
+        costs |= rng.choice([{}, {key: rng.uniform(0, 1000), f"{key}_per_k": rng.uniform(0, 1e5)}])
+    costs |= {"chunk_tokens": rng.choice([0, rng.randint(1, 12)])}
     chosen = spec(blocks, host_blocks, slots=slots, step_tokens=step_tokens, **costs)
     jobs, model = drawn_jobs(rng, blocks, 25), BatchedServer(chosen)
     Stepwise(chosen).play(jobs)

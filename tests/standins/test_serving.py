@@ -231,6 +231,45 @@ async def test_a_batched_server_looks_like_stock_vllm():
         assert 'cpu_kv_cache_size_tokens="3200"' in await (await http.get("/metrics")).text()
 
 
+async def test_a_requests_service_has_its_delay_and_its_intake(face):
+    spec = replace(BATCHED, frontend_ms=30, frontend_ms_per_k=200, intake_ms=20, time_factor=1)
+    async with opened(face, spec) as engine:
+        began = time.time()
+        result, right = await Chat(engine, "a").ask(text(1, 64), tokens=2)
+        took_s, record = time.time() - began, engine.records[-1]
+    alone_s = spec.alone_s(result.timing.prompt_tokens, result.timing.prompt_tokens, 2)
+    assert right and took_s >= alone_s > 0.07
+    assert record.at - record.started_at - record.paused_s == pytest.approx(alone_s, abs=1e-4)
+
+
+async def test_token_ids_warm_a_chat_at_their_own_price():
+    spec = replace(BATCHED, frontend_ms_per_k=1000, frontend_ids_ms_per_k=100, time_factor=1)
+    content = "é" + text(1, 64)
+    async with opened("http", spec) as engine, aiohttp.ClientSession(engine.url) as http:
+        began = time.time()
+        tokenized = await http.post("/tokenize", json={"messages": [{"content": content}]})
+        assert time.time() - began > 0.06
+        sliced = {"prompt": (await tokenized.json())["tokens"][:49], "max_tokens": 1}
+        reply = await (await http.post("/v1/completions", json=sliced)).json()
+        assert reply["usage"]["prompt_tokens"] == 49 and len(reply["choices"][0]["text"]) == 4
+        record, as_text_s = engine.records[-1], spec.alone_s(49, 49, 1)
+        assert record.at - record.arrived_at == pytest.approx(as_text_s - 0.049 * 0.9, abs=1e-4)
+        result, right = await Chat(engine, "a").ask(content)
+        assert right and result.timing.cached_tokens == 48
+        assert (await http.post("/v1/completions", json={"prompt": [-1]})).status == 400
+
+
+async def test_a_stream_names_each_of_its_tokens_if_asked():
+    asked = {"messages": [{"content": instruction(33)}], "stream": True, "return_token_ids": True}
+    async with opened("http", BATCHED) as engine, aiohttp.ClientSession(engine.url) as http:
+        body = await (await http.post("/v1/chat/completions", json=asked)).read()
+        chunks = [msgspec.json.decode(each)["choices"][0] for each in re.findall(rb"{.*}", body)]
+        reply = "".join(chunk["delta"].get("content", "") for chunk in chunks)
+        whole = await (await http.post("/tokenize", json={"prompt": reply})).json()
+    assert [token for chunk in chunks for token in chunk.get("token_ids", ())] == whole["tokens"]
+    assert whole["count"] == 33
+
+
 async def test_replies_are_computed_through_the_host_tier(face):
     async with opened(face, replace(BATCHED, host_cache_tokens=16_000)) as engine:
         chat = Chat(engine, "a")

@@ -2,7 +2,8 @@
 
 Each step gives one token to every request that decodes, the rest of its budget to prefills that
 have begun, and what is then left to waiting requests. The step that ends a prefill gives the
-reply's first token, and the reply's last token is never fed back.
+reply's first token, and the reply's last token is never fed back. A request joins the queue after
+the front end's delay, and its intake lengthens the first step that computes for it.
 
 While nothing else happens, each decode step takes longer than the last by the same amount. So a
 whole run of them is one event, which lasts until some request needs a block, ends or arrives. No
@@ -25,6 +26,8 @@ class BatchedServer(Server):
         self._ms_s = spec.time_factor / 1000
         """What a millisecond of the spec takes here."""
         self._pool = shared if isinstance(shared, Pool) else None
+        self._arriving: list[tuple[float, tuple[float, int], Request]] = []
+        """A heap of the requests in the front end, by when they join the queue."""
         self._loading: deque[Request] = deque()
         """The first is being loaded from the host tier, and the others wait their turn."""
         self._loaded_s = inf
@@ -33,6 +36,10 @@ class BatchedServer(Server):
         """The tokens that this step prefills."""
         self._budget = 0
         """The tokens left in the step that is being put together."""
+        self._chunk_tokens = 0
+        """The most that one prefill may take of them."""
+        self._step_prefills_s = self._prefills_s = 0.0
+        """What prefills and intakes add to this step, and have added to those that ended."""
         self._decoding: list[tuple[int, bool, int, Request]] = []
         """A heap: the count of steps at which each ends or needs another block, whether it is the
         latter, and the order in which they began."""
@@ -73,9 +80,26 @@ class BatchedServer(Server):
         while (at := self.wake_s) is not None and at <= now:
             if at == self._loaded_s:
                 self._end_load(at)
-            else:
+            elif at == self._ends_s:
                 self._end_run(at)
+            else:
+                self._enqueue(heapq.heappop(self._arriving)[2])
             self._schedule(at)
+
+    def abort(self, request: Request, now: float) -> None:
+        self.advance(now)
+        self._arriving = sorted(due for due in self._arriving if due[2] is not request)
+        super().abort(request, now)
+
+    def _receive(self, request: Request, now: float) -> None:
+        request.service_s = self.spec.delay_ms(request.prompt_tokens, request.as_ids) * self._ms_s
+        if request.service_s:
+            self._arrivals += 1
+            request.order = request.priority, self._arrivals
+            heapq.heappush(self._arriving, (now + request.service_s, request.order, request))
+            self._set_wake()
+        else:
+            super()._receive(request, now)
 
     def _schedule(self, now: float) -> None:
         """Begin the next step, or have the steps that are under way end with this one."""
@@ -83,7 +107,12 @@ class BatchedServer(Server):
             self._begin_run(now)
         elif self._run_steps > 1:
             self._cut_run(now)
+        self._set_wake()
+
+    def _set_wake(self) -> None:
         wake_s = self._ends_s if self._ends_s < self._loaded_s else self._loaded_s
+        if self._arriving and self._arriving[0][0] < wake_s:
+            wake_s = self._arriving[0][0]
         self.wake_s = wake_s if wake_s < inf else None
 
     # Runs of steps
@@ -94,7 +123,8 @@ class BatchedServer(Server):
             self._next_block(now)
         first_ms = spec.step_ms
         if self._prefilling or self._queue:
-            first_ms += self._fill_step(now, preemptions)
+            prefills_ms = self._fill_step(now, preemptions)
+            first_ms, self._step_prefills_s = first_ms + prefills_ms, prefills_ms * self._ms_s
         decoders = len(decoding)
         if not decoders and not self._chunks:
             return
@@ -136,7 +166,9 @@ class BatchedServer(Server):
         self._decoded_tokens += self._run_steps * len(decoding)
         self._run_steps, self._ends_s = 0, inf
         if self._chunks:
+            self._prefills_s += self._step_prefills_s
             for request, chunk in self._chunks.items():
+                request.prefills_s += self._step_prefills_s
                 fresh = (
                     range(request.reached, chunk.stop) if request.reached > chunk.start else chunk
                 )
@@ -157,6 +189,8 @@ class BatchedServer(Server):
         """Give prefills the tokens that decoders leave. Returns the milliseconds that they add."""
         queue, added_ms = self._queue, 0.0
         self._budget = self.spec.step_tokens - len(self._decoding)
+        shared = self.spec.chunk_tokens and self.running + self.waiting > 1
+        self._chunk_tokens = self.spec.chunk_tokens if shared else self._budget
         if self._prefilling:
             for request in self._prefilling.copy():
                 if self._budget and request in self._prefilling:
@@ -201,8 +235,7 @@ class BatchedServer(Server):
             size = self.spec.block_tokens
             reusable = min((end - 1) // size, len(request.names))
             start = len(self._pool.read(request.names, start // size, reusable)) * size or start
-        if end > start + self._budget:
-            end = start + self._budget
+        end = min(end, start + self._budget, start + self._chunk_tokens)
         if self._grow(request, end, now):
             self._chunks[request] = range(start, end)
             self._budget -= end - start
@@ -211,6 +244,8 @@ class BatchedServer(Server):
         """As in vLLM, the chunk's blocks can serve another request in the very same step."""
         chunk = self._chunks[request]
         added_ms = self.spec.prefill_ms(chunk.start, chunk.stop)
+        if not request.prefilled_tokens:
+            added_ms += self.spec.taking_in_ms(request.prompt_tokens)
         request.computed = chunk.stop
         request.prefilled_tokens += len(chunk)
         request.busy_s += added_ms * self._ms_s
@@ -224,6 +259,7 @@ class BatchedServer(Server):
         self._decoded_tokens += 1
         self._decodes += 1
         request.offset, request.decoding_s = request.computed - self._steps, now
+        request.prefills_s -= self._prefills_s
         self._offsets += request.offset
         heapq.heappush(self._decoding, self._due(request, self._decodes))
         if request.phase is PREFILLING:
@@ -248,6 +284,7 @@ class BatchedServer(Server):
         began, request.computed = request.computed, self._steps + request.offset
         request.length = request.computed + 1
         request.service_s += now - request.decoding_s
+        request.prefills_s += self._prefills_s
         request.busy_s += self.spec.decoding_ms(began, request.computed) * self._ms_s
 
     # Blocks

@@ -35,10 +35,11 @@ class Request:
     """`names` are the chained hashes of the whole blocks of the prompt and then the reply."""
 
     __slots__ = (
-        "arrived_s", "busy_s", "cached_tokens", "computed", "context", "decoding_s", "ended_s",
-        "hit_blocks", "length", "loaded_tokens", "loading_tokens", "names", "offset", "order",
-        "phase", "preemptions", "prefilled_tokens", "priority", "prompt_tokens", "reached",
-        "reply_tokens", "reserved", "service_s", "started_s", "states", "tip", "total_tokens",
+        "arrived_s", "as_ids", "busy_s", "cached_tokens", "computed", "context", "decoding_s",
+        "ended_s", "hit_blocks", "length", "loaded_tokens", "loading_tokens", "names", "offset",
+        "order", "phase", "preemptions", "prefilled_tokens", "prefills_s", "priority",
+        "prompt_tokens", "reached", "reply_tokens", "reserved", "service_s", "started_s", "states",
+        "tag", "tip", "total_tokens",
     )  # fmt: skip
 
     order: tuple[float, int]
@@ -64,11 +65,17 @@ class Request:
         self.total_tokens = prompt_tokens + reply_tokens
         self.priority = priority
         self.context = context
+        self.tag = ""
+        """Names it in the server's records."""
+        self.as_ids = False
+        """Its prompt came as token ids, and not as text."""
         self.phase = WAITING
         self.reserved = 0
         """The blocks that it holds after `tip`."""
         self.arrived_s = self.started_s = self.decoding_s = self.ended_s = 0.0
         self.service_s = self.busy_s = 0.0
+        self.prefills_s = 0.0
+        """What all prefills and intakes, its own too, added to its batched steps."""
         self.cached_tokens = self.prefilled_tokens = self.loaded_tokens = self.preemptions = 0
 
         # Only a batched server uses the rest. They count tokens.
@@ -137,10 +144,8 @@ class Server(ABC):
         assert self.fits(request)
         if self.wake_s is not None and self.wake_s <= now:
             self.advance(now)
-        self._arrivals += 1
-        request.arrived_s, request.order = now, (request.priority, self._arrivals)
-        heapq.heappush(self._queue, (request.order, request))
-        self._schedule(now)
+        request.arrived_s = now
+        self._receive(request, now)
 
     def abort(self, request: Request, now: float) -> None:
         self.advance(now)
@@ -177,6 +182,15 @@ class Server(ABC):
     def _stop(self, request: Request, now: float) -> None:
         """Take its slot and its blocks."""
 
+    def _receive(self, request: Request, now: float) -> None:
+        self._enqueue(request)
+        self._schedule(now)
+
+    def _enqueue(self, request: Request) -> None:
+        self._arrivals += 1
+        request.order = request.priority, self._arrivals
+        heapq.heappush(self._queue, (request.order, request))
+
     def _admit(self, request: Request, hit: Node, reusable: int, now: float) -> int:
         """Take it from the head of the queue, with the blocks up to `hit`. Returns how many more of
         its first `reusable` blocks the tier has."""
@@ -185,7 +199,9 @@ class Server(ABC):
         if self.tier and (found := self.tier.read(request.names, blocks, reusable)):
             states, blocks = found, len(found)
         if request.phase is WAITING:
-            request.hit_blocks, request.started_s = hit.end, now
+            # The front end's delay is service, so it is dated to just before the rest of that.
+            request.started_s = max(request.arrived_s, now - request.service_s)
+            request.hit_blocks = hit.end
             request.cached_tokens = blocks * self.spec.block_tokens
             request.states = request.compute(states, blocks)
             self._enter(request, PREFILLING)

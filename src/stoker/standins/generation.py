@@ -105,7 +105,7 @@ class Prompt:
 
 
 class Generation(Request):
-    __slots__ = ("_bytes_per_token", "_prompt", "_sample", "finish_reason", "reply", "tag")
+    __slots__ = ("_bytes_per_token", "_prompt", "_sample", "finish_reason", "reply")
 
     def __init__(
         self,
@@ -117,16 +117,16 @@ class Generation(Request):
         context: str | None,
     ) -> None:
         told = find_instruction(last_message) or _UNTOLD
-        wanted, self.tag = told.reply_tokens, told.tag
+        wanted, tag = told.reply_tokens, told.tag
         self._sample = sample_json(options.response_format) if options.response_format else None
         if self._sample is not None:
             wanted = spec.tokens_in(len(self._sample))
         most = options.max_completion_tokens or options.max_tokens
         self.finish_reason = "stop"
         if most is not None and 0 < most < wanted:
-            wanted, self.tag, self.finish_reason = most, "", "length"
+            wanted, tag, self.finish_reason = most, "", "length"
         Request.__init__(self, prompt.names, spec.tokens_in(prompt.size), wanted, priority, context)
-        self.reply = ""
+        self.reply, self.tag = "", tag
         self._prompt = prompt
         self._bytes_per_token = spec.bytes_per_token
 

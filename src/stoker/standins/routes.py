@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import struct
 import time
 from collections.abc import Callable
 from contextlib import aclosing
@@ -21,6 +22,7 @@ log = logging.getLogger(__name__)
 MODEL = "standin"
 VLLM_VERSION = "0.36.0"
 """The release whose scheduler a batched server follows."""
+_ID_BYTES = 4
 
 Ranks = dict[str, float | None]
 """A rank for each context. `null` releases it."""
@@ -30,8 +32,7 @@ class _StreamOptions(Struct, gc=False):
     include_usage: bool | None = None
 
 
-class _ChatRequest(Options, gc=False, kw_only=True):
-    messages: Annotated[list[Message], Meta(min_length=1)]
+class _Request(Options, gc=False, kw_only=True):
     model: str = MODEL
     stream: bool | None = None
     stream_options: _StreamOptions | None = None
@@ -39,6 +40,15 @@ class _ChatRequest(Options, gc=False, kw_only=True):
     cache_salt: str | None = None
     context: str | None = None
     ranks: Ranks | None = None
+    return_token_ids: bool | None = None
+
+
+class _ChatRequest(_Request, gc=False, kw_only=True):
+    messages: Annotated[list[Message], Meta(min_length=1)]
+
+
+class _TextRequest(_Request, gc=False, kw_only=True):
+    prompt: str | list[Annotated[int, Meta(ge=0, lt=1 << 8 * _ID_BYTES)]]
 
 
 class _TokenizeRequest(Struct, gc=False):
@@ -47,12 +57,23 @@ class _TokenizeRequest(Struct, gc=False):
 
 
 _decode_chat = msgspec.json.Decoder(_ChatRequest).decode
+_decode_text = msgspec.json.Decoder(_TextRequest).decode
 _encode = msgspec.json.encode
 
 
 def _refuse(client: Connection, message: str) -> None:
     error = {"message": message, "type": "BadRequestError", "code": 400}
     client.reply(_encode({"error": error}), 400)
+
+
+def _token_ids(text: bytes, bytes_per_token: int) -> list[int]:
+    """A token's id is its last four bytes, read as a number."""
+    starts = range(0, len(text), bytes_per_token)
+    return [int.from_bytes(text[at : at + bytes_per_token][-_ID_BYTES:]) for at in starts]
+
+
+def _text_of(ids: list[int]) -> bytes:
+    return struct.pack(f">{len(ids)}I", *ids).replace(b"\0", b"")
 
 
 def _usage(generation: Generation) -> dict[str, Any]:
@@ -64,9 +85,18 @@ def _usage(generation: Generation) -> dict[str, Any]:
     }
 
 
-def _answer(client: Connection, generation: Generation, head: dict[str, Any]) -> None:
+def _choice(asked: _Request, message: dict[str, str], finish_reason: str | None) -> dict[str, Any]:
+    choice = {"index": 0, "finish_reason": finish_reason}
+    if isinstance(asked, _TextRequest):
+        return {**choice, "text": message.get("content", "")}
+    return {**choice, "delta" if asked.stream else "message": message}
+
+
+def _answer(
+    client: Connection, asked: _Request, generation: Generation, head: dict[str, Any]
+) -> None:
     message = {"role": "assistant", "content": generation.reply}
-    choice = {"index": 0, "message": message, "finish_reason": generation.finish_reason}
+    choice = _choice(asked, message, generation.finish_reason)
     client.reply(_encode({**head, "choices": [choice], "usage": _usage(generation)}))
 
 
@@ -76,6 +106,7 @@ class Routes:
         self._requests = 0
         self._handlers: dict[bytes, Callable[[Connection, bytes], None]] = {
             b"POST /v1/chat/completions": self._chat,
+            b"POST /v1/completions": self._complete,
             b"GET /v1/models": self._models,
             b"GET /health": self._health,
             b"GET /metrics": self._metrics,
@@ -99,44 +130,71 @@ class Routes:
             client.reply(b"500: Internal Server Error", 500, TEXT)
 
     def _chat(self, client: Connection, body: bytes) -> None:
-        runner, chat = self._runner, _decode_chat(body)
-        self._apply(chat.ranks or {})
-        spec, contents = runner.spec, [message.encoded() for message in chat.messages]
-        prompt = Prompt(chat.cache_salt, spec.block_bytes)
+        asked = _decode_chat(body)
+        kind = "chat.completion.chunk" if asked.stream else "chat.completion"
+        self._generate(client, asked, kind, [message.encoded() for message in asked.messages])
+
+    def _complete(self, client: Connection, body: bytes) -> None:
+        asked, kind = _decode_text(body), "text_completion"
+        if isinstance(asked.prompt, str):
+            self._generate(client, asked, kind, [asked.prompt.encode()])
+        elif self._runner.spec.bytes_per_token <= _ID_BYTES:
+            self._generate(client, asked, kind, [_text_of(asked.prompt)], as_ids=True)
+        else:
+            _refuse(client, f"a prompt of token ids needs `bytes_per_token` of at most {_ID_BYTES}")
+
+    def _generate(
+        self,
+        client: Connection,
+        asked: _Request,
+        kind: str,
+        contents: list[bytes],
+        as_ids: bool = False,
+    ) -> None:
+        runner, spec = self._runner, self._runner.spec
+        self._apply(asked.ranks or {})
+        prompt, priority = Prompt(asked.cache_salt, spec.block_bytes), asked.priority or 0
         prompt.add(b"".join(contents))
-        generation = Generation(prompt, contents[-1], chat, spec, chat.priority or 0, chat.context)
+        generation = Generation(prompt, contents[-1], asked, spec, priority, asked.context)
+        generation.as_ids = as_ids
         if refusal := runner.refusal(generation):
             return _refuse(client, refusal)
         self._requests += 1
         head = {
             "id": f"chatcmpl-{runner.name}-{self._requests}",
-            "object": "chat.completion.chunk" if chat.stream else "chat.completion",
+            "object": kind,
             "created": int(time.time()),
-            "model": chat.model,
+            "model": asked.model,
         }
-        if chat.stream:
-            with_usage = bool(chat.stream_options and chat.stream_options.include_usage)
-            streaming = self._stream(client, generation, head, with_usage)
+        if asked.stream:
+            streaming = self._stream(client, asked, generation, head)
             client.abandoned = asyncio.create_task(streaming).cancel
         else:
             client.abandoned = partial(runner.leave, generation)
-            runner.watch(generation, Phase.FINISHED, partial(_answer, client, generation, head))
+            answer = partial(_answer, client, asked, generation, head)
+            runner.watch(generation, Phase.FINISHED, answer)
             runner.submit(generation)
 
     async def _stream(
-        self, client: Connection, generation: Generation, head: dict[str, Any], with_usage: bool
+        self, client: Connection, asked: _Request, generation: Generation, head: dict[str, Any]
     ) -> None:
         def send(**fields: object) -> None:
             client.stream(b"data: %b\n\n" % _encode(head | fields))
 
         client.begin_stream()
-        role = {"role": "assistant"}
+        role, size = {"role": "assistant"}, self._runner.spec.bytes_per_token
+        said, sent_tokens = b"", 0
         async with aclosing(self._runner.stream(generation)) as pieces:
             async for piece in pieces:
-                delta, role = {**role, "content": piece}, {}
-                send(choices=[{"index": 0, "delta": delta, "finish_reason": None}])
-        send(choices=[{"index": 0, "delta": {}, "finish_reason": generation.finish_reason}])
-        if with_usage:
+                choice, role = _choice(asked, {**role, "content": piece}, None), {}
+                if asked.return_token_ids:  # A token goes with the piece in which it begins.
+                    said += piece.encode()
+                    tokens = self._runner.spec.tokens_in(len(said))
+                    begun = generation.reply.encode()[sent_tokens * size : tokens * size]
+                    choice["token_ids"], sent_tokens = _token_ids(begun, size), tokens
+                send(choices=[choice])
+        send(choices=[_choice(asked, {}, generation.finish_reason)])
+        if asked.stream_options and asked.stream_options.include_usage:
             send(choices=[], usage=_usage(generation))
         client.stream(b"data: [DONE]\n\n")
         client.stream(b"")
@@ -184,16 +242,13 @@ class Routes:
         client.reply("\n".join([*lines, ""]).encode(), kind=TEXT)
 
     def _tokenize(self, client: Connection, body: bytes) -> None:
-        """A token's id is its bytes, read as a number."""
-        asked = msgspec.json.decode(body, type=_TokenizeRequest)
+        asked, spec = msgspec.json.decode(body, type=_TokenizeRequest), self._runner.spec
         whole = asked.prompt.encode() + b"".join(message.encoded() for message in asked.messages)
-        spec, step = self._runner.spec, self._runner.spec.bytes_per_token
-        tokens = [
-            int.from_bytes(whole[at : at + step]) % (1 << 31) for at in range(0, len(whole), step)
-        ]
-        client.reply(
-            _encode({"count": len(tokens), "max_model_len": spec.cache_tokens, "tokens": tokens})
-        )
+        tokens = _token_ids(whole, spec.bytes_per_token)
+        reply = {"count": len(tokens), "max_model_len": spec.cache_tokens, "tokens": tokens}
+        delay_s = spec.delay_ms(len(tokens)) * spec.time_factor / 1000
+        timer = asyncio.get_running_loop().call_later(delay_s, client.reply, _encode(reply))
+        client.abandoned = timer.cancel
 
     def _ranks(self, client: Connection, body: bytes) -> None:
         self._apply(msgspec.json.decode(body, type=Ranks))

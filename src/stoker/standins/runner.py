@@ -5,7 +5,7 @@ from collections.abc import AsyncGenerator, Callable
 from math import inf
 
 from stoker.standins.batched import BatchedServer
-from stoker.standins.core import DECODING, FINISHED, PREFILLING, Phase, Server
+from stoker.standins.core import DECODING, FINISHED, PREFILLING, Phase, Request, Server
 from stoker.standins.generation import Generation
 from stoker.standins.lane import LaneServer
 from stoker.standins.spec import Event, ModelSpec, Record
@@ -37,7 +37,7 @@ class Runner:
         self._clock = clock
         self._wall = wall
         self._record = record
-        self._waiters: dict[Generation, tuple[Phase, Callable[[], None]]] = {}
+        self._waiters: dict[Request, tuple[Phase, Callable[[], None]]] = {}
         self._call_later = asyncio.get_running_loop().call_later
         self._timer: asyncio.TimerHandle
         self._timer_s = inf
@@ -48,28 +48,28 @@ class Runner:
     def generated_tokens(self) -> int:
         return self.core.generated_tokens(self._clock())
 
-    def refusal(self, generation: Generation) -> str | None:
+    def refusal(self, request: Request) -> str | None:
         """Why it can never run, in vLLM's words."""
-        if self.core.fits(generation):
+        if self.core.fits(request):
             return None
         return (
             f"This model's maximum context length is {self.spec.cache_tokens} tokens. However, "
-            f"you requested {generation.total_tokens} tokens."
+            f"you requested {request.total_tokens} tokens."
         )
 
-    def submit(self, generation: Generation) -> None:
-        self.core.submit(generation, now := self._clock())
+    def submit(self, request: Request) -> None:
+        self.core.submit(request, now := self._clock())
         self._settle(now)
 
-    def watch(self, generation: Generation, phase: Phase, reached: Callable[[], None]) -> None:
+    def watch(self, request: Request, phase: Phase, reached: Callable[[], None]) -> None:
         """`reached` is called once, and may not call the runner."""
-        self._waiters[generation] = (phase, reached)
+        self._waiters[request] = (phase, reached)
 
-    def leave(self, generation: Generation) -> None:
+    def leave(self, request: Request) -> None:
         """Aborts it, unless it has finished."""
-        self._waiters.pop(generation, None)
-        if generation.phase is not FINISHED:
-            self.core.abort(generation, now := self._clock())
+        self._waiters.pop(request, None)
+        if request.phase is not FINISHED:
+            self.core.abort(request, now := self._clock())
             self._settle(now)
 
     async def stream(self, generation: Generation) -> AsyncGenerator[str, None]:
@@ -122,41 +122,40 @@ class Runner:
             self._timer = self._call_later(delay_s if delay_s > least_s else least_s, self._wake)
 
     def _report(self, now: float) -> None:
-        for phase, generation in self.core.changes:
-            assert isinstance(generation, Generation)
+        for phase, request in self.core.changes:
             if phase is not DECODING:
-                self._note(phase, generation, now)
-            waiter = self._waiters.get(generation)
+                self._note(phase, request, now)
+            waiter = self._waiters.get(request)
             if waiter and waiter[0] is phase:
-                del self._waiters[generation]
+                del self._waiters[request]
                 waiter[1]()
         self.core.changes.clear()
 
-    def _note(self, phase: Phase, generation: Generation, now: float) -> None:
+    def _note(self, phase: Phase, request: Request, now: float) -> None:
         event: Event = "finished" if phase is FINISHED else "aborted"
-        due_s = generation.ended_s
+        due_s = request.ended_s
         if phase is PREFILLING:
-            event, due_s = "started", generation.started_s
-            self.prompt_tokens += generation.prompt_tokens
-            self.cached_tokens += generation.cached_tokens
+            event, due_s = "started", request.started_s
+            self.prompt_tokens += request.prompt_tokens
+            self.cached_tokens += request.cached_tokens
         if self._record:
             offset = self._wall() - self._clock() if self._wall else 0.0
-            paused_s = due_s - generation.started_s - generation.service_s
+            paused_s = due_s - request.started_s - request.service_s
             self._record(
                 Record(
                     event,
-                    generation.tag,
+                    request.tag,
                     self.name,
-                    generation.arrived_s + offset,
-                    generation.started_s + offset,
+                    request.arrived_s + offset,
+                    request.started_s + offset,
                     due_s + offset,
                     now - due_s if now > due_s else 0.0,
-                    generation.prompt_tokens,
-                    generation.cached_tokens,
-                    generation.reply_tokens,
+                    request.prompt_tokens,
+                    request.cached_tokens,
+                    request.reply_tokens,
                     paused_s if paused_s > 0 else 0.0,
-                    generation.busy_s,
-                    generation.prefilled_tokens,
-                    generation.loaded_tokens,
+                    request.busy_s,
+                    request.prefilled_tokens,
+                    request.loaded_tokens,
                 )
             )

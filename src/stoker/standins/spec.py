@@ -24,6 +24,12 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     prefill_ms_per_k: float = 9.3
     prefill_ms_per_k_per_k: float = 0.59
     step_tokens: int = 8192
+    chunk_tokens: int = 0
+    intake_ms: float = 0.0
+    intake_ms_per_k: float = 0.0
+    frontend_ms: float = 0.0
+    frontend_ms_per_k: float = 0.0
+    frontend_ids_ms_per_k: float = 0.0
     host_cache_tokens: int = 0
     host_load_tokens_per_s: float = 500_000.0
     time_factor: float = 1.0
@@ -47,6 +53,15 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def blocks_in(self, tokens: int) -> int:
         return -(-tokens // self.block_tokens)
 
+    def delay_ms(self, prompt_tokens: int, as_ids: bool = False) -> float:
+        """What the front end takes over a prompt, before its request joins the queue."""
+        per_k = self.frontend_ids_ms_per_k if as_ids else self.frontend_ms_per_k
+        return self.frontend_ms + per_k * prompt_tokens / 1000
+
+    def taking_in_ms(self, prompt_tokens: int) -> float:
+        """What any request adds to its first batched step, whether it is cached or not."""
+        return self.intake_ms + self.intake_ms_per_k * prompt_tokens / 1000
+
     def prefill_ms(self, start: int, end: int) -> float:
         """What these positions of a prompt add to batched steps, however they are chunked."""
         middle_k = (start + end) / 2000
@@ -67,7 +82,8 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def work_ms(self, prompt_tokens: int, new_tokens: int, reply_tokens: int) -> float:
         """What a whole request adds to batched steps, if only `new_tokens` are prefilled."""
         prefill_ms = self.prefill_ms(prompt_tokens - new_tokens, prompt_tokens)
-        return prefill_ms + self.decoding_ms(prompt_tokens, prompt_tokens + reply_tokens - 1)
+        decoding_ms = self.decoding_ms(prompt_tokens, prompt_tokens + reply_tokens - 1)
+        return self.taking_in_ms(prompt_tokens) + prefill_ms + decoding_ms
 
     def alone_s(self, prompt_tokens: int, new_tokens: int, reply_tokens: int) -> float:
         """A request's time alone on a healthy server, which has all but `new_tokens` cached."""
@@ -75,7 +91,8 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             prefill_s = new_tokens * (1 / self.prefill_tokens_per_s)
             return prefill_s + reply_tokens * (self.decode_ms_per_token / 1000)
         steps = max(1, -(-new_tokens // self.step_tokens)) + reply_tokens - 1
-        return (steps * self.step_ms + self.work_ms(prompt_tokens, new_tokens, reply_tokens)) / 1000
+        work_ms = self.work_ms(prompt_tokens, new_tokens, reply_tokens)
+        return (self.delay_ms(prompt_tokens) + steps * self.step_ms + work_ms) / 1000
 
 
 Event = Literal["started", "finished", "aborted"]

@@ -92,7 +92,8 @@ def test_the_cost_model_is_the_batched_engines_own():
     flags = VllmProgram(scenario, speed).flags()
     config, spec = json.loads(flags["program-scheduling-config-json"]), scenario.models.spec()
     fixed, linear, quadratic, _ = config["prefill_cost_model"].values()
-    assert fixed + 8 * linear + 64 * quadratic == pytest.approx(spec.alone_s(8000, 8000, 1) / speed)
+    miss_s = spec.alone_s(8000, 8000, 1) - spec.alone_s(8000, 0, 1) + spec.step_ms / 1000
+    assert fixed + 8 * linear + 64 * quadratic == pytest.approx(miss_s / speed)
     fixed, a_request, a_token = config["decode_throughput_model"].values()
     step_s = (spec.step_ms + spec.decode_ms(10, 200_000)) / 1000 / speed
     assert fixed + 10 * a_request + 200_000 * a_token == pytest.approx(step_s)

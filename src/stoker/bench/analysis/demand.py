@@ -77,6 +77,8 @@ def _whole_blocks(tokens: int, spec: ModelSpec) -> int:
 
 
 def _model_seconds(spec: ModelSpec, prompt: int, prefilled: int, reply: int) -> tuple[float, float]:
+    if spec.engine == "batched" and not reply:  # A shared prefix needs no request of its own.
+        return spec.prefill_ms(prompt - prefilled, prompt) / 1000, 0.0
     if spec.engine == "batched":
-        return spec.work_ms(prompt, prefilled, max(1, reply)) / 1000, 0.0
+        return spec.work_ms(prompt, prefilled, reply) / 1000, 0.0
     return spec.alone_s(prompt, prefilled, 0), spec.alone_s(prompt, prefilled, reply)

@@ -21,13 +21,13 @@ class Contender(NamedTuple):
 
 
 def read_contender(text: str) -> Contender:
-    """`NAME[@CAP] [KEY=VALUE]...`. The values are options of that policy or peer."""
+    """`NAME[@CAP] [KEY=VALUE]...`. A key with no dot is an option of that policy or peer."""
     head, *options = text.split() or [""]
     policy, _, cap = head.partition("@")
     if policy not in (POOLED, *NAMES):
         load_policy(policy)
     table = "cluster.peer_options" if policy in NAMES else "cluster.policy_options"
-    sets = tuple(f"{table}.{option}" for option in options)
+    sets = tuple(each if "." in each.partition("=")[0] else f"{table}.{each}" for each in options)
     if not cap:
         return Contender(policy, sets=sets)
     try:

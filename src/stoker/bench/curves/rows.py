@@ -12,7 +12,7 @@ from stoker.cluster.configuration.inputs import read_limited
 from stoker.errors import ConfigError
 
 SHORT_STEPS_MAX = 3.0
-_OPTIONS = ("cluster.peer_options", "cluster.policy_options")
+_OPTIONS = ("cluster.peer_options", "cluster.policy_options", "models.chunk_tokens")
 
 
 class Point(Struct, frozen=True, kw_only=True):
@@ -40,7 +40,7 @@ class Point(Struct, frozen=True, kw_only=True):
 
     @property
     def options(self) -> tuple[str, ...]:
-        """The `sets` that tune the policy or the peer."""
+        """The `sets` that tune the policy, the peer or the engine, on the same hardware."""
         return tuple(each for each in self.sets if each.startswith(_OPTIONS))
 
     @property

@@ -266,7 +266,8 @@ class VllmProgram(_VllmRouter):
 
 
 def _cost_models(spec: ModelSpec, speed: float) -> dict[str, dict[str, float]]:
-    """The stand-in's exact costs, in the real seconds that a calibration would find."""
+    """The stand-in's exact costs, in the real seconds that a calibration would find. Intake and
+    the front end are left out: the router prices a miss, and a hit pays those too."""
     ms, batched = 1 / 1000 / speed, spec.engine == "batched"
     per_k_ms = spec.prefill_ms_per_k if batched else 1e6 / spec.prefill_tokens_per_s
     step_ms = spec.step_ms if batched else spec.decode_ms_per_token

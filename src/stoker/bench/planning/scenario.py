@@ -77,6 +77,12 @@ class Models(_Table, kw_only=True):
     prefill_ms_per_k: Amount | None = None
     prefill_ms_per_k_per_k: Amount | None = None
     step_tokens: Count | None = None
+    chunk_tokens: Tokens | None = None
+    intake_ms: Amount | None = None
+    intake_ms_per_k: Amount | None = None
+    frontend_ms: Amount | None = None
+    frontend_ms_per_k: Amount | None = None
+    frontend_ids_ms_per_k: Amount | None = None
     host_cache_tokens: Annotated[int, Meta(ge=0)] | None = None
     host_load_tokens_per_s: Positive | None = None
     host_cache_shared: bool | None = None
@@ -109,7 +115,11 @@ _REQUIRED = {
 }
 _OPTIONAL = {
     "lane": ("retention_hints",),
-    "batched": ("step_tokens", "host_cache_tokens", "host_load_tokens_per_s", "host_cache_shared"),
+    "batched": (
+        *("step_tokens", "chunk_tokens", "intake_ms", "intake_ms_per_k"),
+        *("frontend_ms", "frontend_ms_per_k", "frontend_ids_ms_per_k"),
+        *("host_cache_tokens", "host_load_tokens_per_s", "host_cache_shared"),
+    ),
 }
 
 
