@@ -3,11 +3,14 @@
 import asyncio
 import json
 from contextlib import suppress
+from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from stoker.control.executors import Completion
-from stoker.engines.tallies import Tally
+from stoker.engines import generic, open_engine
+from stoker.engines.replies import Reply
 from stoker.policy.interface import Evict
 from stoker.protocol.outcomes import Retry, Status
 from tests.engines.mock import failure
@@ -110,15 +113,34 @@ async def test_the_last_token_tells_whether_the_model_ended_a_reply(server, engi
     assert [await engine.endings.ends_reply(token) for token in last] == [False, True]
 
 
-async def test_a_stream_counts_its_pieces_and_they_add_up(server, engine, monkeypatch):
-    counts, add = [], Tally.add
-    monkeypatch.setattr(Tally, "add", lambda *args: (counts.append(args[-1]), add(*args)))
-    options, resets = {"max_tokens": 24, "ignore_eos": True}, []
-    result = await ask(
-        engine, "Count: 1000, 2000,", options, on_text=len, on_reset=lambda: resets.append(1)
-    )
-    assert result.status is Status.OK and len(counts) > 2 and not resets
-    assert all(counts) or server.adapter == "openai"
+@pytest.mark.parametrize("text", ["Count: 1000, 2000,", "Repeat exactly: 😀 日本語"])
+async def test_a_stream_is_proved_whole_unless_any_piece_is_dropped(engine, monkeypatch, text):
+    def proxy(reply, event):
+        if any(each.get("delta", {}).get("content") for each in json.loads(event)["choices"]):
+            pieces.append(event)
+            if len(pieces) == dropped:
+                return ""
+        return read(reply, event)
+
+    read, dropped, pieces, resets = Reply._read, 0, [], []
+    monkeypatch.setattr(Reply, "_read", proxy)
+    monkeypatch.setattr(generic, "UNSTREAMED_S", 0.0)
+    streamed = partial(ask, engine, text, {"max_tokens": 12}, on_text=len)
+    result = await streamed(on_reset=lambda: resets.append(dropped))
+    assert result.status is Status.OK and (count := len(pieces)) > 1 and not resets
+    for dropped in range(1, count + 1):
+        pieces.clear()
+        await streamed(on_reset=partial(resets.append, dropped))
+        assert dropped in resets or len(pieces) < dropped
+
+
+async def test_a_server_that_takes_any_name_gets_no_work_for_another_model(server):
+    engine = open_engine(replace(server.instance(), model="another"))
+    if server.adapter == "vllm":
+        assert failure(await ask(engine, "Hello."))[0] == "EngineError"
+    else:
+        assert await engine.describe() is None and "not 'another'" in engine.trouble(0)
+    await engine.close()
 
 
 async def test_a_salt_that_is_needed_is_never_dropped(server, engine):
