@@ -37,7 +37,7 @@ class Member(Struct, frozen=True):
 
 
 def _current(entries: Iterable[Member]) -> dict[str, Member]:
-    """Entries are never removed, so an address or an instance belongs to its latest claimant."""
+    """Entries outlive their nodes, so an address or an instance belongs to its latest claimant."""
     members: dict[str, Member] = {}
     addresses: set[str] = set()
     instances: set[str] = set()
@@ -91,6 +91,13 @@ class Membership:
         key = DRAINING + name.encode()
         write = Put(key, stored.encode(name)) if draining else Range.key(key)
         while not await self._change([Guard(VERSION, self._version)], write):
+            await self.refresh()
+        await self.refresh()
+
+    async def forget(self, name: str) -> None:
+        """Remove a node's entry. If it runs again, it enrols again."""
+        entry = Range.key(MEMBERS + name.encode())
+        while not await self._change([Guard(VERSION, self._version)], entry):
             await self.refresh()
         await self.refresh()
 

@@ -112,7 +112,8 @@ async def test_the_fleet_is_for_operators(url):
     async with aiohttp.ClientSession(url) as http:
         for method, path in [*calls, ("GET", "/metrics"), ("GET", "/metrics/cluster")]:
             assert (await http.request(method, path, headers=bearer("ann"))).status == 403
-            assert (await http.request(method, path, headers=bearer("ops"))).status == 200
+            expected = 404 if "nodes" in path else 200  # The name is an instance's.
+            assert (await http.request(method, path, headers=bearer("ops"))).status == expected
 
 
 async def test_an_operator_sees_every_tenant_and_may_act_for_one(url):

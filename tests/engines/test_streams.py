@@ -273,3 +273,16 @@ async def test_a_reply_that_cannot_be_inflated_fails_with_the_cause(name, size, 
     async with engine_on(answer) as (engine, _):
         result = await ask(engine)
     assert result.retry is Retry.NEVER and words in result.value and result.suspicion is None
+
+
+async def test_a_connection_to_llamacpp_is_not_used_again_after_a_stream():
+    async def answer(request):
+        connections.append(request.transport)
+        headers = {"Content-Type": "text/event-stream", "Server": "llama.cpp"}
+        return web.Response(body=event(delta("stop", content="a")) + DONE, headers=headers)
+
+    connections = []
+    async with engine_on(answer) as (engine, _):
+        for _ in range(2):
+            await ask(engine, on_text=len)
+    assert connections[0] is not connections[1]

@@ -55,3 +55,18 @@ async def test_a_rate_limit_that_comes_and_goes_moves_no_shard(c, monkeypatch):
         refusing ^= {"model-0"}
         await asyncio.sleep(6)
     assert c.counters()["shards_given"] == before
+
+
+@simulated(hosts=2, shards=SHARDS)
+async def test_a_host_whose_only_server_refuses_yields_until_it_hears_another(c, monkeypatch):
+    host = c.hosts["host-0"]
+    missed = [(host._rt.fleet, "model-1")]
+    alter_reports(monkeypatch, refusing := {"model-0"}, lambda *link: link in missed)
+    await asyncio.sleep(30)
+    for _ in range(4):
+        assert not host.stats().shards
+        refusing ^= {"model-0"}
+        await asyncio.sleep(20)
+    missed.clear()
+    await asyncio.sleep(30)
+    assert host.stats().shards == SHARDS // 2

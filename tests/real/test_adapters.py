@@ -127,8 +127,8 @@ async def test_a_stream_is_proved_whole_unless_any_piece_is_dropped(engine, monk
     monkeypatch.setattr(generic, "UNSTREAMED_S", 0.0)
     streamed = partial(ask, engine, text, {"max_tokens": 12}, on_text=len)
     result = await streamed(on_reset=lambda: resets.append(dropped))
-    assert result.status is Status.OK and (count := len(pieces)) > 1 and not resets
-    for dropped in range(1, count + 1):
+    assert result.status is Status.OK and len(pieces) > 1 and not resets
+    for dropped in range(1, len(pieces) + 1):
         pieces.clear()
         await streamed(on_reset=partial(resets.append, dropped))
         assert dropped in resets or len(pieces) < dropped

@@ -329,3 +329,9 @@ async def start_drain(request: web.Request, query: queries.Query) -> web.StreamR
 async def end_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Give work to a node or an instance again."""
     return await _ask_once(request, requests.Drain(request.match_info["name"], undo=True))
+
+
+@_route("DELETE /v1/nodes/{name}", queries.Query, requests.Drained, for_operators=True)
+async def forget_node(request: web.Request, query: queries.Query) -> web.StreamResponse:
+    """Forget a node that has stopped for good, so that no call waits for its instances."""
+    return await _ask_once(request, requests.Forget(request.match_info["name"]))

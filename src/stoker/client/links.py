@@ -121,6 +121,8 @@ def _call_for(request: Request) -> _Call:
             return _Call("GET", "sessions", bodies.SessionPage, msgspec.structs.asdict(request))
         case requests.ReadStats():
             return _Call("GET", "stats", requests.ClusterStats, {})
+        case requests.Forget(name=name):
+            return _Call("DELETE", f"nodes/{quote(name, safe='')}", requests.Drained, {})
         case requests.Drain(name=name, undo=undo):
             path = f"drains/{quote(name, safe='')}"
             return _Call("DELETE" if undo else "PUT", path, requests.Drained, {})

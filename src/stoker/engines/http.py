@@ -84,7 +84,7 @@ class _Connection(asyncio.Protocol):
         self._headers: dict[bytes, bytes] = {}
         self.on_body = self._pieces.append
         self._parser = httptools.HttpResponseParser(self)
-        self._encoding = b""
+        self._encoding, self._is_llamacpp = b"", False
         self._inflate: Callable[[bytes, int], bytes] | None = None
         self._status = self._received = 0
         self._events = self._framed = self._complete = self._keep_alive = False
@@ -158,12 +158,15 @@ class _Connection(asyncio.Protocol):
             self._framed = True
         elif name == b"content-encoding" and value.lower() != b"identity":
             self._encoding = value.lower()
+        elif name == b"server":
+            self._is_llamacpp = value == b"llama.cpp"
         elif name in _WAIT_HEADERS and self._parser.get_status_code() != 200:
             self._headers = self._headers | {name: value}
 
     def on_headers_complete(self) -> None:
         self._status = self._parser.get_status_code()
-        self._keep_alive = self._parser.should_keep_alive()
+        closes = self._events and self._is_llamacpp  # although it says that it will not
+        self._keep_alive = self._parser.should_keep_alive() and not closes
 
     def on_message_complete(self) -> None:
         self._complete = self._status >= 200

@@ -126,6 +126,12 @@ class Drain(Wire):
     undo: bool = False
 
 
+class Forget(Wire):
+    """Take a node that has stopped for good out of the membership. Replies `Drained`."""
+
+    name: str
+
+
 class SessionStatus(Struct, tag=True, tag_field="type"):
     id: str
     tenant: str
@@ -265,7 +271,7 @@ class Oversize(Struct, tag=True, tag_field="type"):
 OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
 )
-Request = OfSession | ListSessions | ReadStats | Drain
+Request = OfSession | ListSessions | ReadStats | Drain | Forget
 Reply = (
     SessionStatus | Events | Timeline | Generation | SessionList | ClusterStats | Drained | Oversize
 )

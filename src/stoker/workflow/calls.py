@@ -37,6 +37,8 @@ class ChatState:
     home: str | None = None
     """The host's to write: the instance that last held the first `home_count` messages."""
     home_count: int = 0
+    pool: str = ""
+    """The host's to write: the only pool whose servers may see it."""
 
 
 @dataclass(slots=True, eq=False)

@@ -44,6 +44,7 @@ from stoker.protocol.steps import (
     Target,
     Trial,
 )
+from stoker.workflow.rules import CONTRACT_RULES
 
 BACKOFF_S = 0.1
 BACKOFF_MAX_S = 10.0
@@ -87,6 +88,7 @@ class Dispatch:
         state.steps[step.key] = step
         if step.chat is not None and step.chat not in state.chats:
             assert step.future.call.chat is not None
+            step.future.call.chat.pool = step.pool
             state.chats[step.chat] = step.future.call.chat, step.session
         self._fresh.append(step)
         if heard is not None:
@@ -399,7 +401,7 @@ class Dispatch:
             delay_s = min(BACKOFF_S * 2 ** min(step.failures, 10), BACKOFF_MAX_S)
             step.failures += 1
             self._again(step, delay_s * self._state.rng.uniform(0.5, 1))
-        elif result.retry is Retry.PARK:
+        elif result.retry is Retry.PARK or _is_new_refusal(step, result):
             self._drop(done.instance, done.key, done.shard)
             self._park(step, json.decode(result.value, type=Failure))
         else:
@@ -548,6 +550,8 @@ class Dispatch:
             prompt = None
             if transcript is not None and key in state.chats:
                 chat, session = state.chats[key]
+                if server.instance.pool != chat.pool:
+                    continue
                 chat.home, chat.home_count = instance, len(transcript)
                 salt, optional = session.salt
                 seed, messages = transcript.digests[0], transcript.messages[:]
@@ -555,6 +559,17 @@ class Dispatch:
             self._outbox.append(
                 Send(server.node.member.address, Advise(instance, key, advice, prompt))
             )
+
+
+def _is_new_refusal(step: Step, result: Result) -> bool:
+    """A server lacks a setting that it did not need when this session began. The session's code
+    never expected that failure, so it parks until the operator has added the setting."""
+    session = step.session
+    if session.history.loop_rules >= CONTRACT_RULES or step.chat is None or result.status is OK:
+        return False
+    kind, may_share = json.decode(result.value, type=Failure).kind, session.salt[1]
+    is_new = kind == "UnknownEngine" or (kind == "NoPrivateCache" and may_share)
+    return is_new and not session.is_gateway
 
 
 def _stored_suspicion(step: Step) -> Suspicion:

@@ -17,6 +17,8 @@ UNANSWERED_S = 3.5
 """A node that is heard but answers no `Sync` for this long cannot hear us."""
 BACKLOG_S = 0.1
 """A report that is read this soon after a stall may be as old as the stall."""
+REFUSING_S = 10.0
+"""A shorter refusal is waited out. Moving a shard starts its sessions' long methods again."""
 
 
 @dataclass(slots=True, eq=False)
@@ -71,6 +73,10 @@ class Fleet:
         self._excused_s = -inf
         self._wanted_s: dict[str, float] = {}
         """When a call last found no sandbox with its version of the app."""
+        self._refusing_s: dict[str, float] = {}
+        """Since when all the servers of a pool that this host reaches have refused work."""
+        self._missed: dict[str, list[Server]] = {}
+        """For each pool that has done so for long, the servers that were out of reach."""
 
     def on_membership(
         self, members: Mapping[str, Member], draining: frozenset[str], now: float
@@ -79,6 +85,8 @@ class Fleet:
         for address, node in list(self.nodes.items()):
             member = current.get(address)
             if member is None or member.incarnation != node.member.incarnation:
+                if member is None and node.member.name not in members:  # It has been forgotten.
+                    self.pools -= {server.instance.pool for server in node.servers}
                 self._remove(self.nodes.pop(address), now)
         for address, member in current.items():
             node = self.nodes.setdefault(address, Node(member, now, now))
@@ -90,6 +98,7 @@ class Fleet:
         self.slots.clear()
         for server in self.servers.values():
             self.slots[server.instance.pool] += server.instance.slots
+        self.pools.update(self.slots)
 
     def on_report(self, address: str, report: Report, now: float) -> None:
         node = self.nodes.get(address)
@@ -147,9 +156,36 @@ class Fleet:
         heard = [s for s in self.servers.values() if s.heard_s > since_s and s.load is not None]
         return dict(Counter([s.instance.pool for s in heard if s.usable]))
 
+    def starved_pools(self, now: float) -> list[str]:
+        """Those in which all that this host reaches has refused work, while it missed a server.
+        One stays so until such a server is heard, or each end of a rate limit would move shards."""
+        servers = self.servers.values()
+        refusing = self.reach().keys() - {s.instance.pool for s in servers if s.up}
+        self._refusing_s = {pool: self._refusing_s.get(pool, now) for pool in sorted(refusing)}
+        for pool, since_s in self._refusing_s.items():
+            if now - since_s > REFUSING_S:
+                self._missed[pool] = [s for s in servers if s.lost and s.instance.pool == pool]
+        for pool, missed in list(self._missed.items()):
+            if not (missed and all(s.lost and s in s.node.servers for s in missed)):
+                del self._missed[pool]
+        return list(self._missed)
+
+    def _absent_pools(self) -> dict[str, str]:
+        """Those whose every instance is lost, and a node that had each."""
+        servers = self.servers.values()
+        heard = {server.instance.pool for server in servers if not server.lost}
+        return {
+            s.instance.pool: s.node.member.name for s in servers if s.instance.pool not in heard
+        }
+
     def warnings(self, now: float) -> list[str]:
         heard = (node for node in self.nodes.values() if now - node.reported_s < UNANSWERED_S)
-        return [warning for node in heard for warning in node.warnings] + [
+        absent = [
+            f"No instance of {pool} is serving, so its calls wait. If its node has been removed "
+            f"for good, run `stoker forget {node}`."
+            for pool, node in self._absent_pools().items()
+        ]
+        return [*(warning for node in heard for warning in node.warnings), *absent] + [
             f"Calls are waiting for a sandbox that has version {version!r} of the app."
             for version, wanted_s in self._wanted_s.items()
             if now - wanted_s < UNANSWERED_S
@@ -174,7 +210,6 @@ class Fleet:
             server.node.servers.remove(server)
         server = self.servers[instance.name] = Server(instance, node, now)
         node.servers.append(server)
-        self.pools.add(instance.pool)
         return server
 
     def _remove(self, node: Node, now: float) -> None:

@@ -8,7 +8,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from stoker.context import NodeContext
-from stoker.errors import BadRequest, NotFound, Stale, StokerError, Unavailable
+from stoker.errors import BadRequest, Conflict, NotFound, Stale, StokerError, Unavailable
 from stoker.host.runtime import Runtime
 from stoker.host.serving import overview
 from stoker.host.serving.forwarding import CHASE_S, Forwarder
@@ -58,6 +58,8 @@ class RequestRouter:
     async def ask(self, request: rq.Request) -> rq.Reply:
         if isinstance(request, rq.ListSessions):
             return await self._list(request)
+        if isinstance(request, rq.Forget):
+            return await self.answer(request)
         if not isinstance(request, rq.SessionRequest):
             return overview.merge(request, *await self._gather(request))
         id = request.session if isinstance(request, rq.Open) else id_in(request.session)
@@ -112,6 +114,8 @@ class RequestRouter:
                 stats = self._cluster_stats()
                 stats.instances = overview.instance_stats(self._rt) if own else []
                 return stats
+            case rq.Forget():
+                return await self._forget(request.name)
             case rq.Drain():
                 shards = (
                     len(self._owned_shards.held()) if request.name == self._ctx.node.name else 0
@@ -176,6 +180,17 @@ class RequestRouter:
                 return await self._forwarder.ask(address, request)
         except (StokerError, TimeoutError):
             return None
+
+    async def _forget(self, name: str) -> rq.Drained:
+        membership, nodes = self._membership, self._rt.fleet.nodes
+        await membership.refresh()
+        if (member := membership.members.get(name)) is None:
+            raise NotFound(f"there is no node named {name!r}, or it has been forgotten already")
+        heard = member.address in nodes and nodes[member.address].heard
+        if heard or member.incarnation in self._ownership.hosts:
+            raise Conflict(f"{name} is still running: drain it and stop it first")
+        await membership.forget(name)
+        return rq.Drained(0)
 
     async def _set_draining(self, request: rq.Drain) -> None:
         membership, name = self._membership, request.name

@@ -44,6 +44,7 @@ class OwnedShards:
         self.reconciler = Reconciler(runtime)
         self.draining = draining
         self.reach, self.proven_reach = runtime.fleet.reach, runtime.fleet.proven_reach
+        self.starved_pools = runtime.fleet.starved_pools
         self._ctx = ctx
         self._rt = runtime
         self._spawn = spawn

@@ -42,6 +42,7 @@ class Holder(Protocol):
     def draining(self) -> bool: ...
     def reach(self) -> dict[str, int]: ...
     def proven_reach(self, now: float) -> dict[str, int]: ...
+    def starved_pools(self, now: float) -> list[str]: ...
     def held(self) -> dict[int, int]:
         """The epoch of each shard that it runs or is still letting go of."""
 
@@ -161,7 +162,8 @@ class Ownership:
     def _describe(self, heartbeat: HeartbeatMonitor) -> Heartbeat:
         ctx, able = self._ctx, not self._holder.draining()
         reach = self._holder.reach() if able else {}
-        behind = any(self._is_better(other, reach) for other in self.hosts.values())
+        starved = self._holder.starved_pools(self._now())
+        behind = any(self._is_better(other, reach, starved) for other in self.hosts.values())
         beats = self._beats_behind[heartbeat] = self._beats_behind[heartbeat] + 1 if behind else 0
         trusted = self._clock.settled or not heartbeat.count
         fit = able and trusted and self.prepared() and beats < BEATS_BEHIND_MAX
@@ -192,9 +194,10 @@ class Ownership:
         self._clock.observe(readings, asked_s, self._now(), self._ctx.wall())
         self._warn("clocks", self._clock.warning)
 
-    def _is_better(self, other: Heartbeat, reach: dict[str, int]) -> bool:
+    def _is_better(self, other: Heartbeat, reach: dict[str, int], starved: list[str]) -> bool:
         """Reaching instances comes first: without them a session makes no progress at all."""
-        if placement.outreached(reach, other.reach):
+        theirs = other.reach
+        if placement.outreached(reach, theirs) or placement.relieves(reach, theirs, starved):
             return True
         better_placed = self.cut_off and other.fit and not other.cut_off
         is_another = other.incarnation != self._ctx.incarnation

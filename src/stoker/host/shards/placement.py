@@ -35,6 +35,11 @@ def outreached(mine: Mapping[str, int], theirs: Mapping[str, int]) -> bool:
     return mine != theirs and lacks(mine, theirs) and not lacks(theirs, mine)
 
 
+def relieves(mine: Mapping[str, int], theirs: Mapping[str, int], starved: Sequence[str]) -> bool:
+    """Whether another host reaches every pool that this does, and more of one that refuses it."""
+    return mine.keys() <= theirs.keys() and any(theirs.get(p, 0) > mine.get(p, 0) for p in starved)
+
+
 def plan(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int, me: str) -> Moves:
     """`owners` is by shard. Shards stay where they are, but to even out the counts or to go home.
 
