@@ -7,7 +7,7 @@ import json
 import os
 import random
 from types import SimpleNamespace
-from typing import Any, ClassVar
+from typing import Any
 
 import stoker
 from audit.kin import Family
@@ -32,6 +32,21 @@ async def _write(lines, label, inputs, seconds, fail, leave):
     return attempt.end(fail=fail)
 
 
+class _SavesItself:
+    """It keeps its process, and whatever its calls leave running there."""
+
+    async def write(
+        self, label: str, inputs: Values, seconds: float, fail: bool, leave: str
+    ) -> str:
+        return await _write(self.lines, label, inputs, seconds, fail, leave)
+
+    def snapshot(self) -> bytes:
+        return json.dumps(self.lines).encode()
+
+    def restore(self, saved: bytes) -> None:
+        self.lines[:] = json.loads(saved)
+
+
 def _sharing(app):
     """A release from before this option shares its workers unasked."""
     return {"shared": True} if "shared" in inspect.signature(app.tool).parameters else {}
@@ -39,23 +54,19 @@ def _sharing(app):
 
 def _add_objects(app, shared):
     class Notes:
+        """Only its calls that fail leave something running, since any other would be refused."""
+
         def __init__(self) -> None:
             self.lines: list[str] = []
 
         async def write(
             self, label: str, inputs: Values, seconds: float, fail: bool, leave: str
         ) -> str:
-            return await _write(self.lines, label, inputs, seconds, fail, leave)
+            return await _write(self.lines, label, inputs, seconds, fail, leave * fail)
 
-    class Board:
-        """Its state is a class attribute."""
-
-        lines: ClassVar[list[str]] = []
-
-        async def write(
-            self, label: str, inputs: Values, seconds: float, fail: bool, leave: str
-        ) -> str:
-            return await _write(self.lines, label, inputs, seconds, fail, leave)
+    class Board(_SavesItself):
+        def __init__(self) -> None:
+            self.lines: list[str] = []
 
     for cls in (Notes, Board):
         cls.__name__ = cls.__qualname__ = "Shared" * shared + cls.__name__
@@ -78,13 +89,10 @@ def _add_steps(app):
         return attempt.end(size, random.random() < fail)
 
     @app.stateful
-    class Diary:
+    class Diary(_SavesItself):
         """Its state is a global."""
 
-        async def write(
-            self, label: str, inputs: Values, seconds: float, fail: bool, leave: str
-        ) -> str:
-            return await _write(_LINES, label, inputs, seconds, fail, leave)
+        lines = _LINES
 
     @app.stateful
     class Folder:

@@ -38,7 +38,9 @@ EDITS = {
     "whole-replies": [
         ("engines/endings.py", "if meaning in _KEPT:", "if meaning in (*_KEPT, ABORT):")
     ],
-    "class-state": [("workflow/objects/image.py", "if variables or inside:", "if False:")],
+    "saved-state": [
+        ("workflow/objects/lifecycle.py", "state = snap", "state = held.state or snap")
+    ],
     "tenants": [("host/serving/service.py", "request.tenant not in (None, found.tenant)", "False")],
     "supervisor": [
         (

@@ -67,7 +67,7 @@ JOBS = [
     *(_run(profile, "--hurried") for profile in ["families", "calendar", "marathon", "deposed"]),
     _without("lease", "leftovers", "one_holder"),
     _without("fence", "deposed", "one_value", "same_events", "right_ending", "idempotent_chats"),
-    _without("class-state", "sandboxes", "right_state"),
+    _without("saved-state", "sandboxes", "right_state"),
     _without("unhandled", "families", "real_value"),
     _without("whole-replies", "engines", "real_value"),
 ]

@@ -12,7 +12,6 @@ from collections import Counter, OrderedDict, defaultdict
 from dataclasses import dataclass, field
 from datetime import date
 from enum import Enum
-from typing import ClassVar
 
 from pydantic import BaseModel
 
@@ -23,9 +22,6 @@ from stoker.sandbox.jobs import Prepare
 from stoker.workflow.objects.lifecycle import claim_process
 
 app = stoker.App("keeping")
-LOG = []
-TOTAL = 0
-header = ""
 
 
 class Colour(Enum):
@@ -41,20 +37,6 @@ class Line:
 
 class Order(BaseModel):
     items: list[int] = []
-
-
-def make_counter():
-    count = 0
-
-    def counter():
-        nonlocal count
-        count += 1
-        return count
-
-    return counter
-
-
-next_number = make_counter()
 
 
 @app.stateful
@@ -84,21 +66,33 @@ class Records:
         return repr([n, lines, self.order.items, self.second, tables])
 
 
-@app.stateful
+def adopt(it, outside):
+    it.total, it.log, it.header = outside["TOTAL"], outside["LOG"], outside["header"]
+    [it.count] = [value for name, value in outside.items() if name.endswith(".count")]
+    it.seen = outside["Outside.seen"]
+    it.stage = outside["<environment>"][b"KEEPING_STAGE"].decode()
+    it.dice = random.Random()
+    it.dice.setstate(outside["<random>"])
+
+
+@app.stateful(adopt=adopt)
 class Outside:
-    seen: ClassVar[dict[int, str]] = {}
+    """Up to format 3 it kept all this in globals, a closure, its class and the process."""
+
+    seen: dict[int, str]
+    """Format 2 saved it as JSON, by this annotation."""
 
     def __init__(self) -> None:
-        random.seed(5)
+        self.total, self.log, self.header, self.count = 0, [], "", 0
+        self.seen, self.stage, self.dice = {}, "none", random.Random(5)
 
     async def step(self) -> str:
-        global TOTAL, header
-        TOTAL += 10
-        LOG.append(next_number())
-        Outside.seen[TOTAL] = os.environ.get("KEEPING_STAGE", "none")
-        os.environ["KEEPING_STAGE"] = f"stage {TOTAL}"
-        before, header = header, f"Bearer {os.environ['KEEPING_API_KEY']}"
-        return repr([TOTAL, LOG, self.seen, before, random.random()])
+        self.total += 10
+        self.count += 1
+        self.log.append(self.count)
+        self.seen[self.total], self.stage = self.stage, f"stage {self.total}"
+        before, self.header = self.header, f"Bearer {os.environ['KEEPING_API_KEY']}"
+        return repr([self.total, self.log, self.seen, before, self.dice.random()])
 
 
 @app.stateful

@@ -532,9 +532,9 @@ RATES = [{rate}]
 @app.stateful(shared={shared})
 class Cart:
     fee = 0
+    {more}
     def __init__(self):
-        self.rates = RATES
-        {more}
+        self.rates = list(RATES)
     async def read(self) -> list[int]:
         return [self.fee, *self.rates]
 """
@@ -544,7 +544,7 @@ class Cart:
 async def test_an_object_made_between_a_copy_and_the_restart_sees_the_deploy(shared, tmp_path):
     write(app := tmp_path / "cart.py", CART.format(shared=shared, rate=1, more=""))
     async with sandboxes(app=str(app)) as rig:
-        write(app, CART.format(shared=shared, rate=2, more="self.fee = 5"))
+        write(app, CART.format(shared=shared, rate=2, more="fee = 5"))
         rig.bind()
         for number in range(WORKERS):
             made = await settled(rig, "Cart.read", target=on(1, object_id=str(number)))

@@ -145,7 +145,8 @@ def test_a_rehearsal_keeps_objects_apart_and_loses_no_note(rehearse):
 
     @notes_app.stateful
     class Pad:
-        lines: list[int] = []  # noqa: RUF012
+        def __init__(self) -> None:
+            self.lines: list[int] = []
 
         async def write(self, divisor: int) -> list[int]:
             self.lines.append(6 // divisor)

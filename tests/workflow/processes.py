@@ -1,7 +1,11 @@
-"""Stateful objects in real new processes. Run as a module, it forks one for each line of input."""
+"""Runs the class `It` of a test's program. As a module, it forks a process for each line of input.
+
+A call's answer is what `It.use` returned, or its error as text.
+"""
 
 import asyncio
 import importlib
+import inspect
 import json
 import os
 import subprocess
@@ -10,9 +14,17 @@ import textwrap
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from stoker.workflow.objects.lifecycle import Lifecycle
-from stoker.workflow.rules import following
-from tests.workflow.objects import HEAD
+import stoker
+from stoker.testing import Rehearsal
+from stoker.testing.clock import living_children
+from stoker.workflow.calls import LOOP_RULES
+from stoker.workflow.objects.lifecycle import Lifecycle, claim_process
+from stoker.workflow.rules import follow
+
+HEAD = """\
+import asyncio, collections, dataclasses, datetime, functools, itertools, os, queue, random
+import threading
+"""
 
 
 class Node:
@@ -21,14 +33,28 @@ class Node:
     def __init__(self, process):
         self._process = process
 
-    def run(self, folder, calls, state=None, *, module="main", rules=3, env=None, **arguments):
-        """Makes the calls of `It.use` in one new process. Returns their answers and the last
-        snapshot. A call that fails ends the process, and its answer is the error."""
-        job = [str(folder), module, calls, state and state.hex(), rules, env or {}, arguments]
-        self._process.stdin.write(json.dumps(job) + "\n")
-        self._process.stdin.flush()
-        answers, last = json.loads(self._process.stdout.readline())
-        return answers, last and bytes.fromhex(last)
+    def _ask(self, how, folder, *args, module="main", rules=LOOP_RULES, env=None):
+        job = [how.__name__, str(folder), module, rules, env or {}, args]
+        print(json.dumps(job), file=self._process.stdin, flush=True)
+        return json.loads(self._process.stdout.readline())
+
+    def run(self, folder, calls, state=None, given=None, **options):
+        """Makes each call in a new process. Returns their answers and the last snapshot."""
+        answers, state = [], state and state.hex()
+        for x in calls:
+            answer, state = self._ask(_call, folder, x, state, given or {}, **options)
+            answers.append(answer)
+        return answers, state and bytes.fromhex(state)
+
+    def plainly(self, folder, calls):
+        """In one process, with no Stoker."""
+        return self._ask(_plainly, folder, list(calls))
+
+    def rehearse(self, folder, calls):
+        return self._ask(_rehearse, folder, list(calls))
+
+    def why_parked(self, folder, state, **options):
+        return self._ask(_why_parked, folder, state.hex(), **options)
 
 
 @contextmanager
@@ -52,42 +78,89 @@ def nodes(count):
                 process.stdin.close()
 
 
+def source(top="", body="", use="", bases="", kind="def"):
+    def indent(text, depth):
+        return "".join(f"{'    ' * depth}{line}\n" for line in text.split("\n"))
+
+    method = f"    {kind} use(self, x):\n{indent(use, 2)}"
+    return f"{top}\nclass It({bases}):\n{indent(body, 1)}{method}"
+
+
 def write(folder, **modules):
-    for name, source in modules.items():
-        Path(folder, f"{name}.py").write_text(HEAD + "import os\n" + textwrap.dedent(source))
+    for name, text in modules.items():
+        Path(folder, f"{name}.py").write_text(HEAD + textwrap.dedent(text))
 
 
-async def _serve(folder, module, calls, state, rules, env, arguments):
-    os.chdir(folder)
-    os.environ.update(env)
-    sys.path.insert(0, folder)
-    answers = []
+def _lifecycle(module):
+    return Lifecycle(module.It, getattr(module, "adopt", None))
+
+
+def _call(module, x, state, given):
+    async def call(lifecycle):
+        held = await lifecycle.open(state and bytes.fromhex(state), lambda: given)
+        answer = json.loads(json.dumps(await lifecycle.call(held, module.It.use, {"x": x})))
+        return answer, (await lifecycle.snapshot(held)).hex()
+
+    claim_process(living_children)
     try:
-        with following(rules):
-            lifecycle = Lifecycle(importlib.import_module(module).It, alone=True)
-            given = json.dumps(arguments)
-            it = await lifecycle.open(state and bytes.fromhex(state), lambda: json.loads(given))
-            KEPT.append(it)
-            for call in calls:
-                answer = json.loads(json.dumps(await lifecycle.run(it.use, x=call)))
-                state = (await lifecycle.snapshot(it)).hex()
-                answers.append(answer)
+        return asyncio.new_event_loop().run_until_complete(call(_lifecycle(module)))
     except Exception as error:
-        answers.append(f"{type(error).__name__}: {error}")
-    return answers, state
+        return f"{type(error).__name__}: {error}", state
 
 
-KEPT = []
+def _plainly(module, calls):
+    def settled(value):
+        return json.loads(json.dumps(asyncio.run(value) if inspect.iscoroutine(value) else value))
+
+    it = module.It()
+    return [settled(it.use(x)) for x in calls]
+
+
+def _rehearse(module, calls):
+    app = stoker.App("rehearsed")
+    app.stateful(module.It)
+
+    @app.agent
+    async def drive() -> None:
+        it = module.It()
+        for x in calls:
+            try:
+                stoker.emit(await it.use(x))
+            except stoker.CallFailed as error:
+                stoker.emit(f"{error.kind}: {error.message}")
+
+    return Rehearsal(app, drive).events
+
+
+def _why_parked(module, state):
+    return _lifecycle(module).why_parked(bytes.fromhex(state))
+
+
+def _serve(how, folder, module, rules, env, args):
+    os.setpgid(0, 0)
+    os.chdir(folder)
+    os.environ.update(env, TMPDIR=folder)
+    sys.path.insert(0, folder)
+    follow(rules)
+    return globals()[how](importlib.import_module(module), *args)
+
 
 if __name__ == "__main__":
+    import gc
+    import signal
+    from contextlib import suppress
+
     import pydantic
 
     pydantic.create_model("Warm", a=(int, 0))
-    answers = os.fdopen(os.dup(1), "w")
+    gc.freeze()
+    out = os.fdopen(os.dup(1), "w")
     os.dup2(2, 1)  # An object may print.
     for line in sys.stdin:
         if (child := os.fork()) == 0:
-            print(json.dumps(asyncio.run(_serve(*json.loads(line)))), file=answers, flush=True)
+            print(json.dumps(_serve(*json.loads(line))), file=out, flush=True)
             os._exit(0)
         if os.waitpid(child, 0)[1]:
-            print(json.dumps([["its process died"], None]), file=answers, flush=True)
+            print(json.dumps(["its process died", None]), file=out, flush=True)
+        with suppress(ProcessLookupError):
+            os.killpg(child, signal.SIGKILL)

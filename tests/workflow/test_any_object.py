@@ -1,4 +1,4 @@
-"""Random classes and calls give the same answers whether or not the object is ever restored."""
+"""Random classes and calls answer as in plain Python, on any node, until a call is refused."""
 
 import random
 
@@ -7,14 +7,10 @@ import pytest
 from tests.workflow.processes import nodes, write
 
 TYPES = """
-import decimal, enum, fractions, logging, pathlib, sqlite3, types, typing, uuid, zoneinfo
+import decimal, enum, fractions, pathlib, types, typing, uuid, zoneinfo
 import msgspec, pydantic
 
-MADE = 0
-def number():
-    global MADE
-    MADE += 1
-    return MADE
+number = functools.partial(int, "7")
 
 class Colour(enum.Enum):
     RED, BLUE = 1, 2
@@ -58,41 +54,6 @@ class Pair(typing.NamedTuple):
 class Lines(list):
     def append(self, line): super().append(line); self.count = number()
 
-DB = sqlite3.connect(":memory:")
-DB.execute("create table notes (text)")
-
-class Recent(logging.Handler):
-    records = collections.deque(maxlen=3)
-    def emit(self, record): self.records.append(record)
-
-LOG = logging.getLogger("notes")
-LOG.addHandler(Recent())
-
-_table = None
-def table():
-    global _table
-    if _table is None:
-        _table = [[n, str(n) * 2000] for n in range(40)]
-    return _table
-
-def elsewhere(it, what, n):
-    if what == 0:
-        with DB: DB.execute("insert into notes values (?)", [str(n)])
-    elif what == 1:
-        with DB: DB.execute("delete from notes where rowid = ?", [n % 3])
-    elif what == 2: LOG.error("%d of %s", n, [n])
-    elif what == 3: ROWS.append(table()[n % 3])
-    elif what == 4: it.row = table()[n % 3]
-    elif what == 5: getattr(it, "row", [0])[0] += n
-    rows = [*ROWS, getattr(it, "row", [0])]
-    return [
-        DB.execute("select rowid, text from notes").fetchall(),
-        [record.getMessage() for record in Recent.records],
-        [[row[0], *(row is each for each in table()[:3])] for row in rows] if n % 2 else None,
-    ]
-
-ROWS = []
-
 def counter():
     total = []
     def count(more=None, seen={}):
@@ -121,8 +82,7 @@ def walk(roots):
             numbers[id(value)] = len(text)
             name = type(value).__name__.replace("Ordered", "").lower()
             text.append(f"{name} of {len(inside)} {getattr(value, 'maxlen', '')}")
-            if isinstance(value, set | frozenset) and not type(value).__name__.startswith("Ord"):
-                inside.sort(key=repr)  # It is new, or as the import made it.
+            if isinstance(value, set | frozenset): inside.sort(key=repr)
             found += inside
     return found[1:], text
 
@@ -132,9 +92,6 @@ def change(value, new, n):
     elif isinstance(value, dict):
         key = ["k", n % 3, Colour.RED, Key("k"), (1, "t")][n % 5]
         value.pop(key, None) if n % 7 == 0 else value.__setitem__(key, new)
-    elif type(value) is set:
-        # Until a set is first saved, text would take a place that depends on the process.
-        value.add(n)
     elif isinstance(value, set):
         value.add([f"s{n % 9}", Key(f"k{n % 4}"), None, (n % 3, "t")][n % 4])
     elif isinstance(value, Record) and n % 2:
@@ -169,33 +126,27 @@ def expression(dice, names, depth=2):
 
 def program(dice):
     """Lines that end in `# new` come with a deploy, which changes no answer."""
-    names, lines = [], ["EARLIER = [Plain, {}]  # new", "other_count = counter()  # new"]
-    for n in range(4):
-        lines.append(f"G{n} = {expression(dice, names)}")
-        names.append(f"G{n}")
-    lines += ["count = counter()", "class It:", f"    kept = {expression(dice, names)}"]
+    lines = ["EARLIER = [Plain, {}]  # new", f"G = {expression(dice, [])}", "count = counter()"]
+    lines += ["class It:", f"    kept = {expression(dice, ['G'])}"]
     lines += ["    def __init__(self):", "        self.added = [[]]  # new"]
     for n in range(3):
-        lines.append(f"        self.a{n} = {expression(dice, names)}")
-        names.append(f"self.a{n}")
-    made = ", ".join(f"lambda: {expression(dice, names[:4])}" for _ in range(8))
+        lines.append(f"        self.a{n} = {expression(dice, [f'self.a{k}' for k in range(n)])}")
+    made = ", ".join(f"lambda: {expression(dice, [])}" for _ in range(8))
     return "\n".join(lines) + f"""
-    def roots(self):
-        own = {{name: value for name, value in vars(self).items() if name not in ("added", "row")}}
-        return [G0, G1, G2, G3, It.kept, count(), list(own), list(own.values()), MADE]
+    def roots(self, outside):
+        own = {{name: value for name, value in vars(self).items() if name != "added"}}
+        return [list(own), list(own.values()), *[G, It.kept, count()] * outside]
     def use(self, x):
-        other_count(self.added)  # new
-        x, more = x
-        for what, where, which in x:
-            found = walk(self.roots())[0]
+        for what, where, which, outside in x:
+            found = walk(self.roots(outside))[0]
             new = found[which % len(found)] if which % 3 == 0 else [{made}][which % 8]()
             if what == 0: setattr(self, f"a{{where % 4}}:{{which % 2}}"[: 2 + where % 2 * 2], new)
             elif what == 1: vars(self).pop(f"a{{where % 4}}", None)
-            elif what == 2: globals()[f"G{{where % 4}}"] = new
-            elif what == 3: It.kept = new
-            elif what == 4: count(new)
+            elif what == 2 and outside: globals()["G"] = new
+            elif what == 3 and outside: It.kept = new
+            elif what == 4 and outside: count(new)
             else: change(found[where % len(found)], new, which)
-        return [*walk(self.roots())[1], *(elsewhere(self, *each) for each in more)]
+        return walk(self.roots(True))[1]
 """  # fmt: skip
 
 
@@ -205,25 +156,24 @@ def two_nodes():
         yield started
 
 
-@pytest.mark.parametrize("seed", range(40))
-def test_a_restore_before_every_call_changes_no_answer(two_nodes, tmp_path, seed):
-    dice = random.Random(seed)
+@pytest.mark.parametrize("strays", [False, True], ids=["on self", "anywhere"])
+@pytest.mark.parametrize("seed", range(30))
+def test_no_move_and_no_deploy_changes_an_answer(two_nodes, tmp_path, seed, strays):
+    dice = random.Random(2 * seed + strays)
     newer = TYPES + CODE + program(dice)
     older = "".join(line for line in newer.splitlines(True) if not line.endswith("# new\n"))
-    calls = [
-        [[dice.randrange(n) for n in (14, 1000, 1000)] for _ in range(dice.randrange(4))]
-        for _ in range(6)
-    ]
-    more = random.Random(-seed - 1)
-    calls = [[c, [[more.randrange(7), more.randrange(100)] for _ in "ab"]] for c in calls]
+
+    def change():
+        return [*map(dice.randrange, (14, 1000, 1000)), strays and dice.random() < 0.6]
+
+    calls = [[change() for _ in range(dice.randrange(5))] for _ in range(6)]
     write(tmp_path, main=older)
-    steady = two_nodes[0].run(tmp_path, calls)[0]
-    assert all(type(answer) is list for answer in steady), steady[-1]
-    for deploy_at in (None, dice.randrange(1, len(calls))):
-        write(tmp_path, main=older)
-        state = None
-        for n, call in enumerate(calls):
-            if n == deploy_at:
-                write(tmp_path, main=newer)
-            [answer], state = two_nodes[n % 2].run(tmp_path, [call], state)
-            assert answer == steady[n], f"call {n}, with a deploy before call {deploy_at}"
+    plain, state, deploy_at = two_nodes[0].plainly(tmp_path, calls), None, dice.randrange(1, 9)
+    for n, call in enumerate(calls):
+        if n == deploy_at:
+            write(tmp_path, main=newer)
+        [answer], state = two_nodes[n % 2].run(tmp_path, [call], state)
+        if strays and str(answer).startswith("BadRequest"):
+            assert "`main." in answer
+            break
+        assert answer == plain[n], f"call {n}, with a deploy before call {deploy_at}"

@@ -1,439 +1,334 @@
-"""Whatever a method can change is saved or refused, and never reaches another object."""
-
-import asyncio
-import copy
-import operator
-import pickle
-from unittest.mock import Mock
+"""An object's state is `self`: a program answers as in plain Python, or is refused by name."""
 
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 
-import stoker
-from stoker.protocol import stored
-from stoker.workflow.encoding.ordered import OrderedFrozenSet, OrderedSet
-from stoker.workflow.encoding.values import codec_for, to_json
-from tests.workflow.objects import Process, is_empty
+from stoker.workflow.objects.graph import stored
+from tests.workflow.processes import nodes, source, write
+
+SECRET = "sk-0123456789"
 
 
-def source(top="", body="", use="", bases=""):
-    def indent(text, depth):
-        return "".join(f"{'    ' * depth}{line}\n" for line in text.split("\n"))
-
-    return f"{top}\nclass It({bases}):\n{indent(body, 1)}    def use(self, x):\n{indent(use, 2)}"
-
-
-ITEM = "@dataclasses.dataclass\nclass Item:\n    name: str\n"
-THROUGH_SELF = {
-    "list": source("", "lines: list[str] = []", "self.lines.append(x); return self.lines"),
-    "+=": source("", "lines = []", "self.lines += [x]; return self.lines"),
-    "nested": source("", "by = {'a': ([],)}", "self.by['a'][0].append(x); return self.by"),
-    "inherited": source(
-        "class Base:\n    seen = set()", "", "self.seen.add(x); return list(self.seen)", "Base"
-    ),
-    "records": source(
-        ITEM,
-        "items: ClassVar[list[Item]] = []",
-        "self.items.append(Item(x)); return repr(self.items)",
-    ),
-    "deque": source(
-        "", "last = collections.deque(maxlen=2)", "self.last.append(x); return repr(self.last)"
-    ),
-    "plain object": source(
-        "class Store:\n    text = ''", "it = Store()", "self.it.text += x; return self.it.text"
-    ),
-    "two names": source(
-        "", "lines = []\nby = {'main': lines}", "self.lines.append(x); return self.by"
-    ),
-    "in __init__": source(
-        "",
-        "lines = []\ndef __init__(self): self.lines.append('new')",
-        "self.lines.append(x); return self.lines",
-    ),
-    "second name": source(
-        "",
-        "lines = []\ndef __init__(self): self.mine = self.lines",
-        "x == 'a' or self.mine.append(x); return self.lines",
-    ),
-}
-THROUGH_THE_CLASS = {
-    "by name": source("", "lines = []", "It.lines.append(x); return It.lines"),
-    "rebound": source("", "text = ''", "type(self).text += x; return self.text"),
-    "new": source("", "", "It.text = getattr(It, 'text', '') + x; return It.text"),
-    "deleted": source(
-        "", "a = b = c = 1", "delattr(It, x); return [n for n in dir(It) if len(n) == 1]"
-    ),
-    "classmethod": source(
-        "",
-        "lines = []\n@classmethod\ndef add(cls, x): cls.lines.append(x); return cls.lines",
-        "return self.add(x)",
-    ),
-    "default": source("", "def add(self, x, to=[]): to.append(x); return to", "return self.add(x)"),
-    "keyword default": source(
-        "", "def add(self, x, *, to={}): to[x] = 1; return to", "return self.add(x)"
-    ),
-    "default of __init__": source(
-        "", "def __init__(self, lines=[]): self.lines = lines", "self.lines += x; return self.lines"
-    ),
-    "function attribute": source(
-        "", "", "It.use.text = getattr(It.use, 'text', '') + x; return It.use.text"
-    ),
-    "nested class": source(
-        "", "class In:\n    lines = []", "self.In.lines += x; return self.In.lines"
-    ),
-    "callable object": source(
-        "class Log:\n    def __init__(self): self.lines = []\n"
-        "    def __call__(self, x): self.lines += x; return self.lines",
-        "log = Log()",
-        "return self.log(x)",
-    ),
-    "generator": source("", "it = random.Random(1)", "return self.it.random()"),
-    "partial": source(
-        "def add(to, x): to.append(x); return to",
-        "it = functools.partial(add, [])",
-        "return It.it(x)",
-    ),
-    "another class's attribute": source(
-        "class Helper:\n    lines = []",
-        "it = Helper()",
-        "self.it.lines.append(x); return self.it.lines",
-    ),
-    "slots": source("", "__slots__ = ()\nlines = []", "self.lines.append(x); return self.lines"),
-}
-ELSEWHERE = {
-    "global": source("TEXT = ''", "", "global TEXT; TEXT += x; return TEXT"),
-    "unset global": source("LAST = None", "", "global LAST; was, LAST = LAST, x; return was"),
-    "helper's global": source(
-        "SEEN = collections.Counter()\ndef note(x): SEEN[x] += 1; return SEEN", "", "return note(x)"
-    ),
-    "annotated global": source(
-        ITEM + "ITEMS: list[Item] = []", "", "ITEMS.append(Item(x)); return repr(ITEMS)"
-    ),
-    "global object": source(
-        "class Store:\n    def __init__(self): self.lines, self.lock = [], threading.Lock()\n"
-        "STORE = Store()",
-        "",
-        "STORE.lines.append(x); return STORE.lines",
-    ),
-    "namespace": source(
-        "import types\nS = types.SimpleNamespace(t='')", "", "S.t += x; return S.t"
-    ),
-    "another class": source("class Log:\n    lines = []", "", "Log.lines += x; return Log.lines"),
-    "table of functions": source(
-        "def add(x, to=[]): to.append(x); return to\nTABLE = {'add': add}",
-        "",
-        "return TABLE['add'](x)",
-    ),
-    "closure": source(
-        "def counted(method):\n    calls = 0\n    @functools.wraps(method)\n"
-        "    def wrapper(self):\n        nonlocal calls\n        calls += 1\n        return calls\n"
-        "    return wrapper",
-        "@counted\ndef one(self): ...\n@counted\ndef two(self): ...",
-        "return [self.one(), self.one(), self.two()]",
-    ),
-    "global with a second name": source(
-        "SHARED = []",
-        "def __init__(self): self.mine = SHARED",
-        "x == 'a' or self.mine.append(x); return SHARED",
-    ),
-}
-CACHED = source(
-    "",
-    "text = ''\n@functools.cache\ndef known(self): return self.text",
-    "self.text += x; return self.known()",
-)
-ALL = THROUGH_SELF | THROUGH_THE_CLASS | ELSEWHERE
+@pytest.fixture(scope="module")
+def node():
+    with nodes(1) as [started]:
+        yield started
 
 
-def plain_answers(code):
-    it = Process(code).module.It()
-    return [copy.deepcopy(it.use(x)) for x in "abc"]
+@pytest.fixture
+def folder(tmp_path):
+    write(tmp_path, books="SOLD = []\ndef add(x): SOLD.append(x)\nclass Book: pass")
+    write(tmp_path, region="os.environ['REGION'] = 'eu'", plugin="import main\nmain.L.append(1)")
+    (tmp_path / "site-packages").mkdir()
+    write(tmp_path / "site-packages", library="os.environ['ITS_OWN'] = '1'\napi_key = None")
+    (tmp_path / "env").write_text(f"A_KEY={SECRET}")
+    return tmp_path
 
 
-def answers(code, restoring, alone=True):
-    it, said = Process(code, alone).open(), []
-    for x in "abc":
-        said.append(it.use(x))
-        if restoring:
-            it = Process(code, alone).open(it.state)
-    return said
+def once(first, then, top="", body=""):
+    return source(top, body, f"if x == 'a': {first}\nreturn {then}")
 
 
-@pytest.mark.parametrize("name", ALL)
-def test_a_restored_object_answers_as_if_nothing_had_happened(name):
-    assert answers(ALL[name], restoring=True) == answers(ALL[name], restoring=False)
-    if name != "inherited":  # A built-in set has an order of its own.
-        assert to_json(answers(ALL[name], True), "") == to_json(plain_answers(ALL[name]), "")
+def init(line, use="return 1", top=""):
+    return source(top, f"def __init__(self): {line}", use)
 
 
-def test_a_method_s_cache_does_not_outlive_its_call():
-    assert answers(CACHED, restoring=True) == answers(CACHED, restoring=False) == ["a", "ab", "abc"]
+def does(use, top="", kind="def"):
+    return source(top, "", use, kind=kind)
 
 
-@pytest.mark.parametrize("name", THROUGH_SELF)
-def test_in_a_shared_process_each_object_has_its_own_class_attributes(name):
-    code = THROUGH_SELF[name]
-    process, expected = Process(code, alone=False), answers(code, restoring=False)
-    mine, other = process.open(), process.open()
-    for x, answer in zip("abc", expected, strict=True):
-        other.use("secret")
-        assert mine.use(x) == answer
-        mine = process.open(mine.state)
-
-
-@pytest.mark.parametrize("name", THROUGH_THE_CLASS)
-def test_in_a_shared_process_a_change_to_the_class_is_refused_and_undone(name):
-    process = Process(THROUGH_THE_CLASS[name], alone=False)
-    for _ in range(2):
-        with pytest.raises(stoker.BadRequest, match="other objects of It share it"):
-            process.open().use("a")
-    assert [process.module.It().use("b")] == [Process(THROUGH_THE_CLASS[name]).open().use("b")]
-
-
-async def test_a_change_to_the_class_is_undone_before_a_neighbour_can_see_it():
-    code = """
-        class It:
-            lines = []
-            async def use(self, line, go):
-                It.lines += line
-                await go.wait()
-                return list(It.lines)
-    """
-    process, go = Process(code, alone=False), asyncio.Event()
-    tasks = [asyncio.create_task(process.open().run(line, go)) for line in ("", "secret")]
-    asyncio.get_running_loop().call_soon(go.set)
-    outcomes = await asyncio.gather(*tasks, return_exceptions=True)
-    assert outcomes[0] == [] and type(outcomes[1]) is stoker.BadRequest
-    assert await process.open().run("", go) == []
-
-
-def test_a_class_attribute_survives_a_move_into_a_shared_process():
-    (it := Process(THROUGH_SELF["list"]).open()).use("a")
-    assert Process(THROUGH_SELF["list"], alone=False).open(it.state).use("b") == ["a", "b"]
-
-
-@pytest.mark.parametrize("alone", [True, False])
-@pytest.mark.parametrize(
-    "code",
-    [
-        source("", "it = itertools.count()", "return next(self.it)"),
-        source("", "it = itertools.cycle('ab')", "return next(self.it)"),
-        source("", "it = (n for n in range(9))", "return next(self.it)"),
-        source("", "it = queue.Queue()", "self.it.put(x)"),
-        source("", "it = []", "self.it.append(iter(x))"),
-        source("class Store: ...", "it = Store()", "self.it.last = threading.Event()"),
-        source("", "it = None", "It.it = lambda: x"),
-        source("class Other: ...", "", "self.__class__ = Other"),
-    ],
-)
-def test_a_change_that_cannot_be_saved_is_refused(code, alone):
-    with pytest.raises(stoker.BadRequest, match=r"It\.it\b|changed its class"):
-        Process(code, alone).open().use("a")
-
-
-@pytest.mark.parametrize(
-    "code",
-    [
-        source("IT = itertools.count()", "", "return next(IT)"),
-        source(ITEM + "IT = []", "", "IT.append(Item(iter(x)))"),
-    ],
-)
-def test_a_global_record_that_cannot_be_saved_is_refused(code):
-    with pytest.raises(stoker.BadRequest, match=r"^IT cannot be saved"):
-        Process(code).open().use("a")
-
-
-@pytest.mark.parametrize(
-    "code",
-    [
-        source(
-            "lock, ready, table = None, False, []",
-            "",
-            "global lock, ready\nif not ready:\n    table.append(1); lock = threading.Lock()\n"
-            "    ready = True\nwith lock: return table",
-        ),
-        source("LOCKS = {}", "", "with LOCKS.setdefault(x, threading.Lock()): return [1]"),
-        source("@functools.cache\ndef lock(): return threading.Lock()", "", "lock(); return [1]"),
-        source("", "lock = None", "It.lock = It.lock or threading.Lock(); return [1]"),
-        source(ITEM, "TABLE = [Item('a'), len, threading.Lock()]", "return [1]"),
-    ],
-)
-def test_clients_caches_and_constants_work_and_are_not_saved(code):
-    assert answers(code, restoring=True) == [[1]] * 3
-    (it := Process(code).open()).use("a")
-    assert is_empty(it.state)
-
-
-@pytest.mark.parametrize("alone", [True, False])
-def test_a_deploy_can_change_a_constant(alone):
-    (it := Process(source("", "TABLE = [1]", "return self.TABLE"), alone).open()).use("a")
-    newer = Process(source("", "TABLE = [2]", "return self.TABLE"), alone)
-    assert newer.open(it.state).use("a") == [2]
-
-
-# Deploys
-
-
-def version(init, top="", body=""):
-    lines = "".join(f"\n    {line}" for line in init.split("\n"))
-    code = source(
-        top,
-        f"{body}\ndef __init__(self, size=3):\n    effect(); self.lines = []{lines}",
-        "self.lines.append(x); return {k: v for k, v in vars(self).items() if k != 'lines'}",
-    )
-    effect = Mock()
-    return Process(code, effect=effect), effect.call_args_list
-
-
-@pytest.mark.parametrize(
-    ("init", "body", "added"),
-    [
-        ("self.n = 0", "", {"n": 0}),
-        ("self.n: Unknown = size", "", {"n": 5}),
-        ("self.n = len(self.lines)", "", {"n": 0}),
-        ("self.m, self.n = {}, 2\nself.m['k'] = self.n", "", {"m": {"k": 2}, "n": 2}),
-        ("row = []\nfor i in range(2): row.append(i)\nself.n = row", "", {"n": [0, 1]}),
-        ("row = {}\nrow['k'] = 1\nself.n = row", "", {"n": {"k": 1}}),
-        ("if size > 9: self.n = 1", "", {}),
-        ("self.n = self.lines", "", {"n": ["a", "b"]}),
-        ("self.reset()", "def reset(self): self.lines = []; self.n = 0", {"n": 0}),
-        ("self.grow(size)", "def grow(self, by): self.n = by", {"n": 5}),
-        ("self.__n = 1", "", {"_It__n": 1}),
-    ],
-)
-def test_a_deploy_can_add_an_attribute(init, body, added):
-    (it := version("")[0].open(size=5)).use("a")
-    newer, seen = version(init, body=body)
-    it = newer.open(it.state, size=5)
-    assert it.use("b") == added and it.instance.lines == ["a", "b"] and not seen
-    again, seen = version(init, body=body)
-    again.open(it.state, size=5)
-    assert not seen
-
-
-@pytest.mark.parametrize(
-    "newer",
-    [
-        "@dataclasses.dataclass(slots=True)\nclass It:\n    n: int = 1\n"
-        "    m: list = dataclasses.field(default_factory=list)\n"
-        "    def use(self, x): return self.n, self.m",
-        source(
-            "class Base:\n    def __init__(self): self.n = 1",
-            "def __init__(self): super().__init__(); self.m = []\ngone = property()",
-            "return self.n, self.m",
-            "Base",
-        ),
-    ],
-)
-def test_a_deploy_can_replace_every_attribute(newer):
-    older = source(
-        ITEM + "SEEN = []",
-        "gone: list[Item]\ndef __init__(self): self.gone = [Item('a')] * 2",
-        "SEEN.append(x)",
-    )
-    (it := Process(older).open()).use("a")
-    assert Process(newer).open(it.state).use("b") == [1, []]
-
-
-def test_an_attribute_that_a_method_deleted_stays_deleted():
-    code = source(
-        "",
-        "def __init__(self): self.a = self.b = 1",
-        "if x == 'a': del self.a\nif x == 'b': vars(self).pop(x)\nreturn list(vars(self))",
-    )
-    assert answers(code, restoring=True) == [["b"], [], []]
-
-
-def test_a_snapshot_of_the_first_format_gains_new_attributes_but_not_deleted_ones():
-    code = source(
-        "",
-        "def __init__(self): self.old, self.new, self.gone = set(), 1, 2\n"
-        "def drop(self): del self.gone",
-        "return repr(vars(self))",
-    )
-    it = Process(code).open(stored.encode({"old": ["set", 33, 3, 9]}))
-    assert it.use("a") == "{'old': {33, 3, 9}, 'new': 1}"
-
-
-# Sets
-
-ITEMS = st.integers(0, 70) | st.sampled_from([None, "a", "b", (None, 1), frozenset({9, 1})])
-STEPS = st.tuples(st.sampled_from(["add", "discard"]), ITEMS) | st.tuples(
-    st.sampled_from(["ior", "iand", "isub", "ixor", "or_", "and_", "sub", "xor", "pop", "rebuild"]),
-    st.sets(ITEMS, max_size=40),
-)
-SETS = """
-    class It:
-        def __init__(self): self.all = {"k": [set()]}
-        def use(self, change):
-            self.all["k"][0] = change(self.all["k"][0])
-            return repr(self.all)
+LIBRARY = "import sys; sys.path.append(os.path.abspath('site-packages'))\n"
+HTTPX = """import httpx
+def page(request): return httpx.Response(200, json={"data": []}, headers={"set-cookie": "a=b"})
+API = httpx.Client(transport=httpx.MockTransport(page), base_url="http://a.test")
 """
+SESSION = "import requests\nS = requests.Session()"
+DATABASE = "import sqlite3\nDB = sqlite3.connect(%r); DB.execute('create table if not exists t(x)')"
+PLAIN = {
+    "deep chain": once(
+        "self.it = functools.reduce(lambda rest, n: (n, [rest]), range(20_000))", "self.it[0]"
+    ),
+    "colon": source("", "", "setattr(self, 'this:' + x, 1); return list(vars(self))"),
+    "its own dict": source(
+        "class Bag(dict):\n    def __init__(self): self.__dict__ = self",
+        "def __init__(self): self.bag = Bag()",
+        "setattr(self.bag, x, 1); return dict(self.bag)",
+    ),
+    "a dict itself": source("", "", "self[x] = len(self); return self", "dict"),
+    "ring of hashed records": once(
+        "self.it = Town('a'); other = Town('b'); self.it.near.add(other); other.near.add(self.it)",
+        "[self.it in town.near for town in self.it.near]",
+        "class Town:\n    def __init__(self, name): self.name, self.near = name, set()\n"
+        "    def __hash__(self): return hash(self.name)",
+    ),
+    "markers": once(
+        "self.it = NONE, dataclasses.MISSING, ...",
+        "self.it == (NONE, dataclasses.MISSING, ...)",
+        "NONE = object()",
+    ),
+    "exception": once("self.it = KeyError('k'); self.it.n = 1", "[repr(self.it), self.it.n]"),
+    "generics": once(
+        "self.it = Box[int](a=1), Bin[str]()",
+        "[repr(self.it[0]), str(self.it[1].__orig_class__)]",
+        "import pydantic, typing\nT = typing.TypeVar('T')\nclass Bin(typing.Generic[T]): pass\n"
+        "class Box(pydantic.BaseModel, typing.Generic[T]):\n    a: T",
+    ),
+    "pydantic's types": once(
+        "self.it = M(url='http://a/b', key='k', at='2027-01-01T00:00+01:00', ip='::1', more=1)",
+        "[self.it.model_dump_json(exclude_unset=True), self.it.key.get_secret_value()]",
+        "import pydantic as p\nclass M(p.BaseModel, extra='allow'):\n    url: p.HttpUrl\n"
+        "    key: p.SecretStr\n    at: datetime.datetime\n    ip: p.IPvAnyAddress\n    n: int = 0",
+    ),
+    "numpy's numbers": once(
+        "self.it = numpy.ones(2).sum(), numpy.int32(3)", "repr(self.it)", "import numpy"
+    ),
+    "logger": once("self.log = logging.getLogger('a')", "self.log.name", "import logging"),
+    "client in a cached property": source(
+        "import sqlite3",
+        "db = functools.cached_property(lambda self: sqlite3.connect(':memory:'))",
+        "return self.db.execute('select 1').fetchall()",
+    ),
+    "the import's client": once("self.lock = LOCK", "self.lock is LOCK", "LOCK = threading.Lock()"),
+    "own __new__": source(
+        "", "def __new__(cls):\n    it = super().__new__(cls); it.n = 5; return it", "return self.n"
+    ),
+    "by id": once("self.it = []; self.by = {id(self.it): 1}", "self.by[id(self.it)]"),
+    "default in the class": source("", "n = 0", "self.n += 1; return self.n"),
+    "cached data": source(
+        "", "l = functools.cached_property(lambda it: [it])", "self.l.append(x); return len(self.l)"
+    ),
+    "cached method": source(
+        "", "n = functools.cache(lambda self: self.x)", "self.x = 1; return self.n()"
+    ),
+    "own generator": init("self.dice = random.Random(5)", "return self.dice.random()"),
+    "copy of a global": init("self.l = list(L)", "self.l.append(x); return self.l + L", "L = [1]"),
+    "frozen records of the import": init(
+        "self.it = A, B, C",
+        "return self.it == (A, B, C)",
+        "import pydantic\nclass M(pydantic.BaseModel, frozen=True): n: int\n"
+        "@dataclasses.dataclass(frozen=True)\nclass D: n: int\n"
+        "A, B, C = M(n=1), D(1), frozenset('ab')",
+    ),
+    "the app's own client": init(
+        "self.api = API", "return self.api is API", "class Api: pass\nAPI = Api()"
+    ),
+    "httpx": init("self.api = API", "return self.api.get('/', headers={'a': x}).json()", HTTPX),
+    "subclass of a client": does(
+        "return OWN.get('http://a.test').json()",
+        HTTPX + "class Own(httpx.Client): pass\nOWN = Own(transport=httpx.MockTransport(page))",
+    ),
+    "openai": does(
+        "return AI.models.list().data",
+        HTTPX + "import openai\nAI = openai.OpenAI(api_key='k', base_url='http://a.test', "
+        "http_client=API)",
+    ),
+    "dotenv": does("return os.environ['A_KEY']", "import dotenv\ndotenv.load_dotenv('env')"),
+    "logging": does(
+        "LOG.info(x); logging.getLogger('a').debug(x); logging.debug(x); warnings.warn(x)",
+        "import logging, warnings\nLOG = logging.getLogger('a.b')",
+    ),
+    "pydantic's notes": does(
+        "return M(a=2).model_copy().model_dump_json(), M.model_json_schema()",
+        "import pydantic\nclass M(pydantic.BaseModel, defer_build=True): a: int = 1",
+    ),
+    "Python's notes": does(
+        "return (R(3) & ~R.B).value, isinstance(copy.copy(self), A), It.__annotations__",
+        "import abc, copy, enum\nclass R(enum.Flag): A, B = 1, 2\nclass A(abc.ABC): pass",
+    ),
+    "pattern, lock and path": does(
+        "with K: return R.match(str(P / 'a'))[0]",
+        "import pathlib, re\nR, K, P = re.compile('a'), threading.Lock(), pathlib.Path()",
+    ),
+    "database in a file": does("with DB: DB.execute('insert into t values (1)')", DATABASE % "db"),
+    "cached function": does("return table()", "table = functools.cache(lambda: [1])"),
+    "program that ends": does("subprocess.run('true', cwd='/')", "import subprocess"),
+    "program that is killed": does("subprocess.Popen(['sleep', '9']).kill()", "import subprocess"),
+    "work that is awaited": does(
+        "asyncio.create_task(wait()).cancel()\nreturn await asyncio.to_thread(lambda: x)",
+        "async def wait(): await asyncio.sleep(9)",
+        "async def",
+    ),
+    "changes that are put back": does(
+        "global N\nN += 1\nwith contextlib.chdir('/'), patch.dict(os.environ, A='b'): N -= 1",
+        "import contextlib\nfrom unittest.mock import patch\nN = 1000",
+    ),
+    "temporary folder that is gone": does(
+        "with tempfile.TemporaryDirectory() as self.last: pass", "import tempfile"
+    ),
+    "unseeded random": does("return random.random() < 1"),
+    "late import of the app's": does("import books; self.it = books.Book()"),
+    "late import of a library": does("import library", LIBRARY),
+}  # fmt: skip
 
 
-def changing(name, operand):
-    def change(items):
-        if name in ("add", "discard"):
-            getattr(items, name)(operand)
-        elif name == "rebuild":
-            return set(items) | operand
-        elif name != "pop":
-            return getattr(operator, name)(items, operand)
-        elif items:
-            items.pop()
-        return items
-
-    return change
+@pytest.mark.parametrize("name", PLAIN)
+def test_it_answers_as_in_plain_python(node, folder, name):
+    write(folder, main=PLAIN[name])
+    answers, state = node.run(folder, "abc")
+    assert answers == node.plainly(folder, "abc") == node.rehearse(folder, "abc")
+    assert SECRET.encode() not in state
 
 
-@settings(deadline=None, derandomize=True, max_examples=60)
-@given(st.lists(STEPS, max_size=8))
-def test_a_restored_set_keeps_its_order_through_further_changes(steps):
-    process = Process(SETS)
-    kept, restored = process.open(), process.open()
-    for step in steps:
-        said = kept.use(changing(*step))
-        assert restored.use(changing(*step)) == said
-        restored = process.open(restored.state)
-        assert kept.use(lambda items: items) == restored.use(lambda items: items) == said
+COUNTER = "def counter():\n    n = 0\n    def count():\n        nonlocal n; n += 1; return n\n"
+COUNTER += "    return count\n"
+REFUSED = {
+    "global": (does("global N; N += 1", "N = 0"), "`main.N`"),
+    "new global": (does("global N; N = x"), "`main.N`"),
+    "deleted global": (does("global N; del N", "N = 0"), "`main.N`"),
+    "dunder": (does("global __n__; __n__ += 1", "__n__ = 0"), "`main.__n__`"),
+    "list": (does("L.append(x)", "L = []"), "`main.L`"),
+    "row": (does("T[7]['n'] += 1", "T = [{'n': 0} for _ in range(5000)]"), "`main.T`"),
+    "move between lists": (does("B.append(A.pop())", "A, B = [1], []"), "`main.A`"),
+    "renamed key": (does("D[x * 2] = D.popitem()[1]", "D = {'k': 1}"), "`main.D`"),
+    "equal value": (does("D['a'] = True", "D = {'a': 1}"), "`main.D`"),
+    "order": (does("D.move_to_end('a')", "D = collections.OrderedDict(a=1, b=1)"), "`main.D`"),
+    "bound method": (does("add(x)", "add = [].append"), "`main.add`"),
+    "class attribute": (source("", "lines = []", "self.lines.append(x)"), "`main.It.lines`"),
+    "through the class": (source("", "n = 0", "It.n += 1"), "`main.It.n`"),
+    "closure": (does("count()", COUNTER + "count = counter()"), "`main.count.n`"),
+    "default argument": (does("f()", "def f(seen=[]): seen.append(1)"), "`main.f`"),
+    "context's default": (
+        does("V.get().append(x)", "import contextvars as c\nV = c.ContextVar('v', default=[])"),
+        "`main.V`",
+    ),
+    "global's resource": (does("S.log = open('env')", "class A: pass\nS = A()"), "`main.S`"),
+    "record's flag": (
+        does("R.up = x", "import pydantic\nclass M(pydantic.BaseModel): up: str = ''\nR = M()"),
+        "`main.R`",
+    ),
+    "thread's variable": (does("T.user = x", "T = threading.local()"), "`main.T`"),
+    "first use": (does("global K\nK = K or open('env').read()", "K = None"), "`main.K`"),
+    "one-time flag": (does("global UP\nif not UP: UP = True", "UP = False"), "`main.UP`"),
+    "token in a dict": (does("H['key'] = open('env').read()", "H = {}"), "`main.H`"),
+    "another module": (does("add(x)", "from books import add"), "`books.SOLD`"),
+    "late module": (does("import books; books.add(x)"), "`books.SOLD`"),
+    "late module's registration": (init("import plugin", top="L = []"), "`main.L`"),
+    "late module's setting": (init("import region"), "REGION in the environment"),
+    "from a thread": (does("await asyncio.to_thread(L.append, x)", "L = []", "async def"), "n.L`"),
+    "requests' header": (does("S.headers['token'] = x", SESSION), "`main.S`"),
+    "httpx's login": (does("API.auth = x, 'password'", HTTPX), "`main.API`"),
+    "library's variable": (does("library.api_key = x", LIBRARY + "import library"), "library`"),
+    "database in memory": (
+        does("with DB: DB.execute('insert into t values (1)')", DATABASE % ":memory:"), "`main.DB`"
+    ),
+    "open transaction": (does("DB.execute('insert into t values (1)')", DATABASE % "db"), ".DB`"),
+    "queue": (does("Q.put(x)", "Q = queue.Queue()"), "`main.Q`"),
+    "counter": (does("next(IDS)", "IDS = itertools.count()"), "`main.IDS`"),
+    "buffer": (does("B.write(x)", "import io\nB = io.StringIO()"), "`main.B`"),
+    "generator": (does("R.random()", "R = random.Random(5)"), "`main.R`"),
+    "dotenv": (init("dotenv.load_dotenv('env')", top="import dotenv"), "A_KEY in the environment"),
+    "deleted variable": (does("del os.environ['TMPDIR']"), "TMPDIR in the environment"),
+    "chdir": (does("os.chdir('/')"), "`cwd=`"),
+    "seed": (init("random.seed(5)"), "random seed"),
+    "seed by name": (init("seed(5)", top="from random import seed"), "random seed"),
+    "numpy's seed": (init("numpy.random.seed(5)", top="import numpy"), "random seed"),
+    "decimal": (does("decimal.getcontext().prec = 3", "import decimal"), "decimal context"),
+    "module path": (does("sys.path.append(x)", "import sys"), "module path"),
+    "signal handler": (init("signal.signal(10, print)", top="import signal"), "signal handler"),
+    "umask": (does("os.umask(0o27)"), "umask"),
+    "program": (does("subprocess.Popen(['sleep', '60'])", "import subprocess"), "`sleep` running"),
+    "thread": (does("threading.Timer(60, self.use).start()"), "thread of `It.use`"),
+    "work in a pool": (
+        does(
+            "P.submit(f, begun := threading.Event()); begun.wait()",
+            "import concurrent.futures as c, time\nP = c.ThreadPoolExecutor()\n"
+            "def f(begun): begun.set(); time.sleep(60)",
+        ),
+        "thread of `f`",
+    ),
+    "task": (
+        does("asyncio.create_task(f())", "async def f(): await asyncio.sleep(60)", "async def"),
+        "task of `f`",
+    ),
+    "timer": (
+        does("asyncio.get_running_loop().call_later(60, self.use)", kind="async def"),
+        "timer of `It.use`",
+    ),
+    "the import's list": (init("self.l = L", top="L = []"), "list that belongs to `main.L`"),
+    "the import's row": (init("self.rows = list(T)", top="T = [{}]"), "It.rows cannot be saved"),
+    "a shared `__dict__`": (init("self.__dict__ = D", top="D = {}"), "belongs to `main.D`"),
+    "client": (init("self.api = requests.Session()", top=SESSION), "It.api cannot be saved"),
+    "lambda": (init("self.f = lambda: 1"), "It.f cannot be saved"),
+    "iterator": (init("self.ids = itertools.count()"), "It.ids cannot be saved"),
+    "log handler": (
+        init("self.log = l.getLogger('a'); self.log.addHandler(l.NullHandler())",
+             top="import logging as l"),
+        "a handler that the import did not add",
+    ),
+    "`__del__`": (source("", "def __del__(self): pass", "pass"), "finalizer of a It"),
+    "finalizer": (init("weakref.finalize(self, int)", top="import weakref"), "finalizer of a It"),
+    "temporary path": (init("self.at = t.mkdtemp() + '/a'", top="import tempfile as t"), "tempora"),
+    "cached temporary folder": (
+        source("import tempfile as t",
+               "at = functools.cached_property(lambda _: t.TemporaryDirectory())", "self.at"),
+        "It.at cannot be saved: it names a temporary",
+    ),
+}  # fmt: skip
 
 
-@settings(deadline=None, derandomize=True)
-@given(st.lists(STEPS.filter(lambda step: step[0] != "pop"), max_size=8))
-def test_an_ordered_set_has_the_items_of_a_built_in_one(steps):
-    plain, ordered = set(), OrderedSet()
-    for step in steps:
-        plain, ordered = changing(*step)(plain), changing(*step)(ordered)
-        assert plain == ordered == set(iter(ordered)) and len(list(ordered)) == len(plain)
-        assert {1, 2} - ordered == {1, 2} - plain and frozenset() | ordered == plain
+@pytest.mark.parametrize("name", REFUSED)
+def test_it_is_refused_at_its_first_call_and_an_older_session_parks(node, folder, name):
+    program, cause = REFUSED[name]
+    write(folder, main=program)
+    [refusal], state = node.run(folder, "a")
+    assert str(refusal).startswith("BadRequest: ") and cause in refusal
+    assert state is None and SECRET not in refusal
+    assert node.rehearse(folder, "a") == [refusal]
+    [parked], state = node.run(folder, "a", rules=3)
+    assert parked.startswith("Parked: ") and cause in parked and state is None
 
 
-@pytest.mark.parametrize("kind", [OrderedSet, OrderedFrozenSet])
-def test_an_ordered_set_travels_like_any_other(kind):
-    items = kind([33, 3, 9])
-    assert list(pickle.loads(pickle.dumps(items))) == list(copy.deepcopy(items)) == [33, 3, 9]
-    assert codec_for(set[int]).encode(items, "it") == codec_for(set[int]).encode({3, 9, 33}, "it")
-    assert codec_for(list[int]).encode(list(items.copy()), "it") == b"[33,3,9]"
+@pytest.mark.parametrize("name", ["first use", "new global", "list", "closure", "dotenv", "chdir"])
+def test_a_rehearsal_undoes_a_refused_change_as_a_new_process_does(node, folder, name):
+    write(folder, main=REFUSED[name][0])
+    assert node.rehearse(folder, "ab") == node.run(folder, "ab")[0]
 
 
-def test_a_set_in_an_annotated_attribute_keeps_its_order():
-    code = source(
-        "@dataclasses.dataclass\nclass Days:\n    all: set[datetime.date]",
-        "days: Days\ndef __init__(self):\n"
-        "    self.days = Days({datetime.date(2027, 1, n) for n in range(1, 20)})",
-        "self.days.all.pop(); return repr(self.days)",
-    )
-    said = answers(code, restoring=True)
-    assert said == answers(code, restoring=False)
-    assert said[0].endswith(said[1].partition("{")[2])
+PRIVATE = {
+    "MIME type": once(
+        "m.add_type('a/b', '.zz')", "m.guess_type('f.zz')[0]", "import mimetypes as m"
+    ),
+    "cookie": once("API.get('/')", "dict(API.cookies)", HTTPX),
+    "root's handler": once("l.basicConfig()", "len(l.root.handlers)", "import logging as l"),
+    "cache": once("notes().append(x)", "notes()", "notes = functools.cache(lambda: [])"),
+    "SQL function": once(
+        "DB.create_function('one', 0, int)",
+        "[row[0] for row in DB.execute('pragma function_list') if row[0] == 'one']",
+        DATABASE % ":memory:",
+    ),
+}
 
 
-def test_outside_a_worker_a_closure_is_the_test_s_own():
-    code = source(
-        "def noting(seen): return lambda self, x: seen.append(x) or seen",
-        "note = noting([])",
-        "return self.note(x)",
-    )
-    process = Process(code, alone=False)
-    assert [process.open().use(x) for x in "ab"] == [["a"], ["a", "b"]]
+@pytest.mark.parametrize("name", PRIVATE)
+def test_a_library_s_private_state_ends_with_the_call(node, folder, name):
+    write(folder, main=PRIVATE[name])
+    answers, state = node.run(folder, "ab")
+    assert state and list(map(bool, answers)) == [True, False]
+
+
+def test_what_a_call_wrote_to_an_open_file_is_flushed(node, folder):
+    body = "own = functools.cached_property(lambda _: open('own', 'a'))"
+    write(folder, main=source("LOG = open('log', 'a')", body, "LOG.write(x); self.own.write(x)"))
+    node.run(folder, "ab")
+    assert (folder / "log").read_text() == (folder / "own").read_text() == "ab"
+
+
+def test_a_saved_set_has_one_order_on_every_node(folder):
+    write(folder, main=init("self.s = set('stoker')", "self.s.add(x); return list(self.s)"))
+    with nodes(2) as [one, other]:
+        [first], state = one.run(folder, "a")
+        assert one.run(folder, "b", state)[0] == other.run(folder, "b", state)[0] == [[*first, "b"]]
+
+
+def test_a_class_that_saves_itself_returns_any_data_and_is_not_checked(node, folder):
+    body = """\
+def __init__(self): self.lock, self.days = threading.Lock(), L; os.chdir('/')
+def snapshot(self): return {'days': self.days}
+def restore(self, saved): self.days = saved['days']"""
+    use = "self.days.append(datetime.date.min); return len(self.days)"
+    write(folder, main=source("L = []", body, use))
+    assert node.run(folder, "abc")[0] == node.rehearse(folder, "abc") == [1, 2, 3]
+
+
+def test_a_snapshot_of_a_later_release_is_refused():
+    with pytest.raises(Exception, match="upgrade Stoker"):
+        stored.decode(b"\x03stoker:graph:3\x00")

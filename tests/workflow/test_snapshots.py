@@ -63,7 +63,7 @@ class Status(StrEnum):
 
 
 def restored(hints=None, **attributes):
-    cls = type("Thing", (), {"__annotations__": hints or {}})
+    cls = type("Thing", (), {"__annotations__": hints or {}, "__module__": "things"})
     thing = cls()
     vars(thing).update(attributes)
     back = load(cls, save(thing))
@@ -244,7 +244,7 @@ class Table:
 def test_many_small_records_that_fit_as_json_are_saved(row, monkeypatch):
     (table := Table()).rows = list(map(row, range(5000)))
     limit = len(pydantic.TypeAdapter(list[Any]).dump_json(table.rows))
-    for module in ("objects.graph.stored", "objects.lifecycle", "encoding.values"):
+    for module in ("objects.graph.stored", "objects.snapshots", "encoding.values"):
         monkeypatch.setattr(f"stoker.workflow.{module}.VALUE_BYTES_MAX", limit)
     assert len(state := save(table)) <= limit
     assert load(Table, state).rows == table.rows

@@ -173,8 +173,8 @@ async def test_an_object_is_saved_and_restored_with_its_types():
         shelter = await admit.open(b'{"colour":"red"}', state)
         assert await admit.call(b'{"cat":{"Name":"Tom"}}', shelter) == count
         state = await admit.snapshot(shelter)
-    assert shelter.home == Home([Cat(Name="Tom")] * 2) and not admit.isolated
-    await shelter.spoil()
+    assert load(Shelter, state).home == Home([Cat(Name="Tom")] * 2) and not admit.isolated
+    await find_routine(app, "Shelter.spoil", "2").call(b"{}", shelter)
     with pytest.raises(stoker.BadRequest, match=r"Shelter\.visits cannot be saved") as caught:
         await admit.snapshot(shelter)
     assert result_of(caught.value).retry is Retry.NEVER

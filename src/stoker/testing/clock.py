@@ -14,7 +14,7 @@ from typing import Any
 import psutil
 
 
-def _children() -> set[int]:
+def living_children() -> set[int]:
     """Those that live. `psutil` reads every process of the machine, so it is asked last."""
     found = set()
     with suppress(ChildProcessError):
@@ -35,11 +35,11 @@ class _Selector(selectors.DefaultSelector):
         self.jobs: list[Callable[[], bool]] = []
         """Each says whether a thread or a process of some tool has ended."""
         self.tools_running = 0
-        self._strangers = _children()
+        self._strangers = living_children()
 
     def _has_a_process(self) -> bool:
         """Whether a tool may be polling one that it has started without asyncio."""
-        return bool(self.tools_running and _children() - self._strangers)
+        return bool(self.tools_running and living_children() - self._strangers)
 
     def select(self, timeout: float | None = None) -> Any:
         self.jobs = [ended for ended in self.jobs if not ended()]

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import inspect
+import warnings
 from collections.abc import Callable, Mapping
 from copy import copy
 from dataclasses import replace
@@ -15,13 +16,14 @@ import msgspec
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Result, Retry, Status, Timing, failed
 from stoker.protocol.outputs import split_output
 from stoker.testing.clock import SkippingLoop
+from stoker.testing.guard import Company, RehearsedGuard
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.workflow.app import App
 from stoker.workflow.calls import Call, Ended, Kind, Parked, Start
-from stoker.workflow.objects.lifecycle import lifecycle_of
+from stoker.workflow.objects.lifecycle import forget_classes
 from stoker.workflow.replay.futures import describe_call
 from stoker.workflow.replay.run import Run
-from stoker.workflow.tooling import Step, result_of, running
+from stoker.workflow.tooling import Routine, Step, result_of, running
 
 EPOCH = 1_800_000_000.0
 """The wall time at which every rehearsal starts."""
@@ -196,7 +198,9 @@ class Stage:
         self.error: BaseException | None = None
         self.queued = 0
         self._loop, self._models, self._entries = loop, models, 0
-        lifecycle_of.cache_clear()  # A test may have patched a class since the last rehearsal.
+        self._stubs, self._company = set(tools), Company()
+        self._kept: dict[str | None, Any] = {}
+        forget_classes()
         if unknown := sorted(tools.keys() - app.routines.keys()):
             raise KeyError(f"{app.name} has no tool or method named {unknown[0]!r}")
         self._routines = {
@@ -254,15 +258,33 @@ class Stage:
             return await self._models.answer(request)
         routine, target = self._routines[call.name], call.object
         name = None if target is None else f"{key.rpartition('.')[0]}#{target.number}"
+        advice: list[str] = []
         try:
             step = Step(key, "rehearsal", "rehearsal", attempt, name)
-            with running(step), self._loop.running_a_tool():
+            with running(step), self._loop.running_a_tool(), self._company.join() as is_alone:
                 if target is None:
                     return Result(Status.OK, await routine.call(call.args), Timing())
-                # Restored before each call, as it would be after the loss of its sandbox.
-                instance = await routine.open(target.init_args, target.state)
-                value = await routine.call(call.args, instance)
-                state = await routine.snapshot(instance)
-                return Result(Status.OK, value, Timing(), state=state, state_version=key)
+                if call.name in self._stubs or hasattr(routine.cls, "restore"):
+                    return await self._call_method(routine, call, step)
+                with RehearsedGuard(routine.lifecycle().imported, is_alone) as guard:
+                    result: Result = await guard.follow(self._call_method(routine, call, step))
+                    advice = guard.empty_caches() if routine.forks else []
+                    return result
+        except Parked:
+            raise
         except Exception as error:
             return result_of(error)
+        finally:
+            for line in advice:
+                warnings.warn(line, stacklevel=1)
+
+    async def _call_method(self, routine: Routine, call: Call, step: Step) -> Result:
+        """With `crash` it is restored before each call, as after the loss of its sandbox."""
+        assert call.object is not None
+        kept = self._kept.pop(step.object, None) if call.object.state else None
+        held = kept or await routine.open(call.object.init_args, call.object.state)
+        value = await routine.call(call.args, held)
+        state = await routine.snapshot(held)
+        if not self.crash:
+            self._kept[step.object] = held
+        return Result(Status.OK, value, Timing(), state=state, state_version=step.key)

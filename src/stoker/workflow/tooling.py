@@ -2,9 +2,9 @@
 
     routine = find_routine(app, invoke.name, invoke.version)
     with running(Step(...)):
-        instance = await routine.open(target.init_args, state)     # methods only
-        value = await routine.call(invoke.args, instance)
-        state = await routine.snapshot(instance)                   # methods only
+        held = await routine.open(target.init_args, state)     # methods only
+        value = await routine.call(invoke.args, held)
+        state = await routine.snapshot(held)                   # methods only
 
 Any of these may raise; `result_of` turns the exception into the attempt's result. Synchronous
 code is called directly, so only async routines may be `shared`.
@@ -29,8 +29,7 @@ from stoker.workflow.calls import Parked
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.encoding.writing import SIMPLE
 from stoker.workflow.failures import describe
-from stoker.workflow.objects.lifecycle import lifecycle_of
-from stoker.workflow.objects.source import source_of
+from stoker.workflow.objects.lifecycle import Adopt, Held, Lifecycle, lifecycle_of
 
 RESTORE_LEAST_S, RESTORE_UNTIMED_S = 120.0, 600.0
 
@@ -88,27 +87,32 @@ class Routine:
     cls: type | None = None
     constructor: Signature | None = None
     restore_timeout_s: float | None = None
+    adopt: Adopt | None = None
 
     @property
     def forks(self) -> bool:
         """Each call needs a process that has run nothing else, and that ends with the call."""
         return self.cls is not None and not self.shared and not hasattr(self.cls, "restore")
 
+    def lifecycle(self) -> Lifecycle:
+        assert self.cls is not None
+        return lifecycle_of(self.cls, self.adopt)
+
     def prepare(self) -> None:
         """Do now what the first call would work out from the code alone."""
         self.signature.prepare()
         if self.cls is not None and self.constructor is not None:
             self.constructor.prepare()
-            source_of(self.cls)
+            self.lifecycle()
 
     async def call(
-        self, args: bytes, instance: object = None, returned: Callable[[], None] | None = None
+        self, args: bytes, held: Any = None, returned: Callable[[], None] | None = None
     ) -> bytes:
         """Decode the arguments, run the body, and encode its result. `returned` is called after
         the body, if there is a result to check or an object to save."""
         given = self.signature.decode(args)
         if self.cls is not None:
-            value = await lifecycle_of(self.cls).run(self.function, instance, **given)
+            value = await self.lifecycle().call(held, self.function, given)
         else:
             value = self.function(**given)
             if type(value) is CoroutineType or inspect.isawaitable(value):
@@ -121,15 +125,19 @@ class Routine:
             returned()
         return data or result.encode(value, what)
 
-    async def open(self, init_args: bytes, state: bytes | None) -> object:
+    async def open(self, init_args: bytes, state: bytes | None) -> Held:
         """The object as of `state`, or a new one for None."""
         assert self.cls is not None and self.constructor is not None
         arguments = partial(self.constructor.decode, init_args)
-        return await lifecycle_of(self.cls).open(state, arguments)
+        return await self.lifecycle().open(state, arguments)
 
-    def snapshot(self, instance: Any) -> Coroutine[Any, Any, bytes]:
-        assert self.cls is not None
-        return lifecycle_of(self.cls).snapshot(instance)
+    def snapshot(self, held: Held) -> Coroutine[Any, Any, bytes]:
+        return self.lifecycle().snapshot(held)
+
+    def why_parked(self, state: bytes) -> str:
+        """Empty if this code opens the snapshot, and otherwise the cause and the fix. Call it under
+        the rules of the snapshot's session. It runs no constructor, method or `adopt`."""
+        return self.lifecycle().why_parked(state)
 
 
 def restore_limit_s(restore_timeout_s: float | None, call_timeout_s: float | None) -> float:

@@ -6,7 +6,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from stoker.workflow.objects.settings import SETTINGS
+from stoker.workflow.objects.settings import READERS
 
 
 def _streams() -> object:
@@ -21,7 +21,7 @@ def _loop() -> object:
 
 
 _READERS: dict[str, Callable[[], object]] = {
-    **{name: setting.read for name, setting in SETTINGS.items()},
+    **READERS,
     "user": lambda: (os.geteuid(), os.getegid()),
     "standard stream": _streams,
     "trace function": lambda: (sys.gettrace(), sys.getprofile()),

@@ -1,1 +1,1 @@
-"""Stateful objects on a sandbox: making them, and finding all the state that is theirs."""
+"""Stateful objects on a sandbox: saving `self`, and seeing that a call changes nothing else."""

@@ -1,64 +1,49 @@
-"""Tells when a method is the first to import a module."""
+"""Tells when a call is the first to import a module."""
 
 from __future__ import annotations
 
 import sys
-import threading
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 from importlib.machinery import ModuleSpec, SourceFileLoader, SourcelessFileLoader
 from types import ModuleType
 from typing import Any
 
-Around = Callable[[str], AbstractContextManager[None]]
-"""Given a module's name, it is entered while that module and all that it imports are run."""
+Around = Callable[[ModuleType], AbstractContextManager[None]]
+"""It is entered while the module's code runs."""
 
 
-class _Finder(threading.local):
+class _Finder:
     """It finds nothing by itself, and only wraps the loaders that the other finders give."""
 
-    around: Around | None = None
-    in_this_thread: Around | None = None
-    importing = False
-
     def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
-        around = self.in_this_thread or _Finder.around  # Another thread may be changing that.
-        if self.importing or around is None or self not in sys.meta_path:
+        if not _watchers or self not in sys.meta_path:
             return None
         others = sys.meta_path[sys.meta_path.index(self) + 1 :]
         specs = (f.find_spec(name, path, target) for f in others if hasattr(f, "find_spec"))
         spec = next(filter(None, specs), None)
         if spec and isinstance(spec.loader, SourceFileLoader | SourcelessFileLoader):
-            self._wrap(spec.loader, name, around)
+            _wrap(spec.loader)
         return spec
 
-    def _wrap(self, loader: Any, name: str, around: Around) -> None:
-        def exec_module(module: ModuleType) -> None:
-            del loader.exec_module
-            with around(name):
-                self.importing = True
-                try:
-                    loader.exec_module(module)
-                finally:
-                    self.importing = False
 
-        loader.exec_module = exec_module
+def _wrap(loader: Any) -> None:
+    def exec_module(module: ModuleType) -> None:
+        del loader.exec_module
+        with ExitStack() as stack:
+            for around in list(_watchers):
+                stack.enter_context(around(module))
+            loader.exec_module(module)
+
+    loader.exec_module = exec_module
 
 
 _FINDER = _Finder()
+_watchers: list[Around] = []
+unwatch = _watchers.remove
 
 
-def watch(around: Around | None) -> None:
-    """It takes the place of the last one given."""
-    _Finder.around = around
-    _install(around)
-
-
-def watch_this_thread(around: Around | None) -> None:
-    _FINDER.in_this_thread = around
-    _install(around)
-
-
-def _install(around: Around | None) -> None:
-    if around and _FINDER not in sys.meta_path:
+def watch(around: Around) -> None:
+    _watchers.append(around)
+    if _FINDER not in sys.meta_path:
         sys.meta_path.insert(0, _FINDER)

@@ -5,10 +5,13 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from contextlib import suppress
+from enum import Enum
+from itertools import chain
+from types import ModuleType
 from typing import Any
 
 from stoker.workflow.objects.format2.reader import annotated
-from stoker.workflow.objects.graph import layouts, paths
+from stoker.workflow.objects.graph import layouts
 from stoker.workflow.objects.graph.layouts import SCALARS
 
 
@@ -23,9 +26,26 @@ def settled(owner: Any, variables: Mapping[Any, Any]) -> dict[Any, Any]:
     for name, value in variables.items():
         with suppress(Exception):  # A validator may raise anything. The value is saved as it is.
             codec = annotated(owner, name)
-            parts = paths.changeable_parts(value) if codec else ()
+            parts = changeable_parts(value) if codec else ()
             if codec and not any(hasattr(type(part), "__del__") for part in parts):
                 found[name] = _like(value, codec.decode(codec.encode(value, name), name))
+    return found
+
+
+def changeable_parts(value: Any) -> list[Any]:
+    met, waiting, found = {id(value)}, [value], []
+    for item in waiting:
+        is_named = isinstance(item, type | Enum | ModuleType)
+        layout = None if is_named else layouts.layout_of(type(item))
+        if layout is None or (layout.flat and layout.build):
+            continue
+        if layout.fill:
+            found.append(item)
+        attributes = {} if layout.whole else layouts.attributes(item)
+        for part in chain(layout.items(item), attributes.values()):
+            if type(part) not in SCALARS and id(part) not in met:
+                met.add(id(part))
+                waiting.append(part)
     return found
 
 

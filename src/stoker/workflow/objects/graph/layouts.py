@@ -240,6 +240,11 @@ def layout_of(cls: Any) -> Layout | None:
     return OBJECT
 
 
+@per_class
+def has_a_finalizer(cls: type) -> bool:
+    return any("__del__" in vars(base) for base in cls.__mro__)
+
+
 def _adds_hidden_state(cls: Any) -> bool:
     parent = cls.__base__
     words = len(_own_slots(cls))

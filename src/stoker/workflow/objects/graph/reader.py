@@ -1,10 +1,9 @@
-"""Makes the values of a graph. What the import made is changed in place, so that every name for it
-stays one. The app's code runs only to hash keys, and to give a new field its default."""
+"""Makes the values of a graph. The app's code runs only to hash keys and to make defaults."""
 
 from __future__ import annotations
 
 import heapq
-from collections.abc import Callable
+from collections.abc import Iterable
 from enum import Flag
 from typing import Any
 
@@ -14,43 +13,32 @@ from stoker.errors import BadRequest
 from stoker.workflow.objects.graph import fitting, layouts, stored
 from stoker.workflow.objects.graph.layouts import ABSENT, BY_NAME, SCALARS
 from stoker.workflow.objects.graph.lost import Lost
-from stoker.workflow.objects.graph.paths import Finder, first_digest, has_positions
-from stoker.workflow.objects.graph.stored import Edit, Graph, Node, Path, pairs
-from stoker.workflow.objects.image import Image
-from stoker.workflow.objects.places import Data, Foreign, Place
+from stoker.workflow.objects.graph.names import Finder
+from stoker.workflow.objects.graph.stored import Graph, Node, pairs
+from stoker.workflow.objects.imported import Imported
 
 _HASHED = {"frozenset": 1, "ordered frozenset": 1, "set": 2, "ordered set": 2}
 """These come after all that their items' hashes could depend on."""
-_UNFINISHED: list[Any] = []
-"""What a failed restore had made. A finalizer there could delete the object's files."""
+_SPARED: list[Any] = []
+
+
+def spare_from_finalizers(values: Iterable[Any]) -> None:
+    """An older snapshot may hold a value with `__del__`, which could delete the object's files."""
+    _SPARED.extend(value for value in values if layouts.has_a_finalizer(type(value)))
 
 
 class Reader:
-    def __init__(
-        self,
-        image: Image,
-        graph: Graph,
-        reveal: Callable[[list[Any]], Any],
-        instance: Any = None,
-    ) -> None:
-        """`instance` is where the graph's paths from the object start."""
-        self._image, self._graph, self._reveal, self._instance = image, graph, reveal, instance
-        self._finder = Finder(image, graph)
+    def __init__(self, cls: type, imported: Imported, graph: Graph) -> None:
+        self._cls, self._graph, self._finder = cls, graph, Finder(imported, graph)
         self.made: list[Any] = [ABSENT] * len(graph.nodes)
-        self._found: dict[int, Place] = {}
-        self._claimed: set[int] = set()
-        self._homeless: list[int] = []
-        self.unplaced: list[Edit] = []
-        """The edits that have no place in this version. Their values stand for themselves."""
 
     def read(self) -> dict[str, Any]:
         try:
             self._complete([n for n in range(len(self.made)) if self._begin(n)])
-            self._edit()
             self._adapt()
-        except BaseException:
-            _UNFINISHED.append(self.made)
-            raise
+        finally:
+            made = zip(self._graph.nodes, self.made, strict=True)
+            spare_from_finalizers(value for node, value in made if node.kind in BY_NAME)
         return {name: self._value(value) for name, value in self._graph.values.items()}
 
     def _value(self, value: Any) -> Any:
@@ -66,17 +54,15 @@ class Reader:
         """Whether there is more to do for it."""
         node = self._graph.nodes[number]
         if (layout := BY_NAME.get(node.kind)) is None:
-            if node.kind in (stored.ADDRESS, stored.SECRET):
+            if node.kind == stored.ADDRESS:
                 return True
             return type(self._constant([number])) is Lost
         is_the_object = self._graph.values.get(stored.SELF) == [number]
-        cls = self._image.cls if is_the_object else self._constant(node.cls)
+        cls = self._cls if is_the_object else self._constant(node.cls)
         if type(cls) is Lost:
             self.made[number] = Lost(cls._lost_name, node)
             return True
         cls = layout.base if cls is None else cls
-        if not is_the_object and node.origin and self._find(number, node, cls):
-            return number in self._found
         if cls is not layout.base and layouts.layout_of(cls) is not layout:
             raise BadRequest(f"a saved {cls.__qualname__} no longer fits the bases of its class")
         if layout.fill:
@@ -98,9 +84,6 @@ class Reader:
         match node.kind:
             case stored.NAMED:
                 return self._finder.named(*items[:2])
-            case stored.IMPORTED:
-                place = self._finder.place(node.origin.paths if node.origin else [])
-                return place.value if place else ABSENT
             case stored.MEMBER if issubclass(items[0], Flag):
                 return items[0](items[1])
             case stored.MEMBER:
@@ -116,40 +99,8 @@ class Reader:
         raise BadRequest(f"this release cannot read a snapshot's {node.kind}: upgrade Stoker")
 
     def _name(self, node: Node) -> str:
-        if node.origin:
-            return ".".join(map(str, node.origin.paths[0])).lstrip(".")
         parts = (self._graph.nodes[v[0]] if type(v) is list else v for v in node.items[:2])
         return ".".join(self._name(p) if type(p) is Node else str(p) for p in parts).lstrip(".")
-
-    def _find(self, number: int, node: Node, cls: Any) -> bool:
-        """Take the import's value for it, unless a deploy has made that another."""
-        origin = node.origin
-        assert origin
-        if origin.paths[0][0] == stored.SELF:
-            found = _follow(self._instance, origin.paths[0][1:])
-            self.made[number] = found if type(found) is cls else ABSENT
-            return type(found) is cls
-        place = (self._changeable if origin.changed else self._finder.place)(origin.paths)
-        fits = place and (type(place.value) is cls or origin.changed > origin.refill)
-        if place is None or not fits or id(place) in self._claimed:
-            if origin.refill and not has_positions(origin.paths[0]):
-                self._homeless.append(number)
-            return False
-        same = type(place) is Data and first_digest(self._image, place)[0] == origin.digest
-        if not (same or origin.changed or origin.refill):
-            if self._finder.deployed or not (self._image.everywhere and BY_NAME[node.kind].fill):
-                return False
-            self._found[number] = place  # The import makes it differently in each process.
-        elif origin.refill:
-            self._found[number] = place
-            place.refill = True
-        self._claimed.add(id(place))
-        self.made[number] = place.value
-        return True
-
-    def _changeable(self, paths: list[Path]) -> Place | None:
-        """An object that shares its process may change nothing there."""
-        return self._finder.place(paths) if self._image.everywhere else None
 
     # Then the parts
 
@@ -191,8 +142,6 @@ class Reader:
         items = self._values(node.items)
         if node.kind == stored.ADDRESS:
             return id(items[0])
-        if node.kind == stored.SECRET:
-            return self._reveal(items)
         layout = BY_NAME[node.kind]
         assert layout.build
         cls = layout.base if node.cls is None else self._value(node.cls)
@@ -224,45 +173,19 @@ class Reader:
             return
         if node.space is not None:
             layouts.set_space(value, self._value(node.space))
-        afresh = number not in self._found and node.space is None
-        if afresh and node.attributes and (space := layouts.space_of(value)):
+        elif node.attributes and (space := layouts.space_of(value)):
             space.clear()
         for name, part in pairs(self._values(node.attributes)):
             if part is not ABSENT:
                 layouts.set_attribute(value, name, part)
 
-    def _edit(self) -> None:
-        edits = [replace(e, assigned=self._values(e.assigned)) for e in self._graph.edits]
-        for number in self._homeless:
-            origin = self._graph.nodes[number].origin
-            assert origin
-            *holder, step = origin.paths[0]
-            if type(step) is str:
-                edits.insert(0, Edit([holder], [step, self.made[number]]))
-            elif (place := self._changeable([holder])) and isinstance(place.value, dict):
-                dict.__setitem__(place.value, step[0], self.made[number])
-        for edit in edits:
-            place = self._changeable(edit.paths)
-            if place is None or type(place) is Place:
-                self._finder.insist(edit.paths[0])
-                if not has_positions(edit.paths[0]):  # Else the container has a copy.
-                    self.unplaced.append(edit)
-                continue
-            for key, value in [*pairs(edit.assigned), *((key, ABSENT) for key in edit.deleted)]:
-                if type(place) is Foreign and place.names is not None:
-                    place.names = {*place.names, key}
-                place.write(key, value)
-                place.changed[key] = None
-
     def _adapt(self) -> None:
         nodes = self._graph.nodes
         for node, value in zip(nodes, self.made, strict=True):
-            is_made = id(value) not in self._image.places and type(value) is not Lost
-            if node.cls is not None and is_made and not BY_NAME[node.kind].whole:
+            if node.cls is not None and type(value) is not Lost and not BY_NAME[node.kind].whole:
                 saved = nodes[node.cls[0]]
-                fields = saved.items[2:]
                 if saved.kind == stored.NAMED:
-                    fitting.fit(value, fields, self._image)
+                    fitting.fit(value, saved.items[2:])
 
 
 def _rank(node: Node) -> int:
@@ -270,12 +193,3 @@ def _rank(node: Node) -> int:
     if layout and layout.keys_from is not None:
         return 0 if SCALARS.issuperset(map(type, node.items[layout.keys_from :: 2])) else 2
     return _HASHED.get(node.kind, 0)
-
-
-def _follow(value: Any, steps: Path) -> Any:
-    for step in steps:
-        if type(step) is str:
-            value = layouts.attributes(value).get(step, ABSENT)
-        else:
-            value = dict.get(value, step[0], ABSENT) if isinstance(value, dict) else ABSENT
-    return value

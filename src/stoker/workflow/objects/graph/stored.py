@@ -1,6 +1,7 @@
 """What a snapshot holds. Every later release must read it, so fields are only added, at the end.
 
 A value is a scalar, which stands for itself, or a list that holds the number of a node.
+Only format 3 has origins, edits, routes, secrets, settings, imports and a `Construction`.
 """
 
 from __future__ import annotations
@@ -17,8 +18,9 @@ from xxhash import xxh3_64
 from stoker.errors import BadRequest
 from stoker.limits import VALUE_BYTES_MAX
 
-_GRAPH = b"\x03stoker:graph:1\x00"
-_PACKED = b"\x03stoker:graph:1:zstd\x00"
+_GRAPH, _PACKED = b"\x03stoker:graph:2\x00", b"\x03stoker:graph:2:zstd\x00"
+_GRAPH_3, _PACKED_3 = b"\x03stoker:graph:1\x00", b"\x03stoker:graph:1:zstd\x00"
+"""Of format 3. They are as long as the present ones."""
 OWN_BYTES = b"\x03stoker:bytes:1\x00"
 """Goes before what a class's own `snapshot` gives."""
 
@@ -28,6 +30,8 @@ Path = list[Any]
 HOME, CLASS, SELF = "", "<class>", "<self>"
 """The stateful class's module, which gets another name as an earlier version; the class itself;
 and the object."""
+OWN_DATA = "<snapshot>"
+"""In place of `SELF`: what a class's own `snapshot` gave, if that was not bytes."""
 
 
 class Origin(Struct, array_like=True, omit_defaults=True):
@@ -56,8 +60,7 @@ class Node(Struct, array_like=True, omit_defaults=True):
 
 
 NAMED = "named"
-"""Items: a module's name and a qualified name. For a class, its fields follow, and the other
-attributes that its constructor may set."""
+"""Items: a module's name and a qualified name. For a class, its fields follow."""
 IMPORTED = "imported"
 """It has only an origin."""
 MEMBER = "member"
@@ -89,20 +92,13 @@ class Graph(Struct, omit_defaults=True):
     """The name that `HOME` had."""
     routes: dict[str, Path] = {}
     """How `HOME` reached each other module of the app, which may be renamed along with it."""
-    source: int = 0
-    """A digest of the app's files. If it differs, there has been a deploy."""
+    reached: list[str] = []
+    """The modules that it names and that `HOME` reached, which may likewise be renamed."""
 
 
 class Construction(Struct, omit_defaults=True):
-    """What was seen of the object's `__init__`."""
+    """What a restore had to repeat of the object's `__init__`."""
 
-    made: list[str] = []
-    """The attributes that it has set, in any version."""
-    named: list[str] = []
-    """Those that its source could have set besides."""
-    functions: list[str] = []
-    digest: int = 0
-    """Of the code of `functions`."""
     environment: list[str] = []
     """The secret variables that it loaded."""
     runs_again: bool = False
@@ -111,12 +107,12 @@ class Construction(Struct, omit_defaults=True):
 
 class Snapshot(Struct, omit_defaults=True):
     state: Graph
-    construction: Construction
+    construction: Construction | None = None
     settings: Graph | None = None
     imports: list[tuple[str, Graph | None, Graph | None]] = []
     """Each module that a method was the first to import, with the settings and variables then."""
-    tables: dict[str, int] = {}
-    """The digest of each table that is left out because it is loaded on first use."""
+    constructors: dict[str, int] = {}
+    """For each class of the app: a digest of its constructor when the object first held one."""
 
 
 def encode(snapshot: Snapshot) -> bytes:
@@ -131,15 +127,15 @@ def encode(snapshot: Snapshot) -> bytes:
 def _contents(graph: Graph) -> int:
     """The length of its texts, and one for each other value."""
     held = (chain(node.items, node.attributes[1::2]) for node in graph.nodes)
-    values = chain(chain.from_iterable(held), *(edit.assigned for edit in graph.edits))
+    values = chain.from_iterable(held)
     return sum(len(value) if type(value) in (str, bytes) else 1 for value in values)
 
 
 def decode(data: bytes) -> Snapshot | None:
-    """None for an earlier format, and for a class's own bytes."""
-    if data.startswith(_PACKED):
+    """None for formats 1 and 2, and for a class's own bytes."""
+    if data.startswith((_PACKED, _PACKED_3)):
         data = _GRAPH + zstandard.decompress(data[len(_PACKED) :])
-    if data.startswith(_GRAPH):
+    if data.startswith((_GRAPH, _GRAPH_3)):
         return msgspec.msgpack.decode(memoryview(data)[len(_GRAPH) :], type=Snapshot)
     if data.startswith(b"\x03stoker:") and not data.startswith(OWN_BYTES):
         raise BadRequest("a later release wrote this object's snapshot: upgrade Stoker")

@@ -1,0 +1,98 @@
+"""Checks a method's call as a sandbox does, in a process that the test and all its tools share."""
+
+from __future__ import annotations
+
+import os
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from types import CellType
+from typing import Any, Self
+
+from stoker.testing.clock import living_children
+from stoker.workflow.objects import imports
+from stoker.workflow.objects.graph.layouts import layout_of
+from stoker.workflow.objects.graph.stored import pairs
+from stoker.workflow.objects.guard import Guard, stepwise
+from stoker.workflow.objects.imported import Holder, Imported
+from stoker.workflow.objects.lifecycle import guard_with
+from stoker.workflow.objects.settings import ENVIRONMENT, FOLDER, Settings
+
+
+class Company:
+    """The calls of tools and methods that are under way."""
+
+    def __init__(self) -> None:
+        self._begun = self._ended = 0
+
+    @contextmanager
+    def join(self) -> Iterator[Callable[[], bool]]:
+        """Gives a function that says whether no other call has run beside this one."""
+        alone_at = self._ended + 1
+        self._begun += 1
+        try:
+            yield lambda: self._begun == alone_at
+        finally:
+            self._ended += 1
+
+
+class RehearsedGuard(Guard):
+    """For one call. If others run beside it, it answers only for what its own steps did."""
+
+    def __init__(self, imported: Imported, is_alone: Callable[[], bool]) -> None:
+        super().__init__(imported, Settings(), living_children)
+        self._is_alone = is_alone
+        self._before_the_step: set[Any] = set()
+        self._own: set[Any] = set()
+
+    def __enter__(self) -> Self:
+        guard_with(self)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        """On a sandbox the call's changes would end here, so those that can be are undone."""
+        guard_with(None)
+        imports.unwatch(self._importing)
+        for title, holder in self._imported.changed_holders():
+            if self._answers_for(title):
+                _undo(holder, title.removeprefix(holder.title))
+        changed = list(filter(self._answers_for, self._settings.changed()))
+        if FOLDER in changed:
+            os.chdir(self._settings.first[FOLDER])
+        if ENVIRONMENT in changed:
+            os.environb.clear()
+            os.environb.update(self._settings.first[ENVIRONMENT])
+
+    def follow(self, call: Awaitable[Any]) -> Awaitable[Any]:
+        return stepwise(call, self._begin_step, self._end_step)
+
+    def _findings(self) -> set[Any]:
+        return {*self._imported.changed(), *self._settings.changed(), *self._running()}
+
+    def _begin_step(self) -> None:
+        self._before_the_step = self._findings()
+
+    def _end_step(self) -> None:
+        self._own |= self._findings() - self._before_the_step
+
+    def _answers_for(self, finding: Any) -> bool:
+        return self._is_alone() or finding in self._own or finding not in self._before_the_step
+
+    def empty_caches(self) -> list[str]:
+        """Those that the call was the first to fill. Returns the advice on them."""
+        advice = self.advice()
+        for each, first in self._caches:
+            if not first.currsize:
+                each.cache_clear()
+        return advice
+
+
+def _undo(holder: Holder, name: str) -> None:
+    value, layout = holder.value, layout_of(type(holder.value))
+    if holder.owner is not None:
+        first = dict(pairs(holder.first))
+        setattr(holder.owner, name, first[name]) if name in first else delattr(holder.owner, name)
+    elif type(value) is CellType and holder.first:
+        [value.cell_contents] = holder.first
+    elif isinstance(value, dict | list | set | deque) and layout and layout.fill:
+        layout.fill(value, holder.first)

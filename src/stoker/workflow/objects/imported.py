@@ -1,0 +1,224 @@
+"""What the app's import made, listed once so that a call's changes to it can be found.
+
+Nothing is saved from this list. A change that it misses ends with the call's process, with or
+without a fault, so a miss never needs a special case. See journal/state-is-self.md.
+"""
+
+from __future__ import annotations
+
+import gc
+import io
+import logging
+import sys
+import threading
+from collections import deque
+from collections.abc import Iterable, Iterator
+from contextvars import ContextVar
+from enum import Enum
+from functools import _lru_cache_wrapper, cached_property
+from itertools import chain
+from operator import is_
+from types import BuiltinMethodType, CellType, CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS, layout_of, space_of
+from stoker.workflow.objects.graph.stored import pairs
+from stoker.workflow.objects.kinds import is_standard, is_the_apps, is_transparent, library_of
+from stoker.workflow.objects.surfaces import Surface, are_alike, surface_of
+
+_LEAD_ON = (staticmethod, classmethod, property, cached_property, ContextVar, BuiltinMethodType)
+_OF_A_MODULE = frozenset(
+    f"__{name}__"
+    for name in (
+        "builtins", "loader", "spec", "path", "annotations", "warningregistry",
+        "conditional_annotations",
+    )
+)  # fmt: skip
+
+
+class Holder(NamedTuple):
+    """A container, a record or a closure's cell, or the variables of a module or a class."""
+
+    value: Any
+    title: str
+    first: list[Any]
+    owner: Any = None
+    """The module or the class."""
+
+
+class Imported:
+    """All that can be reached from one module of the app, up to where libraries begin."""
+
+    def __init__(self, home: str) -> None:
+        self.home, self.package = home, home.partition(".")[0]
+        self._list([sys.modules[home]] if home in sys.modules else [])
+
+    def _list(self, roots: list[Any]) -> None:
+        self.made: dict[int, tuple[Any, str]] = {}
+        """By id: each value, and the variable that it is part of."""
+        self.names: dict[int, tuple[str, str]] = {}
+        """By id: the module and the qualified name of a variable that holds the value itself."""
+        self.modules: dict[str, ModuleType] = {}
+        self.caches: list[Any] = []
+        self.files: list[io.IOBase] = []
+        loggers = logging.root, *logging.root.manager.loggerDict.values()
+        self.log_handlers = [each for one in loggers for each in getattr(one, "handlers", ())]
+        self._roots: list[Any] = []
+        self._named: set[str] = set()
+        self._holders: list[Holder] = []
+        self._surfaces: list[tuple[str, Surface, list[Any]]] = []
+        self._waiting: deque[tuple[Any, str]] = deque()
+        self.add(*roots)
+
+    def is_the_apps(self, module: str | None) -> bool:
+        return is_the_apps(module, self.package)
+
+    def add(self, *roots: ModuleType | type) -> None:
+        """List these too, as they are now."""
+        self._roots += roots
+        self._waiting += ((root, root.__name__) for root in roots)
+        closed = []
+        while self._waiting:
+            value, title = entry = self._waiting.popleft()
+            if type(value) not in SCALARS and id(value) not in self.made:
+                self.made[id(value)] = entry
+                if not self._enter(value, title):
+                    closed.append(entry)
+        for value, title in closed:
+            if read := surface_of(value, self._named):
+                self._surfaces.append((title, read, read()))
+        self._values = [holder.value for holder in self._holders]
+        self._dicts = [each for each in self._values if issubclass(type(each), dict)]
+        self._sized = [each for each in self._values if type(each) in (list, dict, set, deque)]
+        self._unchanged: tuple[list[Any], list[int]] | None = None
+        self.changed_holders()
+
+    def _enter(self, value: Any, title: str) -> bool:
+        """False if what is in it is a library's business."""
+        cls = type(value)  # `isinstance` would wake a lazy proxy.
+        if issubclass(cls, ModuleType):
+            if own := self.is_the_apps(name := vars(value).get("__name__", "")):
+                self.modules[name] = value
+                self._enter_variables(value, vars(value), name, "")
+        elif issubclass(cls, type):
+            if own := self.is_the_apps(name := value.__module__):
+                [space] = gc.get_referents(vars(value))
+                self._enter_variables(value, space, name, f"{value.__qualname__}.")
+                self._follow((*value.__bases__, sys.modules.get(name)), title)
+        elif own := cls is FunctionType and self.is_the_apps(value.__globals__.get("__name__")):
+            self._enter_function(value, title)
+        else:
+            own = self._enter_object(value, title)
+        return own
+
+    def _enter_variables(self, owner: Any, space: dict[str, Any], module: str, path: str) -> None:
+        self._holders.append(Holder(space, f"{module}.{path}", _parts(space), owner))
+        for name, value in space.items():
+            if type(value) is FunctionType or not self._is_a_note(owner, name, value):
+                self._waiting.append((value, f"{module}.{path}{name}"))
+                if type(value) not in SCALARS and "<" not in path:
+                    self.names.setdefault(id(value), (module, f"{path}{name}"))
+
+    def _is_a_note(self, owner: Any, name: str, value: Any) -> bool:
+        """Python keeps notes of its own in modules and classes, and so does an ORM's metaclass."""
+        if not isinstance(owner, type):
+            return name in _OF_A_MODULE
+        if name[:1] == name[-1:] == "_" or name in ("_abc_impl", "_is_protocol"):
+            return True
+        cls, makers = type(value), map(library_of, type(owner).__mro__)
+        is_a_librarys = not (is_standard(cls) or self.is_the_apps(cls.__module__))
+        return is_a_librarys and library_of(cls) in makers
+
+    def _enter_function(self, function: FunctionType, title: str) -> None:
+        code, module = function.__code__, sys.modules.get(function.__globals__["__name__"])
+        cells = zip(function.__closure__ or (), code.co_freevars, strict=True)
+        self._waiting += ((cell, f"{title}.{name}") for cell, name in cells)
+        parts = function.__defaults__, function.__kwdefaults__, vars(function), module
+        self._follow(parts, title)
+        for name in (self.package, *names_in(code)):  # It may import them when it runs.
+            self._named.add(name)
+            if name in sys.modules:
+                self._waiting.append((sys.modules[name], name))
+
+    def _enter_object(self, value: Any, title: str) -> bool:
+        cls, layout = type(value), layout_of(type(value))
+        if issubclass(cls, Enum):
+            return True
+        if issubclass(cls, threading.local):
+            self._follow([vars(value)], title)
+            return True
+        space = space_of(value)  # Python makes it on first use, which would look like a change.
+        is_open = cls is CellType or issubclass(cls, dict | list | set | tuple)
+        if is_open or (is_transparent(cls, self.package) and not (layout and layout.flat)):
+            if cls not in (tuple, frozenset):
+                self._holders.append(Holder(value, title, _parts(value)))
+        elif cls not in _LEAD_ON:
+            self._follow([dict.get(space or {}, "__wrapped__")], title)
+            if cls is _lru_cache_wrapper:
+                self.caches.append(value)
+            elif issubclass(cls, io.IOBase):
+                self.files.append(value)
+            return False
+        self._follow(gc.get_referents(value), title)
+        return True
+
+    def _follow(self, parts: Iterable[Any], title: str) -> None:
+        self._waiting += ((part, title) for part in parts if type(part) not in SCALARS)
+
+    def changed(self) -> list[str]:
+        """The variables that are not as they were listed."""
+        found = [title for title, read, first in self._surfaces if not are_alike(first, read())]
+        return [title for title, _ in self.changed_holders()] + found
+
+    def changed_holders(self) -> list[tuple[str, Holder]]:
+        """All are compared at once, by identity. Only a mismatch is looked into."""
+        parts = gc.get_referents(*self._values)
+        parts += chain.from_iterable(map(dict.keys, self._dicts))
+        sizes, known = list(map(len, self._sized)), self._unchanged
+        is_alike = known and sizes == known[1] and len(parts) == len(known[0])
+        if known and is_alike and all(map(is_, parts, known[0])):
+            return []
+        found = [(title, each) for each in self._holders for title in self._changes(each)]
+        if not found:
+            self._unchanged = parts, sizes
+        return found
+
+    def _changes(self, holder: Holder) -> Iterator[str]:
+        now = _parts(holder.value)
+        if len(now) == len(holder.first) and all(map(_is_same, now, holder.first)):
+            return
+        if holder.owner is None:
+            yield holder.title
+            return
+        before, after = dict(pairs(holder.first)), dict(pairs(now))
+        for name, value in (before | after).items():
+            is_a_submodule = name not in before and value is sys.modules.get(
+                holder.title + name, ABSENT
+            )
+            is_excused = is_a_submodule or self._is_a_note(holder.owner, name, value)
+            if not (is_excused or _is_same(before.get(name, ABSENT), after.get(name, ABSENT))):
+                yield holder.title + name
+
+    def accept(self) -> None:
+        """Take things as they are now for what the import made."""
+        if self.changed_holders():
+            return self._list(self._roots)
+        self._surfaces = [(title, read, read()) for title, read, _ in self._surfaces]
+
+
+def names_in(code: CodeType) -> list[str]:
+    inner = (names_in(each) for each in code.co_consts if type(each) is CodeType)
+    return [*code.co_names, *chain.from_iterable(inner)]
+
+
+def _parts(value: Any) -> list[Any]:
+    cls = type(value)
+    if issubclass(cls, set):
+        return sorted(set.__iter__(value), key=id)
+    if issubclass(cls, dict | list | deque) and (layout := layout_of(cls)):
+        return list(layout.items(value))
+    return gc.get_referents(value)
+
+
+def _is_same(one: Any, other: Any) -> bool:
+    return one is other or (type(one) is type(other) in SCALARS and one == other)

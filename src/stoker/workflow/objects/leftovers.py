@@ -1,0 +1,109 @@
+"""What a call may leave that would not outlast its process: running work, and temporary files."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import sys
+import tempfile
+import threading
+import traceback
+from collections.abc import Callable, Collection, Iterable
+from concurrent.futures.thread import _threads_queues
+from contextlib import suppress
+from contextvars import ContextVar
+from functools import cache
+from typing import Any
+
+from stoker.workflow.objects.kinds import is_the_apps
+
+Programs = Callable[[], Collection[int]]
+"""Lists the living processes that this one has started."""
+Running = dict[Any, str]
+"""Each piece of work, and how a message names it."""
+
+_TEMPORARY: ContextVar[list[Any]] = ContextVar("stoker.temporary")
+
+
+def programs(pids: Collection[int]) -> Running:
+    """All but the helpers that `multiprocessing` keeps for itself."""
+    found = dict.fromkeys(pids, "a program")
+    for name, field in ("resource_tracker", "_pid"), ("forkserver", "_forkserver_pid"):
+        helper = getattr(sys.modules.get(f"multiprocessing.{name}"), f"_{name}", None)
+        found.pop(getattr(helper, field, 0), None)
+    for pid in found:
+        with suppress(OSError), open(f"/proc/{pid}/comm", errors="replace") as command:
+            found[pid] = f"the program `{command.read().strip()}`"
+    return found
+
+
+def threads(package: str) -> Running:
+    """Those of the app's code. A library's thread or task is its private state."""
+    return {
+        thread: f"the thread of `{name}`"
+        for thread in threading.enumerate()
+        for function in (thread.run, *map(vars(thread).get, ("_target", "function")))
+        if (name := _own_name(function, package))
+    }
+
+
+def pooled(package: str) -> Running:
+    """The app's code that the threads of an executor are running."""
+    stacks = sys._current_frames()
+    del stacks[threading.get_ident()]  # Or this frame would hold itself, and so the object.
+    return {
+        thread: f"the thread of `{frame.f_code.co_qualname}`"
+        for thread in list(_threads_queues)
+        if thread.is_alive() and thread.ident in stacks
+        for frame, _ in traceback.walk_stack(stacks[thread.ident])
+        if is_the_apps(frame.f_globals.get("__name__"), package)
+    }
+
+
+def tasks(among: Iterable[asyncio.Task[Any]], package: str) -> Running:
+    return {
+        task: name
+        for task in among
+        if not task.cancelling() and (name := task_name(task.get_coro(), package))
+    }
+
+
+def task_name(coroutine: Any, package: str) -> str:
+    frame = getattr(coroutine, "cr_frame", None)
+    is_own = frame and is_the_apps(frame.f_globals.get("__name__"), package)
+    return f"the task of `{frame.f_code.co_qualname}`" if frame and is_own else ""
+
+
+def timers(package: str) -> Running:
+    return {
+        id(timer): f"the timer of `{name}`"
+        for timer in getattr(asyncio.get_running_loop(), "_scheduled", ())
+        if (name := _own_name(timer._callback, package))
+    }
+
+
+def _own_name(function: Any, package: str) -> str:
+    function = getattr(function, "func", function)
+    is_own = is_the_apps(getattr(function, "__module__", None), package)
+    return getattr(function, "__qualname__", "") if is_own else ""
+
+
+def note_temporary_files(made: list[Any]) -> None:
+    """For the rest of this task, `made` gets the path of whatever `tempfile` makes."""
+    _listen()
+    _TEMPORARY.set(made)
+
+
+@cache
+def _listen() -> None:
+    def note(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in {"tempfile.mkdtemp", "tempfile.mkstemp"}:
+            _TEMPORARY.get([]).append(arguments[0])
+
+    sys.addaudithook(note)
+
+
+def temporary_files(made: list[Any]) -> list[str]:
+    """Those that are still there, in this machine's own temporary folder."""
+    paths = (os.path.abspath(os.fsdecode(path)) for path in made if os.path.exists(path))
+    return [path for path in paths if os.path.dirname(path) == tempfile.gettempdir()]

@@ -1,0 +1,94 @@
+"""A rehearsal shares one process among all calls, and still blames only the one at fault."""
+
+import asyncio
+import functools
+from unittest import mock
+
+import pytest
+
+import stoker
+
+app = stoker.App("objects")
+SEEN, API = [], None
+
+
+@functools.cache
+def table():
+    return [1]
+
+
+@app.tool
+async def scribble() -> None:
+    await asyncio.sleep(1)
+    SEEN.append("tool")
+
+
+@app.stateful
+class Pad:
+    async def wait(self) -> None:
+        await asyncio.sleep(2)
+
+    async def scribble(self) -> None:
+        await asyncio.sleep(1)
+        SEEN.append("method")
+        await asyncio.sleep(2)
+
+    def look_up(self) -> int:
+        return table()[0]
+
+    def fetch(self) -> int:
+        return API.get()
+
+
+@app.stateful
+class Shell:
+    restores = 0
+
+    def snapshot(self):
+        return self.restores
+
+    def restore(self, saved):
+        self.restores = saved + 1
+
+    def count(self) -> int:
+        return self.restores
+
+
+@app.agent
+async def together(names: list[str]) -> list[str]:
+    calls = [scribble() if name == "tool" else getattr(Pad(), name)() for name in names]
+    outcomes = await asyncio.gather(*calls, return_exceptions=True)
+    return [getattr(each, "kind", str(each)) for each in outcomes]
+
+
+@app.agent
+async def thrice() -> list[int]:
+    shell = Shell()
+    return [await shell.count() for _ in range(3)]
+
+
+@pytest.mark.parametrize(("other", "outcome"), [("tool", "None"), ("scribble", "BadRequest")])
+def test_a_method_does_not_answer_for_a_call_beside_it(rehearse, other, outcome):
+    assert rehearse(app, together, {"names": ["wait", other]}).result == ["None", outcome]
+    assert "method" not in SEEN
+
+
+def test_a_stub_and_a_mock_may_record_their_calls(rehearse, monkeypatch):
+    monkeypatch.setitem(globals(), "API", mock.Mock(**{"get.return_value": 7}))
+    stub = {"Pad.wait": lambda _: SEEN.append("stub")}
+    assert rehearse(app, together, {"names": ["fetch", "wait"]}, tools=stub).result == ["7", "None"]
+
+
+def test_a_cached_function_that_a_call_fills_is_named(rehearse, recwarn):
+    rehearse(app, together, {"names": ["look_up"]})
+    advice = str(recwarn.pop(UserWarning).message)
+    assert ".table`" in advice and "when the app is imported" in advice
+    table()
+    rehearse(app, together, {"names": ["look_up"]})
+    table.cache_clear()
+    assert UserWarning not in [each.category for each in recwarn]
+
+
+@pytest.mark.parametrize(("crash", "restores"), [(True, [0, 1, 2]), (False, [0, 0, 0])])
+def test_a_class_that_saves_itself_is_restored_only_after_a_crash(rehearse, crash, restores):
+    assert rehearse(app, thrice, crash=crash).result == restores
