@@ -34,12 +34,19 @@ class Box:
 
 class Driver:
     def __init__(
-        self, function, args=b"{}", path="0", first_index=0, replaying=False, rules=LOOP_RULES
+        self,
+        function,
+        args=b"{}",
+        path="0",
+        first_index=0,
+        replaying=False,
+        rules=LOOP_RULES,
+        **more,
     ):
         self.app = stoker.App("test")
         self.app.routines, self.app.pools = app.routines, app.pools
         self.app.agent(name="main")(function)
-        start = Start("s", "s~1", "t", path, "main", args, 100.0, first_index, rules)
+        start = Start("s", "s~1", "t", path, "main", args, 100.0, first_index, rules, **more)
         self.run = self.app.begin(start)
         self.out, self.cancels, self.journal, self.handed = {}, [], [], []
         self.now = 100.0
@@ -83,6 +90,10 @@ class Driver:
 
     def prompt(self, index):
         return [msgspec.json.decode(m)["content"] for m in self.out[index].chat.transcript.messages]
+
+    @property
+    def is_plain(self):
+        return self.run.is_plain()
 
     @property
     def result(self):

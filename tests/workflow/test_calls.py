@@ -255,14 +255,9 @@ def test_such_a_message_survives_a_restart():
     assert Driver(impatient, args, first_index=next_index).result == "in time"
 
 
-def test_restart_waits_for_futures_and_works_from_any_task():
+def test_restart_waits_for_futures():
     async def main(n: int = 0):
-        async def inner():
-            stoker.restart(echo())
-
-        async with asyncio.TaskGroup() as group:
-            group.create_task(inner())
-            await asyncio.sleep(60)
+        stoker.restart(echo())
 
     d = Driver(main, first_index=5)
     d.answer(5, 3)

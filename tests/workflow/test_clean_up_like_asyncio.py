@@ -1,7 +1,7 @@
 """Random clean-ups run as agents and under plain asyncio, which is stopped at the same moment.
 
-A clean-up, and the work that is tied to it, must begin and finish the same calls at the same times.
-Other work must begin none after the stop, and no work may begin one once the clean-up has ended.
+Until the function ends, every task must begin and finish the same calls at the same times. After
+that only clean-ups may begin one, and each that asyncio finishes must finish here too.
 """
 
 import asyncio
@@ -97,7 +97,7 @@ TASKS = [
     "X = asyncio.gather(steps('N left'), steps('N right'))",
     "X = call('N')",
 ]
-TIED = [
+SHARED = [
     (QUEUES, ["X.put_nowait(1)", "await X.put(1); await X.join()", "await X.put(1); PAUSE"]),
     (
         [*TASKS, *(f"{task}; spawn(after('loose', [X].pop))" for task in TASKS)],
@@ -142,7 +142,7 @@ class Program:
         self.stop_at, self.fails = START + chance.uniform(0, 5), chance.random() < 0.3
         begin, tidy = ["loop = asyncio.get_running_loop()"], []
         for n in range(chance.randint(1, 4)):
-            starts, uses = chance.choice(TIED)
+            starts, uses = chance.choice(SHARED)
             start = chance.choice(starts) + f"; {chance.choice(LOOSE)}" * (chance.random() < 0.5)
             use = "PAUSE\n" * (chance.random() < 0.3) + chance.choice(uses)
             for lines, line in (begin, start), (tidy, use.replace("PAUSE", chance.choice(PAUSES))):
@@ -227,16 +227,19 @@ class Program:
         plain, agent = self.under_asyncio(), self.as_an_agent()
         (end,) = (at for at, *what in plain if what == ["ends", "tidy last"])
 
-        def tied(record):
-            return sorted(each for each in record if "loose" not in each[2])
+        def until_the_end(record):
+            return sorted(each for each in record if each[0] <= end)
 
-        assert tied(agent) == tied(plain)
-        begun = [(at, name) for at, what, name in agent if what == "begins" and "tidy" not in name]
-        assert [name for at, name in begun if at > (self.stop_at if "loose" in name else end)] == []
+        def tidied(record):
+            return {name for _, what, name in record if what == "ends" and "tidy" in name}
+
+        assert until_the_end(agent) == until_the_end(plain)
+        assert tidied(agent) == tidied(plain)
+        assert all("tidy" in name for at, what, name in agent if what == "begins" and at > end)
 
 
 @pytest.mark.parametrize("first", [0, 300, 600])
-def test_work_that_is_tied_to_a_clean_up_does_as_under_asyncio_and_other_work_stops(first):
+def test_a_cancelled_agent_does_as_under_asyncio(first):
     for seed in range(first, first + 300):
         program = Program(seed)
         try:

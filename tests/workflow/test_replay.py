@@ -1,119 +1,15 @@
 """Random agents meet random outcomes in random orders, and must replay exactly."""
 
-import asyncio
-import contextlib
+from collections import Counter
 from random import Random
 
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 from xxhash import xxh3_64_hexdigest
 
-import stoker
 from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import KNOWN_LOOP_RULES, Kind
-from tests.workflow.driver import Box, Driver, echo, model
-
-LEAVES = ["tool", "use", "ask", "add", "fork", "method", "emit", "receive", "sleep", "drop", "dice"]
-BRANCHES = ["each", "gather", "group", "race", "timeout", "completed", "locked", "queue", "finally"]
-PLANS = st.recursive(
-    st.tuples(st.sampled_from(LEAVES), st.booleans()),
-    lambda inner: st.tuples(st.sampled_from(BRANCHES), st.lists(inner, min_size=1, max_size=4)),
-    max_leaves=20,
-)
-
-
-class Actor:
-    def __init__(self, log):
-        self.log, self.chat, self.box, self.lock = log, model.chat("s"), Box(), asyncio.Lock()
-        self.last = echo("first")
-
-    async def play(self, plan):
-        name, detail = plan
-        with contextlib.suppress(stoker.CallFailed, TimeoutError):
-            if name in LEAVES:
-                await self.leaf(name, detail)
-            else:
-                await getattr(self, f"_{name}")(detail)
-        self.log.append((name, stoker.now().timestamp()))
-
-    async def leaf(self, name, awaited):
-        mark = len(self.log)
-        made = {
-            "tool": lambda: echo(mark),
-            "use": lambda: echo([self.last, mark]),
-            "ask": lambda: self.chat.ask(str(mark), self.last),
-            "add": lambda: self.chat.add(self.last),
-            "fork": lambda: self.chat.copy().ask(str(mark)),
-            "method": lambda: self.box.put(self.last),
-            "emit": lambda: stoker.emit(mark),
-            "receive": stoker.receive,
-            "sleep": lambda: asyncio.ensure_future(asyncio.sleep(mark % 4)),
-            "drop": lambda: self.last.cancel(),
-            "dice": lambda: echo(str(stoker.uuid())),
-        }[name]()
-        if isinstance(made, stoker.Future):
-            self.last = made
-        if awaited and asyncio.isfuture(made):
-            self.log.append(await made)
-
-    async def _each(self, plans):
-        for plan in plans:
-            await self.play(plan)
-
-    async def _gather(self, plans):
-        await asyncio.gather(*map(self.play, plans), return_exceptions=True)
-
-    async def _group(self, plans):
-        async with asyncio.TaskGroup() as group:
-            for plan in plans:
-                group.create_task(self.play(plan))
-
-    async def _race(self, plans):
-        tasks = {asyncio.create_task(self.play(plan)): n for n, plan in enumerate(plans)}
-        done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED, timeout=3)
-        self.log.append([tasks[task] for task in (*done, *pending)])
-        for task in pending:
-            task.cancel()
-
-    async def _timeout(self, plans):
-        async with asyncio.timeout(2):
-            await self._each(plans)
-
-    async def _completed(self, plans):
-        for finished in asyncio.as_completed([self.play(plan) for plan in plans]):
-            await finished
-
-    async def _locked(self, plans):
-        async with self.lock:
-            await echo("held")
-        await self._each(plans)
-
-    async def _queue(self, plans):
-        queue = asyncio.Queue()
-        for plan in plans:
-            queue.put_nowait(plan)
-
-        async def work():
-            while not queue.empty():
-                await self.play(queue.get_nowait())
-
-        await asyncio.gather(work(), work())
-
-    async def _finally(self, plans):
-        try:
-            await self.play(plans[0])
-        finally:
-            await self._each(plans[1:])
-
-
-def start(plan, **options):
-    log = []
-
-    async def main():
-        await Actor(log).play(plan)
-
-    return Driver(main, **options), log
+from stoker.workflow.calls import LOOP_RULES, Kind, Parked
+from tests.workflow.hosting import replay
+from tests.workflow.random_agents import answer_one, draw_plan, start
 
 
 def check_order(d):
@@ -130,64 +26,44 @@ def check_order(d):
     assert len(set(d.cancels)) == len(d.cancels)
 
 
-def answer_one(d, chance):
-    index = chance.choice(list(d.out))
-    kind, roll = d.out[index].kind, chance.random()
-    d.now += chance.choice([0, 0.5, 3])
-    if roll > 0.97 and len(d.journal) < 100:
-        d.stop()
-    elif index in d.cancels and roll < 0.6:
-        d.answer(index, status=Status.CANCELLED)
-    elif 0.5 < roll < 0.7 and kind in (Kind.TOOL, Kind.MODEL, Kind.METHOD):
-        d.fail(index)
-    elif kind is Kind.MODEL:
-        d.say(index, f"reply {index}")
-    else:
-        d.answer(index, index)
+def play(seed, crash):
+    """All that a run did, and how it ended. With `crash`, it is replayed after every entry."""
+    chance, handed, cancels = Random(seed), [], []
+    plan = draw_plan(chance)
+    try:
+        d, log = start(plan)
+        while d.out:
+            check_order(d)
+            handed, cancels = d.handed, d.cancels
+            answer_one(d, chance)
+            if crash:
+                (before := d).run.close()
+                assert not before.run.calls and not before.run.cancels
+                d, log = start(plan, replaying=True)
+                replay(d, before.journal).now = before.now
+    except Parked as reason:
+        assert "was still open" in str(reason)
+        return None, handed, cancels, str(reason)
+    if d.run.ended.status is Status.FAILED:
+        assert (
+            d.failure.kind in ("CancelledError", "Boom", "Cancelled")
+            or "no receive is served" in d.failure.message
+        )
+    return d.run.ended, d.handed, d.cancels, log
 
 
-@settings(max_examples=400, deadline=None)
-@given(PLANS, st.randoms(use_true_random=False))
-def test_every_run_ends_and_replays_exactly(plan, chance):
-    first, log = start(plan)
-    while first.out:
-        check_order(first)
-        answer_one(first, chance)
-    assert first.run.ended is not None
-    if first.run.ended.status is Status.FAILED:
-        assert first.failure.kind in ("CancelledError", "Boom", "Cancelled")
-
-    abandoned, _ = start(plan, replaying=True)
-    for entry in first.journal[: chance.randint(0, len(first.journal))]:
-        abandoned.feed(entry, replaying=True)
-    abandoned.run.close()
-    assert not abandoned.run.calls and not abandoned.run.cancels
-
-    second, replayed = start(plan, replaying=True)
-    for entry in first.journal:
-        second.feed(entry, replaying=True)
-    assert (second.handed, second.cancels, replayed) == (first.handed, first.cancels, log)
-    assert second.run.ended == first.run.ended
+@pytest.mark.parametrize("first", [0, 250])
+def test_a_run_does_the_same_with_and_without_crashes(first):
+    endings = Counter()
+    for seed in range(first, first + 250):
+        ended, *_ = outcome = play(seed, crash=False)
+        assert play(seed, crash=True) == outcome, seed
+        endings[ended and ended.status] += 1
+    assert min(endings[each] for each in (Status.OK, Status.FAILED, Status.CANCELLED, None)) > 10
 
 
-def draw_plan(chance, depth=0):
-    if depth == 3 or (depth and chance.random() < 0.4):
-        return chance.choice(LEAVES), chance.random() < 0.7
-    branches = [draw_plan(chance, depth + 1) for _ in range(chance.randint(1, 4))]
-    return chance.choice(BRANCHES), branches
-
-
-def trace_of(seed, rules):
-    chance = Random(seed)
-    d, _ = start(draw_plan(chance), rules=rules)
-    while d.out:
-        answer_one(d, chance)
-    return repr([(index, mark, at) for index, _, mark, at, _ in d.handed])
-
-
-@pytest.mark.parametrize("rules", KNOWN_LOOP_RULES)
-def test_the_loop_s_rules_have_not_changed(rules):
-    """Journals outlive releases. If a digest must change, so must `LOOP_RULES`."""
-    traces = "".join(trace_of(seed, rules) for seed in range(200))
-    digests = {1: "67c36a586df2035b", 2: "ff841141f99ad173", 3: "91e9b5390aecb108"}
-    assert xxh3_64_hexdigest(traces.encode()) == digests[rules]
+def test_the_loop_s_rules_have_not_changed():
+    """Journals outlive releases. If the digest must change, so must `LOOP_RULES`."""
+    runs = (play(seed, crash=False)[1] for seed in range(400))
+    traces = [[(index, mark, at) for index, _, mark, at, _ in handed] for handed in runs]
+    assert (LOOP_RULES, xxh3_64_hexdigest(repr(traces).encode())) == (4, "80c9b9c3222694ec")

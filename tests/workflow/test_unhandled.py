@@ -1,4 +1,4 @@
-"""A failure that nobody handles fails its agent, and one that it may still handle does not."""
+"""A failure that nobody handles is listed, and fails its agent when that returns or restarts."""
 
 import asyncio
 import contextlib
@@ -10,8 +10,9 @@ import msgspec
 import pytest
 
 import stoker
-from stoker.protocol.outcomes import Entry, Status
+from stoker.protocol.outcomes import Entry, Failure, Status
 from stoker.workflow.calls import Kind
+from stoker.workflow.replay.unhandled import LISTED_MAX
 from tests.workflow import careless
 from tests.workflow.driver import Box, Driver, echo, model
 
@@ -121,10 +122,40 @@ def run(body, then, pick):
     return settle(Driver(main), pick)
 
 
-@pytest.mark.parametrize("then", [returns, restarts, serves, works])
+async def hangs():
+    await asyncio.Event().wait()
+
+
+AT_ONCE = "emit", "read by a callback"
+
+
+@pytest.mark.parametrize("then", [returns, restarts, hangs])
 @pytest.mark.parametrize("name", LOST)
-def test_a_failure_that_nobody_handles_fails_the_agent(name, then):
+def test_a_failure_that_nobody_handles_fails_the_agent_at_its_end(name, then):
     assert run(LOST[name], then, min).failure.kind == "Boom"
+
+
+@pytest.mark.parametrize("name", LOST)
+def test_until_then_it_is_listed_unless_it_is_an_event_s_or_a_callback_s(name):
+    d = run(LOST[name], serves, min)
+    if name in AT_ONCE:
+        assert d.failure.kind == "Boom"
+    else:
+        assert not d.run.ended and d.run.unhandled() == [Failure("Boom", "echo failed: it broke")]
+
+
+def test_the_list_is_bounded_and_reported_only_when_it_changes():
+    async def main():
+        held = [bad() for _ in range(LISTED_MAX + 2)]
+        for some in held[:-1], held[-1:], ():
+            await stoker.receive()
+            await asyncio.gather(*some, return_exceptions=True)
+
+    d = settle(Driver(main))
+    for count in LISTED_MAX, 1, 0:
+        assert len(d.run.unhandled()) == count and d.run.unhandled() is None
+        d.answer(*d.out)
+    assert d.result is None
 
 
 async def awaited_later():
@@ -210,29 +241,18 @@ HANDLED = [
 @pytest.mark.parametrize("body", HANDLED)
 def test_a_handled_failure_leaves_the_agent_alone(body, pick):
     assert run(body, returns, pick).result is None
-    assert run(body, serves, pick).run.ended is None
-
-
-class Holder(msgspec.Struct, gc=False):
-    future: object
+    d = run(body, serves, pick)
+    assert d.run.ended is None and d.run.unhandled() is None
 
 
 def in_a_closure(future):
     return lambda: future
 
 
-def in_a_queue(future):
-    (queue := asyncio.Queue()).put_nowait(future)
-    return queue.get_nowait
-
-
 @pytest.mark.parametrize(
     "hold",
     [
         in_a_closure,
-        in_a_queue,
-        lambda future: [{"deep": (future,)}["deep"][0]].pop,
-        lambda future: lambda holder=Holder(future): holder.future,  # noqa: B008
         lambda future: in_a_closure(echo(future)),
         lambda future: in_a_closure(asyncio.ensure_future(waits(future))),
         lambda future: (lambda chat: (chat.add(future), chat.ask)[1])(model.chat()),
@@ -253,21 +273,9 @@ def test_an_agent_may_hold_a_failure_while_it_waits_for_a_message(hold):
     assert settle(d).result == "Boom"
 
 
-def test_a_held_failure_fails_the_agent_when_it_lets_go():
+def test_an_early_failure_cancels_the_agent_and_lets_it_clean_up():
     async def main():
-        while True:
-            last = echo(await stoker.receive())  # noqa: F841
-
-    d = Driver(main)
-    d.answer(0, "bad")
-    assert settle(d).run.ended is None
-    d.answer(*d.out, "good")
-    assert settle(d).failure.kind == "Boom"
-
-
-def test_the_other_calls_are_cancelled_and_finally_blocks_run():
-    async def main():
-        bad()
+        bad().add_done_callback(lambda future: future.result())
         try:
             await echo("slow")
         finally:
@@ -281,7 +289,7 @@ def test_the_other_calls_are_cancelled_and_finally_blocks_run():
 
 def test_a_task_s_own_exception_fails_the_agent():
     assert (
-        run(just(lambda: asyncio.ensure_future(raises())), serves, min).failure.kind == "KeyError"
+        run(just(lambda: asyncio.ensure_future(raises())), returns, min).failure.kind == "KeyError"
     )
 
 
@@ -374,18 +382,6 @@ def test_a_cancelled_agent_is_cancelled_whatever_it_held():
 
     (d := settle(Driver(main))).stop()
     assert settle(d).run.ended.status is Status.CANCELLED
-
-
-@pytest.mark.parametrize("collect", [gc.collect, lambda: None])
-def test_garbage_collection_does_not_move_the_failure(collect):
-    async def main():
-        await in_a_cycle()
-        collect()
-        await echo()
-
-    d = Driver(main)
-    d.fail(0)
-    assert d.cancels == [1]
 
 
 @pytest.mark.parametrize("agent", careless.AGENTS)

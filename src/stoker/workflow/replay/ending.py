@@ -137,7 +137,7 @@ class Ending:
                 return False
             self._break_deadlock()
         elif run.tasks:
-            leftovers = [t for t in run.tasks if not (t.cancelling() or t is self._closer)]
+            leftovers = [t for t in run.tasks if not (t.is_being_cancelled() or t is self._closer)]
             if len(leftovers) < len(run.tasks) and not self._is_stuck():
                 return False  # A clean-up is never interrupted, and it may need the other tasks.
             if leftovers:
@@ -160,7 +160,7 @@ class Ending:
         self._callback_error = None
         if error is None or not (self.status is None or self.has_returned):
             return False
-        if self.status is None and not (self.asked_to_stop and self.main.cancelling()):
+        if self.status is None and not (self.asked_to_stop and self.main.is_being_cancelled()):
             self.main.cancel()
         self._fail(error)
         return True

@@ -1,4 +1,4 @@
-"""When an agent is stopped, its ordinary work ends at once, and its clean-up runs to its end."""
+"""A cancel is asyncio's own. Once the agent's function has ended, its leftovers are cancelled."""
 
 import asyncio
 import contextlib
@@ -10,24 +10,7 @@ import stoker
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import KNOWN_LOOP_RULES, Kind
 from tests.workflow.driver import Box, Driver, echo
-
-
-def out(d):
-    """What the tool calls that are out, and still wanted, were given."""
-    tools = [n for n, call in d.out.items() if call.kind is Kind.TOOL and n not in d.cancels]
-    return {d.args(index)["value"]: index for index in tools}
-
-
-def finish(d):
-    """Answer every call. Returns the ones that the agent saw through."""
-    seen = []
-    d.confirm_cancels()
-    while calls := out(d):
-        name, index = next(iter(calls.items()))
-        seen.append(name)
-        d.answer(index)
-        d.confirm_cancels()
-    return seen
+from tests.workflow.hosting import finish, out
 
 
 async def careful(name="tidy"):
@@ -71,36 +54,6 @@ def test_an_exception_after_a_restart_fails_the_agent(rules, in_a_group):
     d = Driver(main, rules=rules)
     d.fail(out(d)["save"])
     assert d.failure.kind == "Boom"
-
-
-@pytest.mark.parametrize("how", ["cancel", "callback", "dropped call", "raise"])
-def test_no_ordinary_work_starts_during_clean_up(how):
-    async def main():
-        tasks = [asyncio.create_task(pipeline()), asyncio.create_task(careful())]
-        echo([echo("queued")]).add_done_callback(lambda _: echo("from a callback"))
-        asyncio.get_running_loop().call_later(5, echo, "from a timer")
-        try:
-            await echo("go")
-            if how == "raise":
-                raise ValueError(tasks)
-            if how == "callback":
-                asyncio.get_running_loop().call_soon(lambda: 1 / 0)
-            if how == "dropped call":
-                echo("dropped")
-            await asyncio.Event().wait()
-        finally:
-            if how != "raise":
-                await echo("main tidies")
-
-    d = Driver(main)
-    d.answer(out(d)["go"])
-    if how == "cancel":
-        d.stop()
-    elif how == "dropped call":
-        d.fail(out(d)["dropped"])
-    d.now += 10
-    assert sorted(finish(d)) == ["main tidies"] * (how != "raise") + ["tidy 1", "tidy 2"]
-    assert d.run.ended.status is (Status.CANCELLED if how == "cancel" else Status.FAILED)
 
 
 async def gathered():
@@ -194,21 +147,6 @@ def test_a_cancellation_does_not_cut_clean_up_short(main):
     assert d.run.ended.status is Status.CANCELLED
 
 
-def test_a_restart_from_one_of_two_tasks_lets_both_clean_up():
-    async def restarter():
-        try:
-            stoker.restart()
-        finally:
-            await echo("restarter tidies")
-
-    async def main():
-        await asyncio.gather(careful(), restarter())
-
-    d = Driver(main)
-    assert sorted(finish(d)) == ["restarter tidies", "tidy 1", "tidy 2"]
-    assert d.run.ended.status is Status.RESTARTED
-
-
 def test_a_restarting_agent_s_clean_up_still_has_its_tasks():
     async def main():
         task = asyncio.create_task(pipeline())
@@ -234,30 +172,31 @@ def test_shielded_work_goes_on_while_clean_up_waits_for_it(start):
     assert finish(d)[-1] == "deploy" and d.run.ended.status is Status.CANCELLED
 
 
-def test_an_agent_that_catches_a_cancellation_goes_on_without_its_old_tasks():
+def test_an_agent_that_catches_a_cancellation_goes_on_with_its_old_tasks():
     async def main():
         old = asyncio.create_task(pipeline())
         with contextlib.suppress(asyncio.CancelledError):
             await asyncio.sleep(1000)
-        await asyncio.gather(in_a_task("new"))
-        return old.cancelled()
+        await old
+        return "carried on"
 
     d = Driver(main)
     d.stop()
-    assert finish(d) == ["new"] and d.result is True
+    assert finish(d) == ["build", "deploy"] and d.result == "carried on"
 
 
-def test_a_task_that_once_swallowed_a_cancellation_is_still_stopped():
+def test_a_task_that_has_called_uncancel_is_a_leftover_again():
     async def worker():
         with contextlib.suppress(asyncio.CancelledError):
             await asyncio.sleep(1000)
-        await pipeline()
+        asyncio.current_task().uncancel()
+        await careful()
 
     async def main():
         task = asyncio.create_task(worker())
         await asyncio.sleep(0)
         task.cancel()
-        await careful()
+        await asyncio.sleep(1000)
 
     d = Driver(main)
     d.stop()
@@ -322,23 +261,7 @@ class Tree:
 
 
 @pytest.mark.parametrize("how", ["cancel", "fail"])
-def test_random_trees_of_tasks_that_name_no_sleep_stop_working_and_all_clean_up(how, monkeypatch):
-    """As they are written, these trees show a bug: see tests/known/test_replay_loop.py."""
-
-    async def after_a_turn(name, pass_a_turn=asyncio.sleep):
-        await pass_a_turn(0)
-        await echo(name)
-
-    monkeypatch.setitem(globals(), "in_a_task", after_a_turn)
-    check_trees(how)
-
-
-@pytest.mark.parametrize("how", ["cancel", "fail"])
-def test_random_trees_of_tasks_whose_tied_work_goes_on_all_clean_up(how):
-    check_trees(how, work_may_go_on=True)
-
-
-def check_trees(how, work_may_go_on=False):
+def test_every_clean_up_in_a_random_tree_of_tasks_runs_to_its_end(how):
     for seed in range(150):
         chance, tree = Random(seed), Tree(seed)
 
@@ -347,7 +270,6 @@ def check_trees(how, work_may_go_on=False):
             d.answer(chance.choice([n for name, n in out(d).items() if name != "fuse"]))
         d.stop() if how == "cancel" else d.fail(out(d)["fuse"])
         while d.out:
-            assert work_may_go_on or all(name.startswith("tidy") for name in out(d)), seed
             index = chance.choice([n for n in d.out if n in d.cancels or n in out(d).values()])
             d.answer(index, status=Status.CANCELLED if index in d.cancels else Status.OK)
         assert sorted(tree.cleaned) == sorted(tree.begun), seed
@@ -362,7 +284,6 @@ def test_what_clean_up_turns_to_first_is_not_cancelled(how):
         return await later
 
     async def main():
-        echo("unrelated")
         made = asyncio.create_task(create()) if how == "a task" else echo("create 2")
         try:
             await echo("use")
@@ -417,21 +338,6 @@ def test_tasks_that_queue_for_a_lock_get_no_turn_as_the_agent_ends(how):
     assert finish(d) == [] and not emitted(d) and d.run.ended
 
 
-def test_a_lock_that_clean_up_releases_lets_no_task_in():
-    async def enter(lock):
-        async with lock:
-            stoker.emit("entered")
-
-    async def main():
-        async with (lock := asyncio.Lock()):
-            await asyncio.wait([asyncio.create_task(enter(lock))], timeout=1000)
-
-    d = Driver(main)
-    d.stop()
-    d.confirm_cancels()
-    assert not emitted(d) and d.run.ended.status is Status.CANCELLED
-
-
 @ENDS
 @pytest.mark.parametrize("job", [pipeline, careful])
 @pytest.mark.parametrize(
@@ -449,13 +355,8 @@ def test_a_task_is_not_woken_by_the_cancellation_of_those_that_it_waits_for(how,
 
 
 @ENDS
-@pytest.mark.parametrize("once_cancelled", [False, True])
-def test_a_task_that_handles_a_timeout_is_not_cleaning_up(how, once_cancelled):
+def test_a_task_that_handles_a_timeout_is_not_cleaning_up(how):
     async def fall_back():
-        if once_cancelled:
-            asyncio.current_task().cancel()
-            with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.sleep(0)
         try:
             await asyncio.wait_for(asyncio.Event().wait(), 0)
         except TimeoutError:
@@ -500,7 +401,6 @@ async def in_a_group(future):
 )
 def test_clean_up_keeps_what_it_waits_for_however_it_waits(what, wait):
     async def main():
-        echo("unrelated")
         made = asyncio.create_task(in_a_task("create")) if what == "a task" else echo("create")
         try:
             await echo("use")
@@ -515,34 +415,7 @@ def test_clean_up_keeps_what_it_waits_for_however_it_waits(what, wait):
     assert d.run.ended.status is Status.CANCELLED
 
 
-@pytest.mark.parametrize("carries_on", [False, True])
-def test_a_queue_s_workers_go_on_for_clean_up_but_not_for_an_agent_that_carries_on(carries_on):
-    async def work(queue):
-        await echo(await queue.get())
-        queue.task_done()
-
-    async def main():
-        queue = asyncio.Queue()
-        queue.put_nowait("item")
-        try:
-            with contextlib.suppress(*[asyncio.CancelledError] * carries_on):
-                await asyncio.wait([asyncio.create_task(work(queue))])
-            await queue.join()
-        except asyncio.CancelledError:
-            await queue.join()
-            raise
-
-    d = Driver(main)
-    d.stop()
-    assert finish(d) == ["item"] * (not carries_on)
-    if carries_on:
-        assert "waited for something that can never happen" in d.failure.message
-    else:
-        assert d.run.ended.status is Status.CANCELLED
-
-
-@pytest.mark.parametrize("at_the_end", [False, True])
-def test_a_generator_that_is_left_early_closes_the_ones_that_it_holds_itself(at_the_end):
+def test_unfinished_generators_are_closed_oldest_first():
     @contextlib.asynccontextmanager
     async def lease():
         try:
@@ -558,38 +431,16 @@ def test_a_generator_that_is_left_early_closes_the_ones_that_it_holds_itself(at_
                 await echo("flush")
 
     async def main():
-        await anext(kept := pages())
-        if not at_the_end:
-            del kept
-            await stoker.receive()
+        await anext(pages())
 
     d = Driver(main)
     assert list(out(d)) == ["flush"]
     assert finish(d) == ["flush", "release"]
-    assert d.run.ended.status is Status.OK if at_the_end else not d.run.ended
-
-
-@pytest.mark.parametrize("passed", [False, True])
-def test_a_task_does_not_take_with_it_a_call_that_clean_up_needs(passed):
-    async def use(machine):
-        stoker.emit(await machine)
-
-    async def main():
-        machine = echo("create")
-        try:
-            await asyncio.wait([asyncio.create_task(use(machine))])
-        finally:
-            await echo(machine if passed else await machine)
-
-    d = Driver(main)
-    d.stop()
-    d.answer(out(d)["create"], "destroy")
-    assert finish(d) == ["destroy"] and not emitted(d)
-    assert d.run.ended.status is Status.CANCELLED
+    assert d.run.ended.status is Status.OK
 
 
 @pytest.mark.parametrize("shielded", [False, True])
-def test_a_method_that_is_kept_keeps_the_methods_before_it(shielded):
+def test_a_clean_up_can_await_a_method_that_has_others_before_it(shielded):
     async def main():
         books = Box()
         _, _, commit, _ = (books.put(name) for name in ("debit", "credit", "commit", "later"))
@@ -656,49 +507,35 @@ def test_a_timer_does_not_ring_after_a_return():
     assert finish(d) == ["audit"] and d.run.ended.status is Status.OK
 
 
-def test_a_task_that_had_timed_out_cleans_up_and_does_not_fall_back():
-    async def timed():
-        try:
-            async with asyncio.timeout(0):
-                await careful()
-        except TimeoutError:
-            stoker.emit("falling back")
-            echo("deploy")
-
+@pytest.mark.parametrize("grouped", [False, True])
+def test_background_work_goes_on_during_a_clean_up_unless_it_is_in_a_task_group(grouped):
     async def main():
         try:
-            await asyncio.wait([asyncio.create_task(timed())])
+            async with asyncio.TaskGroup() as group:
+                spawn = group.create_task if grouped else asyncio.create_task
+                spawn(pipeline()), spawn(echo("a bare call"))
+                await stoker.receive()
         finally:
-            await asyncio.sleep(1000)
+            await echo("tidy 1")
+            await echo("tidy 2")
 
     d = Driver(main)
     d.stop()
-    assert finish(d) == ["tidy 1", "tidy 2"] and not emitted(d)
-
-
-@pytest.mark.parametrize("start", [lambda: echo("work"), lambda: asyncio.create_task(pipeline())])
-@pytest.mark.parametrize("cancels_it", [False, True])
-def test_carrying_on_with_cancelled_work_fails_and_says_why(start, cancels_it):
-    async def main():
-        work = start()
-        with contextlib.suppress(asyncio.CancelledError):
-            await asyncio.sleep(1000)
-        await echo("save")
-        if cancels_it:
-            work.cancel()
-        await work
-
-    d = Driver(main)
-    d.stop()
-    assert finish(d) == ["save"]
-    if cancels_it:
-        assert d.run.ended.status is Status.CANCELLED
-    else:
-        assert "awaited a task or call that had been cancelled" in d.failure.message
+    background = [] if grouped else ["a bare call", "build", "deploy"]
+    assert sorted(finish(d)) == [*background, "tidy 1", "tidy 2"]
+    assert d.run.ended.status is Status.CANCELLED
 
 
 @ENDS
-def test_a_task_s_clean_up_keeps_an_older_task_that_it_waits_for(how):
+def test_calls_run_to_their_end_only_after_a_return_or_a_restart(how):
+    d = end(how, lambda: (asyncio.create_task(careful()), echo(echo("build"))))
+    d.answer(out(d)["build"], "deploy")
+    assert sorted(finish(d)) == ["deploy"] * (how in ("return", "restart")) + ["tidy 1", "tidy 2"]
+    assert d.run.unhandled() is None
+
+
+@ENDS
+def test_a_leftover_whose_clean_up_awaits_another_leftover_is_listed_as_cut_short(how):
     async def use(machine):
         try:
             await asyncio.sleep(1000)
@@ -707,4 +544,101 @@ def test_a_task_s_clean_up_keeps_an_older_task_that_it_waits_for(how):
             await echo("destroy")
 
     d = end(how, lambda: asyncio.create_task(use(asyncio.create_task(pipeline()))))
-    assert finish(d) == ["build", "deploy", "destroy"] and d.run.ended
+    assert finish(d) == [] and d.run.ended
+    (failure,) = d.run.unhandled()
+    assert failure.kind == "CleanUpCutShort"
+    assert f"{__file__}:{use.__code__.co_firstlineno + 4}" in failure.message
+
+
+async def in_a_timeout(work):
+    async with asyncio.timeout(1000):
+        await work
+
+
+@pytest.mark.parametrize(
+    "wrap",
+    [
+        in_a_group,
+        in_a_timeout,
+        asyncio.gather,
+        asyncio.shield,
+        lambda work: asyncio.wait_for(work, 1000),
+    ],
+)
+def test_a_cancellation_that_is_only_passed_on_is_not_listed(wrap):
+    async def outer():
+        await wrap(in_a_group(asyncio.gather(careful())))
+
+    d = end("return", lambda: asyncio.create_task(outer()))
+    assert finish(d) == ["tidy 1", "tidy 2"] and d.result is None and d.run.unhandled() is None
+
+
+@ENDS
+def test_a_task_that_has_outlived_a_failed_task_group_is_still_cancelled(how):
+    """Before Python 3.13 the group cancels that task, and never takes that back."""
+
+    async def poll():
+        with contextlib.suppress(ExceptionGroup):
+            await in_a_group(asyncio.wait_for(asyncio.Event().wait(), 0))
+        while True:
+            await echo("poll")
+
+    d = end(how, lambda: asyncio.create_task(poll()))
+    assert finish(d) == [] and d.run.ended
+
+
+@ENDS
+def test_a_leftover_may_wait_for_its_endless_child_to_be_cancelled(how):
+    async def tick():
+        while True:
+            await echo("tick")
+
+    async def supervise():
+        child = asyncio.create_task(tick())
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await asyncio.wait([child])
+            await echo("last")
+
+    d = end(how, lambda: asyncio.create_task(supervise()))
+    assert finish(d) == ["last"] and d.run.ended
+
+
+def test_a_clean_up_may_poll_for_a_task_s_work_by_making_calls():
+    async def main():
+        async def flush():
+            await pipeline()
+            pending.clear()
+
+        pending = [asyncio.create_task(flush())]
+        try:
+            await stoker.receive()
+        finally:
+            while pending:
+                await echo("poll")
+
+    d = Driver(main)
+    d.stop()
+    assert "deploy" in finish(d) and d.run.ended.status is Status.CANCELLED
+
+
+def test_a_clean_up_that_outlasts_the_function_gets_the_lock_of_an_idle_leftover():
+    async def hold(lock):
+        async with lock:
+            await asyncio.Event().wait()
+
+    async def supervise():
+        holder = asyncio.create_task(hold(lock := asyncio.Lock()))
+        try:
+            await asyncio.wait([holder])
+        finally:
+            async with lock:
+                await echo("last")
+
+    async def main():
+        await asyncio.gather(supervise(), stoker.receive())
+
+    d = Driver(main)
+    d.stop()
+    assert finish(d) == ["last"] and d.run.ended.status is Status.CANCELLED
