@@ -12,7 +12,6 @@ from tests.cluster.test_folders import names_after_a_token
 from tests.cluster.test_private_files import MOUNTS_A_VOLUME, layout, running
 from tests.sandbox.rig import forker_of, kill_forker_and_all_workers, on, sandboxes, value
 from tests.sandbox.test_deploys import BY_PATH, evaluate, release, write
-from tests.sandbox.test_tenants_apart import app_in, ask_all
 
 stoker, ready = cluster_fixtures.stoker, cluster_fixtures.ready
 
@@ -113,25 +112,6 @@ async def test_the_app_s_code_in_a_host_s_own_process_cannot_read_the_cluster_s_
     async with running(layout(tmp_path, f"os.system('cat \"{file}\" >> {copy}')")):
         pass
     assert not copy.read_text()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a profile does not see Cython")
-async def test_tenants_do_not_share_a_number_from_numpy_s_global_generator(tmp_path):
-    app = app_in(tmp_path, "import numpy.random; DRAWN = numpy.random.rand()")
-    async with sandboxes(app=app) as rig:
-        said = await ask_all(rig, "ab", "DRAWN")
-    assert len({drawn for _, drawn in said}) == 2
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="all that follows the draw is repeated"
-)
-async def test_a_new_tenant_does_not_empty_the_folder_that_the_import_empties(tmp_path):
-    at_import = "import shutil; uuid.uuid4(); shutil.rmtree(HERE / 'work', ignore_errors=True)"
-    async with sandboxes(app=app_in(tmp_path, at_import)) as rig:
-        await ask_all(rig, "a", "(HERE / 'work').mkdir(exist_ok=True)")
-        await ask_all(rig, "b", "0")
-    assert (tmp_path / "work").exists()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old code's data is gone")

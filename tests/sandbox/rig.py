@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from stoker.config import ClusterConfig, InstanceConfig, NodeConfig
+from stoker.config import ClusterConfig, InstanceConfig, NodeConfig, TenantConfig
 from stoker.context import NodeContext
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.memory import MemoryLedger
@@ -112,11 +112,12 @@ async def pids_in(path, count=1):
 
 
 class Rig:
-    def __init__(self, make, app, slots):
+    def __init__(self, make, app, slots, tenants=()):
         self.ledger = CuttableLedger()
         instances = [InstanceConfig(name=BOX, slots=slots)]
         node = NodeConfig(name="n", role="instances", address="", instances=instances, workers=1)
-        cluster = ClusterConfig(app=app, data=_DATA.name)
+        named = {name: TenantConfig() for name in tenants}
+        cluster = ClusterConfig(app=app, data=_DATA.name, tenants=named)
         self.ctx = NodeContext(cluster, node, ME, None, [self.ledger], None)
         self.boxes = make(self.ctx)
         self.freed = []
@@ -173,8 +174,8 @@ class Rig:
 
 
 @asynccontextmanager
-async def sandboxes(make=open_sandboxes, app=APP, slots=8):
-    rig = Rig(make, app, slots)
+async def sandboxes(make=open_sandboxes, app=APP, slots=8, tenants=()):
+    rig = Rig(make, app, slots, tenants)
     async with asyncio.TaskGroup() as tasks:
         running = tasks.create_task(rig.boxes.run(rig))
         await until(lambda: rig.boxes.serving)

@@ -55,7 +55,7 @@ def app_in(folder):
 
 
 @pytest.mark.parametrize("ends", [True, False])
-@pytest.mark.parametrize("name", ["load", "Table.load"])
+@pytest.mark.parametrize("name", ["load", "load_shared", "Table.load"])
 async def test_a_results_check_has_a_limit_of_its_own(tmp_path, name, ends):
     async with sandboxes(app=app_in(tmp_path)) as rig:
         rig.bind()

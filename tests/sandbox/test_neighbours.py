@@ -1,9 +1,11 @@
 """By default no call harms another session's, and a node keeps only the workers that it can."""
 
 import asyncio
+import errno
 import os
 from pathlib import Path
 
+import psutil
 import pytest
 
 from stoker.limits import MIB
@@ -39,11 +41,11 @@ async def test_a_session_that_keeps_crashing_leaves_the_warm_workers_to_others()
     async with sandboxes() as rig:
         await rig.call("crash", {"how": "exit"})
         await rig.until_no_worker_is_starting()
-        warm = set(rig.boxes._runner._crews.crew_for("", False, False).workers)
+        warm = set(rig.boxes._runner._solo[False].workers)
         for _ in range(2 * crew.SPARES):
             assert failure(await rig.call("crash", {"how": "exit"})).kind == "Crashed"
         assert len(warm) >= crew.SPARES
-        assert warm <= set(rig.boxes._runner._crews.crew_for("", False, False).workers)
+        assert warm <= set(rig.boxes._runner._solo[False].workers)
 
 
 async def test_workers_share_one_session_and_so_one_part_of_the_cpu(started):
@@ -108,3 +110,11 @@ def test_a_cgroups_limit_counts_and_its_cache_is_free(tmp_path, monkeypatch):
         assert (1000, 150) in room.memory()
     (tmp_path / "memory.max").write_text("max\n")
     assert len(room.memory()) == 1
+
+
+def test_a_look_at_memory_outlasts_a_shortage_of_files(monkeypatch):
+    def no_files():
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    monkeypatch.setattr(psutil, "virtual_memory", no_files)
+    assert not room.Room().tight(0)

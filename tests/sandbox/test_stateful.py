@@ -10,7 +10,7 @@ from stoker.limits import LEASE_WAIT_S
 from stoker.protocol.outcomes import Retry
 from stoker.protocol.steps import Discard, Release
 from stoker.sandbox.node import inline_sandboxes, open_sandboxes
-from stoker.sandbox.pool import teams
+from stoker.sandbox.pool import crew
 from tests.sandbox.rig import (
     BOX,
     alive,
@@ -212,7 +212,7 @@ async def test_an_object_that_a_deposed_host_discarded_can_be_restored(make, add
 
 
 async def test_idle_objects_give_up_their_workers_when_there_are_too_many(monkeypatch):
-    monkeypatch.setattr(teams, "IDLE_OBJECTS_LEAST", 3)
+    monkeypatch.setattr(crew, "IDLE_OBJECTS_LEAST", 3)
     async with sandboxes(slots=1) as rig:
         rig.bind()
         firsts = [await rig.call("SyncCounter.add", target=on(1, object_id=n)) for n in "abcdef"]

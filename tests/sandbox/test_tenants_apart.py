@@ -1,32 +1,34 @@
-"""No worker serves two tenants, and no two have one name that the app's import has made."""
+"""Tenants share the app's import, and a worker only if the app says so."""
 
 import asyncio
-import os
 
-import psutil
 import pytest
 
-from stoker.sandbox.pool import room, teams
-from tests.sandbox.rig import alive, forker_of, on, sandboxes, until, value
+from stoker.cluster import admin
+from stoker.cluster.configuration.configfile import read_config
+from stoker.cluster.machine.tenants import TenantWatch
+from stoker.errors import ConfigError
+from stoker.protocol.outcomes import Retry
+from stoker.sandbox.node import open_sandboxes
+from stoker.sandbox.pool import crew, room
+from tests.sandbox.rig import Rig, alive, failure, on, sandboxes, until, value
 
 APP = """
-import asyncio, contextvars, datetime, os, pathlib, random, secrets, tempfile, time, uuid
+import asyncio, datetime, os, pathlib, random, secrets, tempfile, time, uuid
 import pydantic, stoker
 HERE = pathlib.Path(__file__).parent
 def note(name):
     with open(HERE / name, "a") as file: file.write(".")
-note("before")
+note("imports")
 {at_import}
-note("after")
-app = stoker.App("tenants")
-TOKEN, _first = contextvars.ContextVar("token"), None
+app = stoker.App("tenants", tenants_share_import={declared})
 
 def answer(text): return [os.getpid(), str(eval(text))]
 
 @app.tool
 def alone(text: str) -> list: return answer(text)
 
-@app.tool(shared=True)
+@app.tool(shared={shared!r})
 async def together(text: str, wait_s: float = 0) -> list:
     await asyncio.sleep(wait_s)
     return answer(text)
@@ -35,15 +37,16 @@ async def together(text: str, wait_s: float = 0) -> list:
 class Own:
     async def ask(self, text: str) -> list: return answer(text)
 
-@app.stateful(shared=True)
+@app.stateful(shared={shared!r})
 class Shared:
     async def ask(self, text: str) -> list: return answer(text)
 """
 WAYS = ["alone", "together", "Own.ask", "Shared.ask"]
 
 
-def app_in(folder, at_import=""):
-    (path := folder / "tenants_app.py").write_text(APP.format(at_import=at_import))
+def app_in(folder, at_import="", declared=False, shared=True):
+    source = APP.format(at_import=at_import, declared=declared, shared=shared)
+    (path := folder / "tenants_app.py").write_text(source)
     return str(path)
 
 
@@ -60,8 +63,8 @@ async def ask_all(rig, tenants, text):
     return {(tenant, answer) for (tenant, _), (_, answer) in zip(asked, said, strict=True)}
 
 
-def runs(folder):
-    return [len((folder / name).read_text()) for name in ("before", "after")]
+def imports(folder):
+    return len((folder / "imports").read_text())
 
 
 @pytest.mark.parametrize("way", ["together", "Shared.ask"])
@@ -71,32 +74,39 @@ async def test_a_shared_worker_serves_one_tenant(way, tmp_path):
         said = await asyncio.gather(*(ask(rig, way, tenant, name=name) for tenant, name in asked))
     served = {(pid, tenant) for (pid, _), (tenant, _) in zip(said, asked, strict=True)}
     assert len(served) == len(dict(served)) == 3
-    assert runs(tmp_path) == [1, 1]
+    assert imports(tmp_path) == 1
 
 
-async def test_a_later_tenant_s_idle_shared_workers_end_but_its_objects_stay(tmp_path, monkeypatch):
-    monkeypatch.setattr(teams, "CREW_IDLE_S", 0)
+@pytest.mark.parametrize("way", ["together", "Shared.ask"])
+async def test_shared_all_lets_tenants_meet_in_a_worker(way, tmp_path):
+    async with sandboxes(app=app_in(tmp_path, shared="all")) as rig:
+        said = await asyncio.gather(*(ask(rig, way, tenant) for tenant in "abc"))
+        alone = await asyncio.gather(*(ask(rig, "alone", tenant) for tenant in "abc"))
+    assert len(dict(said)) == 1 and len(dict(said + alone)) == 4
+
+
+async def test_an_idle_shared_worker_ends_unless_a_call_has_left_a_task(tmp_path, monkeypatch):
+    monkeypatch.setattr(crew, "SHARED_IDLE_S", 0)
     async with sandboxes(app=app_in(tmp_path)) as rig:
-        (first, _), (held, _) = await ask(rig, "together", "a"), await ask(rig, "Shared.ask", "b")
-        later, _ = await ask(rig, "together", "b")
-        await until(lambda: not alive(later))
-        assert alive(first) and alive(held)
-        assert (await ask(rig, "together", "b"))[0] not in (first, later)
+        working, _ = await ask(rig, "together", "a", "asyncio.create_task(asyncio.sleep(600))")
+        idle, _ = await ask(rig, "together", "b")
+        await until(lambda: not alive(idle))
+        assert alive(working)
+        assert (await ask(rig, "together", "b"))[0] not in (working, idle)
 
 
 async def test_with_no_room_tenants_take_turns_beside_a_busy_one(tmp_path, monkeypatch):
-    async with sandboxes(app=app_in(tmp_path, "DRAWN = uuid.uuid4()")) as rig:
-        await ask(rig, "together", "first")
-        held, _ = await ask(rig, "Shared.ask", "idle")
-        its_forker = forker_of(held).pid
+    async with sandboxes(app=app_in(tmp_path)) as rig:
+        idle, _ = await ask(rig, "together", "idle")
         rig.call("together", {"text": "0", "wait_s": 600}, tenant="busy")
         await ask(rig, "together", "busy")
         monkeypatch.setattr(room, "memory", lambda: [(1 << 40, 0)])
-        said = await asyncio.gather(*(ask(rig, "together", each, "DRAWN") for each in "abc"))
-        assert len({drawn for _, drawn in said}) == 3
-        await until(lambda: not alive(held) and not alive(its_forker))
+        said = await asyncio.gather(*(ask(rig, "together", each) for each in "abcde"))
+        assert len(dict(said)) == 5
+        await until(lambda: not alive(idle))
 
 
+REFUSAL = r"tenants_app\.py, line 8\).*tenants_share_import=True"
 DRAWS = [
     "tempfile.mkdtemp(dir=HERE)",
     "tempfile.TemporaryDirectory(dir=HERE)",
@@ -117,41 +127,62 @@ DRAWS = [
 
 
 @pytest.mark.parametrize("draw", DRAWS)
-async def test_each_tenant_has_its_own_of_what_the_import_draws(draw, tmp_path):
-    async with sandboxes(app=app_in(tmp_path, f"DRAWN = {draw}")) as rig:
-        said = await ask_all(rig, ["", "a", "b"], "DRAWN")
-    assert len(said) == len({drawn for _, drawn in said}) == 3
-    assert runs(tmp_path) == [1, 3], "only what follows the draw is repeated, once for each"
+async def test_with_two_tenants_an_import_that_makes_a_name_is_refused(draw, tmp_path):
+    rig = Rig(open_sandboxes, app_in(tmp_path, f"DRAWN = {draw}"), 1, tenants="ab")
+    with pytest.raises(ConfigError, match=REFUSAL):
+        await rig.boxes.run(rig)
 
 
-@pytest.mark.parametrize(
-    "at_import",
-    [
-        "with open(__file__): DRAWN = uuid.uuid4()",
-        "DRAWN = uuid.uuid4(); time.sleep(0.05); import csv; FILE = open(__file__, 'rb', 0)",
-        "FILE = open(__file__, 'rb', 0); DRAWN = uuid.uuid4()",
-        "DRAWN = uuid.uuid4(); FILE = open(__file__, 'rb', 0)",
-    ],
-)
-async def test_and_so_it_has_beside_what_cannot_be_forked(at_import, tmp_path):
-    text = "DRAWN, 'FILE' not in globals() or FILE.read(3) == b'\\nim'"
-    async with sandboxes(app=app_in(tmp_path, at_import)) as rig:
-        said = await ask_all(rig, "abc", text)
-    assert len({drawn for _, drawn in said}) == len(said)
-    assert all(drawn.endswith("True)") for _, drawn in said)
+@pytest.mark.parametrize(("tenants", "declared"), [("a", False), ("abc", True)])
+async def test_one_tenant_or_a_declaration_allows_it(tenants, declared, tmp_path):
+    app = app_in(tmp_path, "DRAWN = tempfile.mkdtemp(dir=HERE)", declared)
+    async with sandboxes(app=app, tenants=tenants) as rig:
+        assert len({drawn for _, drawn in await ask_all(rig, tenants, "DRAWN")}) == 1
+    assert imports(tmp_path) == 1
 
 
-async def test_one_tenant_causes_one_import(tmp_path):
-    async with sandboxes(app=app_in(tmp_path, "DRAWN = tempfile.mkdtemp(dir=HERE)")) as rig:
-        assert len(await ask_all(rig, "a", "DRAWN")) == 1
-    assert runs(tmp_path) == [1, 1]
+async def test_a_second_tenant_that_the_file_does_not_name_is_parked(tmp_path):
+    async with sandboxes(app=app_in(tmp_path, "DRAWN = uuid.uuid4()")) as rig:
+        await ask(rig, "alone", "a")
+        result = await rig.call("alone", {"text": "DRAWN"}, tenant="b")
+        assert result.retry is Retry.PARK and "line 8" in failure(result).message
+        assert "tenants_share_import" in rig.ctx.warnings["tenants"]
+        assert (await ask(rig, "alone", "a"))[1] == "0"
 
 
-async def test_a_seed_gives_every_tenant_the_same_numbers(tmp_path):
-    at_import = "random.seed(7); R = random.Random(8); uuid.uuid4()\n"
-    at_import += "DRAWN = random.random(), R.random()"
-    async with sandboxes(app=app_in(tmp_path, at_import)) as rig:
-        assert len({drawn for _, drawn in await ask_all(rig, "ab", "DRAWN")}) == 1
+async def test_what_each_worker_makes_for_itself_is_not_refused(tmp_path):
+    app = app_in(tmp_path, "FILE = open(__file__); DRAWN = uuid.uuid4()")
+    async with sandboxes(app=app, tenants="ab") as rig:
+        assert len({drawn for _, drawn in await ask_all(rig, "ab", "DRAWN")}) == 2 * len(WAYS)
+
+
+CLUSTER = """
+app = "tenants_app.py"
+[[nodes]]
+name = "host"
+role = "host"
+address = "127.0.0.1:7001"
+http = "127.0.0.1:7002"
+"""
+
+
+def test_adding_a_second_tenant_checks_the_import_first(tmp_path):
+    app_in(tmp_path, "DRAWN = uuid.uuid4()")
+    (file := tmp_path / "cluster.toml").write_text(CLUSTER)
+    admin.add_tenant(file, "a", False)
+    before, said = file.read_text(), []
+    with pytest.raises(ConfigError, match=REFUSAL):
+        admin.add_tenant(file, "b", False)
+    assert file.read_text() == before
+
+    watch = TenantWatch(file, read_config(file, embedded=True), said.append)
+    file.write_text(before + "[tenants.b]\n")
+    assert not watch.changed() and "keeps its tenants" in said[0] and "line 8" in said[0]
+
+    file.write_text(before)
+    app_in(tmp_path, "DRAWN = uuid.uuid4()", declared=True)
+    admin.add_tenant(file, "b", False)
+    assert watch.changed() and watch.serving
 
 
 @pytest.mark.parametrize(
@@ -164,33 +195,6 @@ async def test_a_seed_gives_every_tenant_the_same_numbers(tmp_path):
     ],
 )
 async def test_an_import_that_makes_no_name_runs_once_for_all_tenants(at_import, tmp_path):
-    async with sandboxes(app=app_in(tmp_path, at_import)) as rig:
+    async with sandboxes(app=app_in(tmp_path, at_import), tenants="ab") as rig:
         await ask_all(rig, "ab", "0")
-    assert runs(tmp_path) == [1, 1]
-
-
-@pytest.mark.parametrize("lost", ["its forker", "the origin", "the first forker"])
-async def test_a_later_tenant_is_served_after_the_loss_of(lost, tmp_path):
-    async with sandboxes(app=app_in(tmp_path, "DRAWN = uuid.uuid4()")) as rig:
-        await ask(rig, "alone", "a")
-        worker, _ = await ask(rig, "Own.ask", "b")
-        await rig.until_no_worker_is_starting()
-        line = psutil.Process(worker).parents()[1:4]
-        family = [line[2], *line[2].children(recursive=True)]
-        (victim := line[["its forker", "the origin", "the first forker"].index(lost)]).kill()
-        await until(lambda: not alive(victim.pid))
-        said = {(t, (await ask(rig, "Own.ask", t, "DRAWN", n))[1]) for n in "123" for t in "abc"}
-        assert len({drawn for _, drawn in said}) == len(said)
-    await until(lambda: not any(alive(process.pid) for process in family))
-
-
-async def test_a_later_tenant_s_import_that_fails_is_tried_again(tmp_path):
-    at_import = "DRAWN = uuid.uuid4(); assert not os.path.exists(HERE / 'down')"
-    async with sandboxes(app=app_in(tmp_path, at_import)) as rig:
-        (tmp_path / "down").touch()
-        await ask(rig, "alone", "a")
-        await rig.until_no_worker_is_starting()
-        waiting = asyncio.create_task(ask(rig, "alone", "b"))
-        await until(lambda: "import" in rig.ctx.warnings)
-        os.remove(tmp_path / "down")
-        assert (await waiting)[1] == "0"
+    assert imports(tmp_path) == 1

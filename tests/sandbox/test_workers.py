@@ -14,6 +14,7 @@ from stoker.limits import MIB, VALUE_BYTES_MAX
 from stoker.protocol.outcomes import Retry, Status
 from stoker.sandbox.node import PAUSED_S, open_sandboxes
 from stoker.sandbox.pool import crew
+from stoker.sandbox.pool import shared as sharing
 from stoker.sandbox.pool.runner import LOAD_KILLS_MAX
 from tests.sandbox.rig import (
     Rig,
@@ -338,7 +339,7 @@ async def test_a_tool_that_will_not_stop_costs_its_neighbours_only_once(started)
 
 async def test_calls_that_wedge_a_worker_run_again_here_and_alone(started, monkeypatch):
     """If they went back to the host, they would wedge a worker on every node in turn."""
-    monkeypatch.setattr(crew, "WEDGED_ROUNDS", 4)
+    monkeypatch.setattr(sharing, "WEDGED_ROUNDS", 4)
     async with sandboxes() as rig:
         bystander = rig.call(
             "shared_wait_for", {"path": started + ".never", "started": started + "a"}
@@ -364,7 +365,7 @@ async def test_a_worker_that_a_signal_has_stopped_is_resumed(tool, tmp_path, sta
 
 @pytest.mark.parametrize("cause", ["a tool", "a signal's handler"])
 async def test_bystanders_get_out_of_a_worker_that_is_wedged(cause, started, monkeypatch):
-    monkeypatch.setattr(crew, "WEDGED_ROUNDS", 4)
+    monkeypatch.setattr(sharing, "WEDGED_ROUNDS", 4)
     async with sandboxes() as rig:
         bystander = rig.call("shared_wait_with_a_handler_that_blocks", {"started": started})
         (worker,) = await pids_in(started)

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache, partial
 from random import SystemRandom
+from typing import Literal
 from weakref import ref
 
 from msgspec import Struct
@@ -27,8 +28,8 @@ class Setup(Struct):
     restore_s: float
     slow_sandboxes: dict[str, float]
     records: str
-    shared: bool = True
-    """Whether the tools and the workspace have `shared=True`."""
+    shared: bool | Literal["all"] = "all"
+    """That option of the tools and the workspace."""
 
 
 @contextmanager
@@ -64,11 +65,12 @@ class Kit:
         self,
         setup: Setup,
         wall: Callable[[], float] = time.time,
-        life: Callable[[], object] = os.getppid,
+        life: Callable[[], object] | None = None,
     ) -> None:
         self.setup = setup
         self.wall = wall
-        self.life = life
+        node = os.getppid()  # Its forker imports the workload, and its workers come and go.
+        self.life = life or (lambda: node)
         self.recorder = Recorder(setup.records)
         self._restamp()
         os.register_at_fork(after_in_child=partial(_restamp_if_alive, ref(self)))

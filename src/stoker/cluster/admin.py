@@ -27,6 +27,7 @@ from stoker.cluster.nodes.dryrun import check_engines, check_policy
 from stoker.cluster.nodes.preflight import check_certificate
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
 from stoker.errors import ConfigError
+from stoker.sandbox.tenancy import check_tenants_may_share_import
 from stoker.workflow.loading import load_app
 
 _TLS = credentials.tls_files(Path("tls"))
@@ -88,6 +89,8 @@ def check(path: Path) -> str:
     with naming(path):
         check_policy(config)
         asyncio.run(check_engines(config))
+    if len(config.tenants) > 1:
+        check_tenants_may_share_import(config)
     for host in dict.fromkeys(each.host for each in listeners(config) if each.key != "http"):
         if config.tls:
             check_certificate(config.tls, host)
@@ -151,10 +154,13 @@ def certify(path: Path) -> str:
 
 def add_tenant(path: Path, name: str, operator: bool) -> str:
     """Returns the token."""
-    if check_name("tenant", name) in parse_config(path).tenants:
+    config = parse_config(path)
+    if check_name("tenant", name) in config.tenants:
         raise ConfigError(
             f"{path} has the tenant {name!r}. For a new token, delete its table first"
         )
+    if len(config.tenants) == 1:
+        check_tenants_may_share_import(config)
     token, digest = credentials.new_token()
     _append(path, {"tenants": {name: TenantConfig(token_sha256=digest, operator=operator)}})
     return token

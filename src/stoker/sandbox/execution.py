@@ -37,11 +37,12 @@ async def execute(
     prepare: Prepare,
     prepared: Callable[[str], None],
     saving: Callable[[], None] | None = None,
+    saved: bytes | None = None,
 ) -> Result:
     """Needs a task of its own. Whatever the tool raises becomes the result, even `sys.exit`.
 
     `prepared` is given the id of an object that has just been constructed or restored, and
-    `saving` is called when a body has returned within its timeout.
+    `saving` is called when a body has returned within its timeout. `saved` is as in `Job`.
     """
     invoke = run.work
     assert isinstance(invoke, Invoke)
@@ -60,7 +61,9 @@ async def execute(
             clock = asyncio.get_running_loop().time
             began_at = clock()
             state = target.state if prepare is Prepare.RESTORE else None
-            objects[target.object] = await routine.open(target.init_args, state)
+            objects[target.object] = await routine.open(
+                target.init_args, state if saved is None else saved
+            )
             timing.recompute_s = 0.0 if state is None else clock() - began_at
             prepared(target.object)
         instance = objects[target.object]

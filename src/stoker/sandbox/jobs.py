@@ -29,6 +29,8 @@ class Job(Struct, eq=False, gc=False):
     run: Run
     invoke: Invoke
     prepare: Prepare = Prepare.REUSE
+    saved: bytes | None = None
+    """The snapshot that the runner has kept of its object, in place of a process."""
     running: bool = False
     due: int = 0
     """The tick at which it times out, if it can."""

@@ -1,6 +1,5 @@
 """What a node and one of its workers say to each other."""
 
-import struct
 from typing import TypeVar
 
 from msgspec import Struct
@@ -11,29 +10,35 @@ from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Run, Wire
 from stoker.sandbox.jobs import Prepare
 
-SLOT_BYTES = 24
-"""Memory that a shared worker's node can read: the number of the call that is running, a count that
-rises every `PULSE_S` while the loop turns, and how much work the loop has handed to threads."""
-PULSE_S = 0.4
-FORK_SHARED, FORK_SOLO, END_FORKER = b"s", b"o", b"e"
-FIRST_FORKER = "first"
-FORK_REQUEST = struct.Struct("cQ")
-"""What a node asks its forker for, and the number of the tenant. The first has 0."""
+SLOT_BYTES = 32
+"""Memory that a shared worker and its node both see. It has these four numbers."""
+RUNNING, PROGRESS, IN_THREADS, WAKE_MS = range(4)
+"""The call whose code is running; a count of tasks' steps and the loop's turns; how much work the
+loop has handed to threads; and the time on `time.monotonic` until which the loop may sleep."""
+GRACE_S = 2.0
+"""A worker has this long to end a stopped call, or to drop an object, before it is killed."""
+FORK_SHARED, FORK_SOLO = b"s", b"o"
+"""What a node asks its forker for."""
 
 
 class Traits(Struct, array_like=True, frozen=True):
-    """What the node must know of a routine. These are fields of `Routine`."""
+    """What the node must know of a routine."""
 
     stateful: bool = False
     shared: bool = False
     isolated: bool = False
     restore_timeout_s: float | None = None
+    across_tenants: bool = False
+    rebuilt: bool = False
+    """Its class has no `restore`, so nothing of an object but its snapshot outlives a call."""
 
 
 class Begin(Wire, tag=0):
     number: int
     prepare: Prepare
     run: Run
+    saved: bytes | None = None
+    """As in `Job`."""
 
 
 class Stop(Wire, tag=1):
@@ -53,8 +58,8 @@ class Catalog(Wire, tag=3):
     """A worker's first words. `routines` are by version and name."""
 
     routines: dict[str, dict[str, Traits]]
-    drew: bool = False
-    """The import that it is a copy of has made something that no other tenant may have."""
+    one_tenant: str = ""
+    """Why the import that it is a copy of may serve only one tenant, if that is so."""
 
 
 class Broken(Wire, tag=4):
@@ -67,7 +72,7 @@ class Ended(Wire, tag=5):
     number: int
     result: Result
     left: str = ""
-    """Names something that calls have left going in a worker that is not shared."""
+    """Names something that calls have left going in the worker."""
 
 
 class Gone(Wire, tag=6):
@@ -89,13 +94,20 @@ class Stopped(Wire, tag=8):
 
 
 class Saving(Wire, tag=9):
-    """A call that has a timeout has returned, in a worker that is not shared."""
+    """A call that has a timeout has returned."""
 
     number: int
 
 
+class Unstoppable(Wire, tag=10):
+    """A shared worker has had its grace for a `Stop` or a `Forget`, and asks to be killed."""
+
+    number: int | None
+    object: str | None
+
+
 ToWorker = Begin | Stop | Forget
-FromWorker = Catalog | Broken | Prepared | Saving | Ended | Stopped | Gone
+FromWorker = Catalog | Broken | Prepared | Saving | Ended | Stopped | Gone | Unstoppable
 _WEIGHERS: Weighers = {
     Begin: lambda begin: work_bytes(begin.run.work),
     Ended: lambda ended: ended.result.size,

@@ -39,6 +39,7 @@ def write_report(course: Course, findings: Findings, out: Path) -> Figures:
         "seed": job.scenario.seed,
         "embedded": not (job.scenario.cluster.ledgers or job.sim or job.peer),
         "engine": job.scenario.models.engine,
+        "tools_shared": job.scenario.sandboxes.shared,
         "slowdown_limit": job.scenario.run.slowdown_limit,
         "cap": job.cap,
         "asked": job.asked,

@@ -5,6 +5,7 @@ from typing import Any
 
 FLOOR_MIN_S = 0.001
 _WASTE_MIN = 0.05
+_SHARING = {"all": "shared by all tenants", True: "shared in a tenant", False: "one for each call"}
 _RATIOS = ("slowdown", "short steps", " ")
 
 
@@ -85,6 +86,8 @@ def summarise(report: Mapping[str, Any]) -> str:
     if pauses := report.get("loop_pause_under_load_ms"):
         worst = max(pauses, key=pauses.get)
         rows["longest pause, ms"] = _row(pauses, worst)
+    if report["mode"] == "real" and not report["peer"]:
+        rows["tools' workers"] = _SHARING[report["tools_shared"]]
     if cost:
         rows["cost"] = (
             f"{_row(report, 'steps_per_cpu_s')}  {_row(cost, 'cores', 'memory_mb', 'anon_mb')}"

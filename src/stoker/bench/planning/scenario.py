@@ -127,8 +127,9 @@ class Sandboxes(_Table, kw_only=True):
     instances: Crowded
     slots: Count
     restore_s: Amount = 1.0
-    shared: bool = True
-    """The stand-in tools only sleep, so they share workers, and a whole fleet fits one machine."""
+    shared: bool | Literal["all"] = "all"
+    """The stand-in tools only sleep, so they share workers, and a whole fleet fits one machine.
+    True gives each tenant its own workers, and false each call."""
     slow: Slow | None = None
 
 

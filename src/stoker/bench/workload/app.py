@@ -23,7 +23,7 @@ class Workload:
 
     def __init__(self, kit: Kit) -> None:
         self.kit = kit
-        self.app = app = stoker.App("bench")
+        self.app = app = stoker.App("bench", tenants_share_import=True)
         self.model = app.model(MODEL_POOL)
         tools, shared = kit.setup.tools, kit.setup.shared
         self.tools = {

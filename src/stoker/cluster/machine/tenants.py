@@ -11,6 +11,7 @@ from stoker.cluster.configuration.inputs import read_limited
 from stoker.cluster.data.usage import check_stays_closed
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.sandbox.tenancy import check_tenants_may_share_import
 
 
 class TenantWatch:
@@ -33,6 +34,8 @@ class TenantWatch:
         try:
             edited = read_config(self._path, embedded=True)
             check_stays_closed(self.config.token_holders, edited)
+            if len(edited.tenants) > 1 >= len(self.config.tenants):
+                check_tenants_may_share_import(self.config)
         except ConfigError as error:
             return self._on_unusable(self._seen, error)
         if self.serving and edited.tenants == self.config.tenants:

@@ -4,37 +4,45 @@ import signal
 
 from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.sandbox.jobs import Job
-from stoker.sandbox.pool.process import Worker
+from stoker.sandbox.pool.process import Caller, Worker
 
 STRIKES_TO_ISOLATE = 2
 SUSPECTS_MAX = 100_000
 """The oldest are forgotten first."""
-
-
-def _is_watched(job: Job) -> bool:
-    """Whether its session's rules have a shared worker compare the globals."""
-    return job.invoke.rules not in (1, 2)
+ALONE_MAX = 64
+"""Of the calls that are only suspected, at most this many run alone at once. The rest share."""
 
 
 class Suspects:
-    """Steps that were in a worker when it died of no known cause. They end up running alone."""
+    """Calls that asked to share a worker, and get one of their own since they may have ended one.
+
+    Blame falls on one session at most, so that no single call changes how a tool runs for others.
+    """
 
     def __init__(self) -> None:
         self._strikes: dict[str, int] = {}
-        self.unstoppable: set[str] = set()
-        """Tools and classes that a shared worker was once killed for. They share none again."""
-        self._apart: set[str] = set()
-        """Classes that changed a global. Sessions before rules 3 count on sharing that."""
+        self._guilty: dict[Caller, None] = {}
+        self._alone: list[Job] = []
 
-    def set_apart(self, code: str, cause: Job | None) -> None:
-        (self._apart if cause and _is_watched(cause) else self.unstoppable).add(code)
+    def convict(self, caller: Caller) -> None:
+        self._guilty[caller] = None
+        if len(self._guilty) > SUSPECTS_MAX:
+            del self._guilty[next(iter(self._guilty))]
 
-    def must_run_alone(self, job: Job) -> bool:
-        if self._apart and _is_watched(job) and code_of(job) in self._apart:
+    def includes(self, job: Job) -> bool:
+        is_struck = self._strikes.get(job.run.key, 0) >= STRIKES_TO_ISOLATE
+        return is_struck or caller_of(job) in self._guilty
+
+    def sets_apart(self, job: Job) -> bool:
+        """Whether a job that is about to begin gets a worker of its own."""
+        if self._guilty and caller_of(job) in self._guilty:
             return True
-        if self.unstoppable and code_of(job) in self.unstoppable:
-            return True
-        return self._strikes.get(job.run.key, 0) >= STRIKES_TO_ISOLATE
+        if self._strikes.get(job.run.key, 0) < STRIKES_TO_ISOLATE:
+            return False
+        self._alone = [each for each in self._alone if each.running]
+        if has_room := len(self._alone) < ALONE_MAX:
+            self._alone.append(job)
+        return has_room
 
     def strike(self, job: Job, strikes: int = 1) -> None:
         self._strikes[job.run.key] = self._strikes.pop(job.run.key, 0) + strikes
@@ -55,10 +63,9 @@ class Suspects:
         return found
 
 
-def code_of(job: Job) -> str:
-    """The name of its tool, or of its object's class."""
+def caller_of(job: Job) -> Caller:
     name = job.invoke.name
-    return name.rpartition(".")[0] if job.invoke.target else name
+    return Caller(job.run.session, name.rpartition(".")[0] if job.invoke.target else name)
 
 
 def crashed(job: Job, exit_code: int) -> Result:

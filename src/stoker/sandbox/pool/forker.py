@@ -11,14 +11,21 @@ from contextlib import suppress
 
 from stoker.config import ClusterConfig
 from stoker.sandbox.killing.kill_switch import KillSwitch
-from stoker.sandbox.pipe import END_FORKER, FIRST_FORKER, FORK_REQUEST, FORK_SHARED, FORK_SOLO
+from stoker.sandbox.pipe import FORK_SHARED, FORK_SOLO
 from stoker.workflow.keeping import open_copies
 
 
 class Forker:
     """Its process is started on first use, and again if it has died."""
 
-    def __init__(self, cluster: ClusterConfig, hidden: tuple[str, ...], sources: str = "") -> None:
+    def __init__(
+        self,
+        cluster: ClusterConfig,
+        hidden: tuple[str, ...],
+        sources: str = "",
+        silent: bool = False,
+    ) -> None:
+        self._output = subprocess.DEVNULL if silent else None
         self._folder = sources
         marks = os.path.abspath(os.path.join(cluster.data, "tools.wrote"))
         self._args = (cluster.app, repr(cluster.tick_s), json.dumps(hidden), marks)
@@ -26,13 +33,12 @@ class Forker:
         """The file in which the first process leaves the app's source for those after it."""
         self._process: subprocess.Popen[bytes] | None = None
 
-    def fork(self, tenant: int, shared: bool, descriptors: list[int]) -> None:
+    def fork(self, shared: bool, descriptors: list[int]) -> None:
         """The caller closes its copies of the descriptors. Raises `OSError`."""
         if self._process is None or (self._process.poll() is not None and not self.is_the_last):
             self.stop()
             self._start()
-        request = FORK_REQUEST.pack(FORK_SHARED if shared else FORK_SOLO, tenant)
-        socket.send_fds(self._socket, [request], descriptors)
+        socket.send_fds(self._socket, [FORK_SHARED if shared else FORK_SOLO], descriptors)
 
     @property
     def is_the_last(self) -> bool:
@@ -42,12 +48,6 @@ class Forker:
         poller = select.poll()
         poller.register(self._socket, select.POLLHUP)
         return not poller.poll(0)
-
-    def end_import_of(self, tenant: int) -> None:
-        """If it has an import of its own, that ends with all its workers."""
-        if self._process is not None:
-            with suppress(OSError):
-                self._socket.send(FORK_REQUEST.pack(END_FORKER, tenant))
 
     def resume(self) -> None:
         """Stopped, it would start no worker and resume no reaper, and calls would wait."""
@@ -78,10 +78,12 @@ class Forker:
         module = "stoker.sandbox.worker.forker_main"
         with theirs:
             given = (theirs.fileno(), self._sources)
-            args = (*self._args, *map(str, given), FIRST_FORKER, "end")
+            args = (*self._args, *map(str, given), "end")
             self._process = subprocess.Popen(
                 [sys.executable, "-uP", "-m", module, *args],
                 stdin=subprocess.DEVNULL,
+                stdout=self._output,
+                stderr=self._output,
                 pass_fds=given,
                 start_new_session=True,
             )

@@ -5,10 +5,13 @@ import mmap
 import os
 import signal
 import socket
-import sys
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
+from typing import NamedTuple
+
+import psutil
 
 from stoker.protocol.outcomes import Result
 from stoker.sandbox.jobs import Job
@@ -16,7 +19,23 @@ from stoker.sandbox.killing.kill_switch import KillSwitch
 from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.killing.trees import children_of, kill_tree
 from stoker.sandbox.killing.watchdog import LeaseWatchdog
-from stoker.sandbox.pipe import SLOT_BYTES, FromWorker, Pipe
+from stoker.sandbox.pipe import (
+    IN_THREADS,
+    PROGRESS,
+    RUNNING,
+    SLOT_BYTES,
+    WAKE_MS,
+    FromWorker,
+    Pipe,
+    ToWorker,
+)
+
+
+class Caller(NamedTuple):
+    """One session's use of one tool or class."""
+
+    session: str
+    code: str
 
 
 class Worker:
@@ -35,19 +54,20 @@ class Worker:
         self.idle_since = asyncio.get_running_loop().time()
         """Until it is ready, when it was asked for."""
         self.quiet = True
-        """Its calls have left nothing that can run by itself. Unknown if it is shared."""
-        self.tenant: str | None = None
+        """Its calls have left nothing that can run by itself."""
+        self.tenant = ""
         """Whose calls it has run, if any. What they put in its globals is still there."""
         self.session = ""
         """Whose stateless call left something, if one has."""
-        self.failures: dict[int, Result] = {}
+        self.results: dict[int, Result] = {}
         """Of the calls that are reported only once all that they have left is dead."""
-        self.blocked_rounds = 0
-        """For how many checks in a row its loop has not turned."""
-        self._pulse = b""
+        self.blocked_rounds = 0.0
+        """For how many rounds one step has held its loop, less any wait for a core."""
+        self._progress = -1
+        self._pid = 0
+        self._cpu_s: float | None = None
         self.jobs: dict[int, Job] = {}
-        self.objects: dict[str, str] = {}
-        """Each with the name of its class."""
+        self.objects: dict[str, Caller] = {}
         self.forgetting: set[str] = set()
         self._ending = asyncio.Event()
         with ExitStack() as theirs:
@@ -56,11 +76,11 @@ class Worker:
             theirs.enter_context(their_pipe)
             theirs.enter_context(their_fate)
             given = [their_fate.fileno(), their_pipe.fileno()]
-            self._slot: mmap.mmap | bytes = bytes(SLOT_BYTES)
+            self._slot = memoryview(bytearray(SLOT_BYTES)).cast("Q")
             if shared:
                 given.append(slot := shared_memory(SLOT_BYTES))
                 theirs.callback(os.close, slot)
-                self._slot = mmap.mmap(slot, SLOT_BYTES)
+                self._slot = memoryview(mmap.mmap(slot, SLOT_BYTES)).cast("Q")
             fork(shared, [*given, *(watchdog.for_workers if watchdog else ())])
         self.pipe: Pipe[FromWorker] = Pipe(
             pipe, FromWorker, partial(receive, self), self._ending.set
@@ -69,24 +89,36 @@ class Worker:
     @property
     def on_loop(self) -> Job | None:
         """The job whose code is running at this instant, or was when the worker died."""
-        return self.jobs.get(int.from_bytes(self._slot[:8], sys.byteorder))
+        return self.jobs.get(self._slot[RUNNING])
 
     @property
     def threads_busy(self) -> bool:
-        return any(self._slot[16:])
+        return bool(self._slot[IN_THREADS])
+
+    def send(self, message: ToWorker) -> None:
+        self._slot[WAKE_MS] = 0
+        self.pipe.send(message)
 
     def close(self) -> None:
         """The slot holds a descriptor, which must not wait for the garbage collector."""
-        if isinstance(self._slot, mmap.mmap):
-            self._slot.close()
+        self._slot.release()
 
     def kill(self) -> None:
         self.killed = True
         self._ending.set()
 
-    def check(self) -> None:
-        pulse, self._pulse = self._pulse, self._slot[8:16]
-        self.blocked_rounds = self.blocked_rounds + 1 if pulse == self._pulse else 0
+    def check(self, round_s: float) -> None:
+        """A worker that is busy, or that the machine gives no core, is not blocked."""
+        before, self._progress = self._progress, self._slot[PROGRESS]
+        if before != self._progress or self._slot[WAKE_MS] > time.monotonic() * 1000:
+            self.blocked_rounds, self._cpu_s = 0, None
+            return
+        with suppress(psutil.Error, OSError), (process := psutil.Process(self._pid)).oneshot():
+            cpu_s, self._cpu_s = self._cpu_s, sum(process.cpu_times()[:2])
+            if process.status() != psutil.STATUS_RUNNING:
+                self.blocked_rounds += 1
+            elif cpu_s is not None:
+                self.blocked_rounds += min(1, (self._cpu_s - cpu_s) / round_s)
 
     async def live(self) -> int:
         """Serve the pipe until the process is dead, and return its exit code."""
@@ -97,7 +129,7 @@ class Worker:
             stack.callback(writer.close)
             if not (line := await _read_line(fate)).startswith(b"pid"):
                 return _exit_code(line)
-            pid = int(line.split()[1])
+            self._pid = pid = int(line.split()[1])
             stack.callback((kill_switch := KillSwitch(pid)).cut)
             death = asyncio.create_task(_read_line(fate))
             death.add_done_callback(lambda _: self._ending.set())

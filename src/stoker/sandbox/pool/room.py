@@ -49,9 +49,10 @@ class Room:
     def _free_now(self) -> float:
         if time.monotonic() > self._read_at + _FRESH_S:
             self._read_at = time.monotonic()
-            self._free = min(
-                free / min(TIGHT_SHARE * limit, TIGHT_BYTES_MAX) for limit, free in memory()
-            )
+            with suppress(OSError):  # With no descriptor to spare, the last reading stands.
+                self._free = min(
+                    free / min(TIGHT_SHARE * limit, TIGHT_BYTES_MAX) for limit, free in memory()
+                )
         return self._free
 
 

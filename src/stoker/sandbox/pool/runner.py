@@ -3,19 +3,20 @@
 import asyncio
 import logging
 import signal
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import closing
 from functools import partial
 
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import ConfigError
-from stoker.protocol.outcomes import Status
+from stoker.protocol.outcomes import Result, Retry, Status, failed
 from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
 from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES
 from stoker.sandbox.killing.timer import watchdog_clock
 from stoker.sandbox.killing.watchdog import LeaseWatchdog, program
 from stoker.sandbox.pipe import (
+    GRACE_S,
     Begin,
     Broken,
     Catalog,
@@ -28,17 +29,18 @@ from stoker.sandbox.pipe import (
     Stop,
     Stopped,
     Traits,
+    Unstoppable,
 )
-from stoker.sandbox.pool.blame import Suspects, code_of, crashed, worker_lost
-from stoker.sandbox.pool.crew import CORES, STARTING_MAX, Crew, SharedCrew, SoloCrew
+from stoker.sandbox.pool.blame import STRIKES_TO_ISOLATE, Suspects, caller_of, crashed, worker_lost
+from stoker.sandbox.pool.crew import CORES, SHARED_SPARES, SPARES, STARTING_MAX, Crew, Handed
 from stoker.sandbox.pool.forker import Forker
-from stoker.sandbox.pool.process import Worker
+from stoker.sandbox.pool.process import Caller, Worker
 from stoker.sandbox.pool.room import Room
-from stoker.sandbox.pool.teams import Teams
+from stoker.sandbox.pool.shared import EVERYONE, SharedCrew
+from stoker.sandbox.pool.snapshots import Snapshots
+from stoker.sandbox.pool.solo import SoloCrew
 from stoker.workflow.objects.commons import CANNOT_SHARE
 
-GRACE_S = 2.0
-"""A worker has this long to end a stopped call, or to drop an object, before it is killed."""
 GRACE_STEPS = 4
 """The grace is counted in steps, so that a pause of the whole node uses up only one."""
 TEND_S = 0.5
@@ -57,14 +59,21 @@ class WorkerPool:
     def __init__(self, ctx: NodeContext) -> None:
         self._ctx = ctx
         slots = sum(each.slots for each in ctx.node.instances if each.pool == SANDBOX_POOL)
-        shared_count = ctx.node.workers or min(CORES, 4, 1 + slots // SLOTS_PER_WORKER)
-        self._crews = Teams(slots, shared_count)
+        width = ctx.node.workers or min(CORES, 4, 1 + slots // SLOTS_PER_WORKER)
+        self._solo = [SoloCrew(stateful, slots) for stateful in (False, True)]
+        self._shared = [SharedCrew(stateful, slots, width) for stateful in (False, True)]
+        self._solo[False].wanted = 1
+        self._crews: list[Crew] = [*self._shared, *self._solo]
         self._crew_of: dict[Worker, Crew] = {}
-        self._founders: set[Worker] = set()
-        """The first workers of later tenants' crews, while they start."""
+        self._one_tenant = ""
+        """As in `Catalog`."""
+        self._first_tenant: str | None = None
+        self._snapshots = Snapshots()
         self._routines: dict[str, dict[str, Traits]] = {}
         self._early: dict[int, Job] = {}
         """Jobs that came before the first worker had said what the app's routines are."""
+        self._after_death: dict[int, Job] = {}
+        """Jobs whose object's last worker is still being killed."""
         self._placed: dict[int, Worker] = {}
         self._homes: dict[str, Worker] = {}
         self._lives: dict[Worker, asyncio.Task[int]] = {}
@@ -112,9 +121,7 @@ class WorkerPool:
                 worker.kill()
             self._forker.resume()
             with closing(self._forker):
-                self._interrupt_import(0)
-                for team in {self._crew_of[worker].team for worker in self._founders}:
-                    self._interrupt_import(team)
+                self._interrupt_import()
                 await asyncio.gather(*self._lives.values())
 
     def clock(self) -> float:
@@ -155,37 +162,50 @@ class WorkerPool:
         if not self._routines:
             self._early[job.number] = job
             return
+        if self._one_tenant and self._is_of_a_second_tenant(job):
+            self._ctx.warnings["tenants"] = f"Sessions are parked, because {self._one_tenant}."
+            refusal = failed("ConfigError", self._one_tenant, Retry.PARK)
+            return self._soon(self._events.ended, job, refusal)
         target = job.invoke.target
         if target and job.prepare is Prepare.REUSE:
-            home = self._homes.get(target.object)
-            if home is None or home.killed or target.object in home.forgetting:
+            home, saved = self._homes.get(target.object), self._snapshots.take(target.object)
+            if home and not home.killed and target.object not in home.forgetting:
+                return self._hand(job, home)
+            if saved is None:
                 return self._soon(self._events.ended, job, worker_lost())
-            crew = self._crew_of[home]
-            crew.used_at = self._now()
-            if not home.shared:
-                crew.retire(home)
-            return self._hand(job, home)
-        shares = self._traits(job).shared and not self._suspects.must_run_alone(job)
-        crew = self._crews.crew_for(job.invoke.tenant, shares, target is not None)
-        crew.used_at = self._now()
-        if worker := crew.take(job):
+            job.prepare, job.saved = Prepare.RESTORE, saved
+            if home:  # Whatever is left of the object there ends first.
+                self._after_death[job.number] = job
+                return
+        traits = self._traits(job)
+        shares = traits.shared and not self._suspects.sets_apart(job)
+        crew = (self._shared if shares else self._solo)[target is not None]
+        tenant = EVERYONE if shares and traits.across_tenants else job.invoke.tenant
+        if worker := crew.take(job, tenant):
             self._hand(job, worker)
-        if not (worker and shares):
+        if not worker or len(worker.jobs) == 1:
             self._replenish(crew)
+
+    def _is_of_a_second_tenant(self, job: Job) -> bool:
+        """An operator can name tenants that the cluster's file does not have."""
+        if self._first_tenant is None:
+            self._first_tenant = job.invoke.tenant
+        return job.invoke.tenant != self._first_tenant
 
     def stop(self, job: Job) -> None:
         worker, target = self._placed.get(job.number), job.invoke.target
         if worker is None:
-            queues = (self._early, *(crew.waiting for crew in self._crews))
+            queues = (self._early, self._after_death, *(crew.waiting for crew in self._crews))
             if any(queue.pop(job.number, None) for queue in queues):
                 self._soon(self._events.ended, job, worker_lost())
         elif self._traits(job).isolated:
             self._dismiss(worker)
-        elif job.number not in worker.failures:
-            worker.pipe.send(Stop(job.number, target.object if target else None))
-            self._insist(worker, lambda: job.number in worker.jobs, code_of(job))
+        elif job.number not in worker.results:
+            worker.send(Stop(job.number, target.object if target else None))
+            self._insist(worker, lambda: job.number in worker.jobs, caller_of(job))
 
     def forget(self, object_id: str) -> None:
+        self._snapshots.take(object_id)
         worker = self._homes.get(object_id)
         if worker is None:
             self._soon(self._events.gone, object_id)
@@ -193,7 +213,7 @@ class WorkerPool:
             if not worker.shared:
                 self._crew_of[worker].retire(worker)
             worker.forgetting.add(object_id)
-            worker.pipe.send(Forget(object_id))
+            worker.send(Forget(object_id))
             self._insist(worker, lambda: object_id in worker.forgetting, worker.objects[object_id])
 
     def _traits(self, job: Job) -> Traits:
@@ -204,17 +224,21 @@ class WorkerPool:
         asyncio.get_running_loop().call_soon(event, *args)
 
     def _hand(self, job: Job, worker: Worker) -> None:
+        if not worker.jobs:
+            self._crew_of[worker].occupy(worker)
         worker.jobs[job.number], self._placed[job.number] = job, worker
-        worker.tenant = job.invoke.tenant
-        worker.pipe.send(Begin(job.number, job.prepare, job.run))
+        worker.send(Begin(job.number, job.prepare, job.run, job.saved))
         if job.prepare is Prepare.REUSE:
             return self._events.started(job)
         assert job.invoke.target is not None
         object_id = job.invoke.target.object
-        worker.objects[object_id], self._homes[object_id] = code_of(job), worker
-        self._events.preparing(job, self._traits(job).restore_timeout_s)
+        worker.objects[object_id], self._homes[object_id] = caller_of(job), worker
+        traits = self._traits(job)
+        if worker.shared and not traits.rebuilt:
+            worker.quiet = False
+        self._events.preparing(job, traits.restore_timeout_s)
 
-    def _hand_all(self, pairs: Iterable[tuple[Job, Worker]]) -> None:
+    def _hand_all(self, pairs: Handed) -> None:
         for job, worker in pairs:
             self._hand(job, worker)
 
@@ -224,55 +248,61 @@ class WorkerPool:
         self._crew_of[worker].dismiss(worker)
 
     def _insist(
-        self, worker: Worker, pending: Callable[[], bool], code: str, steps: int = GRACE_STEPS
+        self, worker: Worker, pending: Callable[[], bool], caller: Caller, steps: int = GRACE_STEPS
     ) -> None:
+        """A shared worker may be behind with its work, so it counts the grace itself while its
+        loop turns, and answers `Unstoppable`."""
         if worker.killed or not pending():
             return
-        if steps:
+        if steps > 0 or (worker.shared and worker.blocked_rounds * TEND_S < GRACE_S):
             loop = asyncio.get_running_loop()
-            loop.call_later(GRACE_S / GRACE_STEPS, self._insist, worker, pending, code, steps - 1)
+            loop.call_later(GRACE_S / GRACE_STEPS, self._insist, worker, pending, caller, steps - 1)
         elif worker.shared:
-            self._kill_shared(worker, code)
+            self._kill_shared(worker, caller)
         else:
             self._dismiss(worker)
 
-    def _kill_shared(self, worker: Worker, code: str | None) -> None:
-        """That tool or class is blamed, unless another is seen to block the loop."""
+    def _kill_shared(self, worker: Worker, caller: Caller | None) -> None:
+        """That caller is blamed, unless another is seen to block the loop."""
         if worker.blocked_rounds and (blocker := worker.on_loop):
-            code = code_of(blocker)
-        if code:
-            self._suspects.unstoppable.add(code)
-            self._ctx.warnings[f"shared {code}"] = (
-                f"A shared worker had to be killed to stop {code}, which now gets workers of its "
-                "own. Remove its shared=True."
-            )
-        log.warning("killing a shared worker that is stuck in %s", code or "no known tool")
+            caller = caller_of(blocker)
+        self._blame(worker, caller, 1, "had to be killed to stop {}. Remove its `shared`.")
+        code = caller.code if caller else "no known tool"
+        log.warning("killing a shared worker that is stuck in %s", code)
         self._ctx.counters["sandbox_workers_killed"] += 1
         self._dismiss(worker)
+
+    def _blame(self, worker: Worker, caller: Caller | None, strikes: int, warning: str) -> None:
+        """Bystanders get strikes too, or a series of such callers could keep them from ending."""
+        for job in worker.jobs.values():
+            self._suspects.strike(job, strikes)
+        if caller:
+            self._suspects.convict(caller)
+            self._ctx.warnings[f"shared {caller.code}"] = (
+                f"A shared worker {warning.format(caller.code)}"
+            )
 
     def _tend(self) -> None:
         self._forker.resume()
         if self._watchdog:
             self._watchdog.resume()
-        now, tight = self._now(), self._room.tight(self._processes)
-        full = tight and bool(self._room.lacks(self._processes))
-        for team in self._crews.tend(now, tight, full):
-            self._forker.end_import_of(team)
+        now, tight = self._now(), self._room.tight(len(self._lives))
+        for shared in self._shared:
+            for worker in shared.tend(TEND_S):
+                self._kill_shared(worker, None)
+            self._hand_all(shared.resume())
         for crew in self._crews:
-            if isinstance(crew, SharedCrew):
-                for worker in crew.tend():
-                    self._kill_shared(worker, None)
-                self._hand_all(crew.resume())
             for worker in crew.surplus(now, tight):
-                for object_id in worker.objects.keys() - worker.forgetting:
+                unsaved = [each for each in worker.objects if each not in self._snapshots]
+                for object_id in unsaved:
                     self._ctx.counters["sandbox_objects_evicted"] += 1
                     self.forget(object_id)
-                if not worker.objects:
+                if not unsaved:
                     crew.dismiss(worker)
         self._give_up_slow_starts(now)
         self._ctx.warnings.pop("workers", None)
         self._may_retry = not any(crew.starting for crew in self._crews)
-        self._may_squeeze_in = not self._founders
+        self._may_squeeze_in = self._may_retry
         self._replenish_all()
 
     def _give_up_slow_starts(self, now: float) -> None:
@@ -282,23 +312,15 @@ class WorkerPool:
                 if not worker.ready and now > worker.idle_since + limit_s:
                     self._cannot_start(f"it was still loading the app after {limit_s:.0f} s")
                     crew.dismiss(worker)
-                    self._interrupt_import(crew.team)
+                    self._interrupt_import()
 
-    def _interrupt_import(self, team: int) -> None:
-        """With no worker ready, its forker may be importing the app, for any length of time."""
-        if not any(worker.ready for worker in self._forked_with(team)):
-            self._end_import(team)
+    def _interrupt_import(self) -> None:
+        """With no worker ready, the forker may be importing the app, for any length of time."""
+        if not any(worker.ready for worker in self._lives):
+            self._end_import()
 
-    def _forked_with(self, team: int) -> list[Worker]:
-        """The workers that came from the same forker as that team's, or by way of it."""
-        is_apart = team and self._crews.import_each
-        return [each for each in self._lives if not is_apart or self._crew_of[each].team == team]
-
-    def _end_import(self, team: int) -> int | None:
+    def _end_import(self) -> int | None:
         """Gives the forker's exit code, if that is known."""
-        if team and self._crews.import_each:
-            self._forker.end_import_of(team)
-            return None
         return None if self._running and self._forker.is_the_last else self._forker.stop()
 
     # Starting workers.
@@ -307,16 +329,10 @@ class WorkerPool:
         for crew in self._crews:
             self._replenish(crew)
 
-    @property
-    def _processes(self) -> int:
-        return len(self._lives) + self._crews.forkers
-
     def _replenish(self, crew: Crew) -> None:
         while crew.starting < min(crew.lacking, STARTING_MAX):
-            is_limited = crew.team or not crew.shared
-            if is_limited and (lack := self._room.lacks(self._processes)):
-                if isinstance(crew, SoloCrew):
-                    self._hand_all(crew.make_do())
+            if lack := self._room.lacks(len(self._lives)):
+                self._hand_all(crew.make_do())
                 if crew.waiting:
                     self._ctx.warnings["workers"] = (
                         f"Tool calls wait for a worker process, for lack of {lack}. Give the "
@@ -324,15 +340,13 @@ class WorkerPool:
                     )
                 if not self._may_have_one(crew):
                     return
-            # A crowd of new tenants must not start more imports than the room can be seen to hold.
-            if crew.team and not crew.workers and len(self._founders) >= STARTING_MAX:
-                return
             if not self._spawn(crew):
                 return
 
     def _may_have_one(self, crew: Crew) -> bool:
-        """Even with no room, so that calls go on. Later tenants get one each round between them."""
-        if crew.workers or not crew.team:
+        """Even with no room, so that calls go on. A shared worker may never fall idle, so tenants
+        that have none get one each round between them."""
+        if not (crew.workers and crew.shared):
             return not crew.workers
         if may := self._may_squeeze_in and bool(crew.waiting):
             self._may_squeeze_in = False
@@ -344,14 +358,11 @@ class WorkerPool:
         if unwatched or (self._broken and not self._may_retry) or not self._running:
             return False
         self._may_retry = False
-        fork = partial(self._forker.fork, crew.team)
         try:
-            worker = Worker(fork, crew.stateful, crew.shared, watchdog, self._receive)
+            worker = Worker(self._forker.fork, crew.stateful, crew.shared, watchdog, self._receive)
         except OSError as error:
             self._cannot_start(str(error))
             return False
-        if crew.team and not crew.workers:
-            self._founders.add(worker)
         crew.workers[worker], self._crew_of[worker] = None, crew
         crew.starting += 1
         self._lives[worker] = asyncio.create_task(worker.live())
@@ -385,47 +396,72 @@ class WorkerPool:
         elif not worker.shared:
             self._dismiss(worker)  # It has cleaned up. Whatever it has left goes with it.
         elif isinstance(message, Stopped):
-            del self._placed[message.number]
-            result = worker.failures.pop(message.number, None) or worker_lost()
-            self._events.ended(worker.jobs.pop(message.number), result)
+            result = worker.results.pop(message.number, None) or worker_lost()
+            self._finish(worker, worker.jobs[message.number], result)
         elif isinstance(message, Gone):
             worker.forgetting.remove(message.object)
             del worker.objects[message.object], self._homes[message.object]
+            if not (worker.jobs or worker.objects):
+                self._shared[True].rest(worker, self._now())
             self._events.gone(message.object)
+        elif isinstance(message, Unstoppable):
+            if message.object is None:
+                self._kill_shared(worker, caller_of(worker.jobs[message.number or 0]))
+            else:
+                self._kill_shared(worker, worker.objects[message.object])
 
     def _ended(self, worker: Worker, ended: Ended) -> None:
         job = worker.jobs.get(ended.number)
         if job is None or job.verdict is not None:
             return  # It has been told to stop, and is over only when the worker says so.
+        if worker.stateful and not worker.shared and self._traits(job).rebuilt:
+            worker.results[job.number] = ended.result
+            return self._dismiss(worker)  # Nothing but the snapshot outlives the call.
         if ended.left and not worker.stateful:
             if ended.result.status is not Status.OK:  # No retry may run beside what it has left.
                 if worker.shared:
                     self.stop(job)
                 else:
                     self._dismiss(worker)
-                worker.failures[job.number] = ended.result
+                worker.results[job.number] = ended.result
                 return
-            if (name := job.invoke.name) not in self._untidy:
+            if not worker.shared and (name := job.invoke.name) not in self._untidy:
                 self._untidy.add(name)
                 log.info("%s left %s, so only its session reuses its worker", name, ended.left)
-        del worker.jobs[job.number], self._placed[job.number]
-        if isinstance(crew := self._crew_of[worker], SoloCrew):
+        if ended.left or not worker.shared:
             worker.quiet = not ended.left
-            self._hand_all(crew.finished(worker, job, self._now()))
-        self._events.ended(job, ended.result)
+        self._finish(worker, job, ended.result)
+
+    def _finish(self, worker: Worker, job: Job, result: Result) -> None:
+        """The worker lives on."""
+        del worker.jobs[job.number], self._placed[job.number]
+        if worker.stateful and worker.tenant != EVERYONE:
+            self._keep_snapshot(job, result)
+        if not worker.jobs:
+            self._hand_all(self._crew_of[worker].finished(worker, job, self._now()))
+        self._events.ended(job, result)
+
+    def _keep_snapshot(self, job: Job, result: Result) -> None:
+        if (target := job.invoke.target) and result.state and self._traits(job).rebuilt:
+            for object_id in self._snapshots.keep(target.object, result.state):
+                if object_id not in self._homes:
+                    self._ctx.counters["sandbox_objects_evicted"] += 1
+                    self._events.gone(object_id)
 
     def _joined(self, worker: Worker, catalog: Catalog) -> None:
         if lacking := [version for version in self._routines if version not in catalog.routines]:
             self._cannot_start(f"the app has lost version {lacking[0]}: restart this node")
             return self._dismiss(worker)
+        if catalog.one_tenant and len(self._ctx.cluster.tenants) > 1:
+            self._cannot_start(catalog.one_tenant)
+            return self._dismiss(worker)
         crew = self._crew_of[worker]
-        self._crews.import_each |= catalog.drew
-        self._founders.discard(worker)
+        self._one_tenant = self._one_tenant or catalog.one_tenant
         self._broken, self._load_kills, worker.ready = "", 0, True
         self._ctx.warnings.pop("import", None)
         crew.starting -= 1
         took_s = self._now() - worker.idle_since
-        self._hand_all(crew.joined(worker, self._now()))
+        self._hand_all(crew.joined(worker))
         if not self._routines:
             self._first_start_s = took_s
             self._learn(catalog)
@@ -434,14 +470,15 @@ class WorkerPool:
     def _learn(self, catalog: Catalog) -> None:
         self._routines = catalog.routines
         kinds = {(t.shared, t.stateful) for code in self._routines.values() for t in code.values()}
-        self._crews.warm_up(kinds)
+        for crew in self._crews:
+            spares = SHARED_SPARES if crew.shared else SPARES
+            crew.wanted = spares * ((crew.shared, crew.stateful) in kinds)
         self._tend_watchdog()
         while self._early:
             self.begin(self._early.pop(next(iter(self._early))))
 
     def _died(self, worker: Worker, life: asyncio.Task[int]) -> None:
         del self._lives[worker]
-        self._founders.discard(worker)
         if not self._running or life.cancelled():
             del self._crew_of[worker]
             return worker.close()
@@ -449,7 +486,7 @@ class WorkerPool:
         if worker.stateful and self._watchdog and self._watchdog.blown:
             self._watchdog_changed()
         if not worker.ready:
-            self._died_loading(worker, crew.team, exit_code)
+            self._died_loading(worker, exit_code)
         elif exit_code == CANNOT_SHARE and worker.shared and worker.stateful:
             self._set_apart(worker)
         elif not worker.killed:
@@ -461,13 +498,16 @@ class WorkerPool:
         for object_id in worker.objects:
             del self._homes[object_id]
         for object_id in worker.objects:
-            self._events.gone(object_id)
+            if object_id not in self._snapshots:
+                self._events.gone(object_id)
         for number, job in worker.jobs.items():
             del self._placed[number]
+            result = worker.results.get(number)
             if isinstance(crew, SoloCrew):
-                crew.cost_a_worker(job)
-            if number in worker.failures:
-                self._events.ended(job, worker.failures[number])
+                crew.cost_a_worker(job, not (result and worker.stateful))
+            if result:
+                self._keep_snapshot(job, result)
+                self._events.ended(job, result)
             elif job is culprit:
                 self._events.ended(job, crashed(job, exit_code))
             elif self._is_suspect_to_keep(job, worker):
@@ -475,22 +515,23 @@ class WorkerPool:
             else:
                 self._events.ended(job, worker_lost())
         del self._crew_of[worker]
+        for job in list(self._after_death.values()):
+            if job.invoke.target and job.invoke.target.object in worker.objects:
+                self.begin(self._after_death.pop(job.number))
         self._replenish_all()
 
     def _set_apart(self, dead: Worker) -> None:
-        """It ended so that no object could read another's data. Its calls run again for free."""
-        for code in [code_of(dead.on_loop)] if dead.on_loop else dead.objects.values():
-            self._suspects.set_apart(code, dead.on_loop)
-            self._ctx.warnings[f"shared {code}"] = (
-                f"A global or a setting changed in the shared worker of {code}, which now gets "
-                "workers of its own. The node's log names it."
-            )
+        """It ended so that no object could read another's data. Its calls run again, alone, where
+        the one that changes the app is refused."""
+        changed = "ended because {} changed a global or a setting. The node's log names it."
+        caller = caller_of(dead.on_loop) if dead.on_loop else None
+        self._blame(dead, caller, STRIKES_TO_ISOLATE, changed)
 
-    def _died_loading(self, worker: Worker, team: int, exit_code: int) -> None:
+    def _died_loading(self, worker: Worker, exit_code: int) -> None:
         if worker.killed and not self._broken:
             return
         # The next forker will import the app again. What that needs may be back by then.
-        forkers_code = None if self._forked_with(team) else self._end_import(team)
+        forkers_code = None if self._lives else self._end_import()
         if not worker.killed:
             if exit_code == -signal.SIGKILL:  # As it seems also when it was the forker that died.
                 exit_code = forkers_code or exit_code
@@ -505,4 +546,4 @@ class WorkerPool:
         """
         if not dead.shared or dead.stateful or job.verdict is not None:
             return False
-        return self._suspects.must_run_alone(job)
+        return self._suspects.includes(job)

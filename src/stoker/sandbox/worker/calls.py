@@ -11,6 +11,7 @@ from collections.abc import Coroutine
 from contextlib import suppress
 from contextvars import copy_context
 from functools import partial
+from math import inf
 from typing import Any, NamedTuple, NoReturn
 
 from stoker.errors import ConfigError
@@ -20,7 +21,7 @@ from stoker.protocol.steps import Invoke
 from stoker.sandbox.execution import execute
 from stoker.sandbox.killing.lease import Lease
 from stoker.sandbox.pipe import (
-    PULSE_S,
+    GRACE_S,
     SLOT_BYTES,
     Begin,
     Broken,
@@ -34,6 +35,7 @@ from stoker.sandbox.pipe import (
     Stopped,
     ToWorker,
     Traits,
+    Unstoppable,
 )
 from stoker.sandbox.worker import children, quiet, scopes, sigterm
 from stoker.sandbox.worker.cycles import Collector
@@ -44,13 +46,17 @@ from stoker.sandbox.worker.settings import Settings
 from stoker.workflow import edits
 from stoker.workflow.app import App
 from stoker.workflow.objects.lifecycle import claim_process
+from stoker.workflow.tooling import Routine
 
 TIDY_S = 0.1
 """How long a worker that is about to be killed lets an object's tasks clean up."""
 SETTLE_TURNS = 3
 """Turns of the loop for what a finished call has set going to end, such as closing a socket."""
-LINGER_PULSES = 10
+LINGER_S = 4.0
 """For at least this long a finished call's scope is kept, in case its `Stop` is on the way."""
+TEND_S = 0.4
+GRACE_TURNS = 20
+"""A shared worker counts its grace in this many timers. So the busier its loop, the longer."""
 
 
 class Link(NamedTuple):
@@ -58,8 +64,8 @@ class Link(NamedTuple):
 
     node: socket.socket
     slot: memoryview | None
-    drew: bool
-    """As in `Catalog`."""
+    drawn: str
+    """What the import has made that tenants may not share, if anything."""
 
 
 class _Worker:
@@ -73,20 +79,22 @@ class _Worker:
         self._of_calls: dict[int, Scope] = {}
         self._lingering: tuple[dict[int, Scope], dict[int, Scope]] = ({}, {})
         self._failures: list[tuple[Ended, Scope]] = []
-        self._untimed: int | None = None
-        """The number of the call whose timeout has ended with its body."""
+        self._collector = Collector() if link.slot else None
+        self._tend_at = self._unlinger_at = 0.0 if link.slot else inf
+        self._graces: dict[tuple[int | None, str | None], asyncio.TimerHandle] = {}
         self._chores: set[asyncio.Task[None]] = set()
         self.pipe: Pipe[ToWorker] = Pipe(link.node, ToWorker, self._receive, _die)
         scopes.install(self._slot)
         self._own_context = copy_context()
         self._settings = Settings()
 
-    def pulse(self, collector: Collector) -> None:
-        self._loop.call_later(PULSE_S, self.pulse, collector)
-        self._slot[1] += 1
-        if self._slot[1] % LINGER_PULSES == 0:
-            self._lingering = ({}, self._lingering[0])
-        collector.tend(self._loop.calls)
+    def _tend(self, now: float) -> None:
+        """Calls bring this about, and no timer, so that an idle worker never wakes."""
+        self._tend_at = now + TEND_S
+        if now > self._unlinger_at:
+            self._lingering, self._unlinger_at = ({}, self._lingering[0]), now + LINGER_S
+        if self._collector:
+            self._loop.call_soon(self._collector.tend, self._loop.calls, context=self._own_context)
 
     def _receive(self, message: ToWorker) -> None:
         if isinstance(message, Begin):
@@ -95,7 +103,7 @@ class _Worker:
             self._stop(message)
         else:
             scope = self._of_objects.get(message.object)
-            self._start_chore(self._end(scope, message.object, Gone(message.object)))
+            self._start_ending(scope, None, message.object)
 
     def _begin(self, begin: Begin) -> None:
         work, number = begin.run.work, begin.number
@@ -116,6 +124,8 @@ class _Worker:
 
     async def _call(self, begin: Begin, scope: Scope) -> None:
         began_at, left = self._loop.time(), ""
+        if began_at > self._tend_at:
+            self._tend(began_at)
         if not scope.stopping:
             scope.cancellable = True
             try:
@@ -125,7 +135,8 @@ class _Worker:
                     begin.run,
                     begin.prepare,
                     self._prepared,
-                    partial(self._saving, begin.number) if self._only else None,
+                    partial(self._saving, scope),
+                    begin.saved,
                 )
             except BaseException as error:
                 # A `GeneratorExit` from an awaited task closes `execute`, and is raised here.
@@ -139,8 +150,12 @@ class _Worker:
                     left = "whatever it gave to the threads and processes of the app's import"
             elif result.status is not OK and _is_stateless(begin) and not scope.stopping:
                 scope.raised = True
+                self._time_again(scope)
                 with suppress(asyncio.CancelledError):  # The tool may have cancelled its own task.
                     await quiet.cancel_orphans(scope, TIDY_S)
+            elif scope.work or scope.spawned:
+                left = "something"
+        scope.untimed = False
         self._finish(begin.number, scope)
         if scope.stopping:
             return
@@ -174,11 +189,17 @@ class _Worker:
         self.pipe.send(Prepared(number))
         self.pipe.flush()  # The call may block the loop, and its timeout starts with this.
 
-    def _saving(self, number: int) -> None:
+    def _saving(self, scope: Scope) -> None:
         if os.getpid() == self._pid:  # Not in a copy that the call has forked.
-            self._untimed = number
-            self.pipe.send(Saving(number))
+            scope.untimed = True
+            self.pipe.send(Saving(scope.number))
             self.pipe.flush()
+
+    def _time_again(self, scope: Scope) -> None:
+        """The app's code is about to run again."""
+        if scope.untimed:
+            scope.untimed = False
+            self._start_timeout(scope.number)
 
     async def _leftovers(self, scope: Scope) -> str:
         if os.getpid() != self._pid:
@@ -186,9 +207,7 @@ class _Worker:
         for _ in range(SETTLE_TURNS):
             if not (left := self._baseline.excess(scope)):
                 break
-            if self._untimed == scope.number:  # The app's code is about to run again.
-                self._untimed = None
-                self._start_timeout(scope.number)
+            self._time_again(scope)
             with suppress(asyncio.CancelledError):  # The tool may have cancelled its own task.
                 await asyncio.sleep(0)
         return left
@@ -215,14 +234,29 @@ class _Worker:
         scope.stopping = True
         if scope.task and scope.cancellable:
             scope.task.cancel()
-        self._start_chore(self._end(scope, stop.object, Stopped(number)))
+        self._start_ending(scope, number, stop.object)
+
+    def _start_ending(self, scope: Scope | None, number: int | None, object_id: str | None) -> None:
+        """With no number, it is an idle object that ends."""
+        self._start_chore(self._end(scope, number, object_id))
+        if not self._only:
+            self._count_grace(number, object_id, GRACE_TURNS)
+
+    def _count_grace(self, number: int | None, object_id: str | None, turns: int) -> None:
+        if not turns:
+            return self.pipe.send(Unstoppable(number, object_id))
+        self._graces[number, object_id] = self._loop.call_later(
+            GRACE_S / GRACE_TURNS,
+            partial(self._count_grace, number, object_id, turns - 1),
+            context=self._own_context,
+        )
 
     def _start_chore(self, chore: Coroutine[Any, Any, None]) -> None:
         task = asyncio.Task(chore, loop=self._loop, context=self._own_context.copy())
         self._chores.add(task)
         task.add_done_callback(self._chores.discard)
 
-    async def _end(self, scope: Scope | None, object_id: str | None, done: Stopped | Gone) -> None:
+    async def _end(self, scope: Scope | None, number: int | None, object_id: str | None) -> None:
         if scope:
             if scope.task:
                 await asyncio.wait([scope.task])
@@ -235,7 +269,9 @@ class _Worker:
             self._objects.pop(object_id, None)
             if self._only:
                 gc.collect()  # Its finalizers may have files to delete.
-        self.pipe.send(done)
+        if grace := self._graces.pop((number, object_id), None):
+            grace.cancel()
+        self.pipe.send(Gone(object_id or "") if number is None else Stopped(number))
 
 
 def _is_stateless(begin: Begin) -> bool:
@@ -248,28 +284,38 @@ def _die() -> NoReturn:
     os._exit(1)
 
 
-def _catalog(app: App, drew: bool) -> Catalog:
+def _catalog(app: App, drawn: str) -> Catalog:
+    routines = {
+        version: {name: _traits(routine) for name, routine in code.routines.items()}
+        for version, code in app.versions().items()
+    }
+    if not drawn or app.tenants_share_import:
+        return Catalog(routines)
     return Catalog(
-        {
-            version: {
-                name: Traits(r.cls is not None, r.shared, r.isolated, r.restore_timeout_s)
-                for name, r in code.routines.items()
-            }
-            for version, code in app.versions().items()
-        },
-        drew,
+        routines,
+        f"importing the app makes {drawn}, which every tenant would have in common. Make it in a "
+        "tool or an object, or declare App(..., tenants_share_import=True) if they may",
+    )
+
+
+def _traits(routine: Routine) -> Traits:
+    return Traits(
+        stateful=routine.cls is not None,
+        shared=routine.shared,
+        isolated=routine.isolated,
+        restore_timeout_s=routine.restore_timeout_s,
+        across_tenants=routine.across_tenants,
     )
 
 
 async def _start(app: App | ConfigError, loop: PacedLoop, link: Link) -> None:
     worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, link)
     await worker.pipe.open()
-    worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app, link.drew))
-    if link.slot:
-        worker.pulse(Collector())
+    hello = Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app, link.drawn)
+    worker.pipe.send(hello)
 
 
-def become_worker(shared: bool, descriptors: list[int], drew: bool) -> Link:
+def become_worker(shared: bool, descriptors: list[int], drawn: str) -> Link:
     """The descriptors are the pipe, the slot if `shared`, and the lease watchdog's two if it is
     stateful."""
     sigterm.disregard()
@@ -282,12 +328,12 @@ def become_worker(shared: bool, descriptors: list[int], drew: bool) -> Link:
     elif descriptors:
         claim_process()
     children.enter_worker(shared, Lease(*descriptors) if descriptors else None)
-    return Link(node, slot, drew)
+    return Link(node, slot, drawn)
 
 
 def serve(app: App | ConfigError, tick_s: float, link: Link) -> None:
     """Be a worker for the rest of this process's life."""
-    runner = OffLoop(loop := PacedLoop(CommitTick(tick_s)))
+    runner = OffLoop(loop := PacedLoop(CommitTick(tick_s), link.slot))
     if isinstance(app, App):
         runner.adopt(app)
     runner.run(_start(app, loop, link))

@@ -33,14 +33,6 @@ class Generators:
     def find(self) -> None:
         """In the forker, before its heap is frozen. Python renews `random`'s own generator."""
         random.Random.seed = self._seed  # type: ignore[method-assign]
-        self._list()
-
-    def renew_midway(self) -> None:
-        """In a tenant's new forker, which goes on with the import."""
-        self._list()
-        self.renew()
-
-    def _list(self) -> None:
         self._renewals = [generator.seed for generator in self._unseeded.values()]
         if numpy := sys.modules.get("numpy.random"):
             for each in gc.get_objects():

@@ -9,7 +9,7 @@ import re
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import islice
 from pathlib import PurePath
 from types import FrameType, ModuleType
@@ -31,10 +31,11 @@ _READINGS = (
 _DIRECT = frozenset(_CHANCE + _READINGS)
 """Functions in C. Libraries call them for ends of their own, so only the app's calls count."""
 _NAME_CHARACTERS_MAX = 300
+_LINES_SHOWN = 3
 
 
 class Draws:
-    """It watches from `start` on, and calls `before` just ahead of the first draw.
+    """It watches from `start` to `stop`.
 
     What a library draws as it is imported does not count. The time and the process id are mostly
     read for a log, so they count only if they turn up in a name.
@@ -43,61 +44,57 @@ class Draws:
     def __init__(self, spec: str) -> None:
         self._package = spec.partition(":")[0].partition(".")[0]
         self._seeded: set[int] = set()
-        self._before: Callable[[], None] | None = None
-        self._by_chance = False
+        self._drawn_in = ""
         self._read_at: float | None = None
+        self._read_in: dict[str, None] = {}
 
-    def start(self, before: Callable[[], None]) -> None:
-        self._before = before
+    def start(self) -> None:
         sys.setprofile(self._watch)
 
     def stop(self) -> None:
         if sys.getprofile() == self._watch:
             sys.setprofile(None)
 
-    def is_seeded(self, generator: object) -> bool:
-        return id(generator) in self._seeded
-
-    def matter(self) -> bool:
-        """Whether the import has made something that tenants may not share."""
-        if self._by_chance or self._read_at is None:
-            return self._by_chance
+    def found(self) -> str:
+        """What the import has made that tenants may not share, and where, if anything."""
+        if self._drawn_in:
+            return f"a random value or a temporary name ({self._drawn_in})"
+        if self._read_at is None:
+            return ""
         marks = _marks(self._read_at, time.time())
         spaces = (vars(each) for each in list(sys.modules.values()) if type(each) is ModuleType)
         names = (name for space in spaces if self._owns(space) for name in _names_in(space))
-        return any(map(marks.search, names))
+        variable = next((variable for variable, name in names if marks.search(name)), None)
+        lines = "; ".join(islice(self._read_in, _LINES_SHOWN))
+        return (
+            f"the name in {variable} from the time or the process id ({lines})" if variable else ""
+        )
 
     def _watch(self, frame: FrameType, event: str, called: Any) -> None:
         if event == "c_call":
             if (name := called.__name__) in _DIRECT:
-                if self._is_the_apps(_caller(frame)) and not self.is_seeded(called.__self__):
-                    self._found(name in _CHANCE)
+                if id(called.__self__) not in self._seeded:
+                    self._note(_caller(frame), by_chance=name in _CHANCE)
             elif name == "urandom" and not _seeds_numpy(frame):
-                self._found_if_led_by_the_app(frame)
+                self._note(_statement(frame), by_chance=True)
         elif event == "call":
             if frame.f_code.co_filename == tempfile.__file__ and frame.f_code in _TEMPORARY:
-                self._found_if_led_by_the_app(frame)
+                self._note(_statement(frame), by_chance=True)
             elif frame.f_code is _SEED:
                 note = self._seeded.discard if frame.f_locals["a"] is None else self._seeded.add
                 note(id(frame.f_locals["self"]))
 
-    def _found_if_led_by_the_app(self, frame: FrameType) -> None:
-        if self._is_the_apps(_statement(frame)):
-            self._found(by_chance=True)
-
-    def _found(self, by_chance: bool) -> None:
+    def _note(self, frame: FrameType | None, by_chance: bool) -> None:
+        if frame is None or frame.f_code.co_filename.startswith("<frozen"):
+            return
+        if not self._owns(frame.f_globals):
+            return
+        line = f"{frame.f_code.co_filename}, line {frame.f_lineno}"
         if by_chance:
-            self._by_chance = True
+            self._drawn_in = line
             self.stop()
         self._read_at = self._read_at or time.time()
-        before, self._before = self._before, None
-        if before:
-            before()
-
-    def _is_the_apps(self, frame: FrameType | None) -> bool:
-        if frame is None or frame.f_code.co_filename.startswith("<frozen"):
-            return False
-        return self._owns(frame.f_globals)
+        self._read_in[line] = None
 
     def _owns(self, space: dict[str, Any]) -> bool:
         path, package = space.get("__file__"), str(space.get("__name__")).partition(".")[0]
@@ -118,7 +115,7 @@ def _marks(first: float, last: float) -> re.Pattern[str]:
     return re.compile("|".join(found))
 
 
-def _names_in(space: dict[str, Any]) -> Iterator[str]:
+def _names_in(space: dict[str, Any]) -> Iterator[tuple[str, str]]:
     """The short texts and paths in a module's variables, and directly inside those."""
     for variable, value in list(space.items()):
         if variable[:2] != "__" and not issubclass(type(value), ModuleType):
@@ -127,7 +124,7 @@ def _names_in(space: dict[str, Any]) -> Iterator[str]:
             for part in (value, *islice(parts, 100)):
                 is_a_name = type(part) is str or issubclass(type(part), PurePath)
                 if is_a_name and len(name := str(part)) <= _NAME_CHARACTERS_MAX:
-                    yield name
+                    yield variable, name
 
 
 def _seeds_numpy(frame: FrameType) -> bool:

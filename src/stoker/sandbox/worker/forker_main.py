@@ -1,11 +1,10 @@
 """The forker's process: it has imported the app, and forks a worker for each request.
 
 Its arguments are the app, the hosts' commit period, the files to hide, the folder of tools' marks,
-the node's socket, the file of the app's source, whether it is the node's first forker, and the
-place in the app's import at which to fork.
-A request says whose the worker is, and whether it is shared. It brings a socket for the worker's
-fate, which gets the line `pid N` and later `exit N`, and then the worker's descriptors. Each worker
-has a reaper between it and the forker.
+the node's socket, the file of the app's source, and the place in the app's import at which to fork.
+A request says whether the worker is shared. It brings a socket for the worker's fate, which gets
+the line `pid N` and later `exit N`, and then the worker's descriptors. Each worker has a reaper
+between it and the forker.
 """
 
 import contextlib
@@ -14,7 +13,6 @@ import importlib
 import json
 import logging
 import os
-import random
 import selectors
 import signal
 import socket
@@ -26,8 +24,8 @@ from typing import Any, NoReturn
 
 from stoker.observe.logs import redact
 from stoker.sandbox.killing.trees import adopt_orphans, children_of, kill_children, resume_tree
-from stoker.sandbox.pipe import FIRST_FORKER, FORK_REQUEST, FORK_SHARED
-from stoker.sandbox.worker import children, origin
+from stoker.sandbox.pipe import FORK_SHARED
+from stoker.sandbox.worker import children
 from stoker.sandbox.worker.calls import Link, become_worker, serve
 from stoker.sandbox.worker.chance import Generators
 from stoker.sandbox.worker.draws import Draws
@@ -46,58 +44,18 @@ class _Forker:
     link: Link
     """Set in a worker."""
 
-    def __init__(
-        self, node: socket.socket, sources: Sources, covers: Covers, draws: Draws | None
-    ) -> None:
-        """A forker with no `draws` serves one tenant, whatever the import does."""
+    def __init__(self, node: socket.socket, sources: Sources, covers: Covers, draws: Draws) -> None:
         self._node, self._sources, self._covers, self._draws = node, sources, covers, draws
-        self._drew = draws is None
-        self._to_origin, self._origins_end = socket.socketpair()
-        self._origin_is_due = False
-        self._has_an_origin = False
         self._spared: set[int] = set()
-        """Its own children: the reapers and the origin."""
+        """Its own children, which are the reapers."""
         self._stopped: dict[int, float] = {}
         self._generators = Generators()
         self._command = [sys.executable, *sys.orig_argv[1:]]
         self._environment = dict(os.environ)
 
     def watch_import(self) -> Hazards:
-        hazards = Hazards(self._spared)
-        if self._draws:
-            self._draws.start(partial(self._before_the_draw, self._draws, hazards))
-        return hazards
-
-    def _before_the_draw(self, draws: Draws, hazards: Hazards) -> None:
-        """If no copy can be made here, each other tenant's forker is a new program."""
-        self._origin_is_due = True
-        if hazards.find() is None and self._leave_an_origin():
-            draws.stop()
-            self._draws, self._drew = None, True
-            print(
-                "stoker: importing the app makes a name or a value that tenants may not share, so "
-                "what follows that runs again for a new tenant.",
-                file=sys.stderr,
-            )
-            self._generators.renew_midway()
-            if not draws.is_seeded(vars(random)["_inst"]):
-                random.seed()
-        hazards.forget_closed()
-
-    def _leave_an_origin(self) -> bool:
-        """True in a tenant's new forker."""
-        self._origin_is_due = False
-        if pid := fork_reaper():
-            self._spared.add(pid)
-            self._has_an_origin = True
-            self._origins_end.close()
-            self._to_origin.setblocking(True)
-            return False
-        self._command[-2] = "tenant's"
-        self._to_origin.close()
-        origin.replace(self._node, self._origins_end)
-        origin.serve(self._node)
-        return True
+        self._draws.start()
+        return Hazards()
 
     def start_again(self, place: str, hazard: str) -> NoReturn:
         part = "all of that import" if place == START else f"what comes after `{place}`"
@@ -106,10 +64,7 @@ class _Forker:
             f"runs {part} by itself. They start soonest if the slow imports come before it.",
             file=sys.stderr,
         )
-        self._become_new(place)
-
-    def _become_new(self, place: str) -> NoReturn:
-        """A new program has none of the threads, and is left none of the processes and files."""
+        # A new program has none of the threads, and is left none of the processes and files.
         kill_children()
         for child in children_of(os.getpid()):
             with contextlib.suppress(ChildProcessError):
@@ -125,26 +80,18 @@ class _Forker:
     def fork(self) -> None:
         """Serve the node's requests. It returns only in a new worker."""
         try:
-            if self._draws:
-                self._draws.stop()
-                self._drew = self._draws.matter()
-            if not self._drew:
-                self._has_an_origin = False
-                self._to_origin.close()  # That ends it, if there is one.
-            elif self._origin_is_due and self._leave_an_origin():
-                self._become_new(self._command[-1])
-            self._origins_end.close()
+            self._draws.stop()
+            drawn = self._draws.found()
             self._generators.find()
             importlib.invalidate_caches()
             gc.freeze()  # Or a worker's first collection would copy every page that has objects.
-            if self._draws:
-                _stand_by()
+            _stand_by()
             shared, (fate, *given) = self._serve()
             fork_worker(fate, given)
             _lead_a_group(shared, fate)
             self._covers.seal()
             self._generators.renew()
-            self.link = become_worker(shared, given, self._drew)
+            self.link = become_worker(shared, given, drawn)
         except BaseException:  # The app's import may be below us, and must not see this.
             traceback.print_exc()
             os._exit(1)
@@ -170,21 +117,16 @@ class _Forker:
             if self._node.fileno() in ready and (request := self._take_request()):
                 signal.set_wakeup_fd(-1)
                 signal.signal(signal.SIGCHLD, on_child or signal.SIG_DFL)
-                self._to_origin.close()
                 for descriptor in (self._node.detach(), woken, wake):
                     os.close(descriptor)
                 return request
 
     def _take_request(self) -> tuple[bool, list[int]] | None:
         """In the new reaper, whether its worker is shared, and the descriptors."""
-        request, received = origin.receive(self._node)
-        kind, tenant = FORK_REQUEST.unpack(request)
-        if tenant and self._has_an_origin:
-            try:
-                socket.send_fds(self._to_origin, [request], received)
-            except ConnectionError:  # The next forker will have an origin again.
-                os.killpg(0, signal.SIGKILL)  # As if all had met the same fate.
-        elif received:
+        kind, received, _, _ = socket.recv_fds(self._node, 1, 5)
+        if not kind:
+            os._exit(0)  # The node has gone.
+        if received:
             self._sources.store.refresh()  # Or each worker would read all that others have added.
             try:
                 if not (pid := fork_reaper()):
@@ -264,7 +206,7 @@ def _redact_logs() -> None:
 
 
 def main() -> None:
-    spec, tick_s, hidden, marks, node_fd, sources_fd, whose, place = sys.argv[1:]
+    spec, tick_s, hidden, marks, node_fd, sources_fd, place = sys.argv[1:]
     signal.signal(signal.SIGTERM, lambda *_: None)
     covers = Covers(json.loads(hidden))
     node = socket.socket(fileno=int(node_fd))
@@ -275,7 +217,7 @@ def main() -> None:
     sources = Sources(int(sources_fd), marks)
     sys.path.append(sources.folder)  # Last, so that nothing in it can replace another module.
     load = partial(sources.load, sources.pin(spec))
-    forker = _Forker(node, sources, covers, Draws(spec) if whose == FIRST_FORKER else None)
+    forker = _Forker(node, sources, covers, Draws(spec))
     if place == END and sys.platform != "linux":
         place = START  # Hazards cannot be looked for there.
     try:

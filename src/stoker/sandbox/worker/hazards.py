@@ -6,7 +6,7 @@ import os
 import posix
 import stat
 import threading
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -20,14 +20,9 @@ _FORK_SAFE_THREADS = ("jemalloc_bg_thd",)
 class Hazards:
     """What the process holds when this is made is the runtime's own. Linux only."""
 
-    def __init__(self, own_children: Container[int]) -> None:
-        self._own_children = own_children
+    def __init__(self) -> None:
         self._descriptors = set(descriptors())
         self._lasting_threads: set[str] = set()
-
-    def forget_closed(self) -> None:
-        """The app may get the numbers of descriptors that the runtime has closed."""
-        self._descriptors &= set(descriptors())
 
     def find(self) -> str | None:
         """Names one thing that a fork would lose or share."""
@@ -51,7 +46,7 @@ class Hazards:
         for pid in children_of(os.getpid()):
             with suppress(psutil.Error):
                 child = psutil.Process(pid)
-                if pid not in self._own_children and child.status() != psutil.STATUS_ZOMBIE:
+                if child.status() != psutil.STATUS_ZOMBIE:
                     yield f"the process {child.name()}"
         if b" rw-s " in Path("/proc/self/maps").read_bytes():
             yield "shared memory, such as a lock of multiprocessing"

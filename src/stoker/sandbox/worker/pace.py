@@ -4,6 +4,7 @@ Most of a call's cost is the wake-up, on cold caches, of the worker, the node an
 """
 
 import asyncio
+import selectors
 import time
 from collections.abc import Callable
 from contextvars import Context
@@ -11,6 +12,7 @@ from math import inf
 from typing import Any, TypeVarTuple
 
 from stoker.net.commit_tick import CommitTick
+from stoker.sandbox.pipe import PROGRESS, WAKE_MS
 from stoker.sandbox.worker.scopes import CURRENT, UNOWNED
 
 CROWD = 128
@@ -19,17 +21,38 @@ TURNS_A_POLL = 3
 STARTS_S = 0.05
 """How long one turn of the loop may spend on starting processes."""
 _RESOLUTION_S = 0.001
+_NEVER_MS = 1 << 62
+_SELECT = selectors.DefaultSelector.select
 _END_SLEEP = vars(asyncio.futures)["_set_result_unless_cancelled"]
 _RUN_ONCE = vars(asyncio.BaseEventLoop)["_run_once"]
 
 Args = TypeVarTuple("Args")
 
 
+class _ShownSelector(selectors.DefaultSelector):
+    """Shows the node that the loop sleeps by choice, so that it need not wake to prove it."""
+
+    def __init__(self, slot: memoryview) -> None:
+        super().__init__()
+        self._slot = slot
+
+    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+        slot = self._slot
+        slot[PROGRESS] += 1
+        if timeout == 0:
+            return _SELECT(self, 0)
+        slot[WAKE_MS] = _NEVER_MS if timeout is None else int((time.monotonic() + timeout) * 1000)
+        try:
+            return _SELECT(self, timeout)
+        finally:
+            slot[WAKE_MS] = 0
+
+
 class PacedLoop(asyncio.SelectorEventLoop):
     """Unlike uvloop, it starts processes through `subprocess`, where they can be tethered."""
 
-    def __init__(self, tick: CommitTick) -> None:
-        super().__init__()
+    def __init__(self, tick: CommitTick, slot: memoryview | None = None) -> None:
+        super().__init__(_ShownSelector(slot) if slot else None)
         vars(self)["time"] = time.monotonic  # As the method does, without a call in Python.
         self._tick = tick
         self._starts_until = inf

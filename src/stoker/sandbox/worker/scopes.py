@@ -16,6 +16,7 @@ from weakref import WeakSet, ref
 
 from msgspec import Struct
 
+from stoker.sandbox.pipe import IN_THREADS, PROGRESS, RUNNING
 from stoker.sandbox.relay import Relay
 from stoker.sandbox.worker.children import Child, on_start, prune, spawn
 
@@ -47,6 +48,8 @@ class Scope(Struct, eq=False):
     """Other than its sleeps. Weak, since a timer's context leads back here."""
     raised: bool = False
     """It is a stateless call in a shared worker, and ended with an exception of its own."""
+    untimed: bool = False
+    """Its call's timeout has ended with its body."""
     stopping: bool = False
     cancellable: bool = False
     """True while the tool's own code runs."""
@@ -81,18 +84,20 @@ class Watched(Relay[T]):
         self._inner, self._slot, self._number = inner, slot, number
 
     def send(self, value: Any) -> Any:
-        self._slot[0] = self._number
+        self._slot[RUNNING] = self._number
         try:
             return self._inner.send(value)
         finally:
-            self._slot[0] = 0
+            self._slot[RUNNING] = 0
+            self._slot[PROGRESS] += 1
 
     def throw(self, *error: Any) -> Any:
-        self._slot[0] = self._number
+        self._slot[RUNNING] = self._number
         try:
             return self._inner.throw(*error)
         finally:
-            self._slot[0] = 0
+            self._slot[RUNNING] = 0
+            self._slot[PROGRESS] += 1
 
 
 def install(slot: memoryview) -> None:
@@ -125,13 +130,13 @@ def _watch_threads(slot: memoryview) -> None:
     def run(scope: Scope | None, work: Callable[[], T]) -> T:
         token = CURRENT.set(scope)
         with counting:
-            slot[2] += 1
+            slot[IN_THREADS] += 1
         try:
             return work()
         finally:
             CURRENT.reset(token)
             with counting:
-                slot[2] -= 1
+                slot[IN_THREADS] -= 1
 
     def tracked(pool: ThreadPoolExecutor, function: Any, /, *args: Any, **kwargs: Any) -> Any:
         scope = CURRENT.get()
