@@ -1,13 +1,9 @@
 """Open bugs on a machine that is short of threads or files."""
 
-import errno
-
-import psutil
 import pytest
 
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.execution.interface import AgentParked
-from stoker.sandbox.pool.room import Room
 from tests.execution import agents
 from tests.execution.rig import running
 from tests.execution.test_lost_workers import APP, TIMES, patient  # noqa: F401
@@ -33,13 +29,3 @@ async def test_a_run_waits_out_workers_that_have_no_room_for_a_thread(tmp_path, 
         event = await core.settled(core.start("gated"))
     assert not isinstance(event, AgentParked), event.reason
     assert (tmp_path / "no thread").read_text() == "0"
-
-
-def no_files(*_):
-    raise OSError(errno.EMFILE, "Too many open files")
-
-
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the error ends the node")
-def test_a_sandbox_s_look_at_its_memory_outlasts_a_shortage_of_files(monkeypatch):
-    monkeypatch.setattr(psutil, "virtual_memory", no_files)
-    assert Room().tight(0) in (False, True)

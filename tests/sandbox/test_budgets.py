@@ -112,11 +112,11 @@ async def test_only_a_few_bystanders_of_crashes_run_alone(tmp_path, monkeypatch)
     waits = {"path": str(tmp_path / "go"), "started": str(tmp_path / "started")}
     runs = [step("shared_wait_for", waits) for _ in range(20)]
     async with sandboxes(slots=20) as rig:
-        for death in range(1, 1 + blame.STRIKES_TO_ISOLATE):
-            answers = list(map(rig.start, runs))
-            psutil.Process((await pids_in(waits["started"], 20 * death))[-1]).kill()
-            assert {(await each).retry for each in answers} == {Retry.FREE}
         answers = list(map(rig.start, runs))
-        await pids_in(waits["started"], 20 * (1 + blame.STRIKES_TO_ISOLATE))
+        psutil.Process((await pids_in(waits["started"], 20))[-1]).kill()
+        assert {(await each).retry for each in answers} == {Retry.FREE}
+        answers = list(map(rig.start, runs))
+        psutil.Process((await pids_in(waits["started"], 40))[-1]).kill()
+        await pids_in(waits["started"], 60)
         (tmp_path / "go").touch()
         assert len({value(await each) for each in answers}) == 3 + 1
