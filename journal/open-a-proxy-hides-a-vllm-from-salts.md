@@ -13,3 +13,5 @@ refused salts by name also lost `return_token_ids`, so each reply with tool call
 off, so the fix never made the setting `engine` unnecessary.
 
 **Test.** `test_tenants_are_parted_on_a_vllm_whose_name_a_proxy_hides` in `tests/known/test_tenants.py` is expected to fail.
+
+**Closed.** Such a server now serves several tenants only with `engine` or `shared_cache` set: see `unknown-servers.md`. The test is `test_tenants_share_a_cache_only_if_the_operator_says_so`.

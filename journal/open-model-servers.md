@@ -37,3 +37,5 @@ A tester repeated all three on real processes, and the previous release shows th
 - **A removed pool.** Entries of the directory are never deleted, so a host still knows the pool, and `refuse_unknown_pool` takes it to be only away. Its calls wait for ever, and `status` has no warning. A fix must tell a removed node from one that is down, and today nothing records a removal.
 - **Advice.** `poll_policy` sends a chat to whichever server a policy names, and does not compare pools. Answers stay right, since the chat's next call checks its home.
 - **A compressed stream.** The client asks for `identity` and ignores `Content-Encoding`. So it finds no events, takes that for a broken stream, and counts a crash.
+
+**Closed,** but for the three hours, which `timeout_s` now shortens. See `stream-evidence.md`, `unknown-servers.md` and `absent-pools.md`. Advice to another pool is dropped, and gzip and deflate are inflated.

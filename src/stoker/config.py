@@ -34,6 +34,8 @@ class InstanceConfig(_Table, kw_only=True):
     api_key_env: str = ""
     cache_tokens: int = 0
     """The size of the prefix cache. 0: ask the engine."""
+    timeout_s: float = 0.0
+    """The `timeout` of calls that have none. 0: a silent request is given three hours."""
     stream: Literal["checked", "trusted"] = "checked"
     """`trusted` gives live text where the engine cannot show that a stream is whole. It is off,
     since a piece that a proxy dropped would be committed. Turn it on if nothing between Stoker and

@@ -67,6 +67,13 @@ async def test_slow_handshakes_are_left_alone_while_there_is_room(monkeypatch):
         assert not any(task.done() for task in shaking)
 
 
+async def test_a_client_that_is_still_sending_its_head_hears_that_it_is_too_large(rig, connect):  # noqa: F811
+    client, loop = await connect(rig.url, b"GET /health HTTP/1.1\r\n"), asyncio.get_running_loop()
+    await loop.sock_sendall(client, b"X: %b\r\n" % (b"x" * 8000) * 1000)
+    assert b" 431 " in await loop.sock_recv(client, 4096)
+    assert await loop.sock_recv(client, 4096) == b""
+
+
 @pytest.mark.parametrize(("excess", "status"), [(0, b" 200 "), (1, b" 431 "), (9000, b" 431 ")])
 async def test_a_head_may_have_exactly_its_limit(rig, connect, excess, status):  # noqa: F811
     head = b"GET /health HTTP/1.1\r\nHost: localhost\r\n"

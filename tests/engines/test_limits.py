@@ -17,6 +17,7 @@ from tests.engines.mock import (
     either,
     engine_on,
     failure,
+    never,
     refusing,
     said,
     streamed,
@@ -67,3 +68,9 @@ async def test_the_wait_is_kept_and_takes_none_of_the_timeout():
 async def test_a_server_that_stays_busy_gives_the_call_back():
     async with engine_on(IRREGULAR, (503, "busy")) as (engine, _):
         assert failure(await ask(engine, on_text=len)) == ("Overloaded", Retry.FREE)
+
+
+async def test_a_server_s_timeout_is_for_calls_that_have_none():
+    async with engine_on(never, timeout_s=0.02) as (engine, _):
+        assert b"within 0.02 s" in (await ask(engine)).value
+        assert b"within 0.05 s" in (await ask(engine, timeout_s=0.05)).value

@@ -7,6 +7,7 @@ import asyncio
 import socket
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any, cast
 
@@ -25,6 +26,8 @@ PIPELINED_MAX = 2
 """Nothing more is read while this many requests wait behind the one in progress."""
 CLOSING_MAX = 10_000
 """How many closed connections may wait to be cleaned up. Accepting is quicker than that."""
+LINGER_S = 5.0
+"""How long a client whose head is too large may go on sending. To close sooner would reset it."""
 
 _HEADS, _CLOSING = "/heads", "/closing"
 """These have shares of their own, so that they do not wait behind a tenant's handlers."""
@@ -81,6 +84,7 @@ class Requests(web.RequestHandler):
         self._max_msg_queue_size, self._msg_queue_resume_size = PIPELINED_MAX, PIPELINED_MAX - 1
         self._last_body: StreamReader | None = None
         self._head_bytes = 0
+        self._lingering: asyncio.TimerHandle | None = None
         self._narrow = hasattr(socket, "TCP_WINDOW_CLAMP")
         self._census = census
         self.client_left = False
@@ -123,6 +127,8 @@ class Requests(web.RequestHandler):
         return max(min(HEAD_BYTES_MAX // 2, HEAD_BYTES_MAX - self._head_bytes), 1)
 
     def data_received(self, data: bytes) -> None:
+        if self._lingering:
+            return
         requests, awaited_head = self._request_count, self.awaits_head
         super().data_received(data)
         if self._request_count != requests:
@@ -130,11 +136,21 @@ class Requests(web.RequestHandler):
         elif awaited_head and not self._close:  # One that is closing has parsed nothing.
             self._head_bytes += len(data)
             if self._head_bytes >= HEAD_BYTES_MAX and self.transport:
-                if not self._request_in_progress:
-                    self.transport.write(_TOO_LARGE)
-                self.force_close()
+                self._refuse_head(self.transport)
+
+    def _refuse_head(self, transport: asyncio.Transport) -> None:
+        if self._request_in_progress:
+            return self.force_close()
+        transport.write(_TOO_LARGE)
+        if transport.can_write_eof():
+            with suppress(OSError):  # The client may have gone.
+                transport.write_eof()
+        self._head_bytes = 0
+        self._lingering = self._loop.call_later(LINGER_S, self.force_close)
 
     def connection_lost(self, exc: BaseException | None) -> None:
+        if self._lingering:
+            self._lingering.cancel()
         self._census.remove(self)
         self._last_body = None  # It refers back to this.
         super().connection_lost(exc)

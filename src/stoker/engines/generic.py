@@ -8,6 +8,7 @@ from math import inf
 from typing import NamedTuple, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
@@ -192,6 +193,8 @@ class OpenAIEngine:
         elif self.backoff.holds(completion.chat, now):
             call.set_result(self.backoff.refusal(now))
         else:
+            if completion.timeout_s is None and self._config.timeout_s > 0:
+                completion = replace(completion, timeout_s=self._config.timeout_s)
             call.start(self, completion, now)
         return call
 

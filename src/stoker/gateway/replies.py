@@ -20,7 +20,7 @@ _ERRORS = {
     "Unavailable": (503, "unavailable"),
     "Timeout": (504, "timeout"),
 }
-_HOPELESS = ("CrashesEngine", "NoPrivateCache", "QuotaSpent")
+_HOPELESS = ("CrashesEngine", "NoPrivateCache", "QuotaSpent", "UnknownEngine")
 """OpenAI's clients repeat a request that gets a 429 or a 5xx, unless a header says not to."""
 
 

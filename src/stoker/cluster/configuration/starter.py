@@ -3,6 +3,8 @@
 import re
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from stoker.config import (
     DEFAULT_PORT,
     ClusterConfig,
@@ -16,6 +18,7 @@ from stoker.config import (
 from stoker.errors import ConfigError
 
 SANDBOX_SLOTS = 32
+MODEL_TIMEOUT_S = 900.0
 
 
 def spread(app: str, machines: Sequence[str], models: Sequence[InstanceConfig]) -> ClusterConfig:
@@ -32,6 +35,7 @@ def spread(app: str, machines: Sequence[str], models: Sequence[InstanceConfig]) 
         )
         for index, machine in enumerate(machines[:3])
     ]
+    models = [replace(each, timeout_s=each.timeout_s or MODEL_TIMEOUT_S) for each in models]
     nodes = []
     for index, machine in enumerate(machines):
         nodes.append(_node(f"host-{index}", "host", machine, 0))

@@ -1,0 +1,45 @@
+# Committing a stream only with evidence
+
+## The problem
+
+A proxy that drops the "0" from "103" leaves, byte for byte, a sound stream of "13". Stoker committed it on every engine but vLLM 0.36. Two guesses had grown round the hole:
+a search for repeated runs, and a reading of changes in the chunks' `id`. The second also threw away three kinds of sound stream.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Never stream | Right, and every user loses live text |
+| Take a `Server: llama.cpp` or `uvicorn` header to mean that there is no proxy | Not built. LiteLLM runs on uvicorn too |
+| A running count alone | It shows repeats. A leap is either a lost piece or a piece of several tokens |
+| `logprobs` | Not built. SGLang's source puts none on a tool call's pieces, and leaves out half characters. A real llama.cpp listed only the last of an emoji's three tokens |
+| Tokenize the whole reply and compare the count | Not built. A tokenizer that adds a leading space would hide exactly one lost token |
+| **Each engine's own account, and no stream where it has none** | Chosen |
+
+- **vLLM** lists each piece's tokens.
+- **SGLang 1.0.1** refuses `return_token_ids` in a stream, where the last search stopped. Its source also has `return_output_ids_in_sglext`, which lists all tokens in a last chunk.
+  `/detokenize` turns them into the text that the pieces must add up to.
+- **llama.cpp** sends one numbered piece for each token, and joins only tokens that are parts of a character. `/tokenize` shows such tokens as bytes, so only those are counted, and a leading space cannot hide a loss.
+
+Parsers of tool calls swallow tokens on SGLang and llama.cpp, and llama.cpp's parser of reasoning does too. A lost piece beside such a gap cannot be seen, so those calls are not streamed.
+That is the cost: a coding agent behind the gateway, which always offers tools, has live text there only with `stream = "trusted"`. Both guesses are deleted, so a trusted stream is really trusted.
+
+## What it costs
+
+Sixty sampled replies of up to 32 tokens from SmolLM2-135M on a CPU. Four of the ten prompts ask for emoji or text that is not English.
+
+| Engine | Sound streams that were asked for again |
+|---|---|
+| SGLang 1.0.1 | 0 of 60 |
+| llama.cpp | 5 of 60. Each hit `max_tokens` with its last tokens in no piece, as when a character is cut in two. That looks like a lost last piece |
+
+## Wrong guesses
+
+- On the real llama.cpp, sound streams with emoji failed at first. I blamed its tokenizer. In fact it closes the connection after a stream although it has said `Keep-Alive`,
+  so the `/tokenize` that followed at once was lost. No mock did that. Such a connection is no longer used again.
+- SGLang's first "0 of 60" was worthless. Its scheduler had crashed on a `seed`, and the script counted no failures. The figure above has 60 replies.
+
+## Tests
+
+`tests/engines/test_evidence.py` spoils 800 seeded streams, and requires 800 sound ones to need one request. `tests/real` drops each piece of a real stream in turn.
+SGLang's `<think>` tags are checked against its source and a mock only.
