@@ -1,4 +1,4 @@
-"""What a step costs a host: fed directly, through the executor, and with every agent in a worker.
+"""What a step costs a host: fed directly, and with every agent in a worker.
 
 Run from the repository's root: python -m experiments.agent_workers.cost
 """
@@ -13,7 +13,6 @@ import uvloop
 import stoker
 from stoker.host.execution.executor import AgentExecutor, WorkerSpec
 from stoker.host.execution.interface import AgentTask, FeedAgent, StartAgent
-from stoker.host.execution.trust import Trust
 from stoker.protocol.outcomes import OK, Entry
 from stoker.workflow.calls import Start
 
@@ -93,9 +92,6 @@ async def through_executor(name):
 async def main():
     gc.disable()
     await directly()
-    Trust.allows_loop = lambda *_: True
-    await through_executor("on the loop")
-    Trust.allows_loop = lambda *_: False
     await through_executor("in workers")
 
 

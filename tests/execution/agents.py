@@ -273,3 +273,15 @@ async def writer(seconds: float) -> bool:
     while time.thread_time() < end_s:
         write_event(rows, "the rows")
     return True
+
+
+@app.agent
+async def forgetful() -> None:
+    """Holds a failure and a message. Its background work goes on while it cleans up."""
+    stoker.receive()
+    echo()
+    echo(echo())
+    try:
+        await asyncio.Event().wait()
+    finally:
+        await echo()

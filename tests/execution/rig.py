@@ -10,7 +10,7 @@ import msgspec
 from stoker.host.execution.executor import open_executor
 from stoker.host.execution.interface import AgentParked, AgentTask, FeedAgent, StartAgent, StopAgent
 from stoker.protocol.outcomes import Entry, Status
-from stoker.workflow.calls import Start
+from stoker.workflow.calls import LOOP_RULES, Start
 
 
 class Core:
@@ -35,9 +35,9 @@ class Core:
         self._changed.set()
         self.then(event)
 
-    def start(self, name, journal=(), tenant="a", uid=None, **args):
+    def start(self, name, journal=(), tenant="a", uid=None, rules=LOOP_RULES, **args):
         uid = uid or f"u{next(self._numbers)}"
-        start = Start(uid, uid, tenant, "0", name, msgspec.json.encode(args), 1000.0)
+        start = Start(uid, uid, tenant, "0", name, msgspec.json.encode(args), 1000.0, 0, rules)
         task = AgentTask(start, self.version)
         self._due[task] = 1 + len(journal)
         self.executor.start(StartAgent(task, list(journal), bool(journal)))

@@ -4,7 +4,8 @@ import msgspec
 import psutil
 import pytest
 
-from stoker.errors import BadRequest
+from stoker.cluster.configuration.configfile import parse_config
+from stoker.errors import BadRequest, ConfigError
 from stoker.host.execution import executor, incidents, pool
 from stoker.host.execution.wire import Place
 from stoker.workflow.calls import Blocking
@@ -144,3 +145,9 @@ def test_a_tenant_is_kept_apart_for_longer_after_a_severe_incident():
     assert suspects(1) == ["a", "b"] and record.is_suspect("a", "agent")
     assert suspects(incidents.TENANT_SUSPECT_S) == ["b"] and not record.is_suspect("b", "agent")
     assert suspects(incidents.SEVERE_SUSPECT_S) == []
+
+
+def test_a_file_that_asks_for_agents_in_the_host_s_process_is_refused_with_the_fix(tmp_path):
+    (path := tmp_path / "cluster.toml").write_text('app = "app.py"\ntrust_agents = true')
+    with pytest.raises(ConfigError, match=r"cluster\.toml: `trust_agents` .* Delete that line"):
+        parse_config(path)

@@ -21,7 +21,7 @@ from tests.execution.test_workers import eventually, worker_of
 
 TIMES = remote.LOSSES_MAX + 1
 APP = """
-import errno, os, pathlib, signal, time
+import errno, os, pathlib, signal, threading, time
 from tests.execution.agents import app
 
 def due(name):
@@ -41,6 +41,8 @@ def fork(fork=os.fork):
             os.kill(os.getpid(), signal.SIGTERM)
         if due("worker exits"):
             os._exit(1)
+        if due("no thread"):
+            threading.Thread.start = no_thread
         if due("worker raises"):
             Worker.serve = fail
         if due("worker killed when up"):
@@ -48,6 +50,9 @@ def fork(fork=os.fork):
         if due("worker exits when up"):
             Worker._obey = lambda *_: os._exit(1)
     return pid
+
+def no_thread(thread):
+    raise RuntimeError("can't start new thread")
 
 async def fail(worker):
     worker.pulse()
@@ -92,7 +97,14 @@ def forker_of(core, task):
 
 @pytest.mark.parametrize(
     "fault",
-    ["forker killed", "no room", "worker killed", "worker terminated", "worker killed when up"],
+    [
+        "forker killed",
+        "no room",
+        "no thread",
+        "worker killed",
+        "worker terminated",
+        "worker killed when up",
+    ],
 )
 async def test_a_run_waits_out_workers_that_are_lost_before_they_come_to_it(tmp_path, fault):
     async with faulty(tmp_path, fault) as core:
@@ -119,6 +131,17 @@ async def test_a_run_parks_if_each_worker_fails_by_itself(tmp_path, fault):
     async with faulty(tmp_path, fault, 1000) as core:
         event = await core.settled(core.start("gated"))
     assert "no worker process would start" in str(event.reason)
+
+
+@pytest.mark.parametrize("other", [process.Loss.INTERRUPTED, process.Loss.UNEXPLAINED])
+async def test_losses_of_another_kind_do_not_reset_the_count(tmp_path, other):
+    async with faulty(tmp_path) as core:
+        run = core.executor._runs[task := core.start("gated")]
+        for loss in [process.Loss.RUNNING, other] * (remote.LOSSES_MAX - 1):
+            run.on_lost(loss, 0)
+        assert not run.halted
+        run.on_lost(process.Loss.RUNNING, 0)
+        assert "died 3 times" in str((await core.settled(task)).reason)
 
 
 async def test_a_host_outlives_forkers_that_are_killed_as_they_load_the_app(tmp_path):

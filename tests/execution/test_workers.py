@@ -19,9 +19,9 @@ from stoker.host.execution import budget, incidents, pool
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.execution.interface import AgentParked, AgentTask, StartAgent
 from stoker.host.execution.wire import Place
-from stoker.protocol.outcomes import Entry, Failure, Status
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, Status
 from stoker.protocol.transcript import Transcript
-from stoker.workflow.calls import Blocking, Kind, Start
+from stoker.workflow.calls import Blocking, Kind, Start, Unconfirmed
 from stoker.workflow.replay import watchdog
 from tests.execution import agents
 from tests.execution.rig import running
@@ -161,6 +161,22 @@ async def test_a_slow_validator_does_not_hold_the_loop(core, short_limit, text, 
     call = (await core.settled(task := core.start("listener"))).calls[0]
     with pytest.raises(BadRequest, match=words):
         await core.executor.check_message(task, call.index, value)
+
+
+async def test_what_the_loop_reports_reaches_the_core(core):
+    task = core.start("forgetful", rules=3)
+    calls = {call.index: call for call in (await core.settled(task)).calls}
+    core.answer(task, calls[1], Failure("Broken", "no"), Status.FAILED)
+    core.answer(task, calls[0], "a message")
+    await core.settled(task)
+    assert [(each.unhandled, each.plain, each.unread) for each in core.of[task]] == [
+        (None, True, 0),
+        ([Failure("Broken", "echo failed: no")], False, 0),
+        (None, False, 1),
+    ]
+    core.feed(task, Entry("0", CANCEL_INDEX, 0, Status.CANCELLED, b"", 1001.0))
+    core.answer(task, calls[2], 1)
+    assert isinstance((await core.settled(task)).reason, Unconfirmed)
 
 
 def look(call):

@@ -38,12 +38,16 @@ async def finish(id, message):
     ("id", "message", "result"),
     [
         ("values", {"name": "b"}, ["5:enough", ["first", ["first", "b"], [1, 2], ["a", "z"]]]),
-        ("loops", "last", ["early", "late", "last"]),
         ("restarting", "bye", ["slowly", "ff", 2]),
     ],
 )
 def test_a_waiting_session_replays_as_it_ran(id, message, result):
     assert sim.run(finish(id, message)) == result
+
+
+def test_a_session_that_had_abandoned_a_receive_parks_and_names_it():
+    with pytest.raises(stoker.SessionFailed, match=r"parked: the receive at .*odd\.py:\d+ was"):
+        sim.run(finish("loops", "last"))
 
 
 @pytest.mark.parametrize(("id", "ending"), [("failing", "bad"), ("cancelled", "cancelled")])

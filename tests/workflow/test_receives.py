@@ -1,6 +1,7 @@
 """One receive is open at a time. Where asyncio would drop a message, the session parks."""
 
 import contextlib
+import gc
 import re
 import textwrap
 
@@ -9,6 +10,7 @@ import pytest
 import stoker
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import Kind, Parked
+from stoker.workflow.replay.run import Run
 from tests.workflow.driver import Driver, echo, other
 from tests.workflow.hosting import finish, handed_on, out, replay, ring, send, waiting
 
@@ -230,3 +232,24 @@ def test_a_run_counts_the_messages_that_it_has_not_read():
         send(d, 1) if step == "send" else d.answer(out(d)[step])
         counts.append(d.run.unread)
     assert counts == [1, 0, 0, 1, 1] and d.result is None
+
+
+@pytest.mark.parametrize("prompt", [False, True])
+def test_receives_leave_no_run_for_the_garbage_collector(prompt):
+    def alive():
+        return sum(type(thing) is Run for thing in gc.get_objects())
+
+    gc.collect()
+    gc.disable()
+    try:
+        before = alive()
+        for body in (
+            "await use()",
+            "await create_task(ask())",
+            "await gather(receive())",
+            "receive()",
+        ):
+            outcome(body, prompt)
+            assert alive() <= before, body
+    finally:
+        gc.enable()

@@ -1,7 +1,6 @@
 """The host's end of one worker process: it talks to it, and notices when it stalls or dies."""
 
 import asyncio
-import errno
 import logging
 import mmap
 import os
@@ -18,6 +17,7 @@ import psutil
 from stoker.host.execution import wire
 from stoker.host.execution.pipe import WorkerPipe
 from stoker.host.execution.priority import confine
+from stoker.system.shortages import is_shortage
 from stoker.workflow.replay import watchdog
 
 log = logging.getLogger(__name__)
@@ -31,9 +31,6 @@ CONFINE_S = 0.25
 START_S_MAX = 120.0
 INQUEST_S_MAX = 2.0
 """The longest wait to learn how a process ended."""
-_SHORTAGES = (
-    errno.EAGAIN, errno.ENOMEM, errno.ENOBUFS, errno.EMFILE, errno.ENFILE, errno.ETOOMANYREFS,
-)  # fmt: skip
 _CHARGE_S_MAX = 0.25
 """For one look, since a paused virtual machine can look like a long step."""
 
@@ -121,7 +118,7 @@ async def _ask(forker: ForkerProcess, request: bytes) -> _End:
         if answer:
             return _End.KILLED if answer == wire.KILLED else _End.FAILED
     except OSError as error:
-        if isinstance(error, TimeoutError) or error.errno in _SHORTAGES:
+        if isinstance(error, TimeoutError) or is_shortage(error):
             return _End.OUTSIDE
     return _End.OUTSIDE if await forker.was_killed() else _End.FAILED
 
@@ -204,7 +201,7 @@ class WorkerProcess:
             await self._run(connect)
         except OSError as error:
             log.warning("an agent worker could not start: %s", error)
-            if error.errno in _SHORTAGES:
+            if is_shortage(error):
                 self._end = _End.OUTSIDE
 
     async def _run(self, connect: Callable[[], ForkerProcess]) -> None:
