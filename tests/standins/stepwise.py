@@ -85,13 +85,16 @@ class Stepwise:
         job = min(self.waiting, key=lambda job: job.order)
         names = job.names[: (job.length - 1) // self.size]
         hit = self.cache.longest_prefix(names, len(names))
-        spare = ceil(job.length / self.size) - len(hit)
+        spare, promised = ceil(job.length / self.size) - len(hit), 0
         for other in self.loading + [job for job in self.running if not job.decoding]:
-            spare += ceil(other.length / self.size) - len(other.tip) - other.reserved
+            promised += ceil(other.length / self.size) - len(other.tip) - other.reserved
         if len(self.running) + len(self.loading) == self.spec.slots:
             return False
-        if not self.cache.acquire(hit, 0, None, spare):
-            return False
+        if not self.cache.acquire(hit, 0, None, spare + promised):
+            if promised and (to_load := self.tier.read(names, len(hit))):
+                spare = max(spare, to_load + promised)
+            if not self.cache.acquire(hit, 0, None, spare):
+                return False
         self.waiting.remove(job)
         job.tip, job.computed = hit, len(hit) * self.size
         job.to_load = self.tier.read(names, len(hit)) * self.size

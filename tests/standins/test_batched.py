@@ -96,6 +96,13 @@ def test_a_prefill_is_held_to_a_chunk_only_in_steps_that_it_shares():
     assert long.service_s == 5
 
 
+def test_chunked_prefills_start_side_by_side_even_if_only_one_of_them_fits():
+    model = BatchedServer(spec(6, chunk_tokens=4))
+    first, second = serve(model, request("x"), request("abcd"), request("efgh"))[1:]
+    assert first.started_s == second.started_s
+    assert (first.preemptions, second.preemptions) == (0, 1)
+
+
 def test_a_slow_server_takes_longer_over_steps_and_loads():
     def ends_s(factor):
         model = BatchedServer(spec(3, 9, host_load_tokens_per_s=1, time_factor=factor))
@@ -149,11 +156,11 @@ def test_host_hits_load_one_at_a_time_while_steps_go_on():
     assert last.started_s == 108, "those that load hold their slots"
 
 
-def test_no_request_starts_in_the_room_that_one_which_loads_will_need():
+def test_no_load_starts_in_the_room_that_one_which_loads_will_need():
     model = BatchedServer(spec(6, 99, host_load_tokens_per_s=1))
-    serve(model, request("a"))
+    serve(model, request("a"), request("xy"))
     serve(model, request("12345"), at=10)
-    loading, other = serve(model, request("abcd"), request("x"), at=100)
+    loading, other = serve(model, request("abcd"), request("xy"), at=100)
     assert loading.loaded_tokens and other.started_s == loading.ended_s
 
 

@@ -15,6 +15,7 @@ from collections import deque
 from math import inf
 from operator import attrgetter
 
+from stoker.standins.blocks import Node
 from stoker.standins.core import DECODING, FINISHED, PREFILLING, Request, Server
 from stoker.standins.spec import ModelSpec
 from stoker.standins.tiers import Pool, Tier
@@ -204,18 +205,13 @@ class BatchedServer(Server):
         return added_ms
 
     def _start(self, request: Request, now: float) -> bool:
-        """It starts only if its whole prompt would fit beside those that have begun, though it
-        takes blocks chunk by chunk."""
         spec, loading, prefilling = self.spec, self._loading, self._prefilling
         if len(self._decoding) + len(prefilling) + len(loading) >= spec.slots:
             return False
         last_block = (request.length - 1) // spec.block_tokens
         reusable = min(last_block, len(request.names))
         hit = self.cache.longest_prefix(request.names, reusable)
-        spare = last_block + 1 - hit.end
-        for other in (*loading, *prefilling):
-            spare += max(0, spec.blocks_in(other.length) - other.tip.end - other.reserved)
-        if not self.cache.acquire(hit, 0, None, spare):
+        if not self._acquire(request, hit, reusable):
             return False
         request.computed = hit.end * spec.block_tokens
         if (loaded := self._admit(request, hit, reusable, now)) and not self._pool:
@@ -228,6 +224,20 @@ class BatchedServer(Server):
             prefilling.append(request)
             self._take_chunk(request, now)
         return True
+
+    def _acquire(self, request: Request, hit: Node, reusable: int) -> bool:
+        """Its whole prompt must fit in the free blocks, though it takes them chunk by chunk. As in
+        vLLM, only a load must also leave room for the prompts that have begun."""
+        spec, promised = self.spec, 0
+        spare = spec.blocks_in(request.length) - hit.end
+        for other in (*self._loading, *self._prefilling):
+            promised += max(0, spec.blocks_in(other.length) - other.tip.end - other.reserved)
+        if self.cache.acquire(hit, 0, None, spare + promised):
+            return True
+        tier = None if self._pool else self.tier
+        if promised and tier and (found := tier.read(request.names, hit.end, reusable)):
+            spare = max(spare, len(found) - hit.end + promised)
+        return self.cache.acquire(hit, 0, None, spare)
 
     def _take_chunk(self, request: Request, now: float) -> None:
         start, end = request.computed, request.length
