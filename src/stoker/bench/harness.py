@@ -8,8 +8,9 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from stoker.bench.analysis.figures import Figures
+from stoker.bench.analysis.figures import Figures, measured
 from stoker.bench.analysis.findings import find
+from stoker.bench.analysis.losses import read_losses
 from stoker.bench.analysis.report import write_report
 from stoker.bench.analysis.summary import passed
 from stoker.bench.kit import collecting_seldom
@@ -45,8 +46,10 @@ def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
         course = _play(job, plan, layout, folder, say)
         course.extras["wall_s"] = round(time.monotonic() - began, 1)
         (folder / "course.json").write_bytes(msgspec.json.encode(course))
-        say("checking every answer and promise")
-        report = write_report(course, find(course, folder / "records"), out)
+        say("working out the figures" if job.rig else "checking every answer and promise")
+        findings = find(course, records := folder / "records")
+        lost = read_losses(course, measured(course, findings), records) if job.rig else None
+        report = write_report(course, findings, out, lost)
         if not passed(report):
             kept |= {"records", "course.json"}
         return report
@@ -56,6 +59,10 @@ def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
 
 
 def _check(job: Job) -> None:
+    if job.rig and any(fault.do != "drop-cache" for fault in job.scenario.faults):
+        raise ConfigError("the rig's only fault is `drop-cache`: use --sim, or --set 'faults=[]'")
+    if job.rig and (job.speed != 1 or job.peer):
+        raise ConfigError("the rig takes no --speed or --peer. Its peers are `sticky` and `blind`")
     if job.sim and any(fault.do == "fill-disk" for fault in job.scenario.faults):
         raise ConfigError("`fill-disk` needs real disks: run without --sim")
     if job.policy == POOLED and not job.sim:
@@ -79,16 +86,18 @@ def _play(job: Job, plan: Plan, layout: Layout, folder: Path, say: Say) -> Cours
     )
     if job.sim:
         from stoker import sim
+        from stoker.bench.rig.playing import play
         from stoker.bench.staging.simulated import simulate
 
+        stage = play if job.rig else simulate
         with collecting_seldom():
-            course = sim.run(simulate(job, plan, layout, folder / "records", say))
+            course = sim.run(stage(job, plan, layout, folder / "records", say))
     else:
-        from stoker.bench.staging.real import Rig
+        from stoker.bench.staging.real import RealRun
 
         raise_file_limit()
-        course = uvloop.run(Rig(job, plan, layout, folder, say).run())
-    course.extras["processes"] = layout.counts(job)
+        course = uvloop.run(RealRun(job, plan, layout, folder, say).run())
+    course.extras["processes"] = {"host": layout.hosts} if job.rig else layout.counts(job)
     return course
 
 

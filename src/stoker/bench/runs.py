@@ -25,8 +25,14 @@ class Job(Struct, kw_only=True):
     peer: str | None = None
     cap: int | None = None
     sim: bool = False
+    rig: bool = False
+    """A simulation with no hosts, ledger or text. `sim` is true too."""
     asked: dict[str, Any] = {}
     """The sessions and the cap before scaling, and the other overrides."""
+
+    @property
+    def mode(self) -> str:
+        return "rig" if self.rig else "sim" if self.sim else "real"
 
     @property
     def runtime_policy(self) -> str:
@@ -43,6 +49,7 @@ def make_job(
     peer: str | None = None,
     cap: int | None = None,
     sim: bool = False,
+    rig: bool = False,
 ) -> Job:
     """From the command's options."""
     if not (scale > 0 and speed > 0):
@@ -56,7 +63,8 @@ def make_job(
         policy=policy or "aware",
         peer=peer,
         cap=cap and scaled(cap, scale),
-        sim=sim,
+        sim=sim or rig,
+        rig=rig,
         asked={"sessions": whole.load.sessions, "cap": cap, "sets": others},
     )
 

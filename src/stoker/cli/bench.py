@@ -60,7 +60,10 @@ _one_run = _options(
     click.option("--cap", type=COUNT, help="The most turns at work at once, before scaling."),
     click.option("--seed", type=int, help="Override the scenario's seed."),
 )
-_sim = click.option("--sim", is_flag=True, help="Run on a virtual clock and network.")
+_rig = click.option("--rig", is_flag=True, help="Simulate only the policy and the instances.")
+_sim = _options(
+    click.option("--sim", is_flag=True, help="Run on a virtual clock and network."), _rig
+)
 _out = click.option("--out", type=FOLDER, required=True, help="The folder to write to.")
 _results = _options(
     click.option("--jobs", type=COUNT, default=1, help="How many runs go at once."),
@@ -254,6 +257,7 @@ def capacity(
 @click.argument("numbers", callback=_numbers, metavar="SEED,...")
 @_runs("aware", "sticky", "sticky@0.5x", "sticky@1x", "sticky@2x", "blind", "pooled")
 @click.option("--sim/--real", default=True, help="Simulate, or start processes.  [default: sim]")
+@_rig
 @click.option("--speed", type=POSITIVE, default=1.0, help="Divide every duration.")
 @click.option(
     "--seeds", callback=_numbers, metavar="N,...", help="For the sessions.  [default: the draw's]"

@@ -43,7 +43,7 @@ def step_names(plan: Plan) -> list[str]:
     return list(dict.fromkeys([MODEL, *(name for name, _ in plan.tools())]))
 
 
-def expect(plan: Plan, asked: Array) -> Expectations:
+def expect(plan: Plan, asked: Array, answers: bool = True) -> Expectations:
     """`asked` has each turn's opening call, sorted. A session's turns are asked in order."""
     names = {name: index for index, name in enumerate(step_names(plan))}
     kinds = {name: index for index, name in enumerate(plan.kinds())}
@@ -56,7 +56,7 @@ def expect(plan: Plan, asked: Array) -> Expectations:
         reference = Reference(session, plan.scenario.models.bytes_per_token)
         prefixes[step_id(number, 0)] = shared_prefixes(session)
         for opening, turn in zip(ids, planned, strict=False):
-            answer = digest(reference.answer(turn))
+            answer = digest(reference.answer(turn)) if answers else 0
             turns.append((opening, kinds[session.kind], session.tenant, turn.floor_s, answer))
             sizes.append(sum(len(agent.steps) for agent in turn.agents))
             edges.extend(_edges(turn))

@@ -130,8 +130,13 @@ def _resources(utilisation: Utilisation, plan: Plan, turns_per_hour: float) -> F
     }
 
 
+def slowdowns(turns: Array) -> Array:
+    ratios: Array = turns["time_s"] / np.maximum(turns["floor_s"], _TINY_S)
+    return ratios
+
+
 def _slowdown(turns: Array) -> Figures:
-    return spread(turns["time_s"] / np.maximum(turns["floor_s"], _TINY_S), *_PERCENTILES)
+    return spread(slowdowns(turns), *_PERCENTILES)
 
 
 def _short(steps: Array) -> Figures:

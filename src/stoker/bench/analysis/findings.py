@@ -72,7 +72,10 @@ def find(course: Course, records: Path) -> Findings:
         np.concatenate([part.stalls for part in found]),
         reduce(add, (part.utilisation for part in found)),
         np.sum([part.pending for part in found], axis=0),
-        {name: np.concatenate([part.violations[name] for part in found]) for name in CHECKERS},
+        {
+            name: np.concatenate([part.violations[name] for part in found])
+            for name in found[0].violations
+        },
         sum(part.repeated_runs for part in found),
         np.concatenate([part.standin_lags_s for part in found]),
     )
@@ -84,7 +87,8 @@ def _examine_part(course: Course, records: Path, parts: int, part: int) -> Findi
 
 def examine(course: Course, evidence: Evidence) -> Findings:
     run, clock, plan = course.job.scenario.run, Clock(course), Plan(course.job.scenario)
-    expected = expect(plan, np.unique(evidence.seen(Seen.ASKED)["step"]))
+    checked = not course.job.rig
+    expected = expect(plan, np.unique(evidence.seen(Seen.ASKED)["step"]), checked)
     turns, stalls = turn_times(evidence, expected, clock)
     steps = step_times(evidence, expected, clock, turns)
 
@@ -106,7 +110,7 @@ def examine(course: Course, evidence: Evidence) -> Findings:
         overlapping(stalls, "begins_s", "ends_s", faults),
         utilisation(evidence, expected, clock, plan),
         issued - resolved,
-        {name: checker(evidence, expected) for name, checker in CHECKERS.items()},
+        {name: checker(evidence, expected) for name, checker in CHECKERS.items() if checked},
         repeated_runs(evidence),
         models["lag_s"],
     )

@@ -5,8 +5,10 @@ from pathlib import Path
 
 import msgspec
 
+from stoker.bench.analysis.evidence import Array
 from stoker.bench.analysis.figures import Figures, figures, measured, rounded, spread
 from stoker.bench.analysis.findings import Findings
+from stoker.bench.analysis.losses import by_cause, slowest_turns
 from stoker.bench.planning.plan import Plan
 from stoker.bench.records import place_of
 from stoker.bench.runs import UNREAD, Course
@@ -17,7 +19,10 @@ LAG_MAX_S = 0.5
 _EXAMPLES = 5
 
 
-def write_report(course: Course, findings: Findings, out: Path) -> Figures:
+def write_report(
+    course: Course, findings: Findings, out: Path, lost: Array | None = None
+) -> Figures:
+    """`lost` has the losses of the measured turns, if they were recorded."""
     job = course.job
     lags_s = {
         "load generator": course.generator_lag_s,
@@ -29,9 +34,9 @@ def write_report(course: Course, findings: Findings, out: Path) -> Figures:
         if lag_s * job.speed > LAG_MAX_S
     ]
     invalid += [UNREAD] if UNREAD in course.errors else []
-    report = {
+    report: Figures = {
         "name": job.scenario.name,
-        "mode": "sim" if job.sim else "real",
+        "mode": job.mode,
         "policy": job.peer or job.policy,
         "peer": job.peer,
         "scale": job.scale,
@@ -57,8 +62,18 @@ def write_report(course: Course, findings: Findings, out: Path) -> Figures:
         "machines_lost_with_records": len(course.records_lost_at),
         **course.extras,
     }
+    lines = _lines(course, findings)
+    if lost is not None:
+        report["slowest_turns"] = slowest_turns(measured(course, findings), lost)
+        for line, row in zip(lines, lost, strict=True):
+            line["lost_s"] = by_cause(row)
+    if job.rig:  # It has no answers, so it must not say that none was wrong.
+        for served in (report, *report["by_kind"].values()):
+            served["turns"]["wrong"] = None
+        for line in lines:
+            line.update(answer=None, expected=None)
     (out / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
-    (out / "turns.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(_lines(course, findings)))
+    (out / "turns.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(lines))
     return report
 
 

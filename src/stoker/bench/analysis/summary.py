@@ -7,6 +7,7 @@ FLOOR_MIN_S = 0.001
 _WASTE_MIN = 0.05
 _SHARING = {"all": "shared by all tenants", True: "shared in a tenant", False: "one for each call"}
 _RATIOS = ("slowdown", "short steps", " ")
+_MODES = {"real": "real processes", "sim": "simulated", "rig": "simulated in the rig"}
 
 
 def passed(report: Mapping[str, Any]) -> bool:
@@ -32,6 +33,8 @@ def _verdict(report: Mapping[str, Any]) -> Iterator[str]:
     if not (passed(report) and report["turns"]["finished"]):
         return
     verdict = f"All {report['turns']['finished']:,} answers were right."
+    if report["mode"] == "rig":
+        verdict = "The rig checks no answer or promise."
     if _has_floor(report):
         verdict += (
             f" 99 turns in 100 took at most {_number(report['slowdown']['p99'])} times as long as"
@@ -100,9 +103,14 @@ def summarise(report: Mapping[str, Any]) -> str:
             f"overhead_ms {_row(fault['overhead_ms'], 'max')}  {_row(fault, 'longest_stall_s')}"
         )
     broken = [name for name, count in report["violations"].items() if count]
-    rows["violations"] = _row(report["violations"], *broken) or "none"
+    if report["violations"]:
+        rows["violations"] = _row(report["violations"], *broken) or "none"
+    if slowest := report.get("slowest_turns"):
+        rows["slowest 1%"] = _row(slowest, "count", "floor_s_p50")
+        shares = {cause: share for cause, share in slowest["lost"].items() if abs(share) >= 0.01}
+        rows["  lost their time to"] = "  ".join(f"{c} {share:.0%}" for c, share in shares.items())
     width = max(map(len, rows))
-    mode = "simulated" if report["mode"] == "sim" else "real processes"
+    mode = _MODES[report["mode"]]
     if report["embedded"]:
         mode += " (embedded, one replica)"
     return "\n".join(

@@ -50,7 +50,7 @@ def draw(rows: Sequence[Row], path: Path, only: str | None = None, best: bool = 
         axes = figure.add_subplot(down, across, number)
         for name, line in lines.items():
             point = line[0].point
-            usual = "o:" if point.mode == "sim" else "o-"
+            usual = "o-" if point.mode == "real" else "o:"
             style = f"{caps[point.label]}--" if point.cap and not best else usual
             legend[name] = _plot(axes, line, key, f"C{policies.index(point.policy)}", style)
         _dress(axes, setup, _TITLES[key], limit)
@@ -80,7 +80,8 @@ def _setup_name(point: Point) -> str:
 
 
 def _line_name(point: Point, best: bool) -> str:
-    notes = [*(() if best else point.options), *(["simulated"] if point.mode == "sim" else [])]
+    mode = {"sim": ["simulated"], "rig": ["rig"]}.get(point.mode, [])
+    notes = [*(() if best else point.options), *mode]
     return (point.policy if best else point.label) + (f" ({', '.join(notes)})" if notes else "")
 
 

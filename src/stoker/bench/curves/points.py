@@ -52,10 +52,11 @@ class Grid:
         speed: float = 1.0,
         sim: bool = False,
         working_turns: float | None = None,
+        rig: bool = False,
     ) -> None:
         self._sets = tuple(each for each in sets if not each.startswith("load.sessions"))
         self._scenario = read_scenario(scenario, sets)
-        self._scale, self._speed, self._sim = scale, speed, sim
+        self._scale, self._speed, self._sim, self._rig = scale, speed, sim, rig
         self._working_turns = working_turns
         self.files = {self._scenario.name: scenario}
 
@@ -66,7 +67,7 @@ class Grid:
         return [
             Point(
                 scenario=self._scenario.name,
-                mode="sim" if self._sim or each.policy == POOLED else "real",
+                mode=self._mode(each),
                 policy=each.policy,
                 cap=self._cap(each),
                 cap_factor=each.cap_factor,
@@ -80,6 +81,11 @@ class Grid:
             for each in contenders
             for load in loads
         ]
+
+    def _mode(self, contender: Contender) -> str:
+        if self._rig:
+            return "rig"
+        return "sim" if self._sim or contender.policy == POOLED else "real"
 
     def _cap(self, contender: Contender) -> int | None:
         if not contender.cap_factor:

@@ -74,6 +74,6 @@ class Sweep:
             f"--{'peer' if point.policy in NAMES else 'policy'}={point.policy}",
             *(f"--set={each}" for each in (*point.sets, f"load.sessions={point.sessions}")),
             *([f"--cap={point.cap}"] if point.cap else []),
-            *(["--sim"] if point.mode == "sim" else []),
+            *([] if point.mode == "real" else [f"--{point.mode}"]),
             *("--", self._files[point.scenario]),
         ]

@@ -14,12 +14,13 @@ from stoker.bench.kit import MODEL_POOL, Setup, model_name, sandbox_name
 from stoker.bench.planning.plan import Plan
 from stoker.bench.planning.scenario import LEDGER_MEMBERS, MODEL, Fault
 from stoker.bench.planning.work import Turn
-from stoker.bench.runs import Job
+from stoker.bench.runs import POOLED, Job
 from stoker.bench.users.load import Crowd
 from stoker.cluster.configuration import layout as cluster_layout
 from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig, shards_for
 from stoker.errors import ConfigError
 from stoker.standins.spec import ModelSpec
+from stoker.standins.tiers import HostTier, Pool, Tier
 
 _SAMPLE_SESSIONS, _SAMPLE_TURNS = 40, 10
 _STEP_OVERHEAD_S = 0.005
@@ -132,6 +133,13 @@ def model_specs(plan: Plan, speed: float) -> list[ModelSpec]:
     return [plan.scenario.models.spec(factor / speed) for factor in plan.model_factors()]
 
 
+def shared_tier(job: Job) -> Tier | None:
+    if job.policy == POOLED:
+        return Pool()
+    blocks = job.scenario.models.shared_host_blocks
+    return HostTier(blocks) if blocks else None
+
+
 def setup_for(plan: Plan, speed: float, records: str) -> Setup:
     scenario = plan.scenario
     slow = {sandbox_name(n): f for n, f in enumerate(plan.sandbox_factors()) if f != 1}
@@ -144,11 +152,15 @@ def _sample(plan: Plan) -> list[Turn]:
     scenario, turns = plan.scenario, list[Turn]()
     for number in range(min(_SAMPLE_SESSIONS, 2 * scenario.load.sessions)):
         turns += islice(plan.session(number)[1], _SAMPLE_TURNS)
+    check_fits(turns, scenario.models.spec())
+    return turns
+
+
+def check_fits(turns: Iterable[Turn], spec: ModelSpec) -> None:
     steps = (step for turn in turns for agent in turn.agents for step in agent.steps)
     longest = max((s.prompt_tokens + s.tokens for s in steps if s.name == MODEL), default=0)
-    if longest > scenario.models.cache_tokens:
+    if spec.blocks_in(longest) * spec.block_tokens > spec.cache_tokens:
         raise ConfigError(f"a chat reaches {longest:,} tokens, which is over models.cache_tokens")
-    return turns
 
 
 def step_rates(plan: Plan, speed: float) -> tuple[float, float]:

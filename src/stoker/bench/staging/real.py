@@ -34,7 +34,7 @@ def write_app(setup: Setup, path: Path) -> None:
     )
 
 
-class Rig:
+class RealRun:
     """Everything that one run starts. `folder` gets their data, logs and records."""
 
     def __init__(self, job: Job, plan: Plan, layout: Layout, folder: Path, say: Say) -> None:

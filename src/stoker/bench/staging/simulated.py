@@ -12,9 +12,10 @@ from stoker.bench.planning.layout import (
     generator_name,
     model_specs,
     setup_for,
+    shared_tier,
 )
 from stoker.bench.planning.plan import Plan
-from stoker.bench.runs import POOLED, Course, Job
+from stoker.bench.runs import Course, Job
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.users.load import Users
 from stoker.bench.users.service import StokerService
@@ -22,7 +23,6 @@ from stoker.bench.workload.app import Workload
 from stoker.cluster.nodes import hugepages
 from stoker.config import InstanceConfig, LedgerConfig
 from stoker.standins.engine import IdleChats, StandinEngine
-from stoker.standins.tiers import HostTier, Pool, Tier
 
 _FOR_EVER_S = 1e9
 
@@ -31,7 +31,7 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
     scenario, specs = job.scenario, model_specs(plan, job.speed)
     kit = Kit(setup_for(plan, job.speed, str(records)), life=sim.current_node)
     engines: dict[int, StandinEngine] = {}
-    shared, chats = _shared_tier(job), IdleChats(specs)
+    shared, chats = shared_tier(job), IdleChats(specs)
 
     def open_engine(instance: InstanceConfig) -> StandinEngine:
         index = instance_index(instance.name)
@@ -91,10 +91,3 @@ async def _keep_on_huge_pages() -> None:
     while True:
         await asyncio.sleep(hugepages.EVERY_S)
         hugepages.move_to_huge_pages()
-
-
-def _shared_tier(job: Job) -> Tier | None:
-    if job.policy == POOLED:
-        return Pool()
-    blocks = job.scenario.models.shared_host_blocks
-    return HostTier(blocks) if blocks else None

@@ -1,0 +1,1 @@
+"""The rig: a real policy, real controllers and the stand-ins, with no hosts, ledger or text."""

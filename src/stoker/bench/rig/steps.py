@@ -1,0 +1,60 @@
+"""A planned step on its way through the rig, and where it lost time."""
+
+import asyncio
+
+from stoker.bench.analysis import losses
+from stoker.bench.planning.work import Step
+from stoker.bench.rig.chats import BlankChat, BlankMessage
+from stoker.policy.interface import StepInfo
+from stoker.protocol.outcomes import Timing
+from stoker.standins.core import Request
+from stoker.standins.spec import ModelSpec
+
+
+class RigStep(StepInfo):
+    """The policy's `StepInfo`, with fields that no policy may read."""
+
+    __slots__ = (
+        "blank", "done", "number", "plan", "reply", "request", "sent_s", "spec", "workspace",
+    )  # fmt: skip
+
+    number: int
+    plan: Step
+    blank: BlankChat
+    reply: BlankMessage
+    workspace: str | None
+    """The sandbox of its agent's last stateful step."""
+    sent_s: float
+    """When it passed the gate."""
+    request: Request
+    spec: ModelSpec
+    """That of the server which had the request."""
+    done: asyncio.Future[Timing]
+
+
+def add_losses(lost: list[float], step: RigStep, now: float) -> None:
+    """Share out all of an ended step's time but its warm time."""
+    timing, plan = step.done.result(), step.plan
+    lost[losses.GATE] += timing.gated_s
+    lost[losses.COMMITS] += now - step.sent_s - timing.queued_s - timing.service_s
+    if step.chat is None:
+        lost[losses.SANDBOXES] += timing.queued_s + timing.service_s - plan.warm_s
+        return
+    request, spec, prompt = step.request, step.spec, plan.prompt_tokens
+    healthy_s, load_s, others_s = request.busy_s / spec.time_factor, 0.0, 0.0
+    if spec.engine == "lane":
+        miss_s = healthy_s - spec.alone_s(prompt, plan.new_tokens, 0)
+    else:
+        miss_s = healthy_s - spec.work_ms(prompt, plan.new_tokens, plan.tokens) / 1000
+        own_s = healthy_s - spec.decoding_ms(prompt, prompt + plan.tokens - 1) / 1000
+        others_s = max(0.0, request.prefills_s - own_s * spec.time_factor)
+        load_s = request.loaded_tokens / spec.host_load_tokens_per_s
+    # Slices do prefill that the floor has too, and that much of their time is no loss.
+    sliced_s = min(timing.warmed_s, max(0.0, -miss_s))
+    lost[losses.CONTROLLER_QUEUE] += timing.queued_s - timing.warmed_s
+    lost[losses.SLICES] += timing.warmed_s - sliced_s
+    lost[losses.ENGINE_QUEUE] += timing.service_s - request.service_s
+    lost[losses.HOST_LOAD] += load_s
+    lost[losses.OWN_MISS] += miss_s + sliced_s
+    lost[losses.OTHERS_PREFILL] += others_s
+    lost[losses.SHARED_DECODING] += request.service_s - plan.warm_s - load_s - miss_s - others_s
