@@ -215,7 +215,12 @@ DROPPED = 'faults=[{at_s=35, do="drop-cache", target="model", count=2}]'
         (
             "others_prefill",
             "pooled",
-            [*CROWD, "kinds.0.task_tokens=1000", "kinds.0.output_tokens=2"],
+            [
+                *CROWD,
+                "kinds.0.task_tokens=1000",
+                "models.chunk_tokens=200",
+                "models.decode_ms_per_k_context=0",
+            ],
         ),
         ("shared_decoding", "pooled", [*CROWD, "models.decode_ms_per_running=20"]),
         ("sandboxes", "sticky", [*CROWD, "sandboxes.slots=1"]),

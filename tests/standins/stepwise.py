@@ -87,12 +87,16 @@ class Stepwise:
         hit = self.cache.longest_prefix(names, len(names))
         spare, promised = ceil(job.length / self.size) - len(hit), 0
         for other in self.loading + [job for job in self.running if not job.decoding]:
-            promised += ceil(other.length / self.size) - len(other.tip) - other.reserved
+            lacking = ceil(other.length / self.size) - len(other.tip) - other.reserved
+            if other in self.loading:
+                spare += lacking
+            else:
+                promised += lacking
         if len(self.running) + len(self.loading) == self.spec.slots:
             return False
         if not self.cache.acquire(hit, 0, None, spare + promised):
-            if promised and (to_load := self.tier.read(names, len(hit))):
-                spare = max(spare, to_load + promised)
+            if promised and self.tier.read(names, len(hit)):
+                return False
             if not self.cache.acquire(hit, 0, None, spare):
                 return False
         self.waiting.remove(job)

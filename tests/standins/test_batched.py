@@ -156,11 +156,11 @@ def test_host_hits_load_one_at_a_time_while_steps_go_on():
     assert last.started_s == 108, "those that load hold their slots"
 
 
-def test_no_load_starts_in_the_room_that_one_which_loads_will_need():
+def test_no_request_starts_in_the_room_that_one_which_loads_will_need():
     model = BatchedServer(spec(6, 99, host_load_tokens_per_s=1))
-    serve(model, request("a"), request("xy"))
+    serve(model, request("a"))
     serve(model, request("12345"), at=10)
-    loading, other = serve(model, request("abcd"), request("xy"), at=100)
+    loading, other = serve(model, request("abcd"), request("x"), at=100)
     assert loading.loaded_tokens and other.started_s == loading.ended_s
 
 

@@ -12,6 +12,7 @@ event visits the other decoders: they follow one count of steps.
 
 import heapq
 from collections import deque
+from collections.abc import Iterable
 from math import inf
 from operator import attrgetter
 
@@ -226,18 +227,21 @@ class BatchedServer(Server):
         return True
 
     def _acquire(self, request: Request, hit: Node, reusable: int) -> bool:
-        """Its whole prompt must fit in the free blocks, though it takes them chunk by chunk. As in
-        vLLM, only a load must also leave room for the prompts that have begun."""
-        spec, promised = self.spec, 0
-        spare = spec.blocks_in(request.length) - hit.end
-        for other in (*self._loading, *self._prefilling):
-            promised += max(0, spec.blocks_in(other.length) - other.tip.end - other.reserved)
-        if self.cache.acquire(hit, 0, None, spare + promised):
+        """Its whole prompt must fit beside those that load, though it takes blocks chunk by chunk.
+        As in vLLM, it leaves room for prefills that have begun only if it will load too."""
+        spare = self.spec.blocks_in(request.length) - hit.end + self._lacking(self._loading)
+        begun = self._lacking(self._prefilling)
+        if self.cache.acquire(hit, 0, None, spare + begun):
             return True
         tier = None if self._pool else self.tier
-        if promised and tier and (found := tier.read(request.names, hit.end, reusable)):
-            spare = max(spare, len(found) - hit.end + promised)
+        if not begun or (tier and tier.read(request.names, hit.end, reusable)):
+            return False
         return self.cache.acquire(hit, 0, None, spare)
+
+    def _lacking(self, requests: Iterable[Request]) -> int:
+        """The blocks that they have yet to take for their prompts."""
+        blocks_in = self.spec.blocks_in
+        return sum(max(0, blocks_in(r.length) - r.tip.end - r.reserved) for r in requests)
 
     def _take_chunk(self, request: Request, now: float) -> None:
         start, end = request.computed, request.length
