@@ -25,7 +25,6 @@ seen = []
 
 
 def hold(thing):
-    """Not in a global, which an object's snapshot would have to save."""
     vars(loop()).setdefault("held", []).append(thing)
 
 
@@ -253,6 +252,11 @@ def sync_throw(name: str, where: str) -> None:
 
 
 class _Leaky:
+    def snapshot(self) -> bytes:
+        return b""
+
+    def restore(self, saved: bytes) -> None: ...
+
     async def leave(self, how: str, path: str, then: str = "return") -> int:
         return await leave(how, path, then)
 

@@ -20,13 +20,13 @@ FIXED = 3
 
 
 def processes(rig):
-    pool = rig.boxes._runner
+    pool = rig.boxes._runner._spawner
     standby = psutil.Process(pool._forker._process.pid)
     return [psutil.Process(pool._watchdog._process.pid), standby, *standby.children(recursive=True)]
 
 
 async def settle(rig):
-    pool = rig.boxes._runner
+    pool = rig.boxes._runner._spawner
     await until(lambda: not any(each.lacking or each.starting for each in pool._crews))
     await until(lambda: len(processes(rig)) == FIXED + 2 * sum(not w.killed for w in pool._lives))
 
@@ -64,7 +64,7 @@ async def test_workers_that_are_idle_or_only_wait_do_not_wake(tenants, tmp_path,
                 rig.call("together", {"text": "0", "wait_s": 600}, tenant=f"t{tenant}")
             await asyncio.gather(*(ask(rig, way, f"t{tenant}") for way in ("alone", "together")))
         await settle(rig)
-        leased = {worker._pid for worker in rig.boxes._runner._lives if worker.stateful}
+        leased = {worker._pid for worker in rig.boxes._runner._crew_of if worker.stateful}
         family = [each for each in processes(rig)[FIXED:] if each.pid not in leased]
         assert len(leased) == NEW / 2 and len(family) >= 4 * tenants
         await until(lambda: all(each.status() == psutil.STATUS_SLEEPING for each in family))

@@ -8,7 +8,7 @@ import pytest
 
 from stoker.errors import ConfigError
 from stoker.sandbox.node import open_sandboxes
-from stoker.sandbox.pool import runner
+from stoker.sandbox.pool import spawner
 from stoker.sandbox.worker.forker_main import NICENESS
 from tests.sandbox.rig import Rig, on, sandboxes, until, value
 
@@ -23,6 +23,8 @@ with open(HERE / "app.imports", "a") as log:
 app = stoker.App("forked")
 @app.stateful
 class Box:
+    def snapshot(self): return b""
+    def restore(self, saved): ...
     def get(self) -> str:
         return str({expression})
 """
@@ -158,7 +160,7 @@ if os.path.exists({str(hang)!r}):
     async with sandboxes(app=str(app)) as rig:
         await rig.until_no_worker_is_starting()
         hang.touch()
-        monkeypatch.setattr(runner, "START_LEAST_S", 0.5)
+        monkeypatch.setattr(spawner, "START_LEAST_S", 0.5)
         await rig.call("crash", {"how": "exit"})
         answer = rig.call("echo", {"text": "at last"})
         await until(lambda: "still loading the app" in caplog.text)

@@ -179,7 +179,7 @@ async def test_a_quiet_shared_worker_outlives_its_objects_and_its_stopped_calls(
         assert not rig.ctx.counters["sandbox_workers_killed"]
 
 
-async def test_a_class_that_cost_a_shared_worker_shares_none_again_and_operators_are_told(effects):
+async def test_a_session_that_cost_a_shared_worker_shares_none_again_and_is_reported(effects):
     async with sandboxes() as rig:
         rig.bind()
         await rig.call("SharedBox.leave", {"how": "thread", "path": effects}, target=on(1))
@@ -217,7 +217,7 @@ async def test_a_warm_worker_serves_only_one_tenant(room):
         await rig.call("behave", {"how": ""}, tenant="a")
         await rig.until_no_worker_is_starting()
         if not room:
-            rig.boxes._runner._room.lacks = lambda workers: "memory"
+            rig.boxes._runner._spawner._room.lacks = lambda workers: "memory"
         tenants = [*"aaaaaaaa", *"abc" * 8]
         calls = [rig.call("behave", {"how": ""}, tenant=each, session=each) for each in tenants]
         served = {(value(await call), tenant) for call, tenant in zip(calls, tenants, strict=True)}

@@ -34,6 +34,8 @@ everywhere = pytest.mark.parametrize(
     ("make", "add"),
     [
         *((open_sandboxes, f"{kind}Counter.add") for kind in ("", "Shared", "Sync")),
+        *((open_sandboxes, f"{kind}PlainCounter.add") for kind in ("", "Shared")),
+        (inline, "PlainCounter.add"),
         (inline, "Counter.add"),
     ],
 )

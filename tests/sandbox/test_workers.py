@@ -15,7 +15,7 @@ from stoker.protocol.outcomes import Retry, Status
 from stoker.sandbox.node import PAUSED_S, open_sandboxes
 from stoker.sandbox.pool import crew
 from stoker.sandbox.pool import shared as sharing
-from stoker.sandbox.pool.runner import LOAD_KILLS_MAX
+from stoker.sandbox.pool.spawner import LOAD_KILLS_MAX
 from tests.sandbox.rig import (
     Rig,
     alive,

@@ -1,8 +1,11 @@
 """Tools that misbehave in every way that a sandbox must contain."""
 
 import asyncio
+import atexit
 import ctypes
+import functools
 import itertools
+import mimetypes
 import multiprocessing
 import os
 import pty
@@ -257,9 +260,53 @@ def start_every_way(folder):
     return {**outcomes, "by place": repr(by_place.communicate())}
 
 
-class _Counting:
+@functools.cache
+def _pid_at_first_use() -> int:
+    return os.getpid()
+
+
+class _Plain:
     def __init__(self) -> None:
         self.count = 0
+
+    async def add(self) -> int:
+        self.count += 1
+        return self.count
+
+    async def pid(self) -> int:
+        return _pid_at_first_use()
+
+    async def register(self) -> bool:
+        """Whether a library's private table knew the type before."""
+        known = mimetypes.guess_type("a.stoker")[0] is not None
+        mimetypes.add_type("text/stoker", ".stoker")
+        return known
+
+    async def tidy_later(self, path: str) -> None:
+        atexit.register(os.remove, path)
+
+
+@app.stateful
+class PlainCounter(_Plain):
+    pass
+
+
+@app.stateful(shared=True)
+class SharedPlainCounter(_Plain):
+    pass
+
+
+class _Counting:
+    """It saves itself, so it keeps its process."""
+
+    def __init__(self) -> None:
+        self.count = 0
+
+    def snapshot(self) -> int:
+        return self.count
+
+    def restore(self, saved: int) -> None:
+        self.count = saved
 
 
 class _Async(_Counting):

@@ -73,6 +73,8 @@ class Ended(Wire, tag=5):
     result: Result
     left: str = ""
     """Names something that calls have left going in the worker."""
+    advice: tuple[str, ...] = ()
+    """What a call that had a process of its own could do faster."""
 
 
 class Gone(Wire, tag=6):

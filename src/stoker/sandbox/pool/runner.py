@@ -2,10 +2,7 @@
 
 import asyncio
 import logging
-import signal
 from collections.abc import Callable
-from contextlib import closing
-from functools import partial
 
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
@@ -14,7 +11,6 @@ from stoker.protocol.outcomes import Result, Retry, Status, failed
 from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
 from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES
 from stoker.sandbox.killing.timer import watchdog_clock
-from stoker.sandbox.killing.watchdog import LeaseWatchdog, program
 from stoker.sandbox.pipe import (
     GRACE_S,
     Begin,
@@ -32,23 +28,18 @@ from stoker.sandbox.pipe import (
     Unstoppable,
 )
 from stoker.sandbox.pool.blame import STRIKES_TO_ISOLATE, Suspects, caller_of, crashed, worker_lost
-from stoker.sandbox.pool.crew import CORES, SHARED_SPARES, SPARES, STARTING_MAX, Crew, Handed
-from stoker.sandbox.pool.forker import Forker
+from stoker.sandbox.pool.crew import CORES, SHARED_SPARES, SPARES, Crew, Handed
 from stoker.sandbox.pool.process import Caller, Worker
-from stoker.sandbox.pool.room import Room
 from stoker.sandbox.pool.shared import EVERYONE, SharedCrew
 from stoker.sandbox.pool.snapshots import Snapshots
 from stoker.sandbox.pool.solo import SoloCrew
+from stoker.sandbox.pool.spawner import Spawner
 from stoker.workflow.objects.commons import CANNOT_SHARE
 
 GRACE_STEPS = 4
 """The grace is counted in steps, so that a pause of the whole node uses up only one."""
 TEND_S = 0.5
 SLOTS_PER_WORKER = 2048
-LOAD_KILLS_MAX = 5
-"""SIGKILL comes from outside, so it shows an app to be unloadable only this often in a row."""
-START_LEAST_S, START_FACTOR = 60.0, 10
-"""A worker may take this long to start, or this many times as long as the first one did."""
 
 _UNKNOWN = Traits()
 
@@ -64,7 +55,6 @@ class WorkerPool:
         self._shared = [SharedCrew(stateful, slots, width) for stateful in (False, True)]
         self._solo[False].wanted = 1
         self._crews: list[Crew] = [*self._shared, *self._solo]
-        self._crew_of: dict[Worker, Crew] = {}
         self._one_tenant = ""
         """As in `Catalog`."""
         self._first_tenant: str | None = None
@@ -76,22 +66,11 @@ class WorkerPool:
         """Jobs whose object's last worker is still being killed."""
         self._placed: dict[int, Worker] = {}
         self._homes: dict[str, Worker] = {}
-        self._lives: dict[Worker, asyncio.Task[int]] = {}
-        self._forker = Forker(ctx.cluster, ctx.hidden, ctx.sources)
         self._suspects = Suspects()
-        self._untidy: set[str] = set()
-        """Tools whose leftovers have been logged."""
-        self._room = Room()
-        self._watchdog: LeaseWatchdog | None = None
-        self._watchdog_program = program()
-        self._allowed_until = 0.0
-        self._running = False
-        self._broken = ""
-        """Why the last worker did not start. Until one does, one is tried each round."""
-        self._may_retry = False
-        self._may_squeeze_in = False
-        self._load_kills = 0
-        self._first_start_s = 0.0
+        self._logged: set[str] = set()
+        """Advice, and the tools that leave something. Each is logged once."""
+        self._spawner = Spawner(ctx, self._crews, self)
+        self._crew_of = self._spawner.crew_of
 
     @property
     def versions(self) -> tuple[str, ...]:
@@ -100,61 +79,35 @@ class WorkerPool:
     @property
     def ready(self) -> bool:
         """Jobs wait for a worker that is being started, but not for one that cannot be."""
-        stranded = self._broken and any(crew.stranded for crew in self._crews)
+        stranded = self._spawner.broken and any(crew.stranded for crew in self._crews)
         return bool(self._routines) and not stranded
 
     async def run(self, events: RunnerEvents) -> None:
-        self._events, self._running = events, True
+        self._events = events
+        self._spawner.start()
         self._now = asyncio.get_running_loop().time
         if not KERNEL_KILL_SWITCHES:
             log.warning("off Linux, the tools of a paused sandbox can outlive its lease")
         try:
             while True:
-                if self._broken and not self._routines:
-                    raise ConfigError(self._broken)
+                if self._spawner.broken and not self._routines:
+                    raise ConfigError(self._spawner.broken)
                 self._tend()
                 await asyncio.sleep(TEND_S)
         finally:
-            self._running = False
-            self.lapse()
-            for worker in self._lives:
-                worker.kill()
-            self._forker.resume()
-            with closing(self._forker):
-                self._interrupt_import()
-                await asyncio.gather(*self._lives.values())
+            await self._spawner.stop()
 
     def clock(self) -> float:
         return watchdog_clock() if KERNEL_KILL_SWITCHES else 0.0
 
     def allow(self, until: float) -> None:
-        if not KERNEL_KILL_SWITCHES or not self._running:
-            return
-        self._allowed_until = until
-        if self._watchdog:
-            self._watchdog.set(until)
-        self._tend_watchdog()
-
-    def _tend_watchdog(self) -> None:
-        wanted = any(crew.stateful and crew.lacking > 0 for crew in self._crews)
-        if wanted and self._allowed_until and self._running and self._watchdog is None:
-            self._watchdog = LeaseWatchdog(
-                self._watchdog_program, self._allowed_until, self._watchdog_changed
-            )
-
-    def _watchdog_changed(self) -> None:
-        if self._watchdog and self._watchdog.blown:
-            self._events.watchdog_fired()
-            self.lapse()
-        self._replenish_all()
+        self._spawner.allow(until)
 
     def lapse(self) -> None:
-        for worker, crew in self._crew_of.items():
-            if crew.stateful:
-                crew.dismiss(worker)
-        if self._watchdog:
-            self._watchdog.close()
-            self._watchdog = None
+        self._spawner.lapse()
+
+    def watchdog_fired(self) -> None:
+        self._events.watchdog_fired()
 
     # What the sandbox state asks for.
 
@@ -184,7 +137,7 @@ class WorkerPool:
         if worker := crew.take(job, tenant):
             self._hand(job, worker)
         if not worker or len(worker.jobs) == 1:
-            self._replenish(crew)
+            self._spawner.replenish(crew)
 
     def _is_of_a_second_tenant(self, job: Job) -> bool:
         """An operator can name tenants that the cluster's file does not have."""
@@ -238,7 +191,7 @@ class WorkerPool:
             worker.quiet = False
         self._events.preparing(job, traits.restore_timeout_s)
 
-    def _hand_all(self, pairs: Handed) -> None:
+    def hand_all(self, pairs: Handed) -> None:
         for job, worker in pairs:
             self._hand(job, worker)
 
@@ -283,14 +236,11 @@ class WorkerPool:
             )
 
     def _tend(self) -> None:
-        self._forker.resume()
-        if self._watchdog:
-            self._watchdog.resume()
-        now, tight = self._now(), self._room.tight(len(self._lives))
+        now, tight = self._now(), self._spawner.tight
         for shared in self._shared:
             for worker in shared.tend(TEND_S):
                 self._kill_shared(worker, None)
-            self._hand_all(shared.resume())
+            self.hand_all(shared.resume())
         for crew in self._crews:
             for worker in crew.surplus(now, tight):
                 unsaved = [each for each in worker.objects if each not in self._snapshots]
@@ -299,86 +249,11 @@ class WorkerPool:
                     self.forget(object_id)
                 if not unsaved:
                     crew.dismiss(worker)
-        self._give_up_slow_starts(now)
-        self._ctx.warnings.pop("workers", None)
-        self._may_retry = not any(crew.starting for crew in self._crews)
-        self._may_squeeze_in = self._may_retry
-        self._replenish_all()
-
-    def _give_up_slow_starts(self, now: float) -> None:
-        limit_s = max(START_LEAST_S, START_FACTOR * self._first_start_s)
-        for crew in self._crews:
-            for worker in crew.workers if crew.starting and self._routines else ():
-                if not worker.ready and now > worker.idle_since + limit_s:
-                    self._cannot_start(f"it was still loading the app after {limit_s:.0f} s")
-                    crew.dismiss(worker)
-                    self._interrupt_import()
-
-    def _interrupt_import(self) -> None:
-        """With no worker ready, the forker may be importing the app, for any length of time."""
-        if not any(worker.ready for worker in self._lives):
-            self._end_import()
-
-    def _end_import(self) -> int | None:
-        """Gives the forker's exit code, if that is known."""
-        return None if self._running and self._forker.is_the_last else self._forker.stop()
-
-    # Starting workers.
-
-    def _replenish_all(self) -> None:
-        for crew in self._crews:
-            self._replenish(crew)
-
-    def _replenish(self, crew: Crew) -> None:
-        while crew.starting < min(crew.lacking, STARTING_MAX):
-            if lack := self._room.lacks(len(self._lives)):
-                self._hand_all(crew.make_do())
-                if crew.waiting:
-                    self._ctx.warnings["workers"] = (
-                        f"Tool calls wait for a worker process, for lack of {lack}. Give the "
-                        "sandbox fewer slots, or give tools that only wait shared=True."
-                    )
-                if not self._may_have_one(crew):
-                    return
-            if not self._spawn(crew):
-                return
-
-    def _may_have_one(self, crew: Crew) -> bool:
-        """Even with no room, so that calls go on. A shared worker may never fall idle, so tenants
-        that have none get one each round between them."""
-        if not (crew.workers and crew.shared):
-            return not crew.workers
-        if may := self._may_squeeze_in and bool(crew.waiting):
-            self._may_squeeze_in = False
-        return may
-
-    def _spawn(self, crew: Crew) -> bool:
-        watchdog = self._watchdog if crew.stateful else None
-        unwatched = crew.stateful and KERNEL_KILL_SWITCHES and not (watchdog and watchdog.armed)
-        if unwatched or (self._broken and not self._may_retry) or not self._running:
-            return False
-        self._may_retry = False
-        try:
-            worker = Worker(self._forker.fork, crew.stateful, crew.shared, watchdog, self._receive)
-        except OSError as error:
-            self._cannot_start(str(error))
-            return False
-        crew.workers[worker], self._crew_of[worker] = None, crew
-        crew.starting += 1
-        self._lives[worker] = asyncio.create_task(worker.live())
-        self._lives[worker].add_done_callback(partial(self._died, worker))
-        return True
-
-    def _cannot_start(self, reason: str) -> None:
-        reason = f"a tool worker cannot start: {reason}"
-        if self._routines and reason != self._broken:
-            log.error("%s", reason)
-            self._ctx.warnings["import"] = f"On this node, {reason.rstrip('.')}."
-        self._broken = reason
+        self._spawner.tend(now)
 
     # What workers report.
 
-    def _receive(self, worker: Worker, message: FromWorker) -> None:
+    def receive(self, worker: Worker, message: FromWorker) -> None:
         if worker.killed:
             return
         if isinstance(message, Ended):
@@ -391,7 +266,7 @@ class WorkerPool:
         elif isinstance(message, Catalog):
             self._joined(worker, message)
         elif isinstance(message, Broken):
-            self._cannot_start(message.reason)
+            self._spawner.cannot_start(message.reason)
             self._dismiss(worker)
         elif not worker.shared:
             self._dismiss(worker)  # It has cleaned up. Whatever it has left goes with it.
@@ -415,6 +290,9 @@ class WorkerPool:
         if job is None or job.verdict is not None:
             return  # It has been told to stop, and is over only when the worker says so.
         if worker.stateful and not worker.shared and self._traits(job).rebuilt:
+            for line in sorted(set(ended.advice) - self._logged):
+                self._logged.add(line)
+                log.warning("%s", line)
             worker.results[job.number] = ended.result
             return self._dismiss(worker)  # Nothing but the snapshot outlives the call.
         if ended.left and not worker.stateful:
@@ -425,8 +303,8 @@ class WorkerPool:
                     self._dismiss(worker)
                 worker.results[job.number] = ended.result
                 return
-            if not worker.shared and (name := job.invoke.name) not in self._untidy:
-                self._untidy.add(name)
+            if not worker.shared and (name := job.invoke.name) not in self._logged:
+                self._logged.add(name)
                 log.info("%s left %s, so only its session reuses its worker", name, ended.left)
         if ended.left or not worker.shared:
             worker.quiet = not ended.left
@@ -438,7 +316,7 @@ class WorkerPool:
         if worker.stateful and worker.tenant != EVERYONE:
             self._keep_snapshot(job, result)
         if not worker.jobs:
-            self._hand_all(self._crew_of[worker].finished(worker, job, self._now()))
+            self.hand_all(self._crew_of[worker].finished(worker, job, self._now()))
         self._events.ended(job, result)
 
     def _keep_snapshot(self, job: Job, result: Result) -> None:
@@ -450,22 +328,18 @@ class WorkerPool:
 
     def _joined(self, worker: Worker, catalog: Catalog) -> None:
         if lacking := [version for version in self._routines if version not in catalog.routines]:
-            self._cannot_start(f"the app has lost version {lacking[0]}: restart this node")
+            self._spawner.cannot_start(f"the app has lost version {lacking[0]}: restart this node")
             return self._dismiss(worker)
         if catalog.one_tenant and len(self._ctx.cluster.tenants) > 1:
-            self._cannot_start(catalog.one_tenant)
+            self._spawner.cannot_start(catalog.one_tenant)
             return self._dismiss(worker)
         crew = self._crew_of[worker]
         self._one_tenant = self._one_tenant or catalog.one_tenant
-        self._broken, self._load_kills, worker.ready = "", 0, True
-        self._ctx.warnings.pop("import", None)
-        crew.starting -= 1
-        took_s = self._now() - worker.idle_since
-        self._hand_all(crew.joined(worker))
+        self._spawner.started(worker, self._now())
+        self.hand_all(crew.joined(worker))
         if not self._routines:
-            self._first_start_s = took_s
             self._learn(catalog)
-        self._replenish_all()
+        self._spawner.replenish_all()
 
     def _learn(self, catalog: Catalog) -> None:
         self._routines = catalog.routines
@@ -473,23 +347,15 @@ class WorkerPool:
         for crew in self._crews:
             spares = SHARED_SPARES if crew.shared else SPARES
             crew.wanted = spares * ((crew.shared, crew.stateful) in kinds)
-        self._tend_watchdog()
+        self._spawner.tend_watchdog()
         while self._early:
             self.begin(self._early.pop(next(iter(self._early))))
 
-    def _died(self, worker: Worker, life: asyncio.Task[int]) -> None:
-        del self._lives[worker]
-        if not self._running or life.cancelled():
-            del self._crew_of[worker]
-            return worker.close()
-        exit_code, crew, culprit = life.result(), self._crew_of[worker], None
-        if worker.stateful and self._watchdog and self._watchdog.blown:
-            self._watchdog_changed()
-        if not worker.ready:
-            self._died_loading(worker, exit_code)
-        elif exit_code == CANNOT_SHARE and worker.shared and worker.stateful:
+    def died(self, worker: Worker, exit_code: int) -> None:
+        crew, culprit = self._crew_of[worker], None
+        if exit_code == CANNOT_SHARE and worker.ready and worker.shared and worker.stateful:
             self._set_apart(worker)
-        elif not worker.killed:
+        elif worker.ready and not worker.killed:
             self._ctx.counters["sandbox_worker_crashes"] += 1
             culprit = self._suspects.culprit(worker, exit_code)
             name = culprit.invoke.name if culprit else "no known tool"
@@ -514,11 +380,9 @@ class WorkerPool:
                 self.begin(job)
             else:
                 self._events.ended(job, worker_lost())
-        del self._crew_of[worker]
         for job in list(self._after_death.values()):
             if job.invoke.target and job.invoke.target.object in worker.objects:
                 self.begin(self._after_death.pop(job.number))
-        self._replenish_all()
 
     def _set_apart(self, dead: Worker) -> None:
         """It ended so that no object could read another's data. Its calls run again, alone, where
@@ -526,18 +390,6 @@ class WorkerPool:
         changed = "ended because {} changed a global or a setting. The node's log names it."
         caller = caller_of(dead.on_loop) if dead.on_loop else None
         self._blame(dead, caller, STRIKES_TO_ISOLATE, changed)
-
-    def _died_loading(self, worker: Worker, exit_code: int) -> None:
-        if worker.killed and not self._broken:
-            return
-        # The next forker will import the app again. What that needs may be back by then.
-        forkers_code = None if self._lives else self._end_import()
-        if not worker.killed:
-            if exit_code == -signal.SIGKILL:  # As it seems also when it was the forker that died.
-                exit_code = forkers_code or exit_code
-            self._load_kills += 1
-            if exit_code != -signal.SIGKILL or self._load_kills >= LOAD_KILLS_MAX:
-                self._cannot_start(f"it ended with code {exit_code} while loading the app")
 
     def _is_suspect_to_keep(self, job: Job, dead: Worker) -> bool:
         """Sent back, it could go to a node that does not suspect it, and stall a worker there.

@@ -7,6 +7,7 @@ import mmap
 import os
 import signal
 import socket
+import sys
 from collections.abc import Coroutine
 from contextlib import suppress
 from contextvars import copy_context
@@ -45,7 +46,7 @@ from stoker.sandbox.worker.scopes import UNOWNED, Scope, Watched
 from stoker.sandbox.worker.settings import Settings
 from stoker.workflow import edits
 from stoker.workflow.app import App
-from stoker.workflow.objects.lifecycle import claim_process
+from stoker.workflow.objects.lifecycle import advice, claim_process
 from stoker.workflow.tooling import Routine
 
 TIDY_S = 0.1
@@ -160,6 +161,9 @@ class _Worker:
         if scope.stopping:
             return
         ended = Ended(begin.number, result, left)
+        if self._only and self._of_objects:
+            ended.advice = tuple(advice())
+            _flush_streams()
         if scope.raised:
             if not self._failures:
                 self._start_chore(self._report_failures())
@@ -278,6 +282,13 @@ def _is_stateless(begin: Begin) -> bool:
     return isinstance(begin.run.work, Invoke) and begin.run.work.target is None
 
 
+def _flush_streams() -> None:
+    """The worker may be killed as soon as its node has the result."""
+    for stream in sys.stdout, sys.stderr:
+        with suppress(Exception):  # The app may have closed or replaced it.
+            stream.flush()
+
+
 def _die() -> NoReturn:
     """The node is gone. Where there are no kernel kill switches, this is what ends the group."""
     os.killpg(0, signal.SIGKILL)
@@ -305,6 +316,7 @@ def _traits(routine: Routine) -> Traits:
         isolated=routine.isolated,
         restore_timeout_s=routine.restore_timeout_s,
         across_tenants=routine.across_tenants,
+        rebuilt=routine.cls is not None and not hasattr(routine.cls, "restore"),
     )
 
 
@@ -326,7 +338,7 @@ def become_worker(shared: bool, descriptors: list[int], drawn: str) -> Link:
         slot = memoryview(mmap.mmap(descriptors[0], SLOT_BYTES)).cast("Q")
         os.close(descriptors.pop(0))
     elif descriptors:
-        claim_process()
+        claim_process(children.living)
     children.enter_worker(shared, Lease(*descriptors) if descriptors else None)
     return Link(node, slot, drawn)
 
