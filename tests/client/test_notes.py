@@ -47,7 +47,7 @@ async def test_a_value_that_looks_as_if_it_had_notes_has_none(client, value):  #
     assert await (await client.open("same", {"value": value})).result() == value
 
 
-async def test_a_host_that_cannot_read_notes_refuses_just_the_values_that_have_them(monkeypatch):
+async def test_a_host_that_cannot_read_notes_refuses_a_python_clients_values(monkeypatch):
     def read_as_an_earlier_host(request, kind, **overrides):
         if "notes" in request.query:
             raise BadRequest("unknown field `notes`")
@@ -56,8 +56,8 @@ async def test_a_host_that_cannot_read_notes_refuses_just_the_values_that_have_t
     monkeypatch.setattr("stoker.api.queries.read_query", read_as_an_earlier_host)
     async with running() as rig, AsyncClient(rig.url) as own:
         session = await own.open("echo")
-        await session.send("plain")
-        with pytest.raises(BadRequest, match="notes"):
-            await session.send(bookings(1))
+        for value in "plain", bookings(1):
+            with pytest.raises(BadRequest, match="notes"):
+                await session.send(value)
         with pytest.raises(BadRequest, match="notes"):
             await own.open("confirm", {"bookings": bookings(1)})

@@ -42,4 +42,4 @@ async def test_a_repeat_may_order_its_keys_anew_but_not_set_another_field(c):
     await send({"a": Patch(name="a"), "b": Patch(email="b")})
     await send({"b": Patch(email="b"), "a": Patch(name="a")})
     with pytest.raises(Conflict):
-        await send({"a": Patch(name="a", email=""), "b": Patch(name="", email="b")})
+        await send({"a": Patch(name="a", email=""), "b": Patch(email="b")})

@@ -23,20 +23,6 @@ def load(gate: str) -> Rows: return {"gate": gate}
 @app.tool(shared=True)
 async def load_shared(gate: str) -> Rows: return {"gate": gate}
 
-class Lines(pydantic.BaseModel):
-    lines: typing.Iterable[None]
-
-@app.tool
-def lazy() -> Lines: return Lines(lines=map(time.sleep, [20]))
-
-class Amounts(pydantic.BaseModel):
-    amounts: typing.Annotated[
-        typing.Iterable[int], pydantic.AfterValidator(lambda given: (n for n in given if n))
-    ]
-
-@app.tool
-def filtered() -> Amounts: return Amounts(amounts=[3, 0, 4])
-
 @app.tool
 async def leaves_a_task() -> list[int]:
     async def upload(): time.sleep(20)
@@ -72,12 +58,9 @@ async def test_a_results_check_has_a_limit_of_its_own(tmp_path, name, ends):
             assert f"of {name} took more than" in failure(await answer).message
 
 
-@pytest.mark.parametrize("name", ["lazy", "leaves_a_task"])
-async def test_a_tools_own_work_after_its_return_times_out(tmp_path, name):
+async def test_a_tools_own_work_after_its_return_times_out(tmp_path):
     async with sandboxes(app=app_in(tmp_path)) as rig:
-        assert "ran for more than 1 s" in failure(await rig.call(name, {}, timeout_s=1)).message
-
-
-async def test_a_generator_from_a_validator_keeps_its_items(tmp_path):
-    async with sandboxes(app=app_in(tmp_path)) as rig:
-        assert value(await rig.call("filtered", {}, timeout_s=50)) == {"amounts": [3, 4]}
+        assert (
+            "ran for more than 1 s"
+            in failure(await rig.call("leaves_a_task", {}, timeout_s=1)).message
+        )

@@ -16,7 +16,7 @@ from stoker.protocol.outputs import split_output
 from stoker.workflow.encoding.clients import read_output, write_arguments, write_message
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.handles import Tool
-from tests.workflow.driver import Driver, echo
+from tests.workflow.driver import Driver, echo, model
 
 
 def tool_of(takes=Any, gives=Any):
@@ -81,7 +81,8 @@ def through_a_future(kind, value):
 
 
 def as_a_childs_argument(kind, value):
-    return opened(kind, tool_of(kind).signature.encode((value,), {}))
+    signature = Signature("look", tool_of(kind).function, agent=True)
+    return opened(kind, signature.encode((value,), {}))
 
 
 def opened(kind, args):
@@ -113,7 +114,7 @@ def received(kind, json, **options):
     async def main():
         got.append(await stoker.receive(kind))
 
-    d = Driver(main, **options)
+    d = going(Driver(main, **options))
     d.run.check_message(0, json)
     answer(d, 0, json)
     return got[0]
@@ -121,6 +122,20 @@ def received(kind, json, **options):
 
 def by_send(kind, value):
     return received(kind, write_message(value))
+
+
+def replied(kind, json, **options):
+    got = []
+
+    async def main():
+        got.append(await model.ask("?", returns=kind))
+
+    d = going(Driver(main, **options))
+    d.say(0, json.decode())
+    if not got:
+        assert d.failure.kind == "BadReply"
+        raise stoker.BadRequest(d.failure.message)
+    return got[0]
 
 
 def emitted(value, **options):
@@ -150,8 +165,9 @@ def as_a_sessions_result(kind, value):
     return read_by_a_client(kind, going(Driver(main)).run.ended.value)
 
 
-INSIDE = [as_argument, as_result, beside_a_future, through_a_future, as_a_childs_argument]
-INSIDE += [as_a_sessions_result]
+BETWEEN = [as_argument, as_result, beside_a_future, through_a_future, as_a_childs_argument]
+"""Between agents and tools, where the sender knows the annotation."""
+INSIDE = [*BETWEEN, as_a_sessions_result]
 CLIENTS = [by_open, by_send]
 
 

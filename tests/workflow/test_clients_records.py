@@ -1,11 +1,9 @@
 """A client does not know the agent's annotation, and its records must still arrive as they are."""
 
 from dataclasses import dataclass
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
-from enum import Enum
-from pathlib import Path
-from typing import Annotated, Any, Generic, Literal, TypeVar
+from typing import Annotated, Generic, TypeVar
 from zoneinfo import ZoneInfo
 
 import pydantic
@@ -14,7 +12,6 @@ from pydantic import BaseModel, PlainSerializer
 from typing_extensions import TypedDict
 
 import stoker
-from stoker.workflow.encoding.clients import write_message
 from tests.workflow.doors import CLIENTS, INSIDE, as_an_event, by_http, structure
 
 T = TypeVar("T")
@@ -23,94 +20,9 @@ PARIS, BERLIN = (
 )
 
 
-class Approve(BaseModel):
-    order: int
-
-
-class Reject(BaseModel):
-    order: int
-
-
-class Escalate(BaseModel):
-    action: Literal["escalate"] = "escalate"
-    order: int
-
-
 @dataclass
 class Box(Generic[T]):
     item: T
-
-
-class Fraud(Reject):
-    pass
-
-
-class Refund:
-    class Approve(BaseModel):
-        order: int
-
-
-class Letter(BaseModel, Generic[T]):
-    body: T
-
-
-Elsewhere = pydantic.create_model("Approve", __module__="refunds", order=(int, ...))
-Colour, Fruit = Enum("Colour", {"ORANGE": "orange"}), Enum("Fruit", {"ORANGE": "orange"})
-
-
-@pytest.mark.parametrize("door", CLIENTS)
-@pytest.mark.parametrize(
-    ("kind", "value"),
-    [
-        (Approve | Reject, Reject(order=7)),
-        (list[Approve | Reject | None], [Approve(order=n) for n in range(200)] + [Reject(order=7)]),
-        (dict[str, Approve | Reject], {"a": Reject(order=7)}),
-        (Box[Approve | Reject], Box(Reject(order=7))),
-        (Box[Approve | Reject], {"item": Reject(order=7)}),
-        (list[Approve] | list[Reject], [Reject(order=7)]),
-        (
-            dict[int, Approve | Reject],
-            {n: (Approve if n else Reject)(order=n) for n in range(1100)},
-        ),
-        (Fraud | Reject, Reject(order=7)),
-        (Approve | Reject, Fraud(order=7)),
-        (Approve | Refund.Approve, Refund.Approve(order=7)),
-        (Approve | Elsewhere, Elsewhere(order=7)),
-        (Letter[Approve | Reject], Letter(body=Reject(order=7))),
-        (pydantic.RootModel[list[Approve | Reject]], [Reject(order=7)]),
-        (Annotated[str | Path, pydantic.Field()], Path("/a")),
-        (Colour | Fruit | Approve | Reject, Fruit.ORANGE),
-        (str | date | Approve | Reject, date(2031, 1, 1)),
-    ],
-)
-def test_a_value_never_arrives_as_another_member_of_its_union(door, kind, value):
-    with pytest.raises(stoker.BadRequest, match="since its JSON fits both"):
-        door(kind, value)
-
-
-@pytest.mark.parametrize("door", CLIENTS)
-def test_a_union_takes_the_members_that_it_can_tell_apart_and_records_of_other_classes(door):
-    for value in Approve(order=7), Escalate(order=7):
-        assert structure(door(Approve | Escalate, value)) == structure(value)
-    assert door(Approve | Escalate, Reject(order=7)) == Approve(order=7)
-
-
-@pytest.mark.parametrize("door", CLIENTS)
-def test_a_union_elsewhere_and_a_validator_that_drops_items_cause_no_refusal(door):
-    last = pydantic.AfterValidator(lambda items: [items[-1].model_copy(update={"order": 0})])
-    job = pydantic.create_model(
-        "Job",
-        due=(date | str, ""),
-        extra=(Any, ...),
-        steps=(Annotated[list[Approve | Escalate], last], ...),
-    )
-    sent = {"extra": date(2031, 1, 1), "steps": [Approve(order=1), Escalate(order=2)]}
-    assert door(job, sent).steps == [Escalate(order=0)]
-
-
-def test_the_notes_of_classes_do_not_grow_with_the_value():
-    rows = {str(n): (date(2031, 1, 1), Decimal(n)) for n in range(5000)}
-    assert write_message(rows).index(b'"value"') < 300
 
 
 @pytest.mark.parametrize("door", CLIENTS)

@@ -63,8 +63,7 @@ class Tag(BaseModel, frozen=True):
 class Doc(BaseModel):
     tags: set[Tag] = set()
     patches: dict[int, Patch] = {}
-    body: bytes | str = ""
-    cell: Decimal | str = ""
+    body: bytes = b""
     ranks: dict[str, int] = {}
     due: datetime | None = None
 
@@ -76,8 +75,11 @@ class Options(BaseModel):
 class Order(BaseModel):
     discount: Decimal = Field(Decimal(0), exclude=True)
     tip: float = Field(0, exclude=True)
-    due: date = Field(date.min, serialization_alias="dueDate")
     _cursor: int = 0
+
+
+class Bill(BaseModel):
+    due: date = Field(date.min, alias="dueDate")
 
 
 class Cached(BaseModel):
@@ -201,7 +203,7 @@ def ranked():
 
 
 CARRIED = {
-    "an alias": (Order, Order(due=date.max)),
+    "an alias": (Bill, Bill(dueDate=date.max)),
     "unset fields": (list[Patch], [Patch(name="Ann"), Patch(active=True)]),
     "unset fields within": (Doc, Doc(patches={3: Patch(name="Ann")})),
     "defaults that are not valid": (Lax, Lax()),
@@ -220,14 +222,12 @@ CARRIED = {
     "a time's zone": (time, time(9, tzinfo=PARIS)),
     "a fold": (datetime, datetime(2031, 10, 26, 2, 30, fold=1)),
     "bytes or a model": (bytes | Options, b"hello?>\xff"),
-    "bytes beside a union": (tuple[bytes, Options | Tag], (b"hello", Tag(name="a"))),
-    "bytes or text": (Doc, Doc(body=b"hello")),
-    "text or bytes": (Doc, Doc(body="hello")),
-    "text or a Decimal": (Doc, Doc(cell="007")),
+    "bytes beside a union": (tuple[bytes, Money | Tag], (b"hello", Tag(name="a"))),
+    "bytes in a model": (Doc, Doc(body=b"hello")),
     "a Decimal": (Money, Money(amount=Decimal("1.000000000000000010"))),
     "a Pydantic dataclass": (Refund, Refund(5)),
     "a recursive dataclass": (Tree, Tree(1, [Tree(2)])),
-    "a generic dataclass": (Box[Step | Tag], Box(Step("a"))),
+    "a generic dataclass": (Box[Tree | Tag], Box(Tree(1))),
     "a TypedDict": (Row | Tag, {"id": 1}),
     "a struct": (list[Cell], [Cell(1)]),
     "the envelope's own key": (Any, {"$stoker": [], "value": 1}),
@@ -250,19 +250,12 @@ def test_its_schema_describes_its_json(name):
         jsonschema.validate(plain, codec_for(kind).schema())
 
 
-@pytest.mark.parametrize("door", INSIDE + CLIENTS)
-def test_a_dict_stays_a_dict_in_a_union_that_allows_it(door):
-    """A client's JSON has no type, so it is the model if it fits that."""
-    for value in [{"query": "wifi"}] + [{"limit": 5}] * (door in INSIDE):
-        assert structure(door(Options | dict[str, Any], value)) == structure(value)
-
-
 def test_what_a_class_makes_anew_does_not_stand_in_the_way():
     value = Cached(text="a b")
     assert as_argument(Cached, value).words == value.words == as_argument(Cached, value).words
 
 
-@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+@pytest.mark.parametrize("door", [as_argument, as_result, *CLIENTS])
 def test_an_excluded_field_may_lead_back_to_its_model(door):
     arrived = door(Node, Node(children=[Node()]))
     assert arrived.children[0].parent is arrived
@@ -320,7 +313,7 @@ def test_it_is_refused_by_name(door, name):
         (tuple[Path, Mode, float], ["a", "fast", 2], (Path("a"), Mode.FAST, 2.0)),
         (set[str], ["a", "b", "a"], {"a", "b"}),
         (Step | None, {"name": "a"}, Step("a")),
-        (Step | Tag, {"name": "a", "colour": "red"}, Tag(name="a", colour="red")),
+        (Tree | Tag, {"name": "a", "colour": "red"}, Tag(name="a", colour="red")),
         (Page[Tag], Page(item=Tag(name="a")), Page[Tag](item=Tag(name="a"))),
         (Page[int], Page(item=1).model_dump(), Page[int](item=1)),
         (Price, {"cents": 5}, Price(5)),
@@ -445,7 +438,7 @@ def asked(kind, **options):
 
 
 def test_a_schema_follows_its_own_annotation():
-    for members in ([Options, Tag], [Tag, Options]):
+    for members in ([Money, Tag], [Tag, Money]):
         request = msgspec.json.decode(asked(members[0] | members[1]).args)
         names = [
             each["$ref"] for each in request["response_format"]["json_schema"]["schema"]["anyOf"]

@@ -74,6 +74,20 @@ def test_work_on_values_gets_eight_times_an_agents_limit(monkeypatch):
     assert max(excused_s) == 8 * 0.5
 
 
+def test_the_limit_is_for_each_calls_values_and_not_for_their_sum(monkeypatch):
+    tool = tool_of(list[Row])
+
+    async def main():
+        calls, until_s = [], time.thread_time() + 1.5
+        while time.thread_time() < until_s:
+            calls.append(tool(ROWS[:500]))
+        await asyncio.gather(*calls)
+
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.5)
+    monkeypatch.setattr(watchdog, "VALUES_TIMES_MAX", 1)
+    assert len(Driver(main).out) > 3
+
+
 def test_an_agent_that_writes_values_for_ever_is_interrupted(monkeypatch):
     async def main():
         while True:

@@ -2,6 +2,7 @@
 
 import enum
 import math
+import typing
 from contextlib import nullcontext
 from dataclasses import dataclass
 from datetime import date
@@ -187,7 +188,10 @@ def test_the_parts_beside_a_future_are_checked(kind, make, words):
 )
 def test_parts_that_fit_their_annotation_pass_beside_a_future(kind, make):
     late = b'"2031-05-06"' if kind == tuple[date, ...] else b'"YQ=="'
-    assert not attempt(passing(kind, make, late))
+    assert not attempt(passing(kind, make, late), rules=2)
+    is_text_for_bytes = list[bytes] in typing.get_args(kind)
+    said = attempt(passing(kind, make, late))
+    assert "read as base64" in said if is_text_for_bytes else not said
 
 
 class Image(pydantic.BaseModel, strict=True):

@@ -51,7 +51,7 @@ class Post(BaseModel):
 @pydantic.dataclasses.dataclass
 class File:
     data: bytes
-    size: pydantic.PositiveInt = Field(default=1, alias="length")
+    size: pydantic.PositiveInt = Field(default=1)
 
 
 @pydantic.dataclasses.dataclass
@@ -138,7 +138,7 @@ def test_a_validator_may_sort_the_models_in_a_dict():
 @pytest.mark.parametrize("data", [b"password", b"\xff"])
 @pytest.mark.parametrize("kind", [Folder, Folder | Patch])
 def test_a_pydantic_dataclass_spells_bytes_as_it_did_under_earlier_rules(kind, data):
-    folder = Folder([File(data, length=3)])
+    folder = Folder([File(data, size=3)])
     assert received(kind, values.to_json(folder, "it")) == folder
     assert received(Folder, write_message(folder), rules=2) == folder
     for door in INSIDE + CLIENTS:

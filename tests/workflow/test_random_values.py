@@ -8,7 +8,7 @@ from datetime import UTC, date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
 from random import Random
-from typing import Annotated, Any, NamedTuple, TypedDict
+from typing import Annotated, Any, Literal, NamedTuple, TypedDict
 from uuid import UUID
 from zoneinfo import ZoneInfo
 
@@ -69,7 +69,9 @@ class Draw:
         if depth == 3 or self.chance.random() < 0.15 * (depth + 1):
             return self.leaf(self.chance.choice(list(ORDINARY)))
         shapes = [self.list, self.tuple, self.dict, self.set, self.optional, *[self.record] * 4]
-        return self.chance.choice(shapes + [self.union] * 2 * self.odd)(depth + 1)
+        return self.chance.choice(shapes + [self.union, self.union, self.choice] * self.odd)(
+            depth + 1
+        )
 
     def leaf(self, kind):
         values = ORDINARY[kind] + ODD.get(kind, []) * (self.odd and self.chance.random() < 0.5)
@@ -110,6 +112,21 @@ class Draw:
         self.chance.shuffle(members)
         kind = members[0][0] | members[1][0] | members[2][0]
         return kind, lambda: self.chance.choice(members)[1]()
+
+    def choice(self, depth):
+        """A union of models that may or may not differ in their tags and their fields."""
+        kinds, makers = [], []
+        for _ in range(2):
+            self.count += 1
+            key, tag, (kind, make) = (
+                self.chance.choice("ab"),
+                self.chance.choice("xy"),
+                self.any(depth),
+            )
+            fields = {key: (kind, ...), "tag": (Literal[tag], tag)}
+            kinds.append(member := pydantic.create_model(f"R{self.count}", **fields))
+            makers.append(lambda member=member, key=key, make=make: member(**{key: make()}))
+        return kinds[0] | kinds[1], lambda: self.chance.choice(makers)()
 
     def record(self, depth, style=None):
         self.count += 1
@@ -195,6 +212,22 @@ def test_any_record_of_a_clients_arrives_whole_or_is_refused(door):
             outcomes.append(True)
             assert structure(arrived.part) == structure(value), seed
     assert outcomes.count(True) > 300 and outcomes.count(False) > 30
+
+
+def test_an_event_arrives_whole_or_its_type_is_refused(monkeypatch):
+    """Of those values that a tool could be given. An event has no annotation to check others by."""
+    monkeypatch.delitem(ODD, Any)  # A client reads those as plain JSON.
+    outcomes = []
+    for seed, kind, value in samples(range(3000, 3600), odd=True):
+        try:
+            tool_of(kind).signature.encode((value,), {})
+            arrived = as_an_event(kind, value)
+        except stoker.BadRequest:
+            outcomes.append(False)
+        else:
+            outcomes.append(True)
+            assert structure(arrived) == structure(value), seed
+    assert outcomes.count(True) > 400 and outcomes.count(False) > 30
 
 
 def test_an_event_is_the_plain_json_of_its_value():

@@ -8,7 +8,6 @@ import pydantic
 import pytest
 
 import stoker
-from stoker.workflow.calls import Parked
 from stoker.workflow.messages import ToolCall
 from tests.workflow.doors import going, structure, tool_of
 from tests.workflow.driver import Driver, echo
@@ -110,21 +109,3 @@ def test_a_record_may_keep_its_futures_in_another_attribute_too():
     d = going(Driver(main))
     d.answer(0, 1)
     assert tool.signature.decode(going(d).out[1].args)["value"].both == [1, 2]
-
-
-def test_a_replay_with_another_default_parks_if_the_first_was_passed_on():
-    regions = ["west"]
-    default = pydantic.Field(default_factory=lambda: regions[-1])
-    job = pydantic.create_model("Job", region=(str, default))
-
-    async def main():
-        await echo((await stoker.receive(job)).region)
-
-    live = Driver(main)
-    live.answer(0, {})
-    live.answer(1, "west")
-    regions.append("east")
-    again = Driver(main, replaying=True)
-    again.feed(live.journal[0], replaying=True)
-    with pytest.raises(Parked, match="with other arguments"):
-        again.feed(live.journal[1], replaying=True)

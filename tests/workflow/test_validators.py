@@ -13,6 +13,7 @@ from typing_extensions import TypedDict
 
 import stoker
 from tests.workflow.doors import (
+    BETWEEN,
     CLIENTS,
     INSIDE,
     as_an_event,
@@ -20,7 +21,6 @@ from tests.workflow.doors import (
     by_http,
     by_send,
     structure,
-    through_a_future,
 )
 from tests.workflow.driver import Driver
 
@@ -134,25 +134,6 @@ def test_a_pydantic_dataclass_with_bytes_keeps_its_own_rules():
 
     assert as_argument(Upload, {"etag": "1"}) == Upload()
     assert as_argument(Image, Image(b"YWJj", b"YQ==")) == Image(b"YWJj", b"YQ==")
-
-
-class User(BaseModel):
-    user_id: int = pydantic.Field(serialization_alias="userId")
-
-
-@pytest.mark.parametrize("door", INSIDE + CLIENTS)
-def test_a_field_with_an_alias_for_writing_alone_arrives(door):
-    assert door(User, User(user_id=1)) == through_a_future(User, {"user_id": 1}) == User(user_id=1)
-
-
-def test_an_event_with_such_an_alias_is_not_read_as_the_default():
-    class Flags(BaseModel):
-        dry_run: bool = pydantic.Field(False, serialization_alias="dryRun")
-
-    assert as_an_event(Any, Flags(dry_run=True)) == {"dryRun": True}
-    assert as_an_event(Flags, Flags()) == Flags()
-    with pytest.raises(stoker.BadRequest, match="does not read it"):
-        as_an_event(Flags, Flags(dry_run=True))
 
 
 def test_an_event_may_write_a_link_to_its_parent_as_a_name():
@@ -282,7 +263,7 @@ class ExcludesNone(BaseModel):
     email: str | None = pydantic.Field(None, exclude_if=lambda email: email is None)
 
 
-@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+@pytest.mark.parametrize("door", BETWEEN + CLIENTS)
 @pytest.mark.parametrize("kind", [DropsNone, ExcludesNone])
 @pytest.mark.parametrize("given", [{}, {"email": None}, {"name": "Ann", "email": None}])
 def test_a_field_that_was_set_stays_set_though_its_model_does_not_write_it(door, kind, given):

@@ -37,6 +37,7 @@ from stoker.workflow.encoding.clients import (
     arguments_as_written_before,
     as_written_before,
     read_output,
+    require_readable,
     write_arguments,
     write_message,
 )
@@ -269,6 +270,7 @@ class AsyncSession:
         return await self._next_event(returns, inf)
 
     async def _next_event(self, returns: type[T], timeout_s: float) -> Event[T]:
+        require_readable(returns)
         waits = _waits_within(timeout_s)
         while (emitted := self._unread.pop(self.cursor + 1, None)) is None:
             request = requests.ReadEvents(self.id, self.tenant, self.cursor, next(waits))
@@ -301,6 +303,7 @@ class AsyncSession:
         return await self._result(returns, inf)
 
     async def _result(self, returns: type[T], timeout_s: float) -> T:
+        require_readable(returns)
         waits = _waits_within(timeout_s)
         while True:
             status = await self._ask(requests.Describe(self.id, self.tenant, next(waits)), Status)
@@ -376,6 +379,7 @@ class AsyncSession:
     async def _follow(
         self, returns: type[T], after: int | None, tokens_after: int | None
     ) -> AsyncGenerator[Event[T] | Provisional]:
+        require_readable(returns)
         after = self.cursor if after is None else after
         request = requests.ReadEvents(self.id, self.tenant, after, 0.0, tokens_after)
         request.generation = await self._pin()

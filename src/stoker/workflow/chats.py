@@ -20,7 +20,14 @@ from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
 from stoker.workflow.calls import Call, ChatState, Kind, MessagesDropped
 from stoker.workflow.encoding import values as earlier
-from stoker.workflow.encoding.codecs import Codec, checked_codec, codec_for, is_checked, to_json
+from stoker.workflow.encoding.codecs import (
+    Codec,
+    checked_codec,
+    codec_for,
+    is_checked,
+    reader_for,
+    to_json,
+)
 from stoker.workflow.encoding.holes import outcome
 from stoker.workflow.encoding.outlines import outline_options
 from stoker.workflow.encoding.values import Owned
@@ -331,7 +338,8 @@ class Chat(Owned):
         cut short fails with `BadReply`, unless it is text that reached the call's own `max_tokens`.
         """
         if returns is not str:
-            options.setdefault("response_format", _response_format(codec_for(returns)))
+            codec = reader_for(returns, "the reply")
+            options.setdefault("response_format", _response_format(codec))
         return self._ask(parts, returns, options)
 
     def reply(self, *parts: Any, tools: Iterable[Any] = (), **options: Any) -> Future[Reply]:

@@ -118,12 +118,9 @@ class Routine:
             if type(value) is CoroutineType or inspect.isawaitable(value):
                 value = await value
         result, what = self.signature.result, self.signature.result_what
-        data = None
         if returned and (self.cls is not None or type(value) not in SIMPLE):
-            if result.is_lazy:  # Writing it is the tool's own work, and can be done only once.
-                data = result.encode(value, what)
             returned()
-        return data or result.encode(value, what)
+        return result.encode(value, what)
 
     async def open(self, init_args: bytes, state: bytes | None) -> Held:
         """The object as of `state`, or a new one for None."""

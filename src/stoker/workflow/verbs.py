@@ -11,7 +11,7 @@ from typing import Any, NoReturn, TypeVar, overload
 from uuid import UUID
 
 from stoker.errors import StokerError
-from stoker.workflow.encoding.codecs import codec_for, to_event
+from stoker.workflow.encoding.codecs import reader_for, to_event
 from stoker.workflow.replay.emits import Emit
 from stoker.workflow.replay.futures import Future
 from stoker.workflow.replay.run import current
@@ -58,7 +58,7 @@ def receive(kind: Any = Any, /) -> Future[Any]:
     run = current("stoker.receive()")
     if "." in run.origin.agent:
         raise StokerError("only a session's first agent receives messages: pass them on from there")
-    return run.inbox.receive(codec_for(kind), _callers_line())
+    return run.inbox.receive(reader_for(kind, "the message"), _callers_line())
 
 
 def restart(*args: Any, **kwargs: Any) -> NoReturn:

@@ -1,4 +1,4 @@
-"""One annotated type under loop rules 3: whatever is written is read back and compared."""
+"""One annotated type, from loop rules 3 on: whatever is written is read back and compared."""
 
 from __future__ import annotations
 
@@ -6,19 +6,21 @@ import gc
 from collections.abc import Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from enum import Enum, auto
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from typing import Any, Never, NoReturn
 
 import msgspec
 
 from stoker.errors import BadRequest
-from stoker.workflow.encoding import values
+from stoker.protocol.outputs import ENVELOPE_OPENING
+from stoker.workflow.calls import Parked
+from stoker.workflow.encoding import records, shapes, values
 from stoker.workflow.encoding.comparing import (
+    TEXT_FOR_BYTES,
     Changed,
     Comparison,
     Number,
     Terms,
-    Unsteady,
     terms_of_rules,
 )
 from stoker.workflow.encoding.digits import with_long_numbers
@@ -26,21 +28,20 @@ from stoker.workflow.encoding.holes import Gap, defer, encode_future, is_chat, o
 from stoker.workflow.encoding.matching import may_move_items
 from stoker.workflow.encoding.notes import (
     Note,
+    NoteTaker,
     apply_notes,
     as_output,
     close_envelope,
     has_noted_sets,
     open_envelope,
-    take_notes,
     unwrap,
     without_overruled,
     wrap,
 )
+from stoker.workflow.encoding.places import aliases_within, find
 from stoker.workflow.encoding.reading import Manner, Reader
-from stoker.workflow.encoding.records import copied
 from stoker.workflow.encoding.simple import simple_test
 from stoker.workflow.encoding.splicing import split
-from stoker.workflow.encoding.unions import count_records, require_same_members
 from stoker.workflow.encoding.values import Owned, check_size
 from stoker.workflow.encoding.writing import (
     SIMPLE,
@@ -50,8 +51,10 @@ from stoker.workflow.encoding.writing import (
     is_spelt_as,
     is_written_as,
     parse,
+    refuse_iterators,
 )
 from stoker.workflow.encoding.zones import read_with_zones
+from stoker.workflow.rules import CONTRACT_RULES, current_rules, refuse
 
 _LARGE_BYTES = 1 << 18
 _IMMUTABLE = SIMPLE | {float, bytes}
@@ -62,9 +65,21 @@ _encode = msgspec.json.Encoder().encode
 
 class _Use(Enum):
     ARGUMENT = auto()
+    REPLAYED = auto()
+    """An agent's argument, which each replay reads again."""
     RESULT = auto()
     OUTPUT = auto()
     """A session's result."""
+
+
+class _Source(Enum):
+    """Where JSON comes from."""
+
+    ANYONE = auto()
+    PYTHON = auto()
+    """The Python client, which always sends an envelope."""
+    CHECKED = auto()
+    """A host or another agent, whose check it has passed."""
 
 
 def write_plain(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
@@ -86,8 +101,8 @@ def _write_untyped(
     if holes is None or not owned:
         if bare:
             return data
-        classes = count_records(value, data) if writer.has_untagged else []
-        return check_size(as_output(_with_notes(data, writer, value, what), classes), what)
+        notes = NoteTaker().take(value, data) if writer.noteworthy else []
+        return check_size(as_output(wrap(data, notes)), what)
     if any(map(is_chat, owned)):
         raise BadRequest(f"{what} holds a chat, which only an agent can take: use its `history()`")
     encode = partial(_write_untyped, what, bare)
@@ -104,14 +119,31 @@ def _write_untyped(
 class CheckedCodec:
     """Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
-    __slots__ = ("_has_sets", "_is_simple", "_may_move", "_reader", "_terms", "kind")
-
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, Reader(kind)
         self._is_simple = None if self._reader.has_pydantic else simple_test(kind)
         self._has_sets = has_noted_sets(kind)
         self._may_move = self._reader.may_rearrange and may_move_items(kind)
         self._terms = terms_of_rules(kind) if self._reader.has_rules else Terms.NONE
+
+    @cached_property
+    def unclear(self) -> str:
+        """Why plain JSON cannot be read as this type, if it cannot."""
+        return shapes.why_unclear(self.kind)
+
+    @cached_property
+    def _writes_every_field(self) -> bool:
+        classes = map(records.class_of, records.all_types_within(self.kind))
+        has_serializers = any(map(records.has_serializers, filter(records.is_pydantic, classes)))
+        return not (has_serializers or shapes.why_incomplete(self.kind))
+
+    @cached_property
+    def _has_choice(self) -> bool:
+        return self._reader.has_pydantic and shapes.has_choice_of_records(self.kind)
+
+    def require_clear(self, what: str) -> None:
+        if self.unclear:
+            _refuse(what, self.unclear)
 
     def schema(self) -> dict[str, Any]:
         return self._reader.schema()
@@ -120,15 +152,16 @@ class CheckedCodec:
         """Refuses a value that would not come back the same."""
         return self._encode(what, _Use.ARGUMENT, value, (), holes)
 
+    def encode_for_agent(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
+        """As `encode`, but it must also be the same each time that it is read. Under earlier rules
+        the agent finds that out itself, and fails."""
+        use = _Use.REPLAYED if current_rules() >= CONTRACT_RULES else _Use.ARGUMENT
+        return self._encode(what, use, value, (), holes)
+
     def encode_result(self, value: Any, what: str, holes: list[Any] | None, final: bool) -> bytes:
         """As `encode`, with the defaults filled in, so that all its readers see the same ones.
         A `final` result is its session's."""
         return self._encode(what, _Use.OUTPUT if final else _Use.RESULT, value, (), holes)
-
-    @property
-    def is_lazy(self) -> bool:
-        """Whether writing a value may run the code behind an `Iterable` field."""
-        return self._reader.is_lazy
 
     def _encode(
         self,
@@ -138,7 +171,7 @@ class CheckedCodec:
         loose: Collection[int],
         holes: list[Any] | None = None,
     ) -> bytes:
-        if self._is_simple is not None and use is not _Use.OUTPUT:
+        if self._is_simple is not None:
             try:
                 if self._is_simple([value]):
                     return check_size(_encode(value), what)
@@ -155,60 +188,67 @@ class CheckedCodec:
             if self.kind is Any and any(map(is_chat, owned)):
                 raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
             encode = partial(self._encode, what, use)
-            splice = (
-                partial(self._splice, what) if use is _Use.ARGUMENT and marked is None else None
-            )
+            may_splice = use in (_Use.ARGUMENT, _Use.REPLAYED) and marked is None
+            splice = partial(self._splice, what, use) if may_splice else None
             return defer(value, data, owned, holes, what, encode, (self, use), splice)
         data = _with_notes(data, writer, value, what)
         if marked is not None:
             value = self._respelt(marked, data, what)
             return self._encode(what, use, value, loose and {id(value)})
         with _uncollected(data):
-            data, back, converted = self._try_out(value, data, what, Terms.NONE, loose, outward)
-        if converted and use is not _Use.ARGUMENT:
-            data = self._settled(data, back, what, outward)
-        if not outward:
-            return data
-        is_counted = converted or writer.has_untagged
-        classes = count_records(back, open_envelope(data)[0]) if is_counted else []
-        return check_size(as_output(data, classes), what)
+            data, back, found = self._try_out(value, data, what, Terms.NONE, loose, outward)
+        if found.doubt:
+            _refuse(what, found.doubt)
+        if found.converted and use is _Use.REPLAYED:
+            self._require_steady(data, back, what, found.left_out)
+        elif found.converted and use is not _Use.ARGUMENT:
+            data = self._settled(data, back, what, outward, found.left_out)
+        return check_size(as_output(data), what) if outward else data
 
     def _respelt(self, marked: Any, data: bytes, what: str) -> Any:
         """Each `Number` becomes text if a `Decimal` is made from it, and else a float."""
         self._compare(marked, data, what, Terms.LOOSE | Terms.FOREIGN, ())
         try:
-            return copied(marked, lambda p: p.value() if type(p) is Number else p, keys=True)
+            return records.copied(
+                marked, lambda p: p.value() if type(p) is Number else p, keys=True
+            )
         except ValueError as error:
             raise BadRequest(f"{what} would not survive as JSON: {error}") from None
 
-    def _splice(self, what: str, frozen: Any, data: bytes, given: list[bytes]) -> bytes | None:
+    def _splice(
+        self, what: str, use: _Use, frozen: Any, data: bytes, given: list[bytes]
+    ) -> bytes | None:
         """Checks an argument part by part, if that is as good as checking it whole."""
         pieces, runs = [], []
         for at, kind, value in (parts := split(self.kind, frozen)):
             codec = checked_codec(kind)
             if type(value) is Gap:
                 source = given[value.position]
-                json, notes = once(source, (codec, at), partial(codec._place, source, at, what))
+                json, notes = once(
+                    source, (codec, at, use), partial(codec._place, source, at, what, use)
+                )
                 pieces.append(json or source)
             else:
-                notes = open_envelope(codec.encode(value, what), at)[1]
+                notes = open_envelope(codec._encode(what, use, value, ()), at)[1]
             runs += notes
         if not parts or any(note.literal for note in runs):
             return None
         whole = close_envelope(values.fill(data, pieces, what), runs)
         return whole and check_size(whole, what)
 
-    def _place(self, source: bytes, at: tuple[str, ...], what: str) -> tuple[bytes, list[Note]]:
+    def _place(
+        self, source: bytes, at: tuple[str, ...], what: str, use: _Use
+    ) -> tuple[bytes, list[Note]]:
         """A future's JSON and notes, as the part `at` of an argument. The JSON is left empty if it
         is `source` itself, so that it is not kept twice."""
-        encode = partial(self._encode, what, _Use.ARGUMENT)
-        json, notes = open_envelope(encode_future(source, encode, (self, _Use.ARGUMENT)), at)
+        encode = partial(self._encode, what, use)
+        json, notes = open_envelope(encode_future(source, encode, (self, use)), at)
         return b"" if check_depth(json, what, len(at)) == source else json, notes
 
-    def _settled(self, data: bytes, value: Any, what: str, outward: bool) -> bytes:
+    def _settled(self, data: bytes, value: Any, what: str, outward: bool, left_out: str) -> bytes:
         with suppress(BadRequest):  # Its validators may not take what they have made.
             return self._try_out(value, write_noted(value, what), what, Terms.EXACT, (), outward)[0]
-        self._require_steady(data, value, what)
+        self._require_steady(data, value, what, left_out)
         return data
 
     def needs_literal(self, value: Any, what: str, terms: Terms) -> bool:
@@ -228,8 +268,8 @@ class CheckedCodec:
         terms: Terms,
         loose: Collection[int],
         outward: bool = False,
-    ) -> tuple[bytes, Any, bool]:
-        """The JSON to send, what that is read as, and whether any plain data took another type.
+    ) -> tuple[bytes, Any, Comparison]:
+        """The JSON to send, what that is read as, and how the two compare.
         An `outward` value keeps its spelling if it can, since a client may ignore its notes."""
         try:
             return data, *self._compare(value, data, what, terms, loose)
@@ -248,18 +288,12 @@ class CheckedCodec:
 
     def _compare(
         self, value: Any, data: bytes, what: str, terms: Terms, loose: Collection[int]
-    ) -> tuple[Any, bool]:
+    ) -> tuple[Any, Comparison]:
         json, notes = _unwrap(data, what)
-        back = self._read(json, notes, what, sealed=True)
-        terms |= self._terms | Terms.DISCARDED
+        back = self._read(json, notes, what, sealed=True, is_new=True)
         kind = self.kind if self._reader.has_pydantic else None
         try:
-            comparison = Comparison(kind, loose).check(value, back, terms)
-            if comparison.by_chance and _LITERAL not in notes:
-                raise Changed("a field is not read from its alias, and its default could change")
-            if comparison.drew:
-                back = self._read(json, notes, what, sealed=True)
-            return back, comparison.converted
+            return back, Comparison(kind, loose).check(value, back, terms | self._terms)
         except Changed as change:
             raise BadRequest(f"{what} would not survive as JSON: {change}") from None
 
@@ -275,10 +309,10 @@ class CheckedCodec:
         with _uncollected(data):
             return self._read(*_unwrap(data, what), what, sealed)
 
-    def _read(self, data: bytes, notes: list[Note], what: str, sealed: bool) -> Any:
+    def _read(
+        self, data: bytes, notes: list[Note], what: str, sealed: bool, is_new: bool = False
+    ) -> Any:
         try:
-            counts = [note for note in notes if note.kinds]
-            notes = [note for note in notes if not note.kinds]
             literal = _LITERAL in notes
             if notes and self._reader.may_rearrange:
                 value, notes = read_with_zones(
@@ -289,8 +323,8 @@ class CheckedCodec:
                 )
             else:
                 value = self._reader.read(data, Manner(sealed, literal))
-            if counts:
-                require_same_members(self.kind, value, data, counts)
+            if is_new and self._reader.may_rearrange:  # Before notes are applied, which reads them.
+                refuse_iterators(value, "it")
             if not notes:
                 return value
             if self._reader.may_rearrange:
@@ -298,6 +332,8 @@ class CheckedCodec:
                 notes = without_overruled(notes, data, read)
             moved = self._has_sets or (self._may_move and not is_written_as(value, data))
             return apply_notes(value, notes, parse(data) if moved else None)
+        except Parked:
+            raise
         except (Exception, SystemExit) as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None
 
@@ -313,7 +349,7 @@ class CheckedCodec:
 
     def receive(self, message: bytes, what: str) -> tuple[Any, bytes]:
         """A client's message, and what its future holds."""
-        value, exact = self.take(*_unwrap(message, what), what, Terms.REPLAYED)
+        value, exact = self._from_client(message, what)
         return self._held(value, message, exact, what)
 
     def read_reply(self, text: bytes, what: str) -> tuple[Any, bytes]:
@@ -323,50 +359,56 @@ class CheckedCodec:
 
     def read_argument(self, data: bytes | msgspec.Raw, what: str, checked: bool) -> Any:
         """An agent's argument. Unless it has been `checked`, it is a client's, and new."""
+        if not checked:
+            self.require_clear(what)
+            return self._from_client(bytes(data), what)[0]
         data, notes = _unwrap(data, what)
-        try:
-            return self.take(data, notes, what, Terms.REPLAYED)[0]
-        except BadRequest:
-            if not checked:
-                raise
+        with suppress(BadRequest):
+            return self.take(data, notes, what, Terms.REPLAYED, _Source.CHECKED)[0]
         # Another agent wrote it, and its model's serializer may have added keys.
         return self.take(data, notes, what, Terms.PARTIAL | Terms.OWN_CODE | Terms.REPLAYED)[0]
 
-    def take_output(self, data: bytes, notes: list[Note], what: str) -> Any:
-        """An event or a session's result, as a client reads it."""
-        value = self.take(data, [note for note in notes if not note.kinds], what, Terms.PARTIAL)[0]
-        try:
-            counts = [note for note in notes if note.kinds]
-            require_same_members(self.kind, value, data, counts, outward=True)
-        except Exception as error:  # A type's own validators may raise anything.
-            raise BadRequest(f"{what} does not fit its type: {error}") from None
-        return value
+    def _from_client(self, data: bytes, what: str) -> tuple[Any, bytes]:
+        source = _Source.PYTHON if data.startswith(ENVELOPE_OPENING) else _Source.ANYONE
+        return self.take(*_unwrap(data, what), what, Terms.REPLAYED, source)
 
-    def take(self, data: bytes, notes: list[Note], what: str, terms: Terms) -> tuple[Any, bytes]:
+    def take(
+        self,
+        data: bytes,
+        notes: list[Note],
+        what: str,
+        terms: Terms,
+        source: _Source = _Source.ANYONE,
+    ) -> tuple[Any, bytes]:
         """For JSON that no `encode` has checked: its value, and JSON that `decode` reads so."""
         try:
             with _uncollected(data):
-                return self._take(data, notes, what, terms | self._terms | Terms.FOREIGN)
-        except Unsteady as change:
-            raise _unsteady(what, change) from None
+                return self._take(data, notes, what, terms, source)
         except Changed as change:
             if self._reader.has_pydantic and _LITERAL not in notes:
                 # Another member of a union may take it whole.
                 with suppress(BadRequest):
-                    return self.take(data, [_LITERAL, *notes], what, terms)
+                    return self.take(data, [_LITERAL, *notes], what, terms, source)
             raise BadRequest(f"{what} would be changed by its type: {change}") from None
 
-    def _take(self, data: bytes, notes: list[Note], what: str, terms: Terms) -> tuple[Any, bytes]:
-        value = self._read(data, notes, what, sealed=False)
+    def _take(
+        self, data: bytes, notes: list[Note], what: str, terms: Terms, source: _Source
+    ) -> tuple[Any, bytes]:
+        value = self._read(data, notes, what, sealed=False, is_new=True)
         if self.kind is Any or self.kind is str:
             return value, wrap(data, notes)
-        if self._is_simple is not None and is_spelt_as(value, data):
+        has_passed = source is _Source.CHECKED and current_rules() >= CONTRACT_RULES
+        has_passed = has_passed and self._writes_every_field
+        if (has_passed or self._is_simple is not None) and is_spelt_as(value, data):
             return value, wrap(data, notes)
+        terms |= self._terms | Terms.FOREIGN
         try:
             plain = parse(data)
             if is_same_data(plain, value):
                 return value, wrap(data, notes)
-            if Comparison().check(plain, value, terms).decimals:
+            has_choice = source is not _Source.CHECKED and self._has_choice
+            found = Comparison(self.kind if has_choice else None).check(plain, value, terms)
+            if found.decimals:
                 Comparison().check(spelt := parse(data, Number), value, terms)
                 data = msgspec.json.encode(spelt, enc_hook=Number.plain)
                 value = self._read(data, notes, what, sealed=False)
@@ -374,14 +416,33 @@ class CheckedCodec:
         except (ValueError, RecursionError, msgspec.DecodeError) as error:
             raise BadRequest(f"{what} is not JSON that can be kept: {error}") from None
         if Terms.REPLAYED in terms:
-            self._require_steady(wrap(data, notes), value, what)
+            self._require_steady(wrap(data, notes), value, what, found.left_out)
+        if found.doubt:
+            _refuse(what, found.doubt)
+        if source is _Source.PYTHON and (found.decoded or found.undecoded):
+            self._require_same_bytes(found, plain, notes, what)
         return value, wrap(data, notes)
 
-    def _require_steady(self, data: bytes, value: Any, what: str) -> None:
+    def _require_same_bytes(
+        self, found: Comparison, plain: Any, notes: list[Note], what: str
+    ) -> None:
+        """The Python client notes each text that stands for bytes."""
+        aliases = aliases_within(self.kind)
+        texts = [find(plain, note, aliases) for note in notes if note.binary]
+        if found.decoded > len(texts):
+            _refuse(what, TEXT_FOR_BYTES)
+        if any(type(text) is str and text in found.undecoded for text in texts):
+            why = "a Pydantic model would not decode its bytes: send the model itself"
+            _refuse(what, why)
+
+    def _require_steady(self, data: bytes, value: Any, what: str, left_out: str) -> None:
+        """`left_out` is as in a `Comparison`."""
         try:
             Comparison().check(value, self.read_sealed(data, what), Terms.EXACT)
         except Changed as change:
-            raise _unsteady(what, change) from None
+            raise _unsteady(what, str(change)) from None
+        if left_out:
+            refuse(_unsteady(what, f"{left_out} is left out, and its default is made by code"))
 
 
 def checked_codec(kind: Any) -> CheckedCodec:
@@ -394,44 +455,31 @@ def _checked(kind: Any, spelling: str) -> CheckedCodec:
     return CheckedCodec({object: Any, NoReturn: None, Never: None}.get(kind, kind))
 
 
-def _unsteady(what: str, change: Changed) -> BadRequest:
+def _refuse(what: str, why: str) -> NoReturn:
+    refuse(BadRequest(f"{what} cannot be read as its type, since {why}"))
+
+
+def _unsteady(what: str, why: str) -> BadRequest:
     return BadRequest(
-        f"{what} is not the same each time it is read, so it could not be replayed: "
-        f"{change}. Give that a value, or a default that does not change"
+        f"{what} may not be the same each time it is read, so it could not be replayed: "
+        f"{why}. Give that a value, or a constant default"
     )
 
 
-def write_noted(
-    value: Any, what: str, literal: bool = False, binary: bool = False, more: Collection[Note] = ()
-) -> bytes:
-    """`literal` and `binary` are as in a `Note`."""
+def write_noted(value: Any, what: str, literal: bool = False, for_host: bool = False) -> bytes:
+    """`literal` is as in a `Note`. What a client writes `for_host` always has an envelope, which
+    says that only the texts with a `binary` note stand for bytes."""
     writer = Writer(literal=literal)
-    return _with_notes(writer.write(value, what), writer, value, what, binary, more)
-
-
-def write_repeatably(value: Any, what: str) -> bytes:
-    """As `write_noted` with `binary`, for a value that will be written again."""
-    data = (writer := Writer()).write(value, what)
-    if writer.used_up:
-        raise BadRequest(
-            f"{what} holds a {writer.used_up.__name__}, which can be read only once: "
-            "make it a list, or have its validator return one"
-        )
-    return _with_notes(data, writer, value, what, binary=True)
+    return _with_notes(writer.write(value, what), writer, value, what, for_host)
 
 
 def _with_notes(
-    data: bytes,
-    writer: Writer,
-    value: Any,
-    what: str,
-    binary: bool = False,
-    more: Collection[Note] = (),
+    data: bytes, writer: Writer, value: Any, what: str, for_host: bool = False
 ) -> bytes:
     notes = [_LITERAL] if writer.literal else []
     if writer.noteworthy:
-        notes += take_notes(value, binary, literal=writer.literal)
-    return check_size(wrap(data, [*notes, *more]), what)
+        notes += NoteTaker(for_host, writer.literal).take(value)
+    return check_size(wrap(data, notes, always=for_host), what)
 
 
 def _uncollected(data: bytes | msgspec.Raw) -> AbstractContextManager[None]:

@@ -7,28 +7,27 @@ from typing import Any
 import msgspec
 
 from stoker.errors import BadRequest, StokerError
-from stoker.workflow.encoding import records
-from stoker.workflow.encoding.checked import CheckedCodec, write_noted, write_repeatably
+from stoker.workflow.encoding import records, shapes
+from stoker.workflow.encoding.checked import CheckedCodec, write_noted
 from stoker.workflow.encoding.codecs import checked_codec
 from stoker.workflow.encoding.comparing import Terms
 from stoker.workflow.encoding.notes import close_envelope, open_envelope, read_notes
 from stoker.workflow.encoding.places import without_unset
-from stoker.workflow.encoding.unions import count_classes
 from stoker.workflow.encoding.values import check_size, to_json
 from stoker.workflow.encoding.writing import SIMPLE, is_written_as, parse
 
 
 def write_message(value: Any, what: str = "the message") -> bytes:
     """Refuses a value with a record in it that its own class would not read back the same."""
-    data = write_repeatably(value, what)
-    trials = [trial for record in _outermost_records(value) if (trial := _trial(record))]
-    if not (classes := count_classes(value, open_envelope(data)[0])) and not trials:
-        return data
+    data = write_noted(value, what, for_host=type(value) is not msgspec.Raw)  # That is plain JSON.
+    trials = [trial for record in _outermost_records(value) if (trial := _trial(record, what))]
     # Each is tried, so `any` must not stop early.
     needs = [codec.needs_literal(record, what, terms) for codec, record, terms in trials]
-    for codec, record, terms in trials if any(needs) else ():
+    if not any(needs):
+        return data
+    for codec, record, terms in trials:
         codec.require_literal(record, what, terms)
-    return write_noted(value, what, any(needs), binary=True, more=classes)
+    return write_noted(value, what, literal=True, for_host=True)
 
 
 def write_arguments(args: Mapping[str, Any] | None) -> bytes:
@@ -63,25 +62,34 @@ def arguments_as_written_before(data: bytes, args: Mapping[str, Any]) -> bytes:
     )
 
 
+def require_readable(kind: Any) -> None:
+    """Refuses a type that could read an event or a result as another value than was sent."""
+    why = shapes.why_unusable(kind) or shapes.why_incomplete(kind) or checked_codec(kind).unclear
+    if why:
+        raise BadRequest(f"an event or a result cannot be read as that type, since {why}")
+
+
 def read_output(kind: Any, data: Any, what: str, notes: Any = b"") -> Any:
     """An event or a result. The reader may ask for only some of its fields."""
+    require_readable(kind)
     noted = [] if kind is Any else read_notes(notes, data)
     codec, data = checked_codec(kind), bytes(data)
     try:
-        return codec.take_output(data, noted, what)
+        return codec.take(data, noted, what, Terms.PARTIAL)[0]
     except BadRequest:
         # A validator may count the fields that are set, and plain JSON has them all.
         with suppress(BadRequest):
             if any(note.unset for note in noted):
-                value = codec.take_output(without_unset(kind, data, noted), noted, what)
+                value = codec.take(without_unset(kind, data, noted), noted, what, Terms.PARTIAL)[0]
                 if is_written_as(value, data):
                     return value
         raise
 
 
-def _trial(part: Any) -> tuple[CheckedCodec, Any, Terms] | None:
+def _trial(part: Any, what: str) -> tuple[CheckedCodec, Any, Terms] | None:
     """How a record is checked against its own class."""
-    kind = type(part)
+    if why := shapes.why_unusable(kind := type(part)):
+        raise BadRequest(f"{what} cannot be sent, since {why}")
     try:
         codec = checked_codec(kind)
     except (TypeError, NameError):

@@ -10,19 +10,16 @@ import asyncio
 import typing
 from collections import OrderedDict, deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from dataclasses import is_dataclass
 from datetime import datetime, time, timezone
 from decimal import Decimal
 from enum import Enum, IntFlag, auto
-from itertools import islice
 from pathlib import PurePath
 from typing import Any
 from zoneinfo import ZoneInfo
 
 from msgspec import Raw
 
-from stoker.workflow.encoding import records
-from stoker.workflow.encoding.defaults import unsteady_fields
+from stoker.workflow.encoding import records, shapes
 from stoker.workflow.encoding.matching import as_json, origins
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.notes import label_of, parts_of
@@ -33,6 +30,7 @@ from stoker.workflow.encoding.writing import BYTES, MERGED_KEYS, SIMPLE, Writer,
 _CONTAINERS = (dict, *SEQUENCES, *SETS)
 _JSON = SIMPLE | {float}
 _KEY = object()
+TEXT_FOR_BYTES = "text would be read as base64: encode it to bytes, or annotate `str`"
 _ANNOTATE = ". Annotate its own type, or convert it"
 _Place = tuple[Any, Any, Any] | None
 """The place of a container, the container as it came back, and the step into it."""
@@ -40,10 +38,6 @@ _Place = tuple[Any, Any, Any] | None
 
 class Changed(Exception):
     """Its message says how."""
-
-
-class Unsteady(Changed):
-    """It could be read as another value in a replay."""
 
 
 class Number:
@@ -81,23 +75,12 @@ class Terms(IntFlag):
     """Its class's parameters are not known, so their fields need only keep their JSON."""
     SERIALIZED = auto()
     """Its model's own serializer may write it as an equal value, such as 19.9 for 19.90."""
-    DISCARDED = auto()
-    """What was read back can be read anew, so its iterators may be used up."""
 
 
 # Operations on a flag are slow, and these are made for every part of a value.
-(
-    _EXACT,
-    _FOREIGN,
-    _PARTIAL,
-    _LOOSE,
-    _OWN_CODE,
-    _RULES,
-    _REPLAYED,
-    _GENERIC,
-    _SERIALIZED,
-    _DISCARDED,
-) = map(int, Terms)
+_EXACT, _FOREIGN, _PARTIAL, _LOOSE, _OWN_CODE, _RULES, _REPLAYED, _GENERIC, _SERIALIZED = map(
+    int, Terms
+)
 _VALIDATED = _OWN_CODE | _RULES
 
 
@@ -112,10 +95,15 @@ class Comparison:
         """Some plain data became another type."""
         self.decimals = False
         """Some number became a `Decimal` that may not be the number as it was spelt."""
-        self.by_chance = False
-        """Some field may be the same only because its default has not changed yet."""
-        self.drew = False
-        """It has used up an iterator in what was read back."""
+        self.doubt = ""
+        """Why some plain data may not take the type that it took."""
+        self.left_out = ""
+        """A field that took a default which is not constant."""
+        self.decoded = 0
+        """How many texts of foreign JSON were read as base64, outside Pydantic's classes."""
+        self.undecoded: set[str] = set()
+        """The texts that became their own bytes."""
+        self._clear: dict[tuple[int, ...], list[Any]] = {}
 
     def check(self, sent: Any, back: Any, terms: Terms = Terms.NONE) -> Comparison:
         """Raises `Changed`."""
@@ -175,6 +163,8 @@ class Comparison:
             # JavaScript writes a large float as its shortest digits followed by zeros.
             if back == rounded and not (terms & _FOREIGN and Decimal(repr(rounded)) == sent):
                 raise Changed(f"a float would round {sent}, so it would come back as {back}")
+        if type(sent) is str and isinstance(back, BYTES):
+            self._note_bytes(sent, back, terms, place)
         self.decimals |= type(sent) is float and isinstance(back, Decimal)
         self._become(sent, back, terms, place)
         if terms & _EXACT and not _may_mean(sent, back):
@@ -188,8 +178,34 @@ class Comparison:
     def _become(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
         """Plain data takes its annotated type, unless it already has one that is allowed."""
         self.converted = True
-        if not terms & _FOREIGN and self._is_member(sent, place):
+        if self._kind is None or len(kinds := self._kinds(place)) < 2:
+            return
+        if type(sent) is dict and records.field_names(type(back)) is not None:
+            self.doubt = self.doubt or shapes.why_either(kinds, sent, type(back))
+        if terms & _FOREIGN:
+            return
+        if any(_admits(each, sent) for each in kinds):
             raise _another_type(sent, back, place, ", since its union allows both")
+        if (key := (id(type(sent)), *map(id, kinds))) not in self._clear:
+            self._clear[key] = kinds
+            self.doubt = self.doubt or shapes.why_alike(kinds, type(sent))
+
+    def _note_bytes(self, text: str, back: Any, terms: int, place: _Place) -> None:
+        if text and back == text.encode():
+            self.undecoded.add(text)
+        elif _is_in_model(place):
+            pass  # It has its own rules for bytes, which hold for Python's text too.
+        elif terms & _FOREIGN:
+            self.decoded += 1
+        else:
+            self.doubt = TEXT_FOR_BYTES
+
+    def _note_defaults(self, record: Any, given: Iterable[str]) -> None:
+        changing = shapes.changing_defaults(record.__class__)
+        if names := changing and changing.difference(
+            given, getattr(record, "model_fields_set", ())
+        ):
+            self.left_out = f"`{min(names)}` of a {type(record).__name__}"
 
     def _is_member(self, sent: Any, place: _Place) -> bool:
         kinds = [] if self._kind is None else self._kinds(place)
@@ -223,7 +239,6 @@ class Comparison:
             return
         if isinstance(sent, Enum):
             raise _another_value(place, sent)
-        self.by_chance = self.by_chance or _has_unread_factory(sent.__class__)
         if not (records.keeps_all_in_dict(type(sent)) and is_same_data(vars(sent), vars(back))):
             had, has = records.attributes_of(sent), records.attributes_of(back)
             self._seen[id(sent), id(back)] = sent, back
@@ -240,15 +255,6 @@ class Comparison:
             _require_same_unset(sent, back)
 
     def _container(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
-        if type(sent) is records.Items:
-            sent = sent.copy()
-            if (
-                terms & _DISCARDED
-                and type(back) is not records.Items
-                and isinstance(back, Iterator)
-            ):
-                back, self.drew = [*islice(back, len(sent) + 1)], True
-        back = back.copy() if type(back) is records.Items else back
         kind = type(sent)
         if kind is not type(back):
             if isinstance(back, Raw):
@@ -265,8 +271,7 @@ class Comparison:
             return self._record(sent, back, terms, place)
         if getattr(getattr(back, "__struct_config__", None), "array_like", False):
             tagged = back.__struct_config__.tag is not None
-            if terms & _REPLAYED:
-                _require_given(back, back.__struct_fields__[: len(sent) - tagged])
+            self._note_defaults(back, back.__struct_fields__[: len(sent) - tagged])
             sent, back = list(sent)[tagged:], list(records.fields_of(back).values())
             terms &= ~_EXACT
         if isinstance(sent, dict) or not isinstance(back, SEQUENCES + SETS):
@@ -319,22 +324,21 @@ class Comparison:
 
     def _record(self, sent: dict[Any, Any], back: Any, terms: int, place: _Place) -> None:
         """A dict has become a record."""
-        keyed = _as_keyed(kind := type(back), place)
+        kind = type(back)
         read, names, has = (
-            records.keys_read(keyed),
-            records.json_names(keyed),
+            records.keys_read(kind),
+            records.json_names(kind),
             records.fields_of(back),
         )
-        ignored = _ignored_keys(sent, back, keyed)
+        ignored = _ignored_keys(sent, back)
         if not ignored and (read is None or read.issuperset(sent)) and is_same_data(sent, has):
             return
-        if terms & _REPLAYED:
-            _require_given(back, [names.get(key, key) for key in sent if key not in ignored])
+        self._note_defaults(back, (names.get(key, key) for key in sent if key not in ignored))
         inner = terms & ~(_EXACT | _VALIDATED) | (_OWN_CODE if records.runs_own_code(kind) else 0)
         inner |= _terms_of_fields(kind)
         for key, item in sent.items():
             if key in ignored:
-                _require_same_default(back, ignored[key], key, item)
+                _require_same_default(back, key, item)
             elif read is not None and key not in read:
                 if not terms & _PARTIAL and not _writes(back, key, item):
                     raise Changed(f"a {kind.__name__} has no field {str(key)[:80]!r}")
@@ -342,71 +346,31 @@ class Comparison:
                 self._walk(item, has[name], inner, (place, back, name))
 
 
-def _as_keyed(kind: type, place: _Place) -> type:
-    """Pydantic hands the aliases of one of its classes down to the plain dataclasses in it."""
-    if not is_dataclass(kind) or records.is_pydantic(kind):
-        return kind
-    configured: Any = kind if hasattr(kind, "__pydantic_config__") else None
+def _is_in_model(place: _Place) -> bool:
     while place is not None:
-        holder: type = type(place[1])
-        place = place[0]
-        if records.is_pydantic(holder):
-            is_msgspecs = records.needs_base64(holder)
-            return kind if is_msgspecs else records.as_configured(kind, configured or holder)
-        if configured is None and hasattr(holder, "__pydantic_config__"):
-            configured = holder
-    return kind
+        place, holder, _ = place
+        if records.is_pydantic(type(holder)) and not records.needs_base64(type(holder)):
+            return True
+    return False
 
 
-def _ignored_keys(sent: dict[Any, Any], record: Any, kind: type) -> dict[str, str]:
-    """The keys that stand for a field which has nevertheless taken its default, each with that."""
-    if not (unread := records.unread_keys(kind)):
+def _ignored_keys(sent: dict[Any, Any], record: Any) -> Collection[str]:
+    """The keys that name a field which has taken its default, since it is read by its alias."""
+    if not (unread := records.unread_names(kind := type(record))):
         return unread
-    paths = records.paths_read(kind)
-    return {
-        key: name
-        for key, name in unread.items()
-        if key in sent
-        and not any(_has_path(sent, path) for path in paths[name])
-        and not (records.reads_keys_itself(kind) and name in _given_fields(record))
-    }
+    given = getattr(record, "model_fields_set", ()) if records.reads_keys_itself(kind) else ()
+    named = unread.intersection(sent).difference(given)
+    return [name for name in named if sent.keys().isdisjoint(records.read_from(kind)[name])]
 
 
-def _given_fields(record: Any) -> Collection[str]:
-    """As far as can be told: a Pydantic dataclass does not say."""
-    return record.model_fields_set if is_model(record.__class__) else records.fields_of(record)
-
-
-def _has_path(plain: Any, path: tuple[Any, ...]) -> bool:
-    try:
-        for step in path:
-            plain = plain[step]
-    except (LookupError, TypeError):
-        return False
-    return True
-
-
-def _require_same_default(record: Any, name: str, key: str, item: Any) -> None:
+def _require_same_default(record: Any, name: str, item: Any) -> None:
     """Nothing is lost with a key that says what its field holds anyway."""
     plain = as_json(records.copied(item, lambda p: float(p.text) if type(p) is Number else p))
-    if plain == as_json(getattr(record, name, None)):
-        return
-    # Pydantic has its own spellings, but it would write an extra key in the field's place.
-    written = (
-        None if key in (getattr(record, "__pydantic_extra__", None) or ()) else as_json(record)
-    )
-    if type(written) is not dict or key not in written or written[key] != plain:
+    if plain != as_json(getattr(record, name, None)):
         raise Changed(
-            f"{key!r} stands for `{name}` of a {type(record).__name__}, which does not read it "
-            "and would take its default: give the field one alias for both reading and writing"
+            f"`{name}` of a {type(record).__name__} is read only by its alias, "
+            "and would take its default: use the alias as its key"
         )
-
-
-@records.remembered
-def _has_unread_factory(kind: type) -> bool:
-    """Whether a field that is not read from its own key has a default that could change."""
-    names = (records.json_names(kind)[key] for key in records.keys_as_read(kind))
-    return any(name in unsteady_fields(kind) for name in names)
 
 
 def _writes(record: Any, key: Any, item: Any) -> bool:
@@ -423,7 +387,7 @@ def terms_of_rules(kind: Any) -> Terms:
 
 
 def _may_lose_keys(kind: Any) -> bool:
-    origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
+    origin, args = records.class_of(kind), typing.get_args(kind)
     if not isinstance(origin, type):
         return False
     if issubclass(origin, Mapping) and args and records.has_changing_rules(args[0]):
@@ -434,16 +398,6 @@ def _may_lose_keys(kind: Any) -> bool:
 @records.remembered
 def _terms_of_fields(kind: type) -> int:
     return int(terms_of_rules(kind)) if records.has_changing_fields(kind) else 0
-
-
-def _require_given(record: Any, given: Iterable[str]) -> None:
-    if unsteady := unsteady_fields(record.__class__):
-        left_out = unsteady.difference(given, getattr(record, "model_fields_set", ()))
-        if left_out:
-            raise Unsteady(
-                f"the default of `{min(left_out)}` of a {type(record).__name__} depends on "
-                "the time, on chance or on the machine"
-            )
 
 
 def _is_same_scalar(one: Any, other: Any) -> bool:
@@ -558,7 +512,7 @@ def _bytes_in(value: Any) -> Iterator[bytes]:
 
 
 def _admits(kind: Any, value: Any) -> bool:
-    origin = typing.get_origin(kind) or kind
+    origin = records.class_of(kind)
     if origin is typing.Literal:
         return any(type(each) is type(value) and each == value for each in typing.get_args(kind))
     if records.is_typed_dict(origin):
@@ -571,7 +525,7 @@ def _admits(kind: Any, value: Any) -> bool:
 
 def _inner_kinds(kind: Any, back: Any, step: Any) -> list[Any]:
     """What a member of a union says of one part of `back`."""
-    origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
+    origin, args = records.class_of(kind), typing.get_args(kind)
     if records.is_typed_dict(origin):
         return [records.field_types(kind).get(step)] if isinstance(back, dict) else []
     if origin is Any or not isinstance(origin, type) or not isinstance(back, origin):

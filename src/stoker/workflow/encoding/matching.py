@@ -5,7 +5,6 @@ from __future__ import annotations
 import typing
 from collections import Counter
 from collections.abc import Sequence, Set
-from functools import partial
 from typing import Any
 
 import msgspec
@@ -30,12 +29,9 @@ def as_json(item: Any) -> Any:
 def may_move_items(kind: Any) -> bool:
     """Whether reading it gives any code a list whose items may have notes. A validator that sees
     one item at a time can change that item, but cannot move it."""
-    within = partial(records.types_within, in_models=True)
-    try:
-        given = (part for each in within(kind) if _has_code(each) for part in within(each))
-        return any(map(_may_be_noted_list, given))
-    except NameError:  # Pydantic can resolve names that `typing` cannot.
-        return True
+    within = records.all_types_within
+    given = (part for each in within(kind) if _has_code(each) for part in within(each))
+    return any(map(_may_be_noted_list, given))
 
 
 def _has_code(kind: Any) -> bool:
@@ -44,7 +40,7 @@ def _has_code(kind: Any) -> bool:
 
 
 def _may_be_noted_list(kind: Any) -> bool:
-    origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
+    origin, args = records.class_of(kind), typing.get_args(kind)
     if origin in (Any, object) or isinstance(origin, typing.TypeVar | typing.ForwardRef | str):
         return True
     is_list = isinstance(origin, type) and issubclass(origin, Sequence | Set)

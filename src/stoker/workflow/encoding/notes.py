@@ -45,9 +45,8 @@ class Note(Struct, omit_defaults=True, forbid_unknown_fields=True):
     given: list[str] = []
     """Fields that were set, though the JSON may leave them out."""
     kinds: list[str] = []
-    """A class and its bases. `at` may then have `*` for every item."""
     count: int = 0
-    """How many of the parts there have that class."""
+    """Format 3 counted a value's classes. Such notes are still read, and passed over."""
     zone: str = ""
     """A key of the time zone database."""
     label: str = ""
@@ -68,8 +67,8 @@ class _Envelope(Struct, forbid_unknown_fields=True):
     value: Raw
 
 
-def wrap(data: bytes, notes: list[Note]) -> bytes:
-    if not notes and not data.startswith(ENVELOPE_OPENING):
+def wrap(data: bytes, notes: list[Note], always: bool = False) -> bytes:
+    if not (notes or always or data.startswith(ENVELOPE_OPENING)):
         return data
     return msgspec.json.encode(_Envelope(_in_runs(notes, data), Raw(data)))
 
@@ -105,15 +104,15 @@ def read_notes(notes: bytes | Raw, data: bytes | Raw) -> list[Note]:
 def _spread_all(notes: list[Note], data: bytes | Raw) -> list[Note]:
     if not _are_few(notes, data):
         raise msgspec.ValidationError("its notes are about more parts than it has")
-    return [each for note in notes for each in _spread(note)]
+    return [each for note in notes if not note.kinds for each in _spread(note)]
 
 
-def as_output(data: bytes, more: list[Note]) -> bytes:
-    """Moves the notes of what `wrap` made to behind its JSON, and adds `more`."""
-    if not (more or data.startswith(ENVELOPE_OPENING)):
+def as_output(data: bytes) -> bytes:
+    """Moves the notes of what `wrap` made to behind its JSON."""
+    if not data.startswith(ENVELOPE_OPENING):
         return data
     json, runs = open_envelope(data)
-    return b"".join((json, NOTES_MARK, msgspec.json.encode(runs + more)))
+    return b"".join((json, NOTES_MARK, msgspec.json.encode(runs)))
 
 
 def from_output(output: bytes) -> bytes:
@@ -184,42 +183,66 @@ def _ordered(items: Any) -> list[Any]:
         return sorted(items, key=repr)
 
 
-def take_notes(
-    value: Any,
-    binary: bool = False,
-    at: tuple[str, ...] = (),
-    above: tuple[int, ...] = (),
-    literal: bool = False,
-) -> Iterator[Note]:
-    """With `binary`, also of the bytes that are written as base64. `above` has the ids of what it
-    is in, since a serializer may write a link back to one of those as something else. With
-    `literal`, every field that was set is named, since any serializer may have left it out."""
-    if isinstance(value, datetime | time):
-        note, zone = Note(at, fold=value.fold), value.tzinfo
-        if isinstance(zone, ZoneInfo):
-            note.zone = zone.key or ""
-        elif isinstance(zone, timezone):
-            note.label = label_of(zone)
-        if note.zone or note.label or note.fold:
-            yield note
-    elif isinstance(value, BYTES):
-        if binary:
-            yield Note(at, binary=True)
-    else:
-        if is_model(value.__class__):
-            unset = records.unset_fields(value)
-            given = sorted(value.model_fields_set) if literal else records.given_but_optional(value)
+class NoteTaker:
+    """With `binary`, it also notes the bytes that are written as base64. With `literal`, it names
+    every field that was set, since any serializer may have left it out."""
+
+    def __init__(self, binary: bool = False, literal: bool = False) -> None:
+        self._binary, self._literal = binary, literal
+        self._above: set[int] = set()
+        """A serializer may write a link back to one of these as something else."""
+        self._met: set[int] | None = None
+
+    def take(self, value: Any, data: bytes | None = None) -> list[Note]:
+        """With its JSON, a part that a serializer has kept out of that is visited only once. A
+        graph that is written by its nodes' names may have any number of paths."""
+        self._met = None if data is None else set()
+        return [*self._notes(value, (), self._binary, data and parse(data))]
+
+    def _notes(self, value: Any, at: tuple[str, ...], binary: bool, plain: Any) -> Iterator[Note]:
+        if isinstance(value, datetime | time):
+            note, zone = Note(at, fold=value.fold), value.tzinfo
+            if isinstance(zone, ZoneInfo):
+                note.zone = zone.key or ""
+            elif isinstance(zone, timezone):
+                note.label = label_of(zone)
+            if note.zone or note.label or note.fold:
+                yield note
+        elif isinstance(value, BYTES):
+            if binary:
+                yield Note(at, binary=True)
+        elif self._met is None or type(plain) in (list, dict) or id(value) not in self._met:
+            if self._met is not None:
+                self._met.add(id(value))
+            self._above.add(id(value))
+            yield from self._within(value, at, binary, plain)
+            self._above.discard(id(value))
+
+    def _within(self, value: Any, at: tuple[str, ...], binary: bool, plain: Any) -> Iterator[Note]:
+        if is_model(kind := value.__class__):
+            unset, given = records.unset_fields(value), records.given_but_optional(value)
+            given = sorted(value.model_fields_set) if self._literal else given
             if unset or given:
                 yield Note(at, unset, given)
-        kind = type(value)
         binary = binary and (not records.is_pydantic(kind) or records.needs_base64(kind))
-        parts = parts_of(value)
+        parts, shown = parts_of(value), _by_step(plain, kind)
         for step, key in zip(parts, value, strict=True) if isinstance(value, dict) else ():
-            if isinstance(key, datetime | time):
-                yield from (structs.replace(n, key=True) for n in take_notes(key, at=(*at, step)))
-        for step, part in parts.items():
-            if type(part) not in SIMPLE and type(part) is not float and id(part) not in above:
-                yield from take_notes(part, binary, (*at, step), (*above, id(value)), literal)
+            if isinstance(key, datetime | time | bytes):
+                for note in self._notes(key, (*at, step), binary, None):
+                    yield structs.replace(note, key=True)
+        for n, (step, part) in enumerate(parts.items()):
+            if type(part) not in SIMPLE and type(part) is not float and id(part) not in self._above:
+                yield from self._notes(part, (*at, step), binary, shown.get(step, shown.get(n)))
+
+
+def _by_step(plain: Any, kind: type) -> dict[Any, Any]:
+    """The JSON of each part of a value of this class, by its name or else by its position."""
+    if records.is_root_model(kind):
+        return {"root": plain}
+    if type(plain) is dict:
+        names = records.json_names(kind)
+        return {names.get(key, key): part for key, part in plain.items()}
+    return dict(enumerate(plain)) if type(plain) is list else {}
 
 
 def has_noted_sets(kind: Any) -> bool:
@@ -227,9 +250,7 @@ def has_noted_sets(kind: Any) -> bool:
     sets = (
         each for each in records.all_types_within(kind) if typing.get_origin(each) in _SET_TYPES
     )
-    inner = (
-        typing.get_origin(part) or part for each in sets for part in records.all_types_within(each)
-    )
+    inner = (records.class_of(part) for each in sets for part in records.all_types_within(each))
     return any(each in (datetime, time) or is_model(each) for each in inner)
 
 

@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import base64
 import dataclasses
-import inspect
 import typing
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
@@ -24,12 +23,6 @@ import msgspec
 from msgspec import NODEFAULT, UNSET, Struct, structs
 
 from stoker.workflow.encoding import records
-from stoker.workflow.encoding.iterators import (
-    has_iterable_field,
-    is_read_lazily,
-    listed_as_read,
-    makes_iterators,
-)
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import UNIONS, types_within
 from stoker.workflow.encoding.values import Owned, assign, from_plain, is_open_dict, self_contained
@@ -61,7 +54,6 @@ class Reader:
         self.has_owned = any(isinstance(each, type) and issubclass(each, Owned) for each in within)
         self.has_rules = records.has_changing_rules(kind)
         self.may_rearrange = self.has_rules or any(map(records.may_rearrange, within))
-        self.is_lazy = self.has_pydantic and any(map(is_read_lazily, within))
         if not self.has_pydantic:
             msgspec.json.Decoder(kind)
         self._shadow = _shadow(kind)
@@ -71,8 +63,7 @@ class Reader:
     def read(self, data: bytes, manner: Manner) -> Any:
         token = _MANNER.set(manner)
         try:
-            value = self._zoned.read(parse(data)) if manner.zones else self._read(data)
-            return listed_as_read(value, data) if self.is_lazy else value
+            return self._zoned.read(parse(data)) if manner.zones else self._read(data)
         finally:
             _MANNER.reset(token)
 
@@ -112,8 +103,7 @@ def _hook(kind: Any, plain: Any) -> Any:
     if isinstance(kind, _StandIn):
         return kind.part.read(plain)
     if is_model(kind):
-        is_rewritten = _MANNER.get().zones or has_iterable_field(kind)
-        if is_rewritten and kind.model_validate_json.__module__ == "pydantic.main":
+        if _MANNER.get().zones and kind.model_validate_json.__module__ == "pydantic.main":
             return _validate_by(_zoned_model(kind), plain)
         return _validate(plain, kind.model_validate_json, kind.model_validate)
     if isinstance(kind, type) and issubclass(kind, Owned) and _MANNER.get().sealed:
@@ -181,7 +171,7 @@ def _is_rule(metadata: Any) -> bool:
 
 def _is_pydantics(kind: Any) -> bool:
     """Whether Pydantic has a say in this very type, whatever is inside it."""
-    origin = typing.get_origin(kind) or kind
+    origin = records.class_of(kind)
     if origin is Annotated:
         return any(map(_is_rule, kind.__metadata__))
     if records.is_pydantic(origin) or hasattr(origin, "__get_pydantic_core_schema__"):
@@ -192,7 +182,7 @@ def _is_pydantics(kind: Any) -> bool:
 
 
 def _is_beyond_msgspec(kind: Any) -> bool:
-    origin = typing.get_origin(kind) or kind
+    origin = records.class_of(kind)
     if origin in UNIONS:
         try:
             msgspec.json.Decoder(kind)
@@ -219,7 +209,7 @@ def _shadow(kind: Any, zoned: bool = False) -> Any:
         if not any(map(records.may_rearrange, within)):
             return _stand_in(_Built(kind, _in_zones))
     alias, kind = kind, records.unaliased(kind)
-    origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
+    origin, args = records.class_of(kind), typing.get_args(kind)
     if origin in UNIONS:
         others = [each for each in args if each is not type(None)]
         if len(others) == 1:
@@ -291,24 +281,11 @@ class _Record(_Built):
 
     def __init__(self, kind: Any, zoned: bool) -> None:
         super().__init__(kind, self._construct, zoned)
-        self._class, self._types = typing.get_origin(kind) or kind, records.field_types(kind)
+        self._class, self._types = records.class_of(kind), records.field_types(kind)
+        self._parameters = records.parameters(self._class)
         has_init = dataclasses.is_dataclass(self._class) or hasattr(self._class, "__attrs_attrs__")
         self._is_msgspecs = has_init and is_msgspecs(kind)
         """It is here only for its zones, so it is made as msgspec makes it, with no `__init__`."""
-
-    @cached_property
-    def _parameters(self) -> dict[str, bool]:
-        """What its constructor takes, and whether each is required."""
-        if records.is_typed_dict(cls := self._class):
-            return {name: name in cls.__required_keys__ for name in self._types}
-        if records.is_pydantic(cls):
-            fields = records.pydantic_fields(cls).items()
-            return {name: f.is_required() for name, f in fields if f.init is not False}
-        if attributes := getattr(cls, "__attrs_attrs__", ()):
-            return {
-                a.name: a.default is import_module("attr").NOTHING for a in attributes if a.init
-            }
-        return {name: p.default is p.empty for name, p in inspect.signature(cls).parameters.items()}
 
     @cached_property
     def _shadow(self) -> Any:
@@ -366,7 +343,7 @@ def _adapter(kind: Any, config: dict[str, Any], zoned: bool = False) -> Any:
     except import_module("pydantic_core").SchemaError:
         config = config | {"regex_engine": "python-re"}
         adapter = make(kind, config=config)
-    if zoned or makes_iterators(adapter.core_schema):
+    if zoned:
         return zoned_validator(adapter.core_schema, config, _in_zones)
     return adapter
 
@@ -398,7 +375,7 @@ class _Mixed(_Either):
         super().__init__([])
         pydantic = import_module("pydantic")
         self._adapter: Any = None
-        dicts = (e for e in records.members_of(kind) if (typing.get_origin(e) or e) is dict)
+        dicts = (e for e in records.members_of(kind) if records.class_of(e) is dict)
         is_union = typing.get_origin(records.unaliased(kind)) in UNIONS
         self._dicts = [_Built(each, dict, zoned) for each in dicts if is_union]
         """Pydantic always prefers a model to these."""

@@ -4,15 +4,15 @@ from __future__ import annotations
 
 import copy
 import dataclasses
+import inspect
 import sys
-import threading
 import typing
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import cached_property, lru_cache
 from types import MemberDescriptorType, UnionType
-from typing import Annotated, Any, TypeVar, cast
+from typing import Annotated, Any, TypeVar
 
 from msgspec import UNSET, Struct
 
@@ -30,44 +30,14 @@ _WRAPPERS = (typing.Required, typing.NotRequired, typing.Final)
 T = TypeVar("T")
 
 
-class Items(list[Any]):
-    """A list for a Pydantic model's `Iterable` field. Pydantic writes items by their annotation
-    only if it gets them from `next`, so this is an iterator too, which begins anew once it ends."""
-
-    __slots__ = ("_cursors",)
-
-    def __init__(self, items: Iterable[Any] = ()) -> None:
-        super().__init__(items)
-        self._cursors: dict[int, Iterator[Any]] = {}
-
-    def __len__(self) -> int:
-        """Pydantic asks for this before each pass, and a union may have left the last halfway."""
-        self._rewind()
-        return super().__len__()
-
-    def __next__(self) -> Any:
-        try:
-            return next(self._cursors.setdefault(threading.get_ident(), super().__iter__()))
-        except StopIteration:
-            self._rewind()
-            raise
-
-    def is_being_read(self) -> bool:
-        return bool(self._cursors)
-
-    def _rewind(self) -> None:
-        self._cursors.pop(threading.get_ident(), None)
-
-    def __hash__(self) -> int:  # type: ignore[override]
-        return 0  # A frozen model hashes its fields, and the items need not have a hash.
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return Items, (self.copy(),)
-
-
 def remembered(function: Callable[[Any], T]) -> Callable[[Any], T]:
     """For a function of a type."""
     return lru_cache(maxsize=4096)(function)
+
+
+def class_of(kind: Any) -> Any:
+    """`list` for `list[int]`."""
+    return typing.get_origin(kind) or kind
 
 
 @remembered
@@ -80,14 +50,6 @@ def field_names(kind: Any) -> tuple[str, ...] | None:
     if hasattr(kind, "__attrs_attrs__"):
         return tuple(field.name for field in kind.__attrs_attrs__)
     return tuple(pydantic_fields(kind)) if is_model(kind) else None
-
-
-@remembered
-def is_untagged(kind: Any) -> bool:
-    """Whether it is a record whose JSON need not name its class."""
-    if issubclass(kind, Struct):
-        return kind.__struct_config__.tag is None
-    return field_names(kind) is not None
 
 
 def is_pydantic(kind: Any) -> bool:
@@ -141,17 +103,6 @@ def json_names(kind: type) -> dict[str, str]:
 
 
 @remembered
-def written_keys(kind: type) -> dict[str, str]:
-    """The key of each field that is written under an alias, unless that is another's name."""
-    names, fields = field_names(kind) or (), pydantic_fields(kind).items()
-    if issubclass(kind, Struct):
-        pairs = [(name, key) for key, name in json_names(kind).items()]
-    else:
-        pairs = [(name, field.serialization_alias) for name, field in fields]
-    return {name: key for name, key in pairs if key and key not in names}
-
-
-@remembered
 def keys_read(kind: Any) -> frozenset[str] | None:
     """The keys of its JSON that a record takes notice of. None if it has chosen for itself."""
     if needs_base64(kind):
@@ -164,28 +115,10 @@ def keys_read(kind: Any) -> frozenset[str] | None:
         return None
     decorators = getattr(kind, "__pydantic_decorators__", None)
     computed = decorators.computed_fields.items() if decorators else ()
-    keys, fields = {each.info.alias or name for name, each in computed}, pydantic_fields(kind)
-    keys.update(name for name, _ in computed)
+    keys = {key for name, each in computed for key in (name, each.info.alias or name)}
     for name in field_names(kind) or ():
-        aliases = _validation_aliases(fields[name]) if name in fields else []
-        keys.update(aliases)
-        if not aliases or config.get("populate_by_name") or config.get("validate_by_name"):
-            keys.add(name)
+        keys.update(read_from(kind).get(name, [name]))
     return frozenset(keys)
-
-
-@lru_cache(maxsize=4096)
-def as_configured(kind: type, holder: type) -> type:
-    """A class with the keys that Pydantic gives a plain dataclass under the config of `holder`."""
-    config = pydantic_config(holder)
-    if not config.get("alias_generator"):
-        return kind
-    settings = "alias_generator", "populate_by_name", "validate_by_name", "validate_by_alias"
-    twin = dataclasses.make_dataclass(kind.__name__, [(n, Any) for n in field_names(kind) or ()])
-    chosen = {name: config[name] for name in settings if name in config}
-    if extra := pydantic_config(kind).get("extra"):
-        chosen["extra"] = extra
-    return cast(type, sys.modules["pydantic"].dataclasses.dataclass(twin, config=chosen))
 
 
 def reads_keys_itself(kind: Any) -> bool:
@@ -198,55 +131,46 @@ def reads_keys_itself(kind: Any) -> bool:
 
 
 @remembered
-def keys_as_read(kind: type) -> dict[str, str]:
-    """For each key that is written but not read, a key from which its field is read. A class
-    that sees its keys first may expect the written one in place of an alias for reading."""
-    found = {}
-    for name, field in pydantic_fields(kind).items():
-        key = field.serialization_alias or name
-        read = [path[0] for path in paths_read(kind)[name] if len(path) == 1]
-        if read and key not in read and not (field.validation_alias and reads_keys_itself(kind)):
-            found[key] = read[0]
-    return found
+def unread_names(kind: type) -> frozenset[str]:
+    """The fields that are read only from an alias. A model that has chosen what to do with extra
+    keys has none."""
+    read = {key for keys in read_from(kind).values() for key in keys}
+    return frozenset(() if "extra" in pydantic_config(kind) else read_from(kind).keys() - read)
 
 
 @remembered
-def unread_keys(kind: type) -> dict[str, str]:
-    """The keys that stand for a field which is not read from them, each with that field. A model
-    that has chosen what to do with extra keys answers only for those that it writes."""
-    if needs_base64(kind):
-        return {}
-    fields, has_chosen, found = pydantic_fields(kind), "extra" in pydantic_config(kind), {}
-    read = {path[0] for paths in paths_read(kind).values() for path in paths}
-    for name in paths_read(kind):
-        written = getattr(fields.get(name), "serialization_alias", None) or name
-        for key in (written,) if has_chosen else (written, name):
-            if key not in read:
-                found[key] = name
-    return found
-
-
-@remembered
-def paths_read(kind: type) -> dict[str, list[tuple[Any, ...]]]:
-    """The places in its JSON from which each field of a struct or a Pydantic class is read."""
+def read_from(kind: type) -> dict[str, list[str]]:
+    """The keys of its JSON from which each field of a struct or a Pydantic class is read."""
     if issubclass(kind, Struct):
-        return {name: [(key,)] for key, name in json_names(kind).items()}
+        return {name: [key] for key, name in json_names(kind).items()}
     config, found = pydantic_config(kind), {}
     by_name = config.get("populate_by_name") or config.get("validate_by_name")
     for name, field in pydantic_fields(kind).items():
-        paths = _validation_paths(field) if config.get("validate_by_alias", True) else []
-        found[name] = [*paths, (name,)] if by_name or not paths else paths
+        keys = _validation_aliases(field) if config.get("validate_by_alias", True) else []
+        found[name] = [*keys, name] if by_name or not keys else keys
     return found
 
 
-def _validation_paths(field: Any) -> list[tuple[Any, ...]]:
-    alias = field.validation_alias
-    choices = getattr(alias, "choices", [alias] if alias else [])
-    return [(each,) if isinstance(each, str) else tuple(each.path) for each in choices]
+@remembered
+def parameters(kind: Any) -> dict[str, bool]:
+    """What a record's constructor takes, and whether each is required."""
+    if is_typed_dict(kind):
+        return {name: name in kind.__required_keys__ for name in field_types(kind)}
+    if is_pydantic(kind):
+        fields = pydantic_fields(kind).items()
+        return {name: f.is_required() for name, f in fields if f.init is not False}
+    if attributes := getattr(kind, "__attrs_attrs__", ()):
+        return {a.name: a.default is sys.modules["attr"].NOTHING for a in attributes if a.init}
+    return {name: p.default is p.empty for name, p in inspect.signature(kind).parameters.items()}
+
+
+def required_fields(kind: type) -> set[str]:
+    return {name for name, is_required in parameters(kind).items() if is_required}
 
 
 def _validation_aliases(field: Any) -> list[str]:
-    return [path[0] for path in _validation_paths(field)]
+    alias = field.validation_alias
+    return [each for each in getattr(alias, "choices", [alias]) if isinstance(each, str)]
 
 
 @remembered
@@ -302,7 +226,7 @@ def has_changing_fields(kind: type) -> bool:
 def may_rearrange(kind: Any, itself: bool = False) -> bool:
     """Whether reading this class runs code that could move the items of a list within it. With
     `itself`, the code of the models within it does not count."""
-    kind = typing.get_origin(kind) or kind
+    kind = class_of(kind)
     if not isinstance(kind, type):
         return False
     if runs_own_code(kind) or hasattr(kind, "__attrs_attrs__"):
@@ -331,7 +255,7 @@ def _calls_out(schema: Any, only: type | None) -> bool:
 def needs_base64(kind: Any) -> bool:
     """Whether it is a Pydantic dataclass with bytes in it. Outside a model those are base64, as
     in any dataclass, though Pydantic would write and read them as text."""
-    kind = typing.get_origin(kind) or kind
+    kind = class_of(kind)
     return is_pydantic(kind) and _holds_bytes(kind)
 
 
@@ -476,8 +400,7 @@ def with_items(container: Any, items: Iterable[Any]) -> Any:
         return deque(items, container.maxlen)
     if is_named_tuple(type(container)):
         return container._make(items)
-    kinds = Items, list, tuple, *SETS
-    return next(kind for kind in kinds if isinstance(container, kind))(items)
+    return next(kind for kind in (list, tuple, *SETS) if isinstance(container, kind))(items)
 
 
 def with_keys(mapping: dict[Any, Any], keys: Iterable[Any]) -> dict[Any, Any]:
@@ -521,9 +444,11 @@ def _holds_record(value: Any) -> bool:
 @remembered
 def field_types(kind: Any) -> dict[str, Any]:
     """The annotations of a record, a `TypedDict` or a `NamedTuple`. Empty for any other type."""
-    origin = typing.get_origin(kind) or kind
+    origin = class_of(kind)
     if not isinstance(origin, type):
         return {}
+    if is_model(origin) and not getattr(origin, "__pydantic_fields_complete__", False):
+        origin.model_rebuild(raise_errors=False)  # type: ignore[attr-defined]
     if is_pydantic(origin):
         return {name: field.annotation for name, field in pydantic_fields(origin).items()}
     names = origin._fields if is_named_tuple(origin) else field_names(origin)  # type: ignore[attr-defined]
@@ -578,8 +503,7 @@ def members_of(kind: Any) -> Iterator[Any]:
 
 def all_types_within(kind: Any) -> Iterator[Any]:
     """Also those inside Pydantic's classes."""
-    with suppress(NameError):  # Pydantic can resolve names that `typing` cannot.
-        yield from types_within(kind, in_models=True)
+    return types_within(kind, in_models=True)
 
 
 def types_within(kind: Any, in_models: bool = False) -> Iterator[Any]:
@@ -595,4 +519,9 @@ def types_within(kind: Any, in_models: bool = False) -> Iterator[Any]:
         if origin is not typing.Literal:
             waiting += args[:1] if origin is Annotated else args
         if isinstance(cls := origin or each, type) and (in_models or not is_pydantic(cls)):
-            waiting += field_types(cls).values()
+            try:
+                waiting += field_types(cls).values()
+            except NameError:  # Pydantic can resolve names that `typing` cannot.
+                if not in_models:
+                    raise
+                waiting.append(Any)

@@ -11,11 +11,11 @@ from typing import Any
 import msgspec
 
 from stoker.errors import BadRequest, ConfigError
-from stoker.workflow.encoding.checked import CheckedCodec
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, is_first_agent
 from stoker.workflow.encoding.holes import fill_each, template
 from stoker.workflow.encoding.notes import from_output, parts_of
 from stoker.workflow.encoding.records import attributes_of, copied, field_names, is_frozen
+from stoker.workflow.encoding.shapes import why_unusable
 from stoker.workflow.encoding.values import check_size
 
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
@@ -42,10 +42,6 @@ class Result:
     def decode(self, data: bytes, what: str) -> Any:
         return self._codec.decode(from_output(data), what)
 
-    @property
-    def is_lazy(self) -> bool:
-        return isinstance(self._codec, CheckedCodec) and self._codec.is_lazy
-
     def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
         return self._codec.encode_result(value, what, holes, final=is_first_agent())
 
@@ -53,8 +49,10 @@ class Result:
 class Signature:
     """Annotations are read on first use, so they may name classes defined further down."""
 
-    def __init__(self, name: str, function: Callable[..., Any], method: bool = False) -> None:
-        self.name = name
+    def __init__(
+        self, name: str, function: Callable[..., Any], method: bool = False, agent: bool = False
+    ) -> None:
+        self.name, self._is_agents = name, agent
         self.result_what = f"the result of {name}"
         self._args_what = f"the argument list of {name}"
         self._function = function
@@ -72,6 +70,9 @@ class Signature:
         if (checked := is_checked()) not in self._by_rules:
             try:
                 hints = typing.get_type_hints(self._function, include_extras=True)
+                for name in (*self._names, "return"):
+                    if why := why_unusable(hints.get(name, Any)):
+                        raise TypeError(f"in that of `{name}`, {why}")
                 codecs = {n: codec_for(hints.get(n, Any)) for n in (*self._names, "return")}
             except (NameError, TypeError) as error:
                 why = f"the annotations of {self.name} cannot be used: {error}"
@@ -112,7 +113,8 @@ class Signature:
         keys, parts, what = [], [], self._args_what
         for name, (codec, key, named) in self._given(given):
             keys.append(key)
-            parts.append(codec.encode(given[name], named, holes))
+            encode = codec.encode_for_agent if self._is_agents else codec.encode
+            parts.append(encode(given[name], named, holes))
 
         def join(parts: list[bytes]) -> bytes:
             return check_size(b"{%b}" % b",".join(map(bytes.__add__, keys, parts)), what)

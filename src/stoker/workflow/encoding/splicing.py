@@ -66,14 +66,14 @@ def _sole_member(kind: Any) -> Any:
     if typing.get_origin(kind) in records.UNIONS:
         first, *others = (each for each in typing.get_args(kind) if each is not type(None))
         kind = Annotated if others else _sole_member(first)
-    if (typing.get_origin(kind) or kind) is Annotated:
+    if records.class_of(kind) is Annotated:
         raise _Indivisible
     return kind
 
 
 def _kinds(kind: Any, value: Any) -> Iterator[Any]:
     """The annotation of each of its items."""
-    origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
+    origin, args = records.class_of(kind), typing.get_args(kind)
     if type(value) in (list, tuple) and origin in (Any, list, tuple, Sequence):
         if origin is not tuple or not args or args[-1] is Ellipsis:
             return repeat(args[0] if args else Any)
@@ -97,7 +97,7 @@ def _kinds(kind: Any, value: Any) -> Iterator[Any]:
 def _plain_fields(kind: Any) -> dict[str, _Field]:
     """Empty unless it is a record or a `TypedDict` that is filled by its fields' own names, each
     as if it stood alone."""
-    origin = typing.get_origin(kind) or kind
+    origin = records.class_of(kind)
     if not isinstance(origin, type) or records.may_rearrange(kind) or not is_msgspecs(kind):
         return {}
     if is_model(kind):

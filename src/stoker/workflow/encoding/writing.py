@@ -23,11 +23,12 @@ import msgspec
 from msgspec import UNSET, Raw, Struct
 
 from stoker.errors import BadRequest, StokerError, TooLarge
+from stoker.workflow.calls import Parked
 from stoker.workflow.encoding import records
-from stoker.workflow.encoding.iterators import listed, may_hold_iterators
 from stoker.workflow.encoding.nesting import nests_deeper
 from stoker.workflow.encoding.records import SEQUENCES, SETS
 from stoker.workflow.encoding.values import HOLE, Owned, check_size
+from stoker.workflow.rules import refuse
 
 DEPTH_MAX = 128
 """Python's own limit depends on its caller's stack, so a replay could meet it elsewhere."""
@@ -131,20 +132,17 @@ class Writer:
         outward: bool = False,
     ) -> None:
         self._owned, self.literal, self._bare = owned, literal, bare
-        self._outward = outward or bare
+        self._outward, self._what = outward or bare, "it"
         self.noteworthy = False
         """It has met something of which JSON may not say everything."""
-        self.has_untagged = False
-        """It has met an enum, or a record whose JSON need not name its class."""
-        self.used_up: type | None = None
-        """The class of an iterator whose items it has written, so that they are gone."""
 
     def write(self, value: Any, what: str) -> bytes:
+        self._what = what
         try:
             data = _if_plain(value) or _encode(self.plain(value))
         except RecursionError:
             raise _too_deep(what) from None
-        except StokerError:
+        except (StokerError, Parked):
             raise
         except Exception as error:  # A model's own serializers may raise anything.
             raise BadRequest(f"{what} cannot be encoded: {error}") from None
@@ -161,7 +159,6 @@ class Writer:
         if isinstance(value, dict):
             if not _TEXT.issuperset(map(type, value)):
                 self.noteworthy = True
-                self.has_untagged |= any(isinstance(key, Enum) for key in value)
             return dict(zip(key_texts(value), self._each(value.values()), strict=True))
         if isinstance(value, SEQUENCES):
             return self._each(value)
@@ -169,11 +166,10 @@ class Writer:
             return sorted(self._each(value), key=_encode)
         if records.field_names(kind) is None or isinstance(value, Enum):
             return self._leaf(value)
-        self.has_untagged = self.has_untagged or records.is_untagged(kind)
         if records.is_pydantic(kind) and not records.needs_base64(kind):
             self.noteworthy = True
-            if may_hold_iterators(kind):
-                value = listed(value, anywhere=True)
+            if _may_hold_iterators(kind):  # Pydantic would use them up, and one may be endless.
+                refuse_iterators(value, self._what)
             return self._dump(value)
         fields = {}
         for name in _written_fields(kind):
@@ -187,7 +183,6 @@ class Writer:
     def _leaf(self, value: Any) -> Any:
         name = type(value).__name__
         if isinstance(value, Enum):
-            self.has_untagged = True
             return self.plain(value.value)
         if isinstance(value, BYTES):
             self.noteworthy = True
@@ -257,8 +252,7 @@ class Writer:
                     plain[key] = self._tidy(part, item)
             if self.literal:  # Pydantic does not validate a default, which need not be valid.
                 left = {k for k in plain if records.has_plain_default(value, names.get(k) or k)}
-                read = records.keys_as_read(kind)
-                return {read.get(key, key): item for key, item in plain.items() if key not in left}
+                return {key: item for key, item in plain.items() if key not in left}
             return plain
         if kind is _Base64:
             return {BINARY: value.decode()}
@@ -278,13 +272,8 @@ class Writer:
             return sorted(plain, key=_encode) if isinstance(value, SETS) else plain
         elif isinstance(plain, dict) and isinstance(value, dict):
             return self._tidy_dict(value, plain)
-        elif isinstance(plain, list) and isinstance(value, Iterator):
-            if not plain:
-                raise ValueError(
-                    f"a {kind.__name__} can be read only once, and an earlier use may have "
-                    "emptied it: make it a list, or have its validator return one"
-                )
-            self.used_up = kind
+        elif isinstance(value, Iterator):
+            refuse_iterators(value, self._what)
         return plain
 
     def _tidy_dict(self, value: dict[Any, Any], plain: dict[str, Any]) -> dict[str, Any]:
@@ -299,6 +288,30 @@ class Writer:
         return plain | dict(
             zip(plain, map(self._tidy, value.values(), plain.values()), strict=False)
         )
+
+
+@records.remembered
+def _may_hold_iterators(model: Any) -> bool:
+    """A validator may return one for a field of any type."""
+    schema = repr(dict(model.__pydantic_core_schema__))
+    is_open = "'type': 'any'" in schema or "'type': 'generator'" in schema
+    return is_open or records.may_rearrange(model)
+
+
+def refuse_iterators(value: Any, what: str) -> None:
+    """A value is read more than once, and an iterator would be empty the second time."""
+    waiting, seen = [value], set()
+    for part in waiting:
+        if type(part) in SIMPLE or id(part) in seen:
+            continue
+        seen.add(id(part))
+        if isinstance(part, (dict, *SEQUENCES, *SETS)):
+            waiting += part.values() if isinstance(part, dict) else part
+        elif records.field_names(type(part)) is not None:
+            waiting += records.written_fields(part).values()
+        elif isinstance(part, Iterator):
+            why = "which can be read only once: make it a list, or have its validator return one"
+            refuse(BadRequest(f"{what} holds a {type(part).__name__}, {why}"))
 
 
 @records.remembered

@@ -96,8 +96,8 @@ def _spelt(text: Any) -> str:
 def zoned_validator(
     schema: Any, config: Any, give: Callable[[Any], Any], within: Any = None
 ) -> Any:
-    """Pydantic's validator for a core schema, which passes each time through `give` first, and
-    reads an `Iterable` as a list. `within` is the model whose own `__init__` will use it."""
+    """Pydantic's validator for a core schema, which passes each time through `give` first.
+    `within` is the model whose own `__init__` will use it."""
     core = import_module("pydantic_core")
 
     def rewrite(part: Any) -> Any:
@@ -109,10 +109,6 @@ def zoned_validator(
         if part.get("type") in _TIME_SCHEMAS:
             wrap = core.core_schema.no_info_after_validator_function
             return wrap(give, inner, ref=part.get("ref"))
-        if part.get("type") == "generator":  # It would take text for a list of characters.
-            items = rewrite(inner | {"type": "list", "strict": False})
-            wrap = core.core_schema.no_info_after_validator_function
-            return wrap(records.Items, items, ref=part.get("ref"))
         if part.get("custom_init") is True and part["cls"] is not within and not part["root_model"]:
             wrap = core.core_schema.no_info_before_validator_function
             return wrap(partial(_initialise, part["cls"], give), inner, ref=part.get("ref"))
