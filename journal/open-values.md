@@ -158,3 +158,7 @@ Each was shown on real processes, and has a test in `tests/known/test_dataclasse
 - **The twin of a plain dataclass** is built from the names of its fields, so it loses an alias that it inherits. That refusal came with the twin. Under a `TypedDict`, the comparison sees only a `dict` as the holder, and so finds no config.
 - **`bytes` in a Pydantic dataclass** makes the checks assume that msgspec reads it, but inside a model Pydantic does.
 - **An iterator in an event's field of type `Any`** is used up, probably by `is_written_as`, before the notes are applied. The previous release kept it.
+
+## Settled
+
+[Four rules](value-contracts.md) closed all of these but one, which is now a limit of sessions of rules 1 and 2: they can refuse a Pydantic dataclass with a serializer or a long `timedelta`. The tests are in `tests/workflow/test_value_contracts.py`.
