@@ -146,3 +146,13 @@ The whole host is still dearer than 0.3.0's in this benchmark. With `--sessions 
 | 9379 | 1.043 / 1.034 | 2.51 / 2.17 | 24 / 18 | 85 / 53 | 4.11 / 4.75 | 4.4 / 4.5 |
 
 So the aim of no worse figures is missed. The runtime takes 16% more CPU, and on a nearly full VM that shows in short steps. The VMs' speed drifts, which is probably why one pair went the other way.
+
+## `trust_agents` is deleted
+
+It saved about a quarter of a host's CPU, but one input could end the host, and every run had to be able to move in both directions. It also
+needed the watchdog to guess from bytecode whether a step was filling a shared table. `experiments/agent_workers/agents_on_the_loop.patch`
+keeps the code, for reading. The simulator still runs agents in its own process, with `LocalExecutor`.
+
+Two faults of the workers were mended with it. A run counted only losses of one kind in a row, so alternating kinds never parked it in 1,000
+tries. It now counts each kind. And a worker that had no room for its thread looked like a failure of its own, so three parked sound sessions.
+It now exits with a code that the forker reports as a lack of room.

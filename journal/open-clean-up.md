@@ -46,3 +46,5 @@ checked the changed tests added its test. No fix was tried.
 name ties the lock's holder to it, and the holder is not cancelled. Such ties used to end with the agent's function. They now outlast it
 (d168192), because a gathered clean-up that polled for its flusher's work never ended. That hang is the more ordinary, so the change stays.
 No further fix was tried.
+
+**Closed.** The ties are gone: see [cancellation-like-asyncio.md](cancellation-like-asyncio.md).

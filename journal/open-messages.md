@@ -35,3 +35,5 @@ a silent wrong answer that those rules did not have.
 ## A sound message is checked against the wrong receive
 
 A tester of the clients found it. A receive timed out in a `wait` and was not cancelled. The agent then made `name = receive(str)`, worked, and awaited `name` and a `receive(int)`. With "Ann" queued, 41 was refused with a 400, as not text. Nothing is lost, since the message is not acknowledged. `Inbox.fetch` counts the abandoned receive as the taker of the queued message, so it checks the next one against `name`. The previous release gave the same 400. No fix was tried.
+
+**Closed.** A second open receive now parks the session: see [one-open-receive.md](one-open-receive.md).

@@ -67,3 +67,5 @@ Cancelling a leftover task also cancelled a call that it only watched. Running e
 task waits on a call that never ends, so a task still takes its own calls with it. For the others, refusing the cancellation would not do:
 asyncio would wake the task later, read the failure, and replace it with the cancellation. So the future is cancelled, and the call goes on
 with a new one that nobody holds.
+
+**Since then** the search of the heap is gone. A failure is listed in the status until its agent ends: see [cancellation-like-asyncio.md](cancellation-like-asyncio.md).

@@ -392,3 +392,23 @@ def test_a_journal_of_the_first_rules_replays_as_it_ran(agent):
         d.feed(entry, replaying=True)
     assert careless.summary(d) == stored["summary"]
     assert careless.record(agent)["summary"] != stored["summary"]
+
+
+@pytest.mark.parametrize("how", ["dropped", "kept", "closed"])
+def test_a_generator_that_was_dropped_unfinished_is_listed_until_the_agent_ends(how):
+    async def pages():
+        yield
+
+    async def main():
+        await anext(generator := pages())
+        if how == "closed":
+            await generator.aclose()
+        if how != "kept":
+            del generator
+        await stoker.receive()
+
+    d = Driver(main)
+    listed = d.run.unhandled() or []
+    assert [each.kind for each in listed] == ["GeneratorLeftOpen"] * (how == "dropped")
+    d.answer(*d.out)
+    assert d.result is None and d.run.unhandled() == ([] if listed else None)

@@ -154,9 +154,8 @@ class Ending:
 
     def _fail_if_due(self) -> bool:
         pending = self._run.pending
-        resting = all(work.call.kind is Kind.RECEIVE for work in pending.open.values())
         over = self.only_calls_left and not pending.open
-        error = self._callback_error or pending.unhandled.take(resting, over)
+        error = self._callback_error or pending.unhandled.take(pending.is_resting(), over)
         self._callback_error = None
         if error is None or not (self.status is None or self.has_returned):
             return False

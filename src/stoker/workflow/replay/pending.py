@@ -149,6 +149,10 @@ class PendingCalls:
         if call.kind is _EMIT:
             self._leave_lane(work)
 
+    def is_resting(self) -> bool:
+        """It waits at most for a message or a timer."""
+        return all(work.call.kind is Kind.RECEIVE for work in self.open.values())
+
     def starting(self) -> list[Work]:
         """What `hand_over` is about to hand over."""
         return [work for work in self._fresh if not work.settled]
