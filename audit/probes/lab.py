@@ -36,7 +36,16 @@ class Lab:
         return [self.machine.nodes[name] for name in self.plan.names(*roles)]
 
     async def call(self, method, path, body=None, tenant="red", headers=None):
-        return await self.wire.insist(method, path, tenant, body, headers, limit_s=20)
+        """As a plain client does, it names a generation only once it is told to."""
+        reply = await self.wire.insist(method, path, tenant, body, headers, limit_s=20)
+        if reply.status != 428:
+            return reply
+        query = await self.generation("/".join(path.partition("?")[0].split("/")[:4]), tenant)
+        return await self.call(method, f"{path}{'?&'['?' in path]}{query}", body, tenant, headers)
+
+    async def generation(self, session_path, tenant="red"):
+        reply = await self.call("GET", f"{session_path}/generation?opening=1", tenant=tenant)
+        return f"generation={reply.body['generation']}"
 
     async def open(self, agent, id=None, **args):
         id = id or self.name()

@@ -18,6 +18,11 @@ _COPIES = {
     "close": ("POST", "/close", None),
     "delete": ("DELETE", "", None),
 }
+_WAYS = {
+    "were hung up on": (False, True),
+    "name no generation": (False, False),
+    "name a generation": (True, False),
+}
 
 
 def _trust(lab):
@@ -27,9 +32,9 @@ def _trust(lab):
 class Straggler:
     """One id, and a request for its first session that a paused host has not yet read."""
 
-    def __init__(self, lab, kind, named):
+    def __init__(self, lab, kind, named, hangs_up):
         self.lab, self.kind, self.named, self.id = lab, kind, named, lab.name()
-        self.path = f"/v1/sessions/{self.id}"
+        self.path, self.hangs_up = f"/v1/sessions/{self.id}", hangs_up
 
     async def prepare(self, place):
         """Its connection is one that the host has already served."""
@@ -55,11 +60,11 @@ class Straggler:
         assert reply.status == 200, reply
 
     async def overtake(self):
-        """One that names its generation stays connected, as behind a proxy."""
+        """It stays connected, as behind a proxy, unless it `hangs_up`."""
         method, path, body = _COPIES[self.kind]
         self._write(method, self.path + path + self._query, body)
         await asyncio.sleep(0.1)
-        if not self.named:
+        if self.hangs_up:
             self._writer.transport.abort()
         await self.lab.call("DELETE", self.path)
         if self.kind != "open":
@@ -75,8 +80,8 @@ class Straggler:
 
 async def late_copies(lab):
     hosts = dict(lab.wire.hosts)
-    for place, named in itertools.product(lab.plan.of("host"), (False, True)):
-        stragglers = [Straggler(lab, kind, named) for kind in _COPIES for _ in range(12)]
+    for place, (how, way) in itertools.product(lab.plan.of("host"), _WAYS.items()):
+        stragglers = [Straggler(lab, kind, *way) for kind in _COPIES for _ in range(12)]
         await asyncio.gather(*(each.prepare(place) for each in stragglers))
         async with lab.machine.nodes[place.name].paused():
             lab.wire.hosts = {name: url for name, url in hosts.items() if name != place.name}
@@ -85,7 +90,6 @@ async def late_copies(lab):
         await lab.wire.ready()
         await asyncio.sleep(6)
         harmful = [each.kind for each in stragglers if not await each.unharmed()]
-        how = "name a generation" if named else "were hung up on"
         lab.expect(f"copies that {how} do nothing when {place.name} wakes", harmful, [])
 
 
@@ -109,10 +113,10 @@ async def _by_http(lab, named, id, label, words):
     def where(path):
         return f"/v1/sessions/{id}{path}{query}"
 
-    query = ""
-    if named:
+    query, opening = "", {"agent": "life", "args": {"label": label}}
+    if named or (await ask("PUT", "", opening)).status == 428:
         query = f"?generation={(await ask('GET', '/generation?opening=1')).body['generation']}"
-    replies = [await ask("PUT", "", {"agent": "life", "args": {"label": label}})]
+    replies = [await ask("PUT", "", opening)]
     replies += [await ask("PUT", f"/messages/{label}-{w}", w) for w in [*words, "bye"]]
     if refusals := [reply for reply in replies if reply.status != 200]:
         return refusals

@@ -22,7 +22,7 @@ class Lodger:
     def __init__(self, lab):
         self.lab, self.id = lab, lab.name()
         self.path = f"/v1/sessions/{self.id}"
-        self.endings, self.wrongs = [], []
+        self.endings, self.wrongs, self._generation = [], [], ""
 
     async def stay(self, storm):
         while not storm.done():
@@ -34,6 +34,9 @@ class Lodger:
             await self._await_deletion(born, state, ended_at)
 
     async def _ask(self, method, path="", body=None):
+        """A bare read names no generation, so that it would see any life that came back."""
+        if self._generation and (method != "GET" or "?" in path):
+            path += "?&"["?" in path] + self._generation
         return await self.lab.wire.insist(method, self.path + path, "red", body)
 
     def _require(self, held, wrong):
@@ -41,6 +44,8 @@ class Lodger:
             self.wrongs.append(f"{self.id}, life {len(self.endings)}: {wrong}")
 
     async def _open(self, label):
+        if self.endings:
+            self._generation = await self.lab.generation(self.path)
         since, body = time.time(), {"agent": "keeper", "args": {"label": label}}
         while (reply := await self._ask("PUT", "", body)).status == 429:  # noqa: ASYNC110
             await asyncio.sleep(0.3)

@@ -44,6 +44,12 @@ class Stale(StokerError):
     code, http_status = "stale", 412
 
 
+class GenerationRequired(StokerError):
+    """The id has had an earlier session, so the request must say which one it is for."""
+
+    code, http_status = "generation_required", 428
+
+
 class Gone(StokerError):
     """The generation that the request names may have been opened and deleted already."""
 

@@ -48,7 +48,8 @@ def test_nesting_is_measured_as_a_parser_would(value, wraps, key):
 def test_frames_survive_any_chunking(emitted, text, size):
     raws = [msgspec.Raw(json.dumps(value, indent=1).encode()) for value in emitted]
     items = [Emitted(seq, 0.0, raw) for seq, raw in enumerate(raws, 1)]
-    data = encode_frames(items) + encode_frames([]) + encode_frames([Provisional("0.1", 0, text)])
+    batches = items, [], [Provisional("0.1", 0, text)]
+    data = b"".join(encode_frames(batch, "5be1c0a7d3") for batch in batches)
     decoder = FrameDecoder()
     *events, tokens = [
         item for at in range(0, len(data), size) for item in decoder.feed(data[at : at + size])

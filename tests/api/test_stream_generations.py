@@ -30,7 +30,8 @@ async def test_a_stream_does_not_go_on_in_the_next_session(http, monkeypatch):
     monkeypatch.setattr(routes, "write", write_slowly)
     response = await http.get(f"{PATH}/stream")
     lines = re.findall(r"^(?:id|event): .*", await response.text(), re.MULTILINE)
-    assert lines == ["event: message", "id: 1", "event: deleted", "id: deleted"]
+    last_seen = f"1@{page['status']['generation']}"
+    assert lines == ["event: message", f"id: {last_seen}", "event: deleted", "id: deleted"]
     assert response.headers["Stoker-Generation"] == page["status"]["generation"] != ""
     again = await http.get(f"{PATH}/stream", headers={"Last-Event-ID": "deleted"})
     assert again.status == 404

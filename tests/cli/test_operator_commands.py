@@ -109,6 +109,7 @@ def test_status_and_drain(stoker):
     (line,) = [each for each in stoker("status", "--instances").splitlines() if "box-1" in each]
     assert "draining" in line
     stoker("drain", "box-1", "--undo")
+    assert "no node named" in stoker("forget", "box-1", code=1)
     assert json.loads(stoker("status", "--json"))["app"] == "counter"
 
 

@@ -80,6 +80,6 @@ def _parameters(route: Route) -> list[dict[str, Any]]:
         given = schema.get("anyOf", [schema])[0]  # A query has no null; it leaves the name out.
         parameters.append({"name": name, "in": "query", "schema": given})
     if route.reply is None:
-        cursor = {"type": "integer", "minimum": 0}
+        cursor = {"type": "string", "pattern": "^[0-9]+(@[0-9a-f]+)?$"}
         parameters.append({"name": "Last-Event-ID", "in": "header", "schema": cursor})
     return parameters

@@ -225,23 +225,26 @@ async def poll_events(request: web.Request, query: queries.Polling) -> web.Strea
 @_route("GET /v1/sessions/{id}/stream", queries.Following, None)
 async def stream_events(request: web.Request, query: queries.Following) -> web.StreamResponse:
     """Follow a session as server-sent events: `message`, `tokens`, and last `end`.
-    If the stream closes before `end`, ask any host again with `Last-Event-ID`, and with the
-    `generation` that the header `Stoker-Generation` gave. After `deleted`, do not."""
+    If the stream closes before `end`, ask any host again, with the last event's `id` in
+    `Last-Event-ID`. After `deleted`, do not."""
     if last_seen := request.headers.get("Last-Event-ID"):
-        if last_seen == DELETED_ID:
+        after, _, generation = last_seen.partition("@")
+        if last_seen == DELETED_ID or (generation and query.generation not in ("", generation)):
             raise NotFound("the session that this stream followed has been deleted")
-        query = queries.read_query(request, queries.Following, after=last_seen)
+        generation = generation or query.generation
+        query = queries.read_query(request, queries.Following, after=after, generation=generation)
     tokens_after = 0 if query.tokens else None
     response = web.StreamResponse(headers=STREAM_HEADERS)
 
     async def relay(question: requests.ReadEvents) -> requests.ReadEvents | None:
         answer, values = await _ask(request, question, stream=True)
         batch, following = advance(question, answer)
+        assert isinstance(answer, requests.Events)
         if not response.prepared:
-            assert isinstance(answer, requests.Events)
             response.headers[GENERATION_HEADER] = answer.status.generation
             await response.prepare(request)
-        await write(request, response, *bodies.attach_values(encode_frames(batch), values))
+        frames = encode_frames(batch, answer.status.generation)
+        await write(request, response, *bodies.attach_values(frames, values))
         request[ROOM].hold(0)
         if len(batch) > 1 or values:
             await asyncio.sleep(0)  # Catching up on an ended session need not wait for anything.

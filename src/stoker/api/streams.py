@@ -58,11 +58,14 @@ async def follow(sessions: Sessions, first: ReadEvents) -> AsyncGenerator[list[S
         yield batch
 
 
-def encode_frames(items: Iterable[StreamItem]) -> bytes:
+def encode_frames(items: Iterable[StreamItem], generation: str) -> bytes:
+    """An event's id has the generation, so that a stream which resumes finds no later session."""
     frames: list[bytes] = []
     for item in items:
         data = on_one_line(msgspec.json.encode(item))  # A line break would end the field.
-        cursor = b"id: %d\n" % item.seq if isinstance(item, Emitted) else b""
+        cursor = b""
+        if isinstance(item, Emitted):
+            cursor = b"id: %d@%b\n" % (item.seq, generation.encode())
         frames += b"event: %b\n%bdata: " % (_NAMES[type(item)], cursor), data, b"\n\n"
     return b"".join(frames) or HEARTBEAT
 

@@ -111,4 +111,16 @@ def drain(client: Client, as_json: bool, name: str, undo: bool, wait: bool) -> N
         echo(f"{name} is draining; {remaining:,} left" if remaining else f"{name} is drained")
 
 
-COMMANDS = [status, drain]
+@click.command()
+@click.argument("name")
+@connected
+def forget(client: Client, as_json: bool, name: str) -> None:
+    """Forget a node that has stopped for good, so that no call waits for it."""
+    client.forget(name)
+    if as_json:
+        echo_json({"name": name, "forgotten": True})
+    else:
+        echo(f"{name} is forgotten")
+
+
+COMMANDS = [status, drain, forget]

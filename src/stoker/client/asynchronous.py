@@ -207,6 +207,10 @@ class AsyncClient:
             drained = await self._ask(requests.Drain(name, undo), requests.Drained, doubt=doubt)
         return drained.remaining
 
+    async def forget(self, name: str) -> None:
+        """For operators: forget a node that has stopped for good, so that no call waits for it."""
+        await self._ask(requests.Forget(name), requests.Drained)
+
     def _tenant_or(self, tenant: str | None) -> str | None:
         return self._tenant if tenant is None else check_name("tenant", tenant)
 
@@ -335,9 +339,15 @@ class AsyncSession:
 
     async def delete(self) -> None:
         """Close the session if it has not ended, and delete it now with its events and result.
-        It is no error if there is none, since a retry finds none."""
+        It is no error if there is none, since a retry finds none. No earlier `open` can land after
+        this, even one that was refused."""
+        request = requests.Close(self.id, self.tenant, delete=True)
         with suppress(NotFound):
-            await self._change(requests.Close(self.id, self.tenant, delete=True))
+            await self._change(request)
+        if not self._generation:
+            request = replace(request, generation=await self._read_generation(opening=True))
+            with suppress(NotFound):
+                await self._client._ask(request, Status)
 
     async def resume(self) -> Status:
         """Replay a parked session again."""

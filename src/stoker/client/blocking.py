@@ -214,3 +214,4 @@ class Client(_Blocking):
     overview = _blocking(AsyncClient.overview)
     stats = _blocking(AsyncClient.stats)
     drain = _blocking(AsyncClient.drain)
+    forget = _blocking(AsyncClient.forget)

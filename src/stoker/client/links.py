@@ -74,6 +74,8 @@ class DirectLink:
             request = replace(request, tenant=request.tenant or DEFAULT_TENANT, args=args)
         elif isinstance(request, requests.Send):
             request = replace(request, value=check_message(request.value))
+        elif isinstance(request, requests.Close):
+            request = replace(request, caller=request.caller or DEFAULT_TENANT)
         current_transfer().note_copy()
         return bodies.present(await self._sessions.ask(request))
 

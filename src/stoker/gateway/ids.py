@@ -72,6 +72,9 @@ class GuardedSessions:
             raise Forbidden("a gateway session takes requests at /v1/chat/completions only")
         if request.generation and request.generation != status.generation:
             raise NotFound(f"session {request.session!r} was deleted, and another now has its id")
+        if not request.generation:  # The owner refuses this if the id has been used before.
+            question = rq.ReadGeneration(request.session, request.tenant, for_change=True)
+            await self._sessions.ask(question)
         return pin_change(request, status.generation)
 
     async def _check_open(self, request: rq.Open) -> None:

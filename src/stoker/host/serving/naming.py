@@ -1,12 +1,12 @@
 """Which of a shard's sessions a request means, from its id, its tenant and its generation."""
 
-from stoker.errors import Conflict, Gone
+from stoker.errors import Conflict, GenerationRequired, Gone
 from stoker.host.core.state import Session
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of, uid_of
 from stoker.host.storage.records import Row
 from stoker.protocol import requests as rq
-from stoker.protocol.sharding import own_key
+from stoker.protocol.sharding import id_in, own_key
 
 
 def generation_in(found: Session | Row) -> str:
@@ -50,7 +50,17 @@ def opened_differently(request: rq.Open) -> Conflict:
 
 def tombstone_names(request: rq.SessionRequest) -> tuple[str, str]:
     """What a tombstone calls the session, and what one of format 2 does."""
-    return own_key(request.session, request.tenant or ""), request.session
+    id, tenant = request.session, request.tenant or ""
+    return own_key(id if tenant else id_in(id), tenant), id
+
+
+def require_first_use(shard: Shard, request: rq.SessionRequest) -> None:
+    """Of a request with no generation, which may be a late copy of one for an earlier session."""
+    if any(map(shard.tombstones.was_deleted, tombstone_names(request))):
+        raise GenerationRequired(
+            f"the id {request.session!r} has had an earlier session, so add ?generation= to say "
+            f"which one is meant. Get it from /v1/sessions/{request.session}/generation?opening=1"
+        )
 
 
 def require_unused(shard: Shard, request: rq.Open) -> None:

@@ -77,7 +77,9 @@ class RequestRouter:
         """A change may be routed more than once, so it gets a generation first. The owner commits
         before it gives one, which leaves us time to read that the sender has left."""
         opening = isinstance(change, rq.Open)
-        question = rq.ReadGeneration(change.session, change.tenant, opening, for_change=True)
+        # A gateway client can name no generation, and a late opening of its session runs nothing.
+        strict = not (isinstance(change, rq.Open) and change.agent == rq.GATEWAY_AGENT)
+        question = rq.ReadGeneration(change.session, change.tenant, opening, for_change=strict)
         question.caller = change.caller
         while True:
             generation = generation_in(await self._route(question))

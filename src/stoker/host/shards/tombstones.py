@@ -4,8 +4,8 @@ A generation names one life of an id, and is the end of its session's uid. It is
 session is opened, from a random part and the shard's count of tombstones. It can open a session
 only while the id is known not to have been deleted since that count, so it opens at most one.
 
-The ledger keeps them under `deleted/SHARD/`. A clock decides only when one is forgotten, and to
-forget one refuses more, never less.
+The ledger keeps them under `deleted/SHARD/`. A clock decides only when one is forgotten. That
+refuses more of the requests that name a generation, and lets those that name none in again.
 """
 
 from collections import deque
@@ -19,9 +19,11 @@ from xxhash import xxh3_64_intdigest
 from stoker.ledger.interface import Items, Put, Range, Write
 from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.protocol import stored
+from stoker.protocol.sharding import own_key
 
-TOMBSTONES_MAX = 1024
-"""More are kept only for `KEPT_S`."""
+TOMBSTONES_MIN, TOMBSTONES_MAX = 1024, 16_384
+"""A shard keeps those of the last `DAY_S`, within these bounds. More are kept only for `KEPT_S`."""
+DAY_S = 86_400.0
 KEPT_S = 5 * RETRY_AFTER_MAX_S
 """A client that waits in line renews its generation well within this."""
 _RANDOM_DIGITS = 10
@@ -33,7 +35,7 @@ class Tombstone(Struct, array_like=True, gc=False):
     stored_format: ClassVar[int] = 3
     number: int
     digests: list[int]
-    """Of the `own_key` and the uid of each, which tell another tenant nothing. In format 2, of
+    """Of `names_of` and the uid of each, which tell another tenant nothing. In format 2, of
     their ids."""
 
 
@@ -47,6 +49,11 @@ def _count_in(generation: str) -> int:
 
 def uid_of(id: str, generation: str) -> str:
     return f"{id}~{generation}"
+
+
+def names_of(id: str, tenant: str) -> list[str]:
+    """What a tombstone calls an id: for its tenant, and for an operator who names no tenant."""
+    return [own_key(id, tenant), own_key(id, "")]
 
 
 def generation_of(uid: str) -> str:
@@ -83,7 +90,9 @@ class Tombstones:
         """Forget those that are old enough to give way to this one."""
         kept, last = self._kept, 0
         for tombstone, since_s in kept:
-            if tombstone.number > number - TOMBSTONES_MAX or now_s < since_s + KEPT_S:
+            later, age_s = number - tombstone.number, now_s - since_s
+            crowded_out = later >= TOMBSTONES_MAX and age_s >= KEPT_S
+            if not (crowded_out or (later >= TOMBSTONES_MIN and age_s >= DAY_S)):
                 break
             last = tombstone.number
         if last < max(self._last_in_ring, 1):
