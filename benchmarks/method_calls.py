@@ -66,8 +66,8 @@ def main():
     report("encode an event", lambda: to_json(answer, "", []))
     report("encode an event of 1,000 dicts", lambda: to_json(rows, "", []), 50)
     report("a tool's call", lambda: finish(tool.call(args)))
-    report("a method's call", lambda: finish(method.call(args, box)))
-    report("its snapshot", lambda: finish(method.snapshot(box)))
+    report("a method's call", call := lambda: finish(method.call(args, box)))
+    report("with its restore and snapshot", lambda: (call(), finish(method.snapshot(box))))
 
 
 if __name__ == "__main__":

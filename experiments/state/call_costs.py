@@ -1,7 +1,9 @@
 """CPU time for an object with a process of its own: its start, and each call with its snapshot.
 
 It is compared with the design in which every call runs in a new fork, restored from the snapshot.
-Run it from the repository's root: python -m experiments.state.call_costs
+It measures release 0.4.0, so run it from the root of that release's checkout:
+
+python -m experiments.state.call_costs
 """
 
 import os

@@ -9,7 +9,7 @@ import pytest
 import stoker
 
 app = stoker.App("objects")
-SEEN, API = [], None
+SEEN, API, CLIENT = [], None, None
 
 
 @functools.cache
@@ -23,8 +23,17 @@ async def scribble() -> None:
     SEEN.append("tool")
 
 
+@app.tool
+def connect() -> None:
+    global CLIENT
+    CLIENT = CLIENT or object()
+
+
 @app.stateful
 class Pad:
+    def connect(self) -> None:
+        connect.function()
+
     async def wait(self) -> None:
         await asyncio.sleep(2)
 
@@ -62,6 +71,12 @@ async def together(names: list[str]) -> list[str]:
 
 
 @app.agent
+async def connect_twice() -> None:
+    await connect()
+    await Pad().connect()
+
+
+@app.agent
 async def thrice() -> list[int]:
     shell = Shell()
     return [await shell.count() for _ in range(3)]
@@ -71,6 +86,13 @@ async def thrice() -> list[int]:
 def test_a_method_does_not_answer_for_a_call_beside_it(rehearse, other, outcome):
     assert rehearse(app, together, {"names": ["wait", other]}).result == ["None", outcome]
     assert "method" not in SEEN
+
+
+def test_a_method_does_not_find_the_client_that_a_tool_made_on_first_use(rehearse):
+    for _ in range(2):
+        with pytest.raises(stoker.CallFailed, match="CLIENT"):
+            _ = rehearse(app, connect_twice).result
+        assert CLIENT
 
 
 def test_a_stub_and_a_mock_may_record_their_calls(rehearse, monkeypatch):

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 from os.path import exists
 
 import pytest
@@ -50,12 +51,13 @@ def app(tmp_path):
 
 
 async def settled(rig, name, args, after=None, object_id="o", rules=LOOP_RULES):
-    """As a host would, it sends a call again whose worker was lost."""
-    for _ in range(3):
-        target = on(next(_ORDERS), after, object_id=object_id, send_state=bool(after))
+    """As a host would, it sends a call again whose worker was lost, and a state when asked."""
+    is_asked = False
+    for _ in range(4):
+        target = on(next(_ORDERS), after, object_id=object_id, send_state=is_asked)
         run = step(name, args, target=target)
         result = await rig.start(replace(run, work=replace(run.work, rules=rules)))
-        if result.retry is not Retry.FREE:
+        if not (is_asked := result == "needs state") and result.retry is not Retry.FREE:
             break
     return result
 
@@ -183,3 +185,63 @@ async def test_an_old_session_s_object_keeps_its_id_in_a_restored_cluster(app, r
         rig.bind()
         work = replace(run.work, rules=rules, lineage="copy")
         assert value(await rig.start(replace(run, work=work)))
+
+
+TOP = """
+import functools, hashlib, itertools, logging, mimetypes, os, random, sqlite3, threading, stoker
+app = stoker.App("random")
+LOG, IDS, HASH, UP = [], itertools.count(), hashlib.md5(), threading.Event()
+DICE, cached = random.Random(1), functools.cache(lambda: [])
+"""
+DEEDS = [
+    "self.log.append(x) or len(self.log)",
+    "self.also.append(x) or self.log[-2:]",
+    "self.seen.add(str(x)) or list(self.seen)",
+    "self.dice.random()",
+    "self.later.append(x) or len(self.later)",
+    "self.db.execute(f'create table t{x}(a)').execute('pragma schema_version').fetchone()[0]",
+    "cached().append(x) or len(cached())",
+    "HASH.update(bytes(x)) or HASH.hexdigest()",
+    "[UP.is_set(), UP.set()]",
+    "mimetypes.add_type('a/b', f'.x{x}') or mimetypes.guess_all_extensions('a/b')",
+    "logging.root.addHandler(logging.NullHandler()) or len(logging.root.handlers)",
+    "LOG.append(x) or len(LOG)",
+    "next(IDS)",
+    "DICE.random()",
+    "os.environ.setdefault('FIRST', str(x))",
+    "self.log.append(x) or 1 / 0",
+]
+CLASS = """
+@app.stateful
+class It:
+    later = functools.cached_property(lambda self: [])
+    db = functools.cached_property(lambda self: sqlite3.connect(":memory:"))
+    def __init__(self):
+        self.log = self.also = []
+        self.seen, self.dice = set(), random.Random(1)
+"""
+
+
+@pytest.mark.parametrize("seed", range(6))
+async def test_a_random_program_answers_alike_with_and_without_crashes(tmp_path, seed):
+    dice = random.Random(seed)
+    bodies = [", ".join(dice.sample(DEEDS, dice.randint(1, 3))) for _ in range(8)]
+    methods = "".join(f"    def m{n}(self, x): return [{b}]\n" for n, b in enumerate(bodies))
+    (app := tmp_path / "random_app.py").write_text(TOP + CLASS + methods)
+    calls = list(enumerate(dice.sample([*range(8)] * 3, 24), 1))
+
+    async def answers(*lives):
+        said, last = [], None
+        for life in lives:
+            async with sandboxes(app=str(app)) as rig:
+                rig.bind()
+                for x, method in life:
+                    result = await settled(rig, f"It.m{method}", {"x": x}, last)
+                    said.append(value(result) if result.state else failure(result).message)
+                    last = result if result.state else last
+        return said
+
+    one, other = sorted(dice.sample(range(1, 24), 2))
+    steady = await answers(calls)
+    assert steady == await answers(calls[:one], calls[one:other], calls[other:])
+    assert list in map(type, steady)

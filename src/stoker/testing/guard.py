@@ -4,19 +4,59 @@ from __future__ import annotations
 
 import os
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import contextmanager
-from types import CellType
+from types import CellType, ModuleType
 from typing import Any, Self
 
 from stoker.testing.clock import living_children
 from stoker.workflow.objects import imports
-from stoker.workflow.objects.graph.layouts import layout_of
+from stoker.workflow.objects.graph.layouts import ABSENT, layout_of
 from stoker.workflow.objects.graph.stored import pairs
 from stoker.workflow.objects.guard import Guard, stepwise
 from stoker.workflow.objects.imported import Holder, Imported
 from stoker.workflow.objects.lifecycle import guard_with
 from stoker.workflow.objects.settings import ENVIRONMENT, FOLDER, Settings
+
+_BY_TOOLS: dict[tuple[ModuleType, str], tuple[Any, Any]] = {}
+"""Each global that a tool has assigned in any rehearsal, with its values before and after."""
+
+
+def noting_globals(call: Awaitable[Any], modules: Collection[ModuleType]) -> Awaitable[Any]:
+    """Awaits a tool's call."""
+    spaces: list[dict[str, Any]] = []
+
+    def before() -> None:
+        spaces[:] = [vars(module).copy() for module in modules]
+
+    def after() -> None:
+        for module, space in zip(modules, spaces, strict=True):
+            for name, old in space.items():
+                if (new := vars(module).get(name, old)) is not old:
+                    first, last = _BY_TOOLS.get((module, name), (old, old))
+                    _BY_TOOLS[module, name] = first if last is old else old, new
+
+    return stepwise(call, before, after)
+
+
+def without_tools_globals(call: Awaitable[Any]) -> Awaitable[Any]:
+    """Awaits a method's call. On a sandbox it would not find a client that a tool had made."""
+    hidden: set[tuple[ModuleType, str]] = set()
+
+    def swap(key: tuple[ModuleType, str], found: Any, wanted: Any) -> None:
+        if vars(key[0]).get(key[1], ABSENT) is found:
+            setattr(*key, wanted)
+            hidden.add(key)
+
+    def hide() -> None:
+        for key, (first, last) in _BY_TOOLS.items():
+            swap(key, last, first)
+
+    def show() -> None:
+        for key in hidden:
+            swap(key, *_BY_TOOLS[key])
+
+    return stepwise(call, hide, show)
 
 
 class Company:

@@ -8,7 +8,8 @@ import warnings
 from collections.abc import Callable, Mapping
 from copy import copy
 from dataclasses import replace
-from functools import wraps
+from functools import cached_property, wraps
+from types import ModuleType
 from typing import Any
 
 import msgspec
@@ -16,7 +17,7 @@ import msgspec
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Result, Retry, Status, Timing, failed
 from stoker.protocol.outputs import split_output
 from stoker.testing.clock import SkippingLoop
-from stoker.testing.guard import Company, RehearsedGuard
+from stoker.testing.guard import Company, RehearsedGuard, noting_globals, without_tools_globals
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.workflow.app import App
 from stoker.workflow.calls import Call, Ended, Kind, Parked, Start
@@ -208,6 +209,11 @@ class Stage:
             for name, routine in app.routines.items()
         }
 
+    @cached_property
+    def _objects_modules(self) -> set[ModuleType]:
+        lists = {each.lifecycle().imported for each in self._routines.values() if each.cls}
+        return {module for imported in lists for module in imported.modules.values()}
+
     def wall(self) -> float:
         return EPOCH + self._loop.time()
 
@@ -259,17 +265,23 @@ class Stage:
         routine, target = self._routines[call.name], call.object
         name = None if target is None else f"{key.rpartition('.')[0]}#{target.number}"
         advice: list[str] = []
+
+        async def guarded() -> Any:
+            with RehearsedGuard(routine.lifecycle().imported, is_alone) as guard:
+                result = await guard.follow(self._call_method(routine, call, step))
+                advice.extend(guard.empty_caches() if routine.forks else ())
+                return result
+
         try:
             step = Step(key, "rehearsal", "rehearsal", attempt, name)
             with running(step), self._loop.running_a_tool(), self._company.join() as is_alone:
                 if target is None:
-                    return Result(Status.OK, await routine.call(call.args), Timing())
+                    value = await noting_globals(routine.call(call.args), self._objects_modules)
+                    return Result(Status.OK, value, Timing())
                 if call.name in self._stubs or hasattr(routine.cls, "restore"):
                     return await self._call_method(routine, call, step)
-                with RehearsedGuard(routine.lifecycle().imported, is_alone) as guard:
-                    result: Result = await guard.follow(self._call_method(routine, call, step))
-                    advice = guard.empty_caches() if routine.forks else []
-                    return result
+                result: Result = await without_tools_globals(guarded())
+                return result
         except Parked:
             raise
         except Exception as error:

@@ -261,7 +261,6 @@ class Writer:
         if not layout.whole and (held := layouts.attributes(value)):
             if isinstance(value, logging.LogRecord):
                 held |= self._formatted(value)
-            self._notes.update(id(part) for name, part in held.items() if str(name)[-2:] == "__")
             node.attributes = self._values(chain(*self._kept(value, held)))
         if not layout.whole:
             self._note_space(node, value)
@@ -284,6 +283,7 @@ class Writer:
     def _kept(self, owner: Any, attributes: Mapping[Any, Any]) -> list[tuple[Any, Any]]:
         """A `cached_property` that cannot be saved is worked out again in the next call. A
         temporary file would come back empty, so it stays, to be refused."""
+        self._notes.update(id(v) for name, v in attributes.items() if str(name)[-2:] == "__")
         cached = _cached_properties(type(owner))
         return [
             (name, value)
