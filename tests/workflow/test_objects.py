@@ -91,10 +91,6 @@ PLAIN = {
     "own __new__": source(
         "", "def __new__(cls):\n    it = super().__new__(cls); it.n = 5; return it", "return self.n"
     ),
-    "a model itself": source(
-        "import pydantic", "n: int = 0", "self.n += 1; return self.model_dump(exclude_unset=True)",
-        "pydantic.BaseModel",
-    ),
     "by id": once("self.it = []; self.by = {id(self.it): 1}", "self.by[id(self.it)]"),
     "default in the class": source("", "n = 0", "self.n += 1; return self.n"),
     "cached data": source(

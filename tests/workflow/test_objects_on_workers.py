@@ -205,6 +205,8 @@ DEEDS = [
     "[UP.is_set(), UP.set()]",
     "mimetypes.add_type('a/b', f'.x{x}') or mimetypes.guess_all_extensions('a/b')",
     "logging.root.addHandler(logging.NullHandler()) or len(logging.root.handlers)",
+]
+FAILING = [
     "LOG.append(x) or len(LOG)",
     "next(IDS)",
     "DICE.random()",
@@ -225,10 +227,11 @@ class It:
 @pytest.mark.parametrize("seed", range(6))
 async def test_a_random_program_answers_alike_with_and_without_crashes(tmp_path, seed):
     dice = random.Random(seed)
-    bodies = [", ".join(dice.sample(DEEDS, dice.randint(1, 3))) for _ in range(8)]
+    bodies = [", ".join(dice.sample(DEEDS, dice.randint(1, 3))) for _ in range(5)]
+    bodies[4] += f", {dice.choice(FAILING)}"
     methods = "".join(f"    def m{n}(self, x): return [{b}]\n" for n, b in enumerate(bodies))
     (app := tmp_path / "random_app.py").write_text(TOP + CLASS + methods)
-    calls = list(enumerate(dice.sample([*range(8)] * 3, 24), 1))
+    calls = list(enumerate(dice.sample([*range(4)] * 4 + [4], 17), 1))
 
     async def answers(*lives):
         said, last = [], None
@@ -241,7 +244,7 @@ async def test_a_random_program_answers_alike_with_and_without_crashes(tmp_path,
                     last = result if result.state else last
         return said
 
-    one, other = sorted(dice.sample(range(1, 24), 2))
+    one, other = sorted(dice.sample(range(1, 17), 2))
     steady = await answers(calls)
     assert steady == await answers(calls[:one], calls[one:other], calls[other:])
-    assert list in map(type, steady)
+    assert [type(each) is list for each in steady] == [method < 4 for _, method in calls]

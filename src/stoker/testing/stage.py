@@ -269,7 +269,7 @@ class Stage:
         async def guarded() -> Any:
             with RehearsedGuard(routine.lifecycle().imported, is_alone) as guard:
                 result = await guard.follow(self._call_method(routine, call, step))
-                advice.extend(guard.empty_caches() if routine.forks else ())
+                advice.extend(() if routine.shared else guard.empty_caches())
                 return result
 
         try:

@@ -89,11 +89,6 @@ class Routine:
     restore_timeout_s: float | None = None
     adopt: Adopt | None = None
 
-    @property
-    def forks(self) -> bool:
-        """Each call needs a process that has run nothing else, and that ends with the call."""
-        return self.cls is not None and not self.shared and not hasattr(self.cls, "restore")
-
     def lifecycle(self) -> Lifecycle:
         assert self.cls is not None
         return lifecycle_of(self.cls, self.adopt)
