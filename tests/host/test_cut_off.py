@@ -101,3 +101,32 @@ async def test_a_sandbox_without_the_ledger_holds_a_method_for_at_most_7_s(c):
         began_s = clock()
         await asyncio.gather(*(turn(session, 1) for session in sessions))
     assert clock() - began_s < 7.5
+
+
+@simulated()
+async def test_sandboxes_that_reach_no_ledger_run_tools_once_but_no_methods(c):
+    counter = await c.user.open("counter")
+    assert await turn(counter, 1) == 1
+    with c.network.cut(["instances-0", "instances-1"], [LEDGER]):
+        await asyncio.sleep(10)
+        method = asyncio.ensure_future(turn(counter, 1))
+        session = await c.user.open("fan", {"width": 2, "seconds": 20})
+        await asyncio.sleep(22)
+        assert (await session.status()).state == "done"
+        assert c.runs["began 0"] == c.runs["began 1"] == 1 and not method.done()
+    assert await method == 2
+
+
+@simulated()
+async def test_methods_that_wait_for_a_lease_take_no_slots_from_tools(c):
+    slots = sum(each.slots for each in c.config.instances if each.pool == "sandbox")
+    counters = [await c.user.open("counter") for _ in range(3 * slots)]
+    await asyncio.gather(*(turn(each, 1) for each in counters))
+    with c.network.cut(["instances-0", "instances-1"], [LEDGER]):
+        await asyncio.sleep(3.9)  # The leases have lapsed, and the hosts still send methods.
+        methods = asyncio.gather(*(turn(each, 1) for each in counters))
+        await asyncio.sleep(5)
+        session = await c.user.open("fan", {"width": 8, "seconds": 1})
+        await asyncio.sleep(5)
+        assert (await session.status()).state == "done"
+    assert set(await methods) == {2}

@@ -58,6 +58,8 @@ class Controller:
         self.name = instance.name
         self.mover = Mover(instance.name, incarnation)
         self.serving = False
+        self.stateless_only = False
+        """It is a sandbox that lacks only its lease. Hosts use it if they have no other."""
         self.draining = False
         self.refusing = False
         """Its engine turns requests away for now, and peers can take them."""
@@ -290,7 +292,7 @@ class Controller:
         for step in self.mover.expire(now):
             self._counters["moves_unanswered"] += 1
             self._return(step, now)
-        if not self._takes_work:
+        if not (self._takes_work or (self.stateless_only and not self.draining)):
             waiting = (step for step in self.steps() if step.phase in (QUEUED, BLOCKED))
             for step in [step for step in waiting if not fence_of(step.run)]:
                 self._return(step, now)
@@ -424,12 +426,17 @@ class Controller:
     # The scheduler's decisions
 
     def _advance(self, now: float) -> None:
-        if not self.serving:
+        if not (self.serving or self.stateless_only):
             return
         scheduler, outbox = self._scheduler, self._outbox
+        unleased: tuple[Held, ...] = ()
         while (job := scheduler.next_job(now)) is not None:
             step: Held = job  # type: ignore[assignment]
             assert step.phase is QUEUED
+            if self.stateless_only and fence_of(step.run):  # It must not wait in a slot.
+                scheduler.finished(step, None, now)
+                unleased += (step,)
+                continue
             if self._backpressure.blocked and self._backpressure.block(step):
                 self._counters["steps_blocked"] += 1
                 step.phase = BLOCKED
@@ -438,6 +445,8 @@ class Controller:
             step.phase, step.since_s = RUNNING, now
             messages = _NO_MESSAGES if step.transcript is None else step.transcript.messages
             outbox.append(Start(step.run, messages, step.engine_priority))
+        for step in unleased:
+            scheduler.enqueue(step, now)
         if orders := scheduler.orders(now):
             self._obey(orders)
         if self.mover.loads and (offers := scheduler.offers(self.mover.loads, now)):

@@ -97,6 +97,10 @@ class Sandboxes(Protocol):
         """Keep workers and the lease alive until cancelled."""
 
     @property
+    def ready(self) -> bool:
+        """Whether workers are up, which is all that a stateless call needs."""
+
+    @property
     def serving(self) -> bool:
         """Whether workers are up and the lease holds."""
 

@@ -40,6 +40,7 @@ class InstanceNode:
         self._membership = Membership(ctx.ledgers[0], ctx.incarnation, self._on_membership)
         self._changed: list[str] = []
         self._stopped = False
+        self._runs_tools = False
         self.board = Switchboard(
             ctx.node.name,
             ctx.incarnation,
@@ -108,14 +109,18 @@ class InstanceNode:
 
     def _report(self) -> None:
         missed = () if self._sandboxes is None else self._sandboxes.missed_ledgers
-        self.board.report(self._loop.time(), self._ctx.warnings.values(), missed)
+        self.board.report(self._loop.time(), self._ctx.warnings.values(), missed, self._runs_tools)
         self._flush()
 
     async def _tick(self) -> None:
         if self._sandboxes is not None:
             serving = self._sandboxes.serving
             for name in self._sandbox_names:
-                self.board.controllers[name].serving = serving
+                held = self.board.controllers[name]
+                # The first tick with no lease gives the queue back, for sandboxes that have one.
+                held.stateless_only = self._sandboxes.ready and not (serving or held.serving)
+                held.serving = serving
+                self._runs_tools = serving or held.stateless_only
         names = list(self.board.controllers)
         for start in range(0, len(names), SURVEY_SLICE):
             if start:

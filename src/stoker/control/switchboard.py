@@ -183,14 +183,22 @@ class Switchboard:
             else:
                 self._loads.pop(name, None)
 
-    def report(self, now: float, warnings: Iterable[str] = (), missed: Iterable[int] = ()) -> None:
+    def report(
+        self,
+        now: float,
+        warnings: Iterable[str] = (),
+        missed: Iterable[int] = (),
+        runs_tools: bool = False,
+    ) -> None:
         """Send the loads, and forget the peers that have stopped sending theirs."""
         for name in [name for name, heard_s in self._heard_s.items() if now - heard_s > SILENCE_S]:
             del self._heard_s[name]
             for mover in self._watchers.get(name, ()):
                 mover.loads.pop(name, None)
         loads = self._loads
-        report = Report(self._node, self._incarnation, [*loads.values()], [*warnings], [*missed])
+        report = Report(
+            self._node, self._incarnation, [*loads.values()], [*warnings], [*missed], runs_tools
+        )
         for address in self._listeners:
             self.outbox.append(Send(address, report))
         for address, names in self._peer_nodes.items():

@@ -252,6 +252,8 @@ class Report(Wire):
     warnings: list[str] = []
     missed_ledgers: list[int] = []
     """The positions of those that its sandboxes' lease does not cover."""
+    runs_tools: bool = False
+    """Its sandboxes run stateless calls, even if they are left out for lack of a lease."""
 
 
 class Summarise(Wire):

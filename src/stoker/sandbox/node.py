@@ -69,6 +69,10 @@ class SandboxNode:
         return self._runner.versions
 
     @property
+    def ready(self) -> bool:
+        return self._runner.ready
+
+    @property
     def serving(self) -> bool:
         return self._runner.ready and self._now() < self.state.lease_until
 

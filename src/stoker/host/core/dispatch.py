@@ -153,7 +153,7 @@ class Dispatch:
         if step.chat is not None:  # Its server may have gone down with the earlier owner.
             step.suspicion = step.stored = _stored_suspicion(step)
         for holder in heard.holders.pop(step.key, ()):
-            if (server := self._servers.get(holder)) is not None and not server.lost:
+            if (server := self._servers.get(holder)) is not None and not _is_lost(server, step):
                 self._claimed_elsewhere(step, holder, self._state.round)
         for done in heard.results.pop(step.key, {}).values():
             self.on_done(done)
@@ -197,7 +197,7 @@ class Dispatch:
             return
         if step.sends:
             step.home = self._home(step)
-        if (server := self.place(step)) is not None:
+        if (server := self.place(step) or self._last_resort(step)) is not None:
             self.send(step, server.instance.name)
         elif not self.refuse_unknown_pool(step) and step.phase is not UNPLACED:
             move(self._state, step, UNPLACED)
@@ -214,6 +214,14 @@ class Dispatch:
         else:
             able = [s for s in self._servers.values() if s.up and s.instance.pool == step.pool]
         return state.rng.choice(able) if able else None
+
+    def _last_resort(self, step: Step) -> Server | None:
+        """A tool needs no lease. It stays where it may be running already."""
+        if step.pool != SANDBOX_POOL:
+            return None
+        able = self._state.fleet.last_resorts(step.session.history.opened.version)
+        able = [s for s in able if s.instance.name == step.instance] or able
+        return self._state.rng.choice(able) if able else None
 
     def refuse_unknown_pool(self, step: Step) -> bool:
         if step.pool in self._state.fleet.pools or step.pool in self._configured_pools:
@@ -516,7 +524,11 @@ class Dispatch:
             # A session may linger after its shard has gone, and no node is asked about that.
             if step.phase is SENT and step.instance is not None and step.session.shard.owned:
                 server = self._servers.get(step.instance)
-                if not server or server.lost or server.node.answered_round > step.claimed_round + 1:
+                if (
+                    not server
+                    or _is_lost(server, step)
+                    or server.node.answered_round > step.claimed_round + 1
+                ):
                     self.recall(step)
         for step in state.steps.values() if state.paused else ():
             if step.phase is SETTLED and not state.may_store(step.session, 0):
@@ -570,6 +582,10 @@ def _is_new_refusal(step: Step, result: Result) -> bool:
     kind, may_share = json.decode(result.value, type=Failure).kind, session.salt[1]
     is_new = kind == "UnknownEngine" or (kind == "NoPrivateCache" and may_share)
     return is_new and not session.is_gateway
+
+
+def _is_lost(server: Server, step: Step) -> bool:
+    return server.lost and (step.stateful or not server.stateless_only)
 
 
 def _stored_suspicion(step: Step) -> Suspicion:

@@ -49,6 +49,8 @@ class Server:
     lost: bool = False
     up: bool = False
     """What the policy was last told."""
+    stateless_only: bool = False
+    """It is a sandbox with no lease, and so counts as lost, but it would run stateless calls."""
 
     @property
     def usable(self) -> bool:
@@ -70,6 +72,7 @@ class Fleet:
         self._policy = policy
         self._patience = FailureDetector(SILENCE_S)
         self._newly_lost: set[str] = set()
+        self._last_resorts: list[Server] = []
         self._excused_s = -inf
         self._wanted_s: dict[str, float] = {}
         """When a call last found no sandbox with its version of the app."""
@@ -109,6 +112,8 @@ class Fleet:
         hears_us = now - node.answered_s < UNANSWERED_S
         for server in node.servers:
             server.load = load = loads.get(server.instance.name)
+            is_a_sandbox = server.instance.pool == SANDBOX_POOL
+            server.stateless_only = load is None and is_a_sandbox and report.runs_tools and hears_us
             if load is None:
                 self._tell(server, now)
                 continue
@@ -142,6 +147,11 @@ class Fleet:
                     server.lost = True
                     self._newly_lost.add(server.instance.name)
                     self._tell(server, now)
+        unleased = [s for s in servers if s.stateless_only]
+        self._last_resorts = unleased if unleased and SANDBOX_POOL not in self.reach() else []
+        for server in unleased:
+            if now - server.node.reported_s > self._patience.limit_s(now):
+                server.stateless_only = False
         lost, self._newly_lost = self._newly_lost, set()
         return lost
 
@@ -173,7 +183,9 @@ class Fleet:
     def _absent_pools(self) -> dict[str, str]:
         """Those whose every instance is lost, and a node that had each."""
         servers = self.servers.values()
-        heard = {server.instance.pool for server in servers if not server.lost}
+        heard = {
+            server.instance.pool for server in servers if not server.lost or server.stateless_only
+        }
         return {
             s.instance.pool: s.node.member.name for s in servers if s.instance.pool not in heard
         }
@@ -185,6 +197,10 @@ class Fleet:
             f"for good, run `stoker forget {node}`."
             for pool, node in self._absent_pools().items()
         ]
+        if not self.serves(SANDBOX_POOL) and any(
+            s.lost and s.stateless_only for s in self.servers.values()
+        ):
+            absent.append("No sandbox reaches every ledger, so calls of stateful objects wait.")
         return [*(warning for node in heard for warning in node.warnings), *absent] + [
             f"Calls are waiting for a sandbox that has version {version!r} of the app."
             for version, wanted_s in self._wanted_s.items()
@@ -196,6 +212,11 @@ class Fleet:
         if not (found := [server for server in sandboxes if server.can_run(version)]):
             self._wanted_s[version] = now
         return found
+
+    def last_resorts(self, version: str) -> list[Server]:
+        """The sandboxes for a stateless call when all are lost or drained."""
+        able = (s for s in self._last_resorts if self.servers.get(s.instance.name) is s)
+        return [s for s in able if s.stateless_only and not s.draining and s.can_run(version)]
 
     def serves(self, pool: str) -> bool:
         return any(s.up and s.instance.pool == pool for s in self.servers.values())
