@@ -12,9 +12,13 @@ A module that a program rewrote in an earlier call, and one that a release chang
 
 A tenant's own name needs the code after the draw to run again. Skipping that code's deletions would break what follows them, such as `mkdir`, `git clone`, `create table` or `bind`, and that tenant could then never be served.
 
+Settled: the import is never repeated for a tenant (`workers-and-tenants.md`).
+
 ## A name from numpy, a hash or a library
 
 A rule was built and undone. It counted a hash after a reading of the clock, a library's use of `random`, and a generator of numpy that had moved, if some name had a word that the source did not. That kept six kinds of name apart. But a tester's import read the time, hashed its prompt and emptied a fixed folder, and a second tenant's first call then deleted the first one's files. Only following values could tell the two apart.
+
+Settled as a limit: whatever the import makes is common to all tenants, and the manual lists what the check sees (`workers-and-tenants.md`).
 
 ## A replaced key, and a new volume
 
