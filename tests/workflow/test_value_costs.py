@@ -3,9 +3,11 @@
 import dataclasses
 import math
 import sys
+from functools import partial
 from typing import Literal
 
 import msgspec
+import pydantic
 import pytest
 
 import stoker
@@ -50,6 +52,14 @@ def test_a_simple_value_costs_the_same_few_bytecodes_at_any_size(size):
     data = codec.encode(plan, "it")
     assert 0 < bytecodes(lambda: codec.encode(plan, "it")) < 800
     assert 0 < bytecodes(lambda: codec.read_argument(data, "it", checked=True)) < 800
+
+
+def test_an_agents_argument_that_has_passed_is_not_walked_again():
+    row = pydantic.create_model("Row", number=(int, ...))
+    codec = CheckedCodec(list[row])
+    data = codec.encode_for_agent([row(number=n) for n in range(100)], "it")
+    again, anew = (bytecodes(partial(codec.read_argument, data, "it", c)) for c in (True, False))
+    assert again < anew / 3
 
 
 def having(value, **attributes):

@@ -99,8 +99,7 @@ def why_incomplete(kind: Any) -> str:
 
 def why_unclear(kind: Any) -> str:
     """Empty unless the same JSON could stand for two members of a union within it."""
-    unions = (each for each in records.all_types_within(kind) if class_of(each) in records.UNIONS)
-    return next(filter(None, (why_alike([*records.members_of(each)]) for each in unions)), "")
+    return next(filter(None, map(why_alike, _unions(kind))), "")
 
 
 def why_alike(members: list[Any], plain: Any = Any) -> str:
@@ -128,8 +127,13 @@ def why_either(members: list[Any], plain: dict[Any, Any], taken: type) -> str:
 
 
 def has_choice_of_records(kind: Any) -> bool:
-    unions = (each for each in records.all_types_within(kind) if class_of(each) in records.UNIONS)
-    return any(sum(map(bool, map(_keys, records.members_of(each)))) > 1 for each in unions)
+    return any(sum("object" in _spellings(each) for each in union) > 1 for union in _unions(kind))
+
+
+def _unions(kind: Any) -> Iterator[list[Any]]:
+    """The members of each union within it."""
+    within = records.all_types_within(kind)
+    return ([*records.members_of(each)] for each in within if class_of(each) in records.UNIONS)
 
 
 def _are_apart(one: Any, other: Any, above: tuple[Any, ...] = ()) -> bool:
