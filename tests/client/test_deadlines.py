@@ -90,7 +90,7 @@ async def test_bytes_that_keep_moving_are_not_sent_again(monkeypatch, direction)
                     tries.append(head[:20])
                     body = STATUS % (b"x" * PIECE * PIECES if direction == "down" else b"")
                 piece = head
-                while head.startswith(b"PUT") and not piece.endswith(b'"'):
+                while head.startswith(b"PUT") and not piece.endswith(b"}"):
                     await asyncio.sleep(0.05)
                     piece = await loop.sock_recv(sock, PIECE)
                 reply = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body)
