@@ -97,35 +97,25 @@ async def test_time_without_a_ledger_expires_nothing(c):
 
 
 @simulated(hosts=1, idle_expiry_s=400)
-async def test_a_session_whose_agent_holds_an_unread_message_is_not_idle(c):
+async def test_a_session_is_not_idle_until_its_agent_has_read_the_message_that_it_holds(c):
     @c.app.agent
-    async def pairs() -> None:
+    async def second() -> str:
+        return await stoker.receive(str)
+
+    @c.app.agent
+    async def pairs(passes_it_on: bool) -> None:
         while True:
-            stoker.emit(await asyncio.gather(stoker.receive(str), stoker.receive(str)))
+            await asyncio.wait([first := stoker.receive(str)])
+            last = await second()
+            await stoker.emit([first if passes_it_on else await first, last])
 
-    await crash_hosts(c)
-    session = await c.user.open("pairs", {})
-    await session.send("a")
-    await asyncio.sleep(300)
-    await crash_hosts(c)
-    await asyncio.sleep(700)
-    assert await turn(session, "b") == ["a", "b"]
-    await asyncio.sleep(1000)
-    assert (await session.status()).state == "closed"
-
-
-@simulated(hosts=1, idle_expiry_s=400)
-async def test_a_session_is_idle_once_its_agent_has_read_the_message_that_it_held(c):
-    @c.app.agent
-    async def form(passes_it_on: bool) -> None:
-        name, city = stoker.receive(str), stoker.receive(str)
-        await asyncio.sleep(5)
-        stoker.emit(await name)
-        await stoker.emit(city if passes_it_on else await city)
-
-    await crash_hosts(c)
     for passes_it_on in (False, True):
-        session = await c.user.open("form", {"passes_it_on": passes_it_on})
-        assert await turn(session, "Ann") == "Ann"
+        await crash_hosts(c)
+        session = await c.user.open("pairs", {"passes_it_on": passes_it_on})
+        await session.send("a")
+        await asyncio.sleep(300)
+        await crash_hosts(c)
+        await asyncio.sleep(700)
+        assert await turn(session, "b") == ["a", "b"]
         await asyncio.sleep(1000)
         assert (await session.status()).state == "closed"

@@ -28,7 +28,7 @@ def resumed(monkeypatch):
     monkeypatch.setattr(Recovery, "_resume", noting)
     monkeypatch.setattr("stoker.host.shards.recovery.SLICE_BYTES", 10_000)
     monkeypatch.setattr("stoker.host.shards.recovery.SLICE_GAP_S", 1.0)
-    monkeypatch.setattr("stoker.host.shards.recovery.RECORD_BYTES", 0)
+    monkeypatch.setattr("stoker.host.shards.contents.RECORD_BYTES", 0)
     return times
 
 
@@ -172,11 +172,11 @@ async def test_a_host_replays_one_slice_at_a_time_however_many_shards_it_takes(c
 async def test_a_lost_shards_records_are_freed_without_the_collector(c):
     await open_working(c)
     name, host = next(item for item in c.hosts.items() if item[1]._rt.shards)
-    folder = weakref.ref(host._owned_shards.managers[0]._folder)
+    compactor = weakref.ref(host._owned_shards.managers[0]._compactor)
     gc.disable()
     try:
         await c.fault("pause", "host", [name], 5)
         await asyncio.sleep(5)
-        assert folder() is None
+        assert compactor() is None
     finally:
         gc.enable()

@@ -110,7 +110,12 @@ def test_a_session_with_an_unread_message_or_anything_newer_than_its_row_is_not_
     message = Posted("m", b"1")
     assert is_idle(loaded(), row)
     assert not is_idle(loaded(message), row)
-    for fields in {"unsettled": 1}, {"unfolded": [message]}, {"row": copy(row)}, {"tree": Tree()}:
+    for fields in (
+        {"unsettled": 1},
+        {"uncompacted": [message]},
+        {"row": copy(row)},
+        {"tree": Tree()},
+    ):
         assert not is_idle(loaded(**fields), row)
 
 

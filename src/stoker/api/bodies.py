@@ -34,7 +34,8 @@ class Opening(Struct, forbid_unknown_fields=True, omit_defaults=True):
 
 class Status(Struct, gc=False):
     """A session. `turn_s` is the age of the turn under way, or the length of the last one.
-    `notes` say what the JSON of `result` cannot, such as a time's zone."""
+    `notes` say what the JSON of `result` cannot, such as a time's zone. `unread` counts the
+    messages that no agent has read, and `unhandled` lists up to ten failures not yet handled."""
 
     id: str
     tenant: str
@@ -51,6 +52,8 @@ class Status(Struct, gc=False):
     error: Failure | None
     generation: str = ""
     notes: Raw | UnsetType = UNSET
+    unread: int = 0
+    unhandled: tuple[Failure, ...] = ()
 
     @property
     def stopped(self) -> bool:
@@ -169,7 +172,7 @@ def present_status(status: requests.SessionStatus) -> Status:
     return Status(
         status.id, status.tenant, status.agent, status.version, status.state, status.created_at,
         status.updated_at, status.turns, status.events, status.turn_s, status.pending, result,
-        status.error, status.generation, notes,
+        status.error, status.generation, notes, status.unread, status.unhandled,
     )  # fmt: skip
 
 

@@ -21,7 +21,7 @@ from stoker.host.serving.door import Door
 from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.router import RequestRouter
 from stoker.host.serving.service import Service
-from stoker.host.serving.views import session_counts, timeline_with
+from stoker.host.serving.views import loose_end_counts, session_counts, timeline_with
 from stoker.host.shards.adoption import RETURNING_S
 from stoker.host.shards.heartbeat import BEAT_S
 from stoker.host.shards.owned import OwnedShards
@@ -169,7 +169,7 @@ class Host:
             self._ctx.node.name, len(rt.shards), session_counts(rt),
             len(rt.state.steps) + agents, dict(rt.counters), cuts[49], cuts[98],
             all(each.confirmed for each in self._ownership.heartbeats), self._summary,
-            [*self._ctx.warnings.values(), *rt.fleet.warnings(rt.now())],
+            [*self._ctx.warnings.values(), *rt.fleet.warnings(rt.now())], *loose_end_counts(rt),
         )  # fmt: skip
 
     def observe_turns(self, observer: Callable[[Callable[[], rq.Timeline]], None]) -> None:

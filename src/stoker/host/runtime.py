@@ -42,6 +42,7 @@ class Runtime:
         """`programs` is by version."""
         self.config = ctx.cluster
         self.counters = ctx.counters
+        self.warnings = ctx.warnings
         self.rng = ctx.rng
         self.wall = ctx.wall
         self.serving: Callable[[int], bool] = lambda shard: True

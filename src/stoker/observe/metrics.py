@@ -96,6 +96,9 @@ class NodeMetrics:
 
 def _of_host(stats: HostStats) -> Iterator[Metric]:
     yield _gauges("sessions", "This host's sessions.", "state", stats.sessions)
+    yield _gauge("sessions_unhandled", "Those with an unhandled failure.", stats.sessions_unhandled)
+    text = "Those that ended with an unread message."
+    yield _gauge("sessions_ended_unread", text, stats.sessions_ended_unread)
     yield _gauge("shards", "Shards that this host owns.", stats.shards)
     yield _gauge("pending_futures", "Calls that have not settled.", stats.pending_futures)
     yield _gauge("agents_running", "Agents with a step outstanding.", stats.summary.running_agents)

@@ -149,6 +149,10 @@ class SessionStatus(Struct, tag=True, tag_field="type"):
     error: Failure | None = None
     generation: str = ""
     """Empty only in a listing, for a session that was last stored before format 3."""
+    unread: int = 0
+    """The messages that no agent has read."""
+    unhandled: tuple[Failure, ...] = ()
+    """The first few failures that its agents have not awaited, read, cancelled or passed on."""
 
 
 class Generation(Struct, tag=True, tag_field="type"):
@@ -232,6 +236,10 @@ class HostStats(Struct):
     summary: Summary
     warnings: list[str] = []
     """Its own, and those of the nodes that it hears."""
+    sessions_unhandled: int = 0
+    """How many of its sessions list an unhandled failure."""
+    sessions_ended_unread: int = 0
+    """How many have ended with a message that no agent read."""
 
 
 class InstanceStats(Struct):

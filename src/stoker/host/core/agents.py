@@ -2,7 +2,7 @@
 
 from operator import attrgetter
 
-from stoker.host.core import excerpts
+from stoker.host.core import excerpts, upgrades
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import Calls
 from stoker.host.core.effects import Outbox, notify
@@ -10,15 +10,26 @@ from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import Agent, Future, HostState, Session, Tree
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentRan, FeedAgent, StartAgent, StopAgent
-from stoker.host.storage.records import Ending, Finished, Restarted
+from stoker.host.storage.history import child_start
+from stoker.host.storage.records import (
+    NO_LOOSE_ENDS,
+    UNHANDLED_MAX,
+    Ending,
+    Finished,
+    Left,
+    LooseEnds,
+    Restarted,
+)
 from stoker.limits import PENDING_CALLS_MAX
-from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Status
+from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Failure, Status
 from stoker.protocol.requests import Span
 from stoker.workflow.calls import LOOP_RULES, Call, Ended, Kind, Start
 
 LAUNCHES_MAX = 16
 """How many agents of one session start at once. Each may make `PENDING_CALLS_MAX` calls."""
 TURN_SPANS_MAX = 20_000
+UNHANDLED_CHARS_MAX = 300
+"""Of a failure's message. Each host keeps all its sessions' rows in memory."""
 _SLEEP, _AGENT = Kind.SLEEP, Kind.AGENT
 _ENDINGS: dict[Status, Ending] = {
     Status.OK: "done",
@@ -49,14 +60,7 @@ class Agents:
     def add(self, session: Session, tree: Tree, start: Start, caller: Future | None) -> Agent:
         """Siblings are added together, so the policy knows of them all before their first step."""
         history = session.history
-        start = start._replace(loop_rules=history.loop_rules, args_rules=0)
-        if again := history.restarts.get(start.agent):
-            start = start._replace(
-                args=again.args, at=again.at, first_index=again.first_index,
-                args_rules=again.args_rules,
-            )  # fmt: skip
-        if at := history.resumed.get(start.agent):
-            start = start._replace(at=max(start.at, at))
+        start = history.current_start(start)
         if (tree.first or not tree.waking) and start.agent not in history.journals:
             tree.unrun[start.agent] = 0
         agent = Agent(start, history.opened.version, session, f"{start.uid}/{start.agent}", caller)
@@ -76,10 +80,7 @@ class Agents:
         parent, call = future.owner, future.call
         path = f"{parent.start.agent}.{call.index}"
         if (child := tree.live.get(path)) is None:
-            start = parent.start._replace(
-                agent=path, name=call.name, args=call.args, at=call.at, first_index=0
-            )
-            child = self.add(parent.session, tree, start, future)
+            child = self.add(parent.session, tree, child_start(parent.start, call), future)
         if future.unwanted:
             self.cancel(child)
 
@@ -95,7 +96,7 @@ class Agents:
             tree.starting += 1
             tree.unfed += agent.unfed
             replaying = bool(journal) or tree.heard is not None
-            self._outbox.append(StartAgent(agent, journal, replaying, tree.heard is not None))
+            self._outbox.append(StartAgent(agent, journal, replaying))
 
     def restart(self, tree: Tree, record: Restarted) -> None:
         agent = tree.live[record.agent]
@@ -149,8 +150,13 @@ class Agents:
             return
         agent.unfed -= 1
         tree.unfed -= 1
+        if ran.unread or ran.unhandled is not None or agent.session.holding:
+            _note_loose_ends(agent, ran)
         if replaying and not agent.unfed:
             self._caught_up(tree, agent)
+            if tree.in_doubt and not ran.plain:
+                tree.refusal = upgrades.why_in_doubt(agent.start)
+                return
         agent.ended = agent.ended or ran.ended
         if agent.ended is not None and agent.replayed_spans is None and not agent.ending:
             self._end(agent, agent.ended)
@@ -218,6 +224,8 @@ class Agents:
         if ended.status is Status.RESTARTED and agent.cancelled:
             # If it never waits between restarts, it would never get to hear of the cancellation.
             ended = Ended(Status.CANCELLED, b"null", ended.next_index)
+        if session.holding:
+            self._leave(session, agent.start.agent, ended.status)
         if ended.status is Status.RESTARTED:
             # Only when the first agent restarts is nothing of the session left to replay.
             path, old = agent.start.agent, agent.start.loop_rules
@@ -230,6 +238,13 @@ class Agents:
             session.finishing = True
         else:
             proposals.settle(agent.caller, ended.status, ended.value)
+
+    def _leave(self, session: Session, path: str, status: Status) -> None:
+        left = session.holding.pop(path, NO_LOOSE_ENDS)
+        if status is Status.RESTARTED:  # The next run gets its messages.
+            left = LooseEnds(0, left.unhandled)
+        if left != NO_LOOSE_ENDS:
+            self._proposals.propose(session, Left(path, left))
 
     # Letting go
 
@@ -281,6 +296,20 @@ class Agents:
             objects = [agent.key("@", number) for number in agent.states]
             self._bindings.discard(agent.session, objects)
         self._turns.leave(agent, finished)
+
+
+def _note_loose_ends(agent: Agent, ran: AgentRan) -> None:
+    holding, path = agent.session.holding, agent.start.agent
+    unhandled = holding.get(path, NO_LOOSE_ENDS).unhandled
+    if ran.unhandled is not None:
+        unhandled = tuple(
+            Failure(each.kind[:UNHANDLED_CHARS_MAX], each.message[:UNHANDLED_CHARS_MAX])
+            for each in ran.unhandled[:UNHANDLED_MAX]
+        )
+    if ran.unread or unhandled:
+        holding[path] = LooseEnds(ran.unread, unhandled)
+    else:
+        holding.pop(path, None)
 
 
 def _note_home(future: Future, instance: str) -> None:

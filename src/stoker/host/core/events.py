@@ -75,6 +75,14 @@ class Recovered(Struct):
     tail: list[Record]
 
 
+class ReadFailed(Struct):
+    """In place of `Loaded` or `Recovered`."""
+
+    shard: ShardState
+    id: str
+    error: Exception
+
+
 class Evict(Struct):
     """Every record of it must be in its chunks."""
 
@@ -190,7 +198,7 @@ class Flush(Struct):
 
 Event = (
     ShardTaken | ShardRead | ShardLost | Unload | Committed
-    | Open | Loaded | Recovered | Evict | Deleted
+    | Open | Loaded | Recovered | ReadFailed | Evict | Deleted
     | Wake | Post | Cancel | Close | Unpark | Listen | ReleaseSandbox | Resume
     | AgentRan | AgentParked
     | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released

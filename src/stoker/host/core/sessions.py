@@ -3,11 +3,12 @@
 import logging
 from collections import deque
 
+from stoker.host.core import upgrades
 from stoker.host.core.agents import Agents
-from stoker.host.core.backlog import Heard
+from stoker.host.core.backlog import Heard, Stored
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import STEP_KINDS, Calls
-from stoker.host.core.effects import Defer, Outbox, notify
+from stoker.host.core.effects import Defer, Notify, Outbox, notify
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import Future, HostState, Session, ShardState, Tree
@@ -15,11 +16,13 @@ from stoker.host.core.turns import Turns
 from stoker.host.storage.history import History
 from stoker.host.storage.records import (
     ROOT,
+    Adopted,
     Delivered,
     Emitted,
     Ending,
     Finished,
     Halted,
+    Left,
     Opened,
     Posted,
     Rebound,
@@ -30,7 +33,8 @@ from stoker.host.storage.records import (
 )
 from stoker.protocol.outcomes import Entry, Failure
 from stoker.protocol.requests import Provisional
-from stoker.workflow.calls import KNOWN_LOOP_RULES, Blocking, Kind, Parked, Start
+from stoker.protocol.sharding import id_in
+from stoker.workflow.calls import Blocking, Kind, Parked, Unconfirmed
 
 logger = logging.getLogger(__name__)
 
@@ -68,14 +72,18 @@ class Sessions:
 
     def open(self, shard: ShardState, id: str, opened: Opened) -> None:
         session = self._admit(shard, id, History.begin(opened), None)
-        session.opened = False
+        session.opened, session.was_at_rest = False, True
         shard.live += 1
         self._proposals.propose(session, opened)
 
     def load(self, shard: ShardState, id: str, history: History) -> None:
         row = shard.rows[id]
         self._state.counters["sessions_loaded"] += 1
+        if (found := shard.unreadable.pop(id, None)) is not None:
+            self.recover(shard, id, history, found.row, found.tail)
+            return
         session = self._admit(shard, id, history, row)
+        session.was_at_rest = upgrades.was_at_rest(row, [])
         if row.state == "parked":
             self.wake(session, in_turn=True)  # to learn why, or that it can go on
 
@@ -83,12 +91,25 @@ class Sessions:
         self, shard: ShardState, id: str, history: History, row: Row | None, tail: list[Record]
     ) -> None:
         session = self._admit(shard, id, history, row)
-        session.uncompacted = tail
+        session.uncompacted, session.was_at_rest = tail, upgrades.was_at_rest(row, tail)
         self._bindings.on_committed(session)
-        self.wake(session, in_turn=True, heard=shard.backlog.take(id))
+        heard = shard.backlog.take(id) if id in shard.backlog else None
+        self.wake(session, in_turn=True, heard=heard)
         if session.tree is None:
             self._bindings.release(session)
         notify(self._outbox, session)
+
+    def park_unreadable(self, shard: ShardState, id: str, error: Exception) -> None:
+        """Only a session in memory is ever written, so it is kept out of memory."""
+        if (found := shard.backlog.sessions.get(id)) is not None:
+            shard.backlog.take(id)
+        found = found or shard.unreadable.get(id) or Stored(shard.rows[id])
+        if id not in shard.unreadable:
+            logger.error("session %s cannot be read, and is parked", id, exc_info=error)
+            self._state.counters["sessions_unreadable"] += 1
+        found.failure = f"session {id_in(id)!r} cannot be read from the ledger: {error!r}"
+        found.chunks, shard.unreadable[id], shard.rows[id] = None, found, found.parked_row()
+        self._outbox.append(Notify(shard.number, id))
 
     def evict(self, session: Session) -> None:
         assert session.row is not None and not session.uncompacted and not session.unsettled
@@ -102,6 +123,7 @@ class Sessions:
         if (session := shard.sessions.pop(id, None)) is not None:
             self.forget(session)
         shard.rows.pop(id, None)
+        shard.unreadable.pop(id, None)
         self._state.counters["sessions_expired"] += 1
 
     def forget(self, session: Session) -> None:
@@ -121,6 +143,8 @@ class Sessions:
             turn_s=row.turn_s if row else 0.0,
             quiet_since=history.updated_at,
         )  # fmt: skip
+        if row is not None and row.held is not None and not session.finishing:
+            session.holding[ROOT] = row.held
         return session
 
     def _unload(self, session: Session, for_good: bool = False) -> None:
@@ -144,25 +168,21 @@ class Sessions:
             return
         # An entry on its way would settle a call a second time.
         assert session.unsettled == len(session.posting)
-        history, opened = session.history, session.history.opened
-        rules = history.loop_rules
-        if opened.version not in self._state.versions or rules not in KNOWN_LOOP_RULES:
-            reason = (
-                f"the session began on version {opened.version!r} of the app with loop rules "
-                f"{rules}; this host has versions {self._state.versions} and rules "
-                f"{list(KNOWN_LOOP_RULES)}. Keep the old app in `App(previous=[...])`"
-            )
+        history = session.history
+        in_doubt = upgrades.needs_adoption(history)
+        if in_doubt and session.was_at_rest:
+            in_doubt = False
+            self._proposals.propose(session, Adopted())
+        if reason := upgrades.why_unknown(history, self._state.versions):
             self.park(session, Parked(reason))
             return
-        tree = session.tree = Tree(heard=heard, first=first)
+        session.holding.clear()
+        tree = session.tree = Tree(heard=heard, first=first, in_doubt=in_doubt)
         tree.cancelled_unseen = tree.unheeded = history.unheeded
         if in_turn:
             self._turns.begin(session, since=history.turn_at)
             tree.spans_from = history.turn_at
-        start = Start(
-            session.name, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at
-        )
-        if self._agents.add(session, tree, start, None).cancelled:
+        if self._agents.add(session, tree, history.first_start(session.name), None).cancelled:
             self._allow_clean_up(session)
         self._state.stirred[session] = None
 
@@ -175,6 +195,7 @@ class Sessions:
             return
         if tree.refusal:
             self._halt(session, tree.refusal)
+            self._adopt(session, tree)  # Only a resume lifts the halt.
             return
         if tree.withheld:
             self._proposals.release_withheld(session, tree)
@@ -196,6 +217,7 @@ class Sessions:
             self._heed(session, tree)
             notify(self._outbox, session)
             self._review(session, tree, finished=False)
+            self._adopt(session, tree)
         elif not tree.steps:
             self._review(session, tree, finished=True)
 
@@ -233,6 +255,11 @@ class Sessions:
             tree.heeding = True
             self._proposals.propose(session, Unheeded(False))
 
+    def _adopt(self, session: Session, tree: Tree) -> None:
+        if tree.in_doubt:
+            tree.in_doubt = False
+            self._proposals.propose(session, Adopted())
+
     def _review(self, session: Session, tree: Tree, finished: bool) -> None:
         """End the turn if all that the agents wait for is a person, or a distant time."""
         if session.turn is None or session.unsettled or tree.busy:
@@ -251,9 +278,12 @@ class Sessions:
 
     def park(self, session: Session, reason: Parked) -> None:
         tree, blocking = session.tree, isinstance(reason, Blocking)
-        # Clean-up that has merely failed to replay, as after a bad deploy, can still be finished.
-        hopeless = blocking or (tree and (not tree.waking or tree.cancelled_unseen))
-        if tree and tree.live[ROOT].cancelled and hopeless:
+        # Any other clean-up can still be finished, once its code has been mended.
+        hopeless = blocking or (tree and tree.waking and tree.cancelled_unseen)
+        if isinstance(reason, Unconfirmed):
+            self._halt(session, str(reason))
+            self._proposals.propose(session, Adopted(confirmed=True))
+        elif tree and tree.live[ROOT].cancelled and hopeless:
             self.close(session, "cancelled")  # as if the cancellation had come after the parking
         elif blocking:
             self._halt(session, str(reason))
@@ -314,6 +344,9 @@ class Sessions:
         if not session.finishing:
             if session.tree is not None:
                 self._agents.freeze(session.tree)
+            if session.holding:
+                self._proposals.propose(session, Left(ROOT, session.held()))
+                session.holding.clear()
             self._proposals.propose(session, Finished(state, value, self._proposals.wall(session)))
             session.finishing = True
 

@@ -12,18 +12,18 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from stoker.config import SANDBOX_POOL, ClusterConfig
-from stoker.host.core.backlog import Backlog, Heard
+from stoker.host.core.backlog import Backlog, Heard, Stored
 from stoker.host.core.fleet import Fleet
 from stoker.host.core.timers import Timer, Timers
 from stoker.host.execution.interface import AgentTask
 from stoker.host.storage.history import History
-from stoker.host.storage.records import ROOT, Emitted, Record, Row
+from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Emitted, LooseEnds, Record, Row
 from stoker.limits import MIB
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
 from stoker.protocol.requests import GATEWAY_AGENT, Provisional, Span, State
 from stoker.protocol.sharding import id_in
-from stoker.workflow.calls import HOLDING, Call, ChatState, Ended
+from stoker.workflow.calls import Call, ChatState, Ended
 
 SKEW_S = 1.0
 """A record from further in the future than this was made on a clock that is ahead of ours."""
@@ -67,6 +67,8 @@ class ShardState:
     rows: dict[str, Row] = field(default_factory=dict)
     """Of the sessions that are neither in memory nor in the backlog."""
     backlog: Backlog = field(default_factory=Backlog)
+    unreadable: dict[str, Stored] = field(default_factory=dict)
+    """The sessions that could not be read. `rows` has a stand-in for each."""
     live: int = 0
     """How many of its sessions have not ended."""
     abandoned: list[Session] = field(default_factory=list)
@@ -119,8 +121,10 @@ class Tree:
     """While it wakes after a takeover: what controllers have said of its steps."""
     deferred: bool = False
     """A `Resume` is on its way."""
+    in_doubt: bool = False
+    """An earlier release left it in mid-work, so it parks unless each agent's replay is plain."""
     refusal: str = ""
-    """Why a step has asked for the session to park, which it does when it next advances."""
+    """Why the session must park until it is resumed. It does so when it next advances."""
 
     @property
     def busy(self) -> bool:
@@ -179,6 +183,10 @@ class Session:
     clean_up_limit: int = 0
     """Once it is cancelled: the size to which it may grow although its tenant is paused."""
     parked: Failure | None = None
+    was_at_rest: bool = False
+    """Its last owner had no call in flight."""
+    holding: dict[str, LooseEnds] = field(default_factory=dict)
+    """By the path of each agent that has any. Until a replay, the row's sum is under `ROOT`."""
     doom: bytes | None = None
     """A failure that it must end with, whatever its agents do."""
     tree: Tree | None = None
@@ -247,10 +255,15 @@ class Session:
         """It has a timer that the host's clock cannot ring."""
         return self.wall(now, wall) > wall + SKEW_S and bool(self.wake_at())
 
-    def holds_unread(self) -> bool:
-        if self.tree is not None:
-            return any(future.call.args == HOLDING for future in self.tree.receivers)
-        return self.row is not None and self.row.holds_unread
+    def held(self) -> LooseEnds:
+        return sum(self.holding.values(), NO_LOOSE_ENDS)
+
+    def loose_ends(self) -> LooseEnds:
+        """As in `Row`."""
+        history = self.history
+        if not (self.holding or history.inbox):
+            return history.left
+        return history.left + self.held() + LooseEnds(len(history.inbox))
 
     def wake_at(self) -> float | None:
         """When it needs a host's attention without being asked. 0: at once."""

@@ -30,8 +30,6 @@ class StartAgent(Struct, gc=False):
     """The entries to replay first. The list is the executor's to keep."""
     replaying: bool
     """Whether the code before the first entry may have run before."""
-    recovered: bool = False
-    """Its session was working on another host, which it may have stalled or ended."""
 
 
 class FeedAgent(Struct, gc=False):

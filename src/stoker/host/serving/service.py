@@ -23,13 +23,14 @@ from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
 from stoker.host.serving import naming
 from stoker.host.serving.door import Door
-from stoker.host.serving.views import Listing, status_of, timeline_of
+from stoker.host.serving.views import Listing, listed, status_of, timeline_of
 from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.ownership import Ownership
-from stoker.host.shards.shard import BARRIER, ENDINGS, Shard
+from stoker.host.shards.recovery import Unreadable
+from stoker.host.shards.shard import BARRIER, Shard
 from stoker.host.shards.tombstones import uid_of
 from stoker.host.storage.history import is_same_message, message_digest
-from stoker.host.storage.records import ROOT, Opened, Row
+from stoker.host.storage.records import ENDINGS, ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
 from stoker.workflow.calls import LOOP_RULES, Program
@@ -173,8 +174,12 @@ class Service:
     async def _find(self, manager: ShardManager, id: str, load: bool) -> Session | Row | None:
         shard = manager.shard
         while id in shard.backlog:
+            if shard.damage:
+                raise Unreadable(shard.damage)
             with shard.backlog.asked_for(id):
                 await self._await_news(shard, id, COMMIT_WAIT_S)
+        if id in shard.unreadable and not shard.rows[id].agent:  # It may be any tenant's.
+            raise Unreadable(shard.unreadable[id].failure)
         while True:
             found: Session | Row | None = shard.rows.get(id) or shard.sessions.get(id)
             if load:
@@ -332,7 +337,16 @@ class Service:
     async def _describe(self, manager: ShardManager, request: rq.Describe) -> rq.SessionStatus:
         poll = rq.ReadEvents(request.session, request.tenant, _NO_EVENTS, request.wait_s)
         poll.generation, poll.caller = request.generation, request.caller
-        return (await self._poll(manager, poll)).status
+        try:
+            return (await self._poll(manager, poll)).status
+        except Unreadable:
+            found = await self._look_up(manager, request, load=False)
+            if found.state != "parked":
+                raise
+        key = naming.key_of(manager.shard, request)
+        status = listed(self._rt, manager.shard, key, found)
+        await self._barrier(manager.shard, key)
+        return status
 
     async def _poll(self, manager: ShardManager, request: rq.ReadEvents) -> rq.Events:
         """A poll that waits is mostly ended by the commit that it needs, and so costs none."""

@@ -12,7 +12,7 @@ from stoker.host.core.state import GATED, Session
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
-from stoker.host.storage.records import Row
+from stoker.host.storage.records import ENDINGS, NO_LOOSE_ENDS, Row
 from stoker.protocol.outcomes import Failure, Timing
 from stoker.protocol.requests import ListSessions, SessionStatus, Span, Timeline
 from stoker.protocol.sharding import id_in
@@ -23,25 +23,42 @@ def status_of(
 ) -> SessionStatus:
     """A row, or a brief status, has no result."""
     if isinstance(found, Row):
+        loose = found.loose_ends or NO_LOOSE_ENDS
         return SessionStatus(
             id, found.tenant, found.agent, found.version, found.state, found.created_at,
             found.updated_at, found.turns, found.events, found.turn_s, generation=found.generation,
+            unread=loose.unread, unhandled=loose.unhandled,
         )  # fmt: skip
-    history, tree = found.history, found.tree
+    history, tree, loose = found.history, found.tree, found.loose_ends()
     opened, finished = history.opened, history.finished
     status = SessionStatus(
         id, opened.tenant, opened.agent, opened.version, found.state, opened.at,
         history.updated_at, history.turns, len(history.events), _turn_s(found, runtime.now()),
         pending=tree.steps + tree.calls_waiting if tree else 0, error=found.parked,
-        generation=generation_of(found.uid),
+        generation=generation_of(found.uid), unread=loose.unread, unhandled=loose.unhandled,
     )  # fmt: skip
     if finished is not None and finished.state == "failed":
-        status.error = msgspec.json.decode(finished.value, type=Failure)
+        status.error = _failure_in(finished.value)
     elif finished is not None and finished.state == "done" and not brief:
         status.result = finished.value
     elif status.state == "working" and (reason := runtime.state.paused.get(opened.tenant)):
         status.error = Failure("Paused", reason)
     return status
+
+
+def listed(runtime: Runtime, shard: Shard, key: str, found: Session | Row) -> SessionStatus:
+    """The brief status, which even a session that cannot be read has."""
+    status = status_of(runtime, key, found, brief=True)
+    if (unreadable := shard.unreadable.get(key)) is not None:
+        status.error = Failure("Unreadable", unreadable.failure)
+    return status
+
+
+def _failure_in(value: bytes) -> Failure:
+    try:
+        return msgspec.json.decode(value, type=Failure)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        return Failure("Unreadable", f"the session's failure cannot be decoded: {error}")
 
 
 def timeline_of(runtime: Runtime, session: Session) -> Timeline:
@@ -78,6 +95,18 @@ def session_counts(runtime: Runtime) -> dict[str, int]:
     return dict(counts)
 
 
+def loose_end_counts(runtime: Runtime) -> tuple[int, int]:
+    """How many sessions list an unhandled failure, and how many ended with an unread message."""
+    unhandled = unread = 0
+    for shard in runtime.shards.values():
+        stored = ((row.state, row.loose_ends) for row in shard.rows.values() if row.loose_ends)
+        resident = ((each.state, each.loose_ends()) for each in shard.sessions.values())
+        for state, loose_ends in chain(stored, resident):
+            unhandled += bool(loose_ends.unhandled)
+            unread += loose_ends.unread > 0 and state in ENDINGS
+    return unhandled, unread
+
+
 class Listing:
     """One page of sessions, gathered a shard at a time."""
 
@@ -96,7 +125,7 @@ class Listing:
             last = self.page[-1].id if len(self.page) == query.limit else "\x7f"
             ids = sorted([id for id in ids if after < shown(id) < last], key=shown)
         entries: Iterable[tuple[str, Session | Row]] = (
-            (shown(id), found)
+            (id, found)
             for id in ids
             if query.tenant in (None, (found := rows.get(id) or sessions[id]).tenant)
             and (query.state is None or query.state == found.state)
@@ -104,7 +133,9 @@ class Listing:
         )
         if query.order == "slowest":
             entries = heapq.nlargest(query.limit, entries, key=lambda entry: _turn_s(entry[1], now))
-        self.page += (status_of(rt, *entry, brief=True) for entry in islice(entries, query.limit))
+        for key, session in islice(entries, query.limit):
+            self.page.append(status := listed(rt, shard, key, session))
+            status.id = shown(key)
         sort_statuses(self.page, query)
         del self.page[query.limit :]
 

@@ -10,15 +10,19 @@ from collections.abc import AsyncIterator, Callable, Mapping
 from dataclasses import dataclass, field
 from itertools import chain, pairwise
 
+from stoker.host.core.backlog import Stored
 from stoker.host.core.state import Session
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
-from stoker.host.storage import chunks
+from stoker.host.storage import aside, chunks
 from stoker.host.storage.history import History, may_end_agent, weight
 from stoker.host.storage.log import BACKGROUND_WRITE_BYTES, KEY_BYTES, BackgroundWrite, ShardLog
 from stoker.host.storage.records import (
+    NO_LOOSE_ENDS,
+    LooseEnds,
     Record,
     Row,
+    aside_prefix,
     chunk_key,
     chunk_prefix,
     log_key,
@@ -63,6 +67,8 @@ class _Stretch:
     """Sequence numbers that divide it into deletes of a modest size."""
     bytes_by_tenant: Counter[str]
     tails: dict[str, _Tail] = field(default_factory=dict)
+    copied: list[str] = field(default_factory=list)
+    """The sessions whose records it has from copies, which go when it does."""
 
 
 @dataclass(slots=True)
@@ -96,6 +102,10 @@ def _is_wasteful(history: History, row: Row, size: int, pressed: bool) -> bool:
     return scattered or size > (4 if pressed else 2) * history.size
 
 
+def _if_any(loose_ends: LooseEnds) -> LooseEnds | None:
+    return None if loose_ends == NO_LOOSE_ENDS else loose_ends
+
+
 def _row_is_stale(session: Session) -> bool:
     row = session.row
     return row is None or (row.state, row.wake_at) != (session.state, session.wake_at())
@@ -119,19 +129,32 @@ class Compactor:
         self._stretches: list[_Stretch] = []
         self._sealed = shard.log.applied
         self._inherited_cuts: list[int] = []
+        self._copied: dict[str, int] = {}
+        """As in `Contents`."""
         self._working_bytes = 0
         self._queued_bytes = 0
 
-    def inherit(self, found: Items, weights: Mapping[str, int]) -> None:
+    def inherit(self, found: Items, weights: Mapping[str, int], copied: dict[str, int]) -> None:
         """The log as earlier owners left it, and the weight of each tenant's records in it. They
         must join their sessions' `uncompacted`. The log counts for its compressed size, so a
         takeover is seldom followed by copying it all."""
+        self._copied = copied
         if found:
             self.trimmed = log_seq(found[0][0]) - 1
             self._inherited_cuts = [log_seq(key) for key, _ in found[TRIM_KEYS::TRIM_KEYS]]
             size = sum(len(value) for _, value in found)
             self._shard.log.grown_bytes += size
             self.usage.inherit_log(size + KEY_BYTES * len(found), weights)
+
+    def copy_aside(self, id: str, found: Stored) -> None:
+        """Keep the records of a session that cannot be read. Any trim commits after these do."""
+        if records := found.records_after(self._copied.get(id, 0)):
+            self._copied[id] = records[-1][0]
+            for part in aside.pack(self._shard.number, id, records):
+                self._shard.log.add_background_write(part)
+
+    def has_left_log(self, id: str, row: Row) -> bool:
+        return row.through <= self.trimmed and id not in self._copied
 
     @property
     def overdue(self) -> bool:
@@ -165,6 +188,8 @@ class Compactor:
             await commit_background_writes(self._shard.log, trims)
         if old:
             self.trimmed = old[-1].through
+        for id in chain.from_iterable(stretch.copied for stretch in old):
+            self._copied.pop(id, None)
         self.usage.end_compact([stretch.bytes_by_tenant for stretch in old])
         return wrote or bool(trims)
 
@@ -172,6 +197,7 @@ class Compactor:
         log = self._shard.log
         cuts = [*self._inherited_cuts, *range(self._sealed, log.trimmable, TRIM_KEYS)[1:]]
         self._stretches.append(_Stretch(log.trimmable, log.grown_bytes, cuts, self.usage.seal()))
+        self._stretches[-1].copied = [id for id in self._copied if id not in self._shard.unreadable]
         self._sealed, self._inherited_cuts, log.grown_bytes = log.trimmable, [], 0
 
     def _count_young(self) -> int:
@@ -189,8 +215,10 @@ class Compactor:
         number = self._shard.number
         ends = (log_key(number, seq) for seq in (*stretch.cuts, stretch.through + 1))
         spans = pairwise([log_prefix(number), *ends]) if stretch.size else ()
+        # A copy goes first, or it could bring back a session whose `Purged` had been trimmed.
+        copies = [Range.prefix(aside_prefix(number, id)) for id in stretch.copied]
         return [
-            BackgroundWrite([Range(start, end)], BACKGROUND_WRITE_BYTES) for start, end in spans
+            BackgroundWrite([Range(*span)], BACKGROUND_WRITE_BYTES) for span in (*copies, *spans)
         ]
 
     def _in_log(self, session: Session) -> bool:
@@ -266,7 +294,7 @@ class Compactor:
             history.updated_at, history.turns, len(history.events), session.turn_s,
             session.wake_at(), seq, (*kept, (seq, chunk.parts)) if chunk.parts else kept, size,
             packed + chunk.size, self._uptime_s(), generation_of(opened.uid),
-            session.holds_unread(),
+            held=_if_any(session.held()), loose_ends=_if_any(session.loose_ends()),
         )  # fmt: skip
         self.usage.replace_row(old, row)
         encoded = stored.encode(row)

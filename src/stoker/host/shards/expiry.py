@@ -6,8 +6,7 @@ that its session has done, so an age is never too high.
 
 from stoker.config import ClusterConfig
 from stoker.host.core.state import Session
-from stoker.host.shards.shard import ENDINGS
-from stoker.host.storage.records import Row
+from stoker.host.storage.records import ENDINGS, Row
 
 
 def has_expired(row: Row, uptime_s: float, config: ClusterConfig) -> bool:
@@ -17,7 +16,8 @@ def has_expired(row: Row, uptime_s: float, config: ClusterConfig) -> bool:
 def seems_idle(row: Row, uptime_s: float, config: ClusterConfig) -> bool:
     """It has no timer or unread message, and does not wait for its code to be fixed."""
     old = uptime_s - row.since_s > config.idle_expiry_s
-    return old and row.state == "waiting" and row.wake_at is None and not row.holds_unread
+    has_unread = row.loose_ends is not None and row.loose_ends.unread > 0
+    return old and row.state == "waiting" and row.wake_at is None and not has_unread
 
 
 def is_idle(session: Session, row: Row) -> bool:

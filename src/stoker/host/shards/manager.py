@@ -1,6 +1,7 @@
 """The care of one owned shard: recovering it, loading and evicting sessions, and expiry."""
 
 import asyncio
+import dataclasses
 import logging
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import suppress
@@ -8,14 +9,16 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from stoker.errors import StokerError, Unavailable
-from stoker.host.core.events import Close, Deleted, Evict, Loaded, ReleaseSandbox, Wake
+from stoker.errors import Unavailable
+from stoker.host.core.backlog import Stored
+from stoker.host.core.events import Close, Deleted, Evict, Loaded, ReadFailed, ReleaseSandbox, Wake
 from stoker.host.core.state import SKEW_S, Session
 from stoker.host.runtime import Runtime
 from stoker.host.shards.clocks import Uptime
 from stoker.host.shards.compaction import Compactor, commit_background_writes
+from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.expiry import has_expired, is_idle, seems_idle
-from stoker.host.shards.recovery import RETRY_S, Recovery
+from stoker.host.shards.recovery import RETRY_S, Recovery, Unreadable
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.space import SpaceMonitor
 from stoker.host.shards.tombstones import generation_of
@@ -23,7 +26,7 @@ from stoker.host.storage import chunks
 from stoker.host.storage.log import BackgroundWrite, ShardLog
 from stoker.host.storage.records import Row, row_key
 from stoker.host.storage.slicing import drive
-from stoker.ledger.interface import Ledger, Range, Write
+from stoker.ledger.interface import Items, Ledger, Range, Write
 from stoker.protocol.sharding import id_in, own_key
 
 logger = logging.getLogger(__name__)
@@ -44,12 +47,6 @@ DELETES_A_BACKGROUND_WRITE = 8
 """With their tombstone, they must fit in a commit's `SHARD_OPS_MAX` writes."""
 CLOSES_MAX = 1000
 """Of idle sessions, in one pass. Each stays in memory until the next."""
-
-
-class Unreadable(StokerError):
-    """What the ledger holds of one session cannot be decoded. The host's others go on."""
-
-    code = "unreadable"
 
 
 def _read_uptime(uptime: Uptime, runtime: Runtime, log: ShardLog) -> float:
@@ -73,12 +70,12 @@ class ShardManager:
         self._ledger = ledger
         self._spawn = spawn
         self._await_claims = await_claims
-        self._recovery = Recovery(runtime, shard, ledger, turns)
         self._sliced_bytes = 0
         self._space = space
         uptime = Uptime(shard.log.uptime_s, runtime.now(), runtime.wall())
         self._uptime_s = partial(_read_uptime, uptime, runtime, shard.log)
         self._compactor = Compactor(shard, self._uptime_s)
+        self._recovery = Recovery(runtime, shard, ledger, self._compactor, turns)
         self._tended_s = runtime.now()
         self._loading: dict[str, asyncio.Future[Exception | None]] = {}
         """Each gives why the session could not be read, or None."""
@@ -95,12 +92,25 @@ class ShardManager:
                 while self._rt.now() < due_s and not self._compactor.overdue:
                     await self._between_compactions()
                 await self._tend()
+        except* Unreadable as errors:
+            await self._stand_still(errors.exceptions[0])
         finally:
             self._space.forget(self._compactor.usage)
 
+    async def _stand_still(self, error: Exception) -> None:
+        """Keep the shard and write nothing to it. Any other host would fare no better."""
+        logger.error("%s", error, exc_info=error)
+        topic, self.shard.damage = f"shard {self.shard.number}", str(error)
+        self._rt.warnings[topic] = f"The ledger is damaged: {error}."
+        self.shard.interrupt_polls()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            del self._rt.warnings[topic]
+
     async def load(self, id: str) -> Session | None:
         """The session, read from the ledger if need be. None if there is none.
-        It must not be in the backlog."""
+        It must not be in the backlog. One that could not be read before is tried again."""
         shard = self.shard
         while shard.owned and (row := shard.rows.get(id)) is not None:
             if (loading := self._loading.get(id)) is None:
@@ -130,28 +140,38 @@ class ShardManager:
         shard = self.shard
         failure: Exception | None = Unavailable("this host is stopping")
         try:
-            (found,) = await self._ledger.read([chunks.chunks_of(shard.number, id)])
+            (items,) = await self._ledger.read([chunks.chunks_of(shard.number, id)])
             if shard.rows.get(id) is row:
-                work = chunks.unpacking(shard.number, id, row, found)
-                history = await drive(work, partial(self._breathe, gap_s=0))
-                if shard.owned and shard.rows.get(id) is row:
-                    row.generation = generation_of(history.opened.uid)
-                    self._rt.handle(Loaded(shard.state, id, history))
+                await self._unpack(id, row, items)
             failure = None
-        except Unavailable as error:  # It is raised in each task that waits.
+        except (Unavailable, Unreadable) as error:  # It is raised in each task that waits.
             failure = error.with_traceback(None)
-        except Exception as error:
-            logger.exception("session %s could not be read", id)
-            failure = Unreadable(f"session {id_in(id)!r} cannot be read from the ledger: {error!r}")
         finally:
             del self._loading[id]
             outcome.set_result(failure)
+
+    async def _unpack(self, id: str, row: Row, items: Items) -> None:
+        shard = self.shard
+        found = dataclasses.replace(shard.unreadable.get(id) or Stored(row), chunks=items)
+        try:
+            work = rebuilding(shard.number, id, found)
+            history = await drive(work, partial(self._breathe, gap_s=0))
+        except Exception as error:
+            if not await self._recovery.still_owns():
+                raise Unavailable(f"session {id} has been compacted by a newer owner") from None
+            if shard.rows.get(id) is row:
+                self._rt.handle(ReadFailed(shard.state, id, error))
+                raise Unreadable(shard.unreadable[id].failure) from None
+        else:
+            if shard.owned and shard.rows.get(id) is row:
+                row.generation = generation_of(history.opened.uid)
+                self._rt.handle(Loaded(shard.state, id, history))
 
     async def _recover(self) -> None:
         began_s = self._rt.now()
         async with asyncio.TaskGroup() as group:
             claims = group.create_task(self._await_claims(self.shard))
-            await self._recovery.read(self._compactor)
+            await self._recovery.read()
             self._space.watch(self._compactor.usage)
             rows = self.shard.rows.copy()  # One that is read meanwhile needs its alarm too.
             async for id, row in self._rows(rows, lambda row: bool(row.wake_at), gap_s=0):
@@ -263,12 +283,14 @@ class ShardManager:
 
     async def _expire(self) -> None:
         """A session is deleted once the log has none of its records, which would bring it back."""
-        config, uptime_s, trimmed = self._rt.config, self._uptime_s(), self._compactor.trimmed
+        config, uptime_s = self._rt.config, self._uptime_s()
         oldest_s = uptime_s - min(config.retention_s, config.idle_expiry_s)
         deletes: list[tuple[str, Row | None]] = []
         closes = 0
         async for id, row in self._rows(self.shard.rows, lambda row: row.since_s < oldest_s):
-            if has_expired(row, uptime_s, config) and row.through <= trimmed:
+            if id in self.shard.unreadable:
+                continue
+            if has_expired(row, uptime_s, config) and self._compactor.has_left_log(id, row):
                 deletes.append((id, row))
             elif seems_idle(row, uptime_s, config) and closes < CLOSES_MAX:
                 closes += 1

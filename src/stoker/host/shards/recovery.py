@@ -1,32 +1,22 @@
 """Taking a shard over: reading it, and resuming its sessions one by one."""
 
 import asyncio
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import accumulate
 
-from stoker.host.core.backlog import Stored
-from stoker.host.core.events import Recovered, ShardRead
+from stoker.errors import StokerError
+from stoker.host.core.events import ReadFailed, Recovered, ShardRead
 from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor
-from stoker.host.shards.shard import ENDINGS, Shard
+from stoker.host.shards.contents import Contents, ranges_of, rebuilding
+from stoker.host.shards.shard import Shard
 from stoker.host.storage import chunks
-from stoker.host.storage.history import History, weight
 from stoker.host.storage.records import (
-    Finished,
     Head,
-    Opened,
-    Purged,
-    Record,
-    Row,
     head_key,
-    log_prefix,
-    row_prefix,
 )
-from stoker.host.storage.slicing import Sliced
-from stoker.host.storage.usage import UsageMeter
 from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Range
 from stoker.protocol import stored
 
@@ -40,32 +30,52 @@ REPLAY_WAIT_S = 0.25
 """The next slice waits for the last one's agents to replay, or all would end together and late.
 After so long it goes ahead, and slow agents replay beside it. Part of a slice gets that part of the
 time, so that one slow session does not keep the other shards waiting."""
-RECORD_BYTES, SESSION_BYTES = 200, 10_000
-"""What decoding a row or a record of the log counts for, of a slice, and starting a session."""
-LOG_BYTES_A_BYTE = 8
-"""Unpacking this many bytes of the log counts for one more."""
+SESSION_BYTES = 10_000
+"""What starting a session counts for, of a slice."""
+
+
+class Unreadable(StokerError):
+    """What the ledger holds of a session, or of a shard, cannot be decoded. The others go on."""
+
+    code = "unreadable"
 
 
 class Recovery:
-    def __init__(self, runtime: Runtime, shard: Shard, ledger: Ledger, turns: asyncio.Lock) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        shard: Shard,
+        ledger: Ledger,
+        compactor: Compactor,
+        turns: asyncio.Lock,
+    ) -> None:
         """All of a host's recoveries share `turns`, so its loop runs one slice at a time."""
         self._rt = runtime
         self._shard = shard
         self._ledger = ledger
+        self._compactor = compactor
         self._turns = turns
         self._waking: list[Session] = []
 
-    async def read(self, compactor: Compactor) -> None:
-        """Fill the backlog. From then on, the sessions that are not in it are served."""
-        shard, prefix = self._shard, row_prefix(self._shard.number)
+    async def read(self) -> None:
+        """Fill the backlog. From then on, the sessions that are not in it are served.
+        Raises `Unreadable` for damage that cannot be laid to one session."""
+        shard, contents = self._shard, Contents()
         # The head has moved, so nothing that an earlier owner sent can change what is read.
-        found, log, tombstones = await self._read(
-            [Range.prefix(prefix), Range.prefix(log_prefix(shard.number)), shard.tombstones.keys]
+        rows, copies, log, tombstones = await self._read(
+            [*ranges_of(shard.number), shard.tombstones.keys]
         )
-        shard.tombstones.inherit(tombstones, self._rt.now())
-        contents = _Contents()
-        await self._in_slices(contents.sort(len(prefix), found, log, compactor.usage))
-        compactor.inherit(log, contents.weights)
+        try:
+            shard.tombstones.inherit(tombstones, self._rt.now())
+            await self._in_slices(
+                contents.sort(rows, copies, log, self._compactor.usage.inherit_row)
+            )
+        except Exception as error:
+            raise Unreadable(
+                f"shard {shard.number} cannot be read from the ledger, so none of its sessions "
+                f"runs: {error!r}"
+            ) from error
+        self._compactor.inherit(log, contents.weights, contents.copied)
         self._rt.handle(ShardRead(shard.state, contents.idle, contents.active, contents.live))
         shard.interrupt_polls()
 
@@ -79,14 +89,16 @@ class Recovery:
             else:
                 await self._in_slices(self._resume_ready())
 
+    async def still_owns(self) -> bool:
+        (((_, value),),) = await self._ledger.read([Range.key(head_key(self._shard.number))])
+        return stored.decode(value, Head).epoch == self._shard.epoch
+
     async def _read(self, ranges: Sequence[Range]) -> list[Items]:
         """Several reads are one snapshot only if no newer owner has written in between."""
-        head = Range.key(head_key(self._shard.number))
         while True:
             with suppress(LedgerUnavailable):
                 found = await self._ledger.read(ranges)
-                (((_, value),),) = await self._ledger.read([head])
-                if stored.decode(value, Head).epoch == self._shard.epoch:
+                if await self.still_owns():
                     return found
                 self._shard.log.lost()  # which cancels this task
             await asyncio.sleep(RETRY_S)
@@ -126,63 +138,12 @@ class Recovery:
     def _resume(self, id: str) -> Iterator[int]:
         shard = self._shard
         found = shard.backlog.sessions[id]
-        row = found.row
-        history = yield from _rebuild(shard.number, id, found)
-        self._rt.handle(Recovered(shard.state, id, history, row, found.tail))
+        try:
+            history = yield from rebuilding(shard.number, id, found)
+        except Exception as error:
+            self._compactor.copy_aside(id, found)
+            self._rt.handle(ReadFailed(shard.state, id, error))
+            return
+        self._rt.handle(Recovered(shard.state, id, history, found.row, found.tail))
         self._waking.append(shard.sessions[id])
         yield SESSION_BYTES + history.size
-
-
-def _rebuild(shard: int, id: str, found: Stored) -> Sliced[History]:
-    row = found.row
-    compacted = (yield from chunks.unpacking(shard, id, row, found.chunks or [])) if row else None
-    return (yield from chunks.applying(found.tail, compacted))
-
-
-class _Contents:
-    """A shard's sessions, as its rows and its log describe them."""
-
-    def __init__(self) -> None:
-        self.idle: dict[str, Row] = {}
-        self.active: dict[str, Stored] = {}
-        """Those that must be replayed, each with its records that are in no chunk."""
-        self.live = 0
-        self.weights: Counter[str] = Counter()
-        """Of each tenant's records in the log."""
-
-    def sort(self, prefix_bytes: int, rows: Items, log: Items, usage: UsageMeter) -> Iterator[int]:
-        for key, value in rows:
-            id, row = key[prefix_bytes:].decode(), stored.decode(value, Row)
-            usage.inherit_row(row)
-            if row.wake_at == 0:
-                self.active[id] = Stored(row)
-            else:
-                self.idle[id] = row
-            self.live += row.state not in ENDINGS
-            yield RECORD_BYTES
-        for seq, items in chunks.read_log(log):
-            size = sum(self._add(seq, id, record) for id, record in items)
-            yield RECORD_BYTES * (len(items) + 1) + size // LOG_BYTES_A_BYTE
-
-    def _add(self, seq: int, id: str, record: Record) -> int:
-        session, size = self.active.get(id), weight(record)
-        row = session.row if session else self.idle.get(id)
-        if row is not None and seq <= row.through:
-            self.weights[row.tenant] += size
-            return size
-        if type(record) in (Opened, Purged):  # Whatever had the id before has ended.
-            self.idle.pop(id, None)
-            self.active.pop(id, None)
-            row = session = None
-        if type(record) is Opened:
-            session = self.active[id] = Stored()
-            self.live += 1
-        elif session is None and row is not None:
-            session = self.active[id] = Stored(self.idle.pop(id))
-        if session is not None:
-            session.tail.append(record)
-            owner = row or session.tail[0]
-            assert isinstance(owner, Row | Opened)
-            self.weights[owner.tenant] += size
-            self.live -= type(record) is Finished and not (row and row.state in ENDINGS)
-        return size

@@ -2,14 +2,11 @@
 
 import asyncio
 from collections.abc import Callable
-from typing import get_args
 
 from stoker.host.core.state import ShardState
 from stoker.host.shards.tombstones import Tombstones, uid_of
 from stoker.host.storage.log import ShardLog
-from stoker.host.storage.records import Ending
 
-ENDINGS = get_args(Ending)
 BARRIER = ""
 """The key of the watchers that wait for a commit. No news of a session wakes them."""
 
@@ -21,6 +18,9 @@ class Shard:
         self.log = log
         self.state = state = ShardState(self.number, self.epoch)
         self.sessions, self.rows, self.backlog = state.sessions, state.rows, state.backlog
+        self.unreadable = state.unreadable
+        self.damage = ""
+        """Why none of it can be read, if so. Its sessions then stay as they are in the ledger."""
         self.tombstones = Tombstones(self.number)
         self.alarms: dict[str, asyncio.TimerHandle] = {}
         """For the timers of the sessions that are not in memory."""

@@ -1,9 +1,12 @@
 """A session's chunks: how they are made from its records, and read back with the shard's log."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import count
+from typing import cast
 
-from stoker.errors import Unavailable
+import msgspec
+from msgspec import Raw
+
 from stoker.host.storage import log, packing, slicing
 from stoker.host.storage.history import RECORD_BYTES, History
 from stoker.host.storage.log import BackgroundWrite
@@ -23,6 +26,7 @@ from stoker.protocol import stored
 
 APPLY_RECORDS = 1000
 """Applying this many takes about as long as a slice of packing."""
+_UNDECODABLE = (msgspec.DecodeError, UnicodeDecodeError)
 
 
 def pack(
@@ -62,7 +66,7 @@ def unpacking(shard: int, session: str, row: Row, found: Items) -> Sliced[Histor
     def expanding(seq: int, parts: int) -> Sliced[bytearray]:
         keys = [chunk_key(shard, session, seq, number) for number in range(parts)]
         if not all(key in values for key in keys):
-            raise Unavailable(f"session {session} has been compacted by a newer owner")
+            raise LookupError(f"the ledger lacks a part of its chunk {seq:x}")
         return packing.expanding(stored.decode(values[key], bytes) for key in keys)
 
     history = yield from slicing.decoding_history((yield from expanding(*row.chunks[0])))
@@ -73,18 +77,33 @@ def unpacking(shard: int, session: str, row: Row, found: Items) -> Sliced[Histor
     return history
 
 
-def read_log(found: Items) -> Iterator[tuple[int, list[Item]]]:
+def read_log(found: Items) -> Iterator[tuple[int, Sequence[tuple[str, Record | Raw]]]]:
     """Each whole batch, with the sequence number at which it ended. A batch whose owner died
     before its last piece was never acknowledged, and is passed over."""
     parts: list[bytes] = []
     for key, value in found:
         piece = stored.decode(value, Piece)
         if piece.first and piece.last:
-            yield log_seq(key), packing.unpack(piece.data, list[Item])
+            yield log_seq(key), _unpack_batch(piece.data)
         elif piece.first:
             parts = [piece.data]
         elif parts:
             parts.append(piece.data)
             if piece.last:
-                yield log_seq(key), packing.unpack(b"".join(parts), list[Item])
+                yield log_seq(key), _unpack_batch(b"".join(parts))
                 parts = []
+
+
+def _unpack_batch(data: bytes) -> Sequence[tuple[str, Record | Raw]]:
+    try:
+        return packing.unpack(data, list[Item])
+    except _UNDECODABLE:
+        return [(id, decode_record(raw)) for id, raw in packing.unpack(data, list[tuple[str, Raw]])]
+
+
+def decode_record(raw: Raw) -> Record | Raw:
+    """One that cannot be decoded stays as it is, and so stops only its own session."""
+    try:
+        return packing.decode(raw, cast(type[Record], Record))
+    except _UNDECODABLE:
+        return raw.copy()

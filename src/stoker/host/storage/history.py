@@ -10,11 +10,15 @@ from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
 from stoker.host.storage.records import (
+    NO_LOOSE_ENDS,
     ROOT,
+    Adopted,
     Delivered,
     Emitted,
     Finished,
     Halted,
+    Left,
+    LooseEnds,
     Opened,
     Posted,
     Rebound,
@@ -27,6 +31,7 @@ from stoker.host.storage.records import (
 from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
 from stoker.protocol.outputs import ENVELOPE_OPENING
+from stoker.workflow.calls import Call, Start
 
 RECORD_BYTES = 96
 """What a record is taken to weigh besides its values."""
@@ -94,6 +99,11 @@ def may_end_agent(record: Record) -> bool:
     return isinstance(record, Restarted | Finished)
 
 
+def child_start(parent: Start, call: Call) -> Start:
+    path = f"{parent.agent}.{call.index}"
+    return parent._replace(agent=path, name=call.name, args=call.args, at=call.at, first_index=0)
+
+
 class History(Struct):
     opened: Opened
     updated_at: float
@@ -120,6 +130,11 @@ class History(Struct):
     """By agent and index, for the calls that have no outcome yet."""
     unheeded: bool = False
     """As in `Unheeded`."""
+    adopted: Adopted | None = None
+    leaving: dict[str, LooseEnds] = {}
+    """By agent, until its end commits. A takeover in between makes its `Left` again."""
+    left: LooseEnds = NO_LOOSE_ENDS
+    """By the runs that have ended."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -129,6 +144,24 @@ class History(Struct):
     def loop_rules(self) -> int:
         again = self.restarts.get(ROOT)
         return (again and again.loop_rules) or self.opened.loop_rules
+
+    def first_start(self, name: str) -> Start:
+        """That of the first agent's first run. `name` is the id that the tenant knows."""
+        opened = self.opened
+        return Start(name, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at)
+
+    def current_start(self, start: Start) -> Start:
+        """From the start of any run of an agent, that of the run whose journal this holds."""
+        confirmed = self.adopted is not None and self.adopted.confirmed
+        start = start._replace(loop_rules=self.loop_rules, args_rules=0, confirmed=confirmed)
+        if again := self.restarts.get(start.agent):
+            start = start._replace(
+                args=again.args, at=again.at, first_index=again.first_index,
+                args_rules=again.args_rules,
+            )  # fmt: skip
+        if at := self.resumed.get(start.agent):
+            start = start._replace(at=max(start.at, at))
+        return start
 
     def apply(self, record: Record, size: int = 0) -> Entry | None:
         """Add a committed record, whose weight is `size` if that is known. Returns the journal
@@ -159,7 +192,7 @@ class History(Struct):
                 for entry in cancels:
                     self._journal(entry)
             case Finished():
-                for agent in [*self.journals, *self.restarts]:
+                for agent in [*self.journals, *self.restarts, *self.leaving]:
                     self._forget(agent)
                 self.finished, self.halted, self.suspects = record, "", {}
                 self.size += weight(record)
@@ -178,6 +211,10 @@ class History(Struct):
                 self.updated_at = max(self.updated_at, at)
             case Unheeded(stands):
                 self.unheeded = stands
+            case Adopted():
+                self.adopted = record
+            case Left(agent, loose_ends):
+                self.leaving[agent] = loose_ends
         return None
 
     def drop_state(self, entry: Entry) -> None:
@@ -212,6 +249,8 @@ class History(Struct):
             self.suspects.pop(agent, None)
         if self.resumed:
             self.resumed.pop(agent, None)
+        if self.leaving:
+            self.left += self.leaving.pop(agent, NO_LOOSE_ENDS)
         if len(journal) > LONG_JOURNAL:
             values = chain(map(_VALUE, journal), filter(None, map(_STATE, journal)))
             self.size -= RECORD_BYTES * len(journal) + sum(map(len, values))

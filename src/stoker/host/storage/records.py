@@ -4,21 +4,26 @@ head/SHARD                       epoch, owner and sequence; guards every write t
 log/SHARD/SEQ                    the records of one commit, or a piece of a large one
 row/SHARD/SESSION                a session's summary, and which chunks hold it
 chunk/SHARD/SESSION/SEQ.PART     compressed: a whole `History`, or the records since
+aside/SHARD/SESSION/SEQ.PART     a copy of the log's records of a session that cannot be read
 usage/SHARD                      the bytes that each tenant holds in the shard
 """
 
-from typing import ClassVar, Literal
+from typing import ClassVar, Literal, get_args
 
 from msgspec import Struct
 
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import Entry, Suspicion
+from stoker.protocol.outcomes import Entry, Failure, Suspicion
 from stoker.protocol.stored import FORMAT
 
 Ending = Literal["done", "failed", "cancelled", "closed"]
+ENDINGS = get_args(Ending)
 
 ROOT = "0"
 """The path of a session's first agent."""
+
+UNHANDLED_MAX = 10
+"""A session's status lists at most this many failures."""
 
 HEADS = b"head/"
 USAGES = b"usage/"
@@ -129,9 +134,37 @@ class Unheeded(_Record, tag=12):
     stands: bool
 
 
+class Adopted(_Record, tag=13):
+    """This release has taken on a session of earlier rules, so no replay asks again if it may."""
+
+    confirmed: bool = False
+    """As in `Start`."""
+
+
+class LooseEnds(Struct, array_like=True, frozen=True):
+    """The messages that agents were given and have not read, and their unhandled failures."""
+
+    unread: int = 0
+    unhandled: tuple[Failure, ...] = ()
+
+    def __add__(self, other: "LooseEnds") -> "LooseEnds":
+        unhandled = (self.unhandled + other.unhandled)[:UNHANDLED_MAX]
+        return LooseEnds(self.unread + other.unread, unhandled)
+
+
+NO_LOOSE_ENDS = LooseEnds()
+
+
+class Left(_Record, tag=14):
+    """It goes before the end of an agent's run, and counts once that end has committed."""
+
+    agent: str
+    loose_ends: LooseEnds
+
+
 Record = (
     Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound | Halted | Purged
-    | Suspected | Ticked | Unheeded
+    | Suspected | Ticked | Unheeded | Adopted | Left
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""
@@ -166,7 +199,7 @@ class Piece(Struct, array_like=True):
 class Row(Struct, array_like=True, gc=False):
     """Enough of a session to list it and to know when to load it."""
 
-    stored_format: ClassVar[int] = 3
+    stored_format: ClassVar[int] = 4
     tenant: str
     agent: str
     version: str
@@ -191,7 +224,15 @@ class Row(Struct, array_like=True, gc=False):
     generation: str = ""
     """Empty before format 3, until the session is loaded."""
     holds_unread: bool = False
-    """One of its agents has been given a message, and has not read it."""
+    """Format 3's form of `held`."""
+    held: LooseEnds | None = None
+    """By the agents that have not ended."""
+    loose_ends: LooseEnds | None = None
+    """Those, with what ended agents have left and the messages that no agent has been given."""
+
+    def __post_init__(self) -> None:
+        if self.holds_unread:
+            self.holds_unread, self.held, self.loose_ends = False, LooseEnds(1), LooseEnds(1)
 
 
 def first_seq(epoch: int) -> int:
@@ -232,3 +273,11 @@ def chunk_prefix(shard: int, session: str) -> bytes:
 
 def chunk_key(shard: int, session: str, seq: int, part: int) -> bytes:
     return chunk_prefix(shard, session) + b"%016x.%04x" % (seq, part)
+
+
+def aside_prefix(shard: int, session: str = "") -> bytes:
+    return b"aside/%04d/%s" % (shard, f"{session}/".encode() if session else b"")
+
+
+def aside_key(shard: int, session: str, seq: int, part: int) -> bytes:
+    return aside_prefix(shard, session) + b"%016x.%04x" % (seq, part)

@@ -34,6 +34,16 @@ async def drive(work: Sliced[T], breathe: Breathe) -> T:
         await breathe(size)
 
 
+def finish(work: Sliced[T]) -> T:
+    """Do it all at once."""
+    while True:
+        try:
+            next(work)
+        except StopIteration as end:
+            result: T = end.value
+            return result
+
+
 def slices(values: Iterable[T], weigh: Callable[[T], int]) -> Iterator[tuple[list[T], int]]:
     """Runs of values that make up a slice, and the weight of each run."""
     run: list[T] = []

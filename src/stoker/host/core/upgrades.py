@@ -1,0 +1,48 @@
+"""Whether this release may carry on a session that an earlier one began.
+
+An older journal replays on today's loop, which parks the session if it makes a different call. But
+the calls that were in flight are in no journal, so a replay can match and still differ in those.
+Such a session goes on unasked only where that is ruled out. See journal/adopting-old-sessions.md.
+"""
+
+from collections.abc import Collection
+
+from stoker.host.storage.history import History
+from stoker.host.storage.records import Rebound, Record, Row
+from stoker.protocol.requests import GATEWAY_AGENT
+from stoker.workflow.calls import KNOWN_LOOP_RULES, Start
+from stoker.workflow.rules import CONTRACT_RULES
+
+
+def why_unknown(history: History, versions: Collection[str]) -> str:
+    """Empty if there is code to replay it with."""
+    version, rules = history.opened.version, history.loop_rules
+    if version in versions and rules in KNOWN_LOOP_RULES:
+        return ""
+    return (
+        f"the session began on version {version!r} of the app with loop rules {rules}; this host "
+        f"has versions {list(versions)} and rules {list(KNOWN_LOOP_RULES)}. "
+        "Keep the old app in `App(previous=[...])`"
+    )
+
+
+def needs_adoption(history: History) -> bool:
+    """The gateway's agent is Stoker's own, and makes the same calls under every loop."""
+    is_old = history.loop_rules < CONTRACT_RULES and history.opened.agent != GATEWAY_AGENT
+    return is_old and history.adopted is None
+
+
+def was_at_rest(row: Row | None, tail: list[Record]) -> bool:
+    """Whether its last owner had no call in flight, so that all that it did is in its journals."""
+    is_current = all(type(record) is Rebound for record in tail)
+    return row is not None and row.state == "waiting" and is_current
+
+
+def why_in_doubt(start: Start) -> str:
+    """For a session that was not at rest, and whose agent is not plain after its replay."""
+    return (
+        f"an earlier release was running the agent {start.name} when Stoker was upgraded. Its "
+        "journal replays, but it was ending, held a failure, had an unfinished generator or had "
+        "passed a message between tasks, so that release may have had other calls under way than "
+        "this one will make. Nothing is lost: resume the session to carry on"
+    )

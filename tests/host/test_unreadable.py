@@ -1,0 +1,153 @@
+"""Stored data that cannot be read stops only its own session, and is all there once it can be."""
+
+import asyncio
+from contextlib import contextmanager
+from unittest.mock import patch
+
+import pytest
+
+import stoker
+from stoker.host.storage import chunks, packing
+from stoker.host.storage.history import History
+from stoker.host.storage.records import Posted, Record
+from stoker.ledger.interface import Put, Range
+from stoker.protocol.sharding import shard_of
+from tests.host.rig import crash_hosts, reach, simulated, stored, turn
+
+COMPACTED_S = 300
+
+
+@contextmanager
+def replaced(c, prefix, value):
+    """The first value under the prefix, which is deleted for None."""
+    store, (key, sound) = c.ledgers[0].store, stored(c, prefix)[0]
+    store.apply([], [Put(key, value) if value else Range.key(key)])
+    yield
+    assert store.items.get(key) == value, "the damaged value was overwritten"
+    store.apply([], [Put(key, sound)])
+
+
+@contextmanager
+def failing_to_apply(c):
+    apply = History.apply
+
+    def flawed(history, record, size=0):
+        if type(record) is Posted and record.message_id == "last":
+            raise IndexError("a bug")
+        return apply(history, record, size)
+
+    with patch.object(History, "apply", flawed):
+        yield
+
+
+@contextmanager
+def failing_to_decode(c):
+    decode = packing.decode
+
+    def flawed(data, kind):
+        if kind in (Record, list[chunks.Item]) and b"\xa4last" in bytes(data):
+            return decode(b"\xc1", kind)
+        return decode(data, kind)
+
+    with patch.object(packing, "decode", flawed):
+        yield
+
+
+DAMAGE = {
+    "chunk": lambda c: replaced(c, b"chunk/0000/bad/", b"\x01\xc4\x03bad"),
+    "no chunk": lambda c: replaced(c, b"chunk/0000/bad/", None),
+    "row": lambda c: replaced(c, b"row/0000/bad", b"\x03\x01"),
+    "record": failing_to_decode,
+    "bug": failing_to_apply,
+}
+CASES = [
+    *((damage, "chunks") for damage in ("chunk", "no chunk", "row")),
+    *((damage, "chunks and log") for damage in DAMAGE),
+    *((damage, "log") for damage in ("record", "bug")),
+]
+
+
+async def refused(request):
+    with pytest.raises(stoker.StokerError, match="cannot be read from the ledger") as caught:
+        await request
+    assert caught.value.code == "unreadable"
+
+
+@pytest.mark.parametrize(("damage", "held_in"), CASES)
+@simulated(shards=1, retention_s=700, idle_expiry_s=700)
+async def test_it_parks_alone_and_loses_nothing(c, monkeypatch, damage, held_in):
+    monkeypatch.setattr("stoker.host.storage.log.PIECE_BYTES", 100)
+    bad, good = [await c.user.open("counter", id=id) for id in ("bad", "good")]
+    total = await turn(bad, 1)
+    if held_in != "log":
+        await asyncio.sleep(COMPACTED_S)
+    if held_in != "chunks":
+        await bad.send(10, id="last")
+        total = (await bad.next_event()).value
+        await asyncio.sleep(1)
+    with DAMAGE[damage](c):
+        for count in range(1, 5):  # Past both expiries, and through trims by several owners.
+            await crash_hosts(c)
+            assert await turn(good, 1) == count
+            for request in bad.send(1), bad.resume(), bad.cancel(), bad.delete():
+                await refused(request)
+            await refused(c.user.open("counter", id="bad"))
+            (listed,) = await c.user.list(state="parked")
+            assert (listed.id, listed.error.kind) == ("bad", "Unreadable")
+            if damage != "row":
+                assert (await bad.status()).error == listed.error
+            await asyncio.sleep(COMPACTED_S)
+            assert not stored(c, b"log/"), "the log must not grow for ever"
+    c.config.idle_expiry_s = 1e6
+    if damage in ("row", "record"):
+        await crash_hosts(c)
+    await bad.resume()
+    assert await turn(bad, 100) == total + 100
+    await asyncio.sleep(COMPACTED_S)
+    assert not stored(c, b"aside/")
+    await crash_hosts(c)
+    assert await turn(bad, 100) == total + 200
+
+
+@pytest.mark.parametrize("parts", [1, 2])
+@simulated(shards=1)
+async def test_a_copy_that_was_cut_short_is_made_again(c, monkeypatch, parts):
+    monkeypatch.setattr("stoker.host.storage.log.PIECE_BYTES", 20)
+    monkeypatch.setattr("stoker.host.storage.log.BACKGROUND_WRITE_BYTES", 20)
+    bad = await c.user.open("mirror", id="bad")
+    await bad.send("hello", id="last")
+    with failing_to_apply(c):
+        await crash_hosts(c)
+        while len(stored(c, b"aside/")) < parts:  # noqa: ASYNC110
+            await asyncio.sleep(0.0001)
+        await crash_hosts(c)
+        written = len(stored(c, b"aside/"))
+        await asyncio.sleep(COMPACTED_S)
+        assert len(stored(c, b"aside/")) > written and not stored(c, b"log/")
+    await crash_hosts(c)
+    assert (await bad.next_event()).value == "hello"
+    await bad.delete()
+    for _ in range(2):
+        await crash_hosts(c)
+        assert not await c.user.list()
+        await asyncio.sleep(COMPACTED_S)
+    assert not stored(c, b"aside/")
+
+
+@simulated(shards=2, hosts=1)
+async def test_a_damaged_batch_of_the_log_stops_only_its_shard(c):
+    ids = {shard_of(id, 2): id for id in "abcdef"}
+    bad, good = [await c.user.open("mirror", id=ids[shard]) for shard in range(2)]
+    assert await turn(bad, 1) == 1
+    with replaced(c, b"log/0000/", b"\x02\x01"):
+        await crash_hosts(c)
+        before = stored(c, b"log/0000/")
+        assert await turn(good, 2) == 2
+        await refused(bad.send(2))
+        await asyncio.sleep(COMPACTED_S)
+        (host,) = (await c.user.stats()).hosts
+        assert "shard 0 cannot be read" in host.warnings[0]
+        assert stored(c, b"log/0000/") == before
+    await crash_hosts(c)
+    assert await turn(bad, 3) == 3
+    await reach(lambda: not c.hosts["host-0"].stats().warnings)
