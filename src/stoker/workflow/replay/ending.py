@@ -10,7 +10,7 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections.abc import Collection, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import msgspec
 
@@ -20,11 +20,9 @@ from stoker.workflow.calls import Kind, Parked
 from stoker.workflow.encoding.codecs import fill
 from stoker.workflow.failures import describe
 from stoker.workflow.replay.futures import Future, Work
+from stoker.workflow.replay.hosted import HostedLoop
 from stoker.workflow.replay.loop import NumberedTask
 from stoker.workflow.rules import CONTRACT_RULES, refuse
-
-if TYPE_CHECKING:
-    from stoker.workflow.replay.run import Run
 
 _log = logging.getLogger("stoker.workflow")
 
@@ -43,16 +41,18 @@ _STUCK_CLEAN_UP = (
 class Ending:
     __slots__ = (
         "_callback_error", "_closer", "_forced", "_holes", "_run", "_spared", "_value",
-        "asked_to_stop", "main", "only_calls_left", "status",
+        "asked_to_stop", "main", "only_calls_left", "restarting", "status",
     )  # fmt: skip
 
     main: NumberedTask
     """The task that runs the agent's function."""
 
-    def __init__(self, run: Run) -> None:
+    def __init__(self, run: HostedLoop) -> None:
         self.status: Status | None = None
         """The outcome so far. A return or a restart can still become a failure or a cancel."""
         self.asked_to_stop = False
+        self.restarting = False
+        """It has called `restart`, whatever has become of that, so no receive is served."""
         self.only_calls_left = False
         """No task is left, and the calls that this outcome cancels have been cancelled."""
         self._run = run
@@ -111,7 +111,7 @@ class Ending:
             _log.warning("session %s fails with %s: see `stoker show`", session, failure.kind)
         self._overrule(Status.FAILED, msgspec.json.encode(failure))
 
-    def outcome(self) -> tuple[Status, bytes]:
+    def outcome(self, what: str) -> tuple[Status, bytes]:
         """Once every call has settled, and with it each future in a restart's arguments."""
         assert self.status is not None
         if not self._holes:
@@ -120,7 +120,7 @@ class Ending:
             for hole in self._holes:
                 hole.result()
             values = [hole._data for hole in self._holes]
-            return self.status, fill(self._value, values, self._run.signature.result_what)
+            return self.status, fill(self._value, values, what)
         except (Exception, asyncio.CancelledError) as error:
             return Status.FAILED, msgspec.json.encode(describe(error))
 

@@ -8,14 +8,17 @@ from __future__ import annotations
 import asyncio
 from collections.abc import Generator
 from math import inf
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 from stoker.workflow.calls import Call, Kind
 from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.replay.futures import Future, Work, fingerprint, is_done
 
-if TYPE_CHECKING:
-    from stoker.workflow.replay.inbox import Inbox
+
+class _Inbox(Protocol):
+    def on_read(self, receive: Receive) -> None: ...
+    def withdraw(self, receive: Receive) -> None: ...
+    def close(self, receive: Receive) -> None: ...
 
 
 def receive_call(index: int = -1) -> Call:
@@ -88,7 +91,7 @@ class Receive(Work):
     future_type = ReceiveFuture
     future: ReceiveFuture
 
-    def __init__(self, inbox: Inbox, codec: Codec, line: str) -> None:
+    def __init__(self, inbox: _Inbox, codec: Codec, line: str) -> None:
         super().__init__(receive_call(), (), None)
         self.inbox, self.codec = inbox, codec
         self.line = line
