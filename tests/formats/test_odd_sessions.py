@@ -50,13 +50,19 @@ def test_a_session_that_had_abandoned_a_receive_parks_and_names_it():
         sim.run(finish("loops", "last"))
 
 
-@pytest.mark.parametrize(("id", "ending"), [("failing", "bad"), ("cancelled", "cancelled")])
+@pytest.mark.parametrize(("id", "ending"), [("failing", "failed"), ("cancelled", "cancelled")])
 def test_a_session_finishes_the_clean_up_that_it_had_begun(id, ending):
     async def story():
         async with restarted("odd-2.json", app) as client:
-            with pytest.raises(stoker.SessionFailed, match=ending):
-                await client.session(id).result()
-            assert (await client.session(id).next_event()).value == "cleaning"
+            session = client.session(id)
+            if id == "cancelled":
+                with pytest.raises(stoker.SessionFailed, match="when Stoker was upgraded"):
+                    await session.result()
+                await session.resume()
+            with pytest.raises(stoker.SessionFailed, match="bad" if id == "failing" else None):
+                await session.result()
+            assert (await session.status()).state == ending
+            assert (await session.next_event()).value == "cleaning"
 
     sim.run(story())
 

@@ -99,23 +99,22 @@ async def test_time_without_a_ledger_expires_nothing(c):
 @simulated(hosts=1, idle_expiry_s=400)
 async def test_a_session_is_not_idle_until_its_agent_has_read_the_message_that_it_holds(c):
     @c.app.agent
-    async def second() -> str:
-        return await stoker.receive(str)
-
-    @c.app.agent
-    async def pairs(passes_it_on: bool) -> None:
+    async def slow_reader(passes_it_on: bool) -> None:
         while True:
-            await asyncio.wait([first := stoker.receive(str)])
-            last = await second()
-            await stoker.emit([first if passes_it_on else await first, last])
+            await asyncio.wait([message := stoker.receive(str)])
+            await asyncio.sleep(1500)
+            await stoker.emit(message if passes_it_on else await message)
 
     for passes_it_on in (False, True):
         await crash_hosts(c)
-        session = await c.user.open("pairs", {"passes_it_on": passes_it_on})
+        session = await c.user.open("slow_reader", {"passes_it_on": passes_it_on})
         await session.send("a")
         await asyncio.sleep(300)
         await crash_hosts(c)
-        await asyncio.sleep(700)
-        assert await turn(session, "b") == ["a", "b"]
         await asyncio.sleep(1000)
-        assert (await session.status()).state == "closed"
+        status = await session.status()
+        assert (status.state, status.unread) == ("waiting", 1)
+        assert (await session.next_event()).value == "a"
+        await asyncio.sleep(1000)
+        status = await session.status()
+        assert (status.state, status.unread) == ("closed", 0)

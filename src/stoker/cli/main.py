@@ -4,12 +4,12 @@ from typing import Any
 
 import click
 
-from stoker.cli import bench, cluster, fleet, sessions
+from stoker.cli import bench, cluster, fleet, sessions, upgrade
 from stoker.cli.text import printable
 from stoker.errors import StokerError
 
 _SECTIONS = {
-    "Clusters": [*cluster.COMMANDS, *fleet.COMMANDS],
+    "Clusters": [*cluster.COMMANDS, upgrade.upgrade, *fleet.COMMANDS],
     "Sessions": sessions.COMMANDS,
     "Benchmarks": bench.COMMANDS,
 }

@@ -53,10 +53,6 @@ class ObjectState:
     """The host's to write: the binding under which `state` was made."""
 
 
-HOLDING = b'{"holding":true}'
-"""The `args` of a receive that is made while its agent has a message that it has not read."""
-
-
 class Call(Struct, array_like=True, eq=False, gc=False):
     """A call whose dependencies are resolved. The host answers it with exactly one `Entry`."""
 

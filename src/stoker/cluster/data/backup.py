@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import Any, BinaryIO, NamedTuple
+from typing import Any, BinaryIO, ClassVar, NamedTuple
 
 import msgspec
 import zstandard
@@ -37,6 +37,7 @@ from stoker.ledger.interface import (
     Range,
     Write,
 )
+from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.retry import patiently
 from stoker.ledger.snapshot import DATA, snapshot
 from stoker.ledger.vetting import IDENTITY_KEY
@@ -57,6 +58,8 @@ _NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))
 
 
 class Header(Struct, tag=True):
+    stored_format: ClassVar[int] = stored.FORMAT
+    """So an earlier release refuses the file before it writes any of it."""
     shards: int
     ledgers: int
     taken_at: float
@@ -137,6 +140,17 @@ def summarise(path: Path) -> Summary:
     if header.token_digests is not None:
         usage = usage.keeping_tokens(header.token_digests)
     return Summary(header, usage)
+
+
+def load(path: Path) -> tuple[Header, MemoryLedger]:
+    """The keys of all its ledgers in one. No two of them hold the same shard."""
+    records, ledger = _reading(path), MemoryLedger()
+    header = next(records)
+    assert isinstance(header, Header)
+    for record in records:
+        if isinstance(record, Page):
+            ledger.items.update(record.items)
+    return header, ledger
 
 
 def _items_in(spans: Sequence[Range], path: Path) -> Items:

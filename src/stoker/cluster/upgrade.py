@@ -1,0 +1,48 @@
+"""Which of a backup's sessions would park under this release and a given app."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from msgspec import Struct
+
+from stoker.cluster.data import backup
+from stoker.cluster.data.sessions import Damage, LiveSession, live_sessions
+from stoker.gateway.agent import app as gateway_app
+from stoker.host.replay_check import why_parks
+from stoker.workflow.app import App
+from stoker.workflow.loading import load_app
+
+
+class Finding(Struct):
+    session: str
+    tenant: str
+    agent: str
+    reason: str
+
+
+class Findings(Struct):
+    live: int
+    """How many sessions were checked."""
+    would_park: list[Finding]
+
+
+def check_backup(path: Path, app: str) -> Findings:
+    loaded = load_app(app)
+    header, ledger = backup.load(path)
+    return check_sessions(live_sessions(ledger, header.shards), loaded)
+
+
+def check_sessions(sessions: Iterable[LiveSession | Damage], app: App) -> Findings:
+    apps, findings = app.versions() | gateway_app.versions(), Findings(0, [])
+    for session in sessions:
+        findings.live += 1
+        if isinstance(session, Damage):
+            findings.would_park.append(Finding(session.key, "", "", session.reason))
+            continue
+        key, history, was_at_rest = session
+        halted = history.halted and f"it is parked already: {history.halted}"
+        if reason := halted or why_parks(key, history, was_at_rest, apps):
+            opened = history.opened
+            findings.would_park.append(Finding(key, opened.tenant, opened.agent, reason))
+    findings.would_park.sort(key=lambda finding: finding.session)
+    return findings

@@ -1,0 +1,75 @@
+"""A session's status shows its unhandled failures and counts its unread messages."""
+
+import asyncio
+
+import pytest
+
+import stoker
+from tests.host.rig import crash_hosts, reach_state, simulated, turn
+
+
+async def deploy(c):
+    @c.app.tool
+    async def broken(n: int) -> None:
+        raise OSError(f"{n}: " + "no space " * 100)
+
+    @c.app.agent
+    async def careless(count: int) -> None:
+        calls = [broken(n) for n in range(count)]
+        while await stoker.receive(str) != "look":
+            stoker.emit("ignored")
+        await asyncio.gather(*calls, return_exceptions=True)
+        await stoker.emit("looked")
+        await stoker.receive()
+
+    @c.app.agent
+    async def deaf() -> None:
+        await asyncio.wait([stoker.receive()])
+        await asyncio.sleep(1000)
+
+    await crash_hosts(c)
+
+
+async def shown(c, session):
+    """The same in memory, once only its row is left, and after takeovers from log and row."""
+    seen = []
+    for wait_s, crashes in (5, False), (5, True), (200, False), (5, True):
+        if crashes:
+            await crash_hosts(c)
+        await asyncio.sleep(wait_s)
+        stats = c.hosts["host-0"].stats()
+        for status in [*await c.user.list(), await session.status()]:
+            gauges = stats.sessions_unhandled, stats.sessions_ended_unread
+            seen.append((status.unread, status.unhandled, gauges))
+    assert all(each == seen[0] for each in seen), seen
+    return seen[0]
+
+
+@pytest.mark.parametrize("then", ["look", "close"])
+@simulated(hosts=1)
+async def test_a_failure_is_listed_until_it_is_handled(c, then):
+    await deploy(c)
+    session = await c.user.open("careless", {"count": 12})
+    assert await turn(session, "hello") == "ignored"
+    before = unread, unhandled, gauges = await shown(c, session)
+    assert (unread, len(unhandled), gauges) == (0, 10, (1, 0))
+    assert all("no space" in each.message and len(each.message) <= 300 for each in unhandled)
+    if then == "look":
+        assert await turn(session, "look") == "looked"
+        assert await shown(c, session) == (0, (), (0, 0))
+    else:
+        await session.close()
+        assert await shown(c, session) == before
+
+
+@pytest.mark.parametrize("ending", ["done", "cancelled", "closed"])
+@simulated(hosts=1)
+async def test_unread_messages_are_counted_however_the_session_ends(c, ending):
+    await deploy(c)
+    session = await c.user.open("deaf")
+    for n in range(3):
+        await session.send(n)
+    assert await shown(c, session) == (3, (), (0, 0))
+    await {"done": session.result, "cancelled": session.cancel, "closed": session.close}[ending]()
+    await reach_state(session, ending)
+    assert await shown(c, session) == (3, (), (0, 1))
