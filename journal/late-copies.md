@@ -48,9 +48,19 @@ A client could reuse a shard's count for ids that it draws itself, and skip the 
 
 A commit deletes at most eight sessions of a shard, where it deleted eleven.
 
-## What is left
+## Plain requests, a second time
 
-A plain request is not protected if a proxy keeps its connection open after the client has left, or if 1,024 later tombstones have pushed its id out. Such a client can name a generation.
+A plain request was still not protected if a proxy kept its connection open after the client had left. `bugs/late-plain-request.md` shows that nothing in the bytes can help, and that refusing was dropped only because
+the manual called a deleted id free. A wrong session is worse than a changed manual, so a change with no generation now gets 428 while its id has a tombstone.
+
+- **Reads that resume** had the same hole: `after=3` is a place in one session's events. They get 428 too. An event's `id` now holds the generation, so a browser's `EventSource` needs no help.
+- **An operator who names no tenant** can reach any tenant's session of the id. So a tombstone has a third digest, of the id alone. Tenants never consult it, so it tells them nothing of each other.
+- **The gateway is exempt.** Its clients cannot name a generation, and opening one of its sessions runs nothing.
+- **Tombstones last a day,** from five minutes. A day with no bound was not built: a thousand deletions a second would keep 86 million. The bound is 16,384 to a shard.
+- **A refused `open` whose copy lands later** needs a write to stop, and a write for each refusal would come at the worst moment. So the caller chooses: `DELETE` with a generation writes a tombstone even if nothing has opened.
+  The owner looks again after that commit, and deletes a session that opened meanwhile. The tombstone names the id and not only that generation, since a client in line renews its generation.
+
+What is left is a plain request that a proxy holds open for longer than its tombstone lasts.
 
 ## How it is tested
 

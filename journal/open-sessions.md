@@ -23,3 +23,5 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 **A sandbox that holds a paused tenant's result does not finish draining.** A tester of the operator's tools found it, and the release of format 2 does the same. A result that a pause leaves no room for stays on its sandbox, and `still_held` in `serving/overview.py` counts it until the pause ends. The count is true: the sandbox has the only copy, and a restart would run the call again, which a drain is meant to avoid. To store the result would let the tenant pass its share. A fix has to move such results to the host's memory or to another sandbox, and was not tried. Nothing is lost. The test is `tests/known/test_hosts.py::test_a_sandbox_drains_while_a_tenant_is_paused`.
 
 **Agents' results are stored in spite of a pause for space.** Making them wait made some pauses permanent and some cancels hang, and was undone. Both attempts are in `bugs/agents-results-ignore-the-pause.md`.
+
+**Closed:** the late plain request and the copy of a refused `open`, in `late-copies.md`; and the host whose servers all refuse, in `absent-pools.md`.

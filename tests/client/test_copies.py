@@ -152,3 +152,19 @@ async def test_a_refusal_that_no_copy_can_get_past_is_final(rig):
     async with AsyncClient(scripted(rig, rq.Send, Unavailable("no owner"))) as client:
         with pytest.raises(Conflict, match="has ended"):
             await client.session("s").send(1)
+
+
+async def test_a_deletion_stops_the_stalled_copy_of_a_refused_open(rig):
+    async def keep_a_copy(request):
+        kept.append(request)
+        raise Refused("full")
+
+    kept = []
+    async with AsyncClient(scripted(rig, rq.Open, keep_a_copy)) as client:
+        with pytest.raises(Refused):
+            await client.open("same", id="s", wait=False)
+        await client.session("s").delete()
+        with pytest.raises(Gone):
+            await rig.host.ask(kept[0])
+        assert not await client.list()
+        await client.open("same", id="s")

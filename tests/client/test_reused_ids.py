@@ -91,14 +91,17 @@ async def test_a_generation_opens_one_session(rig):
         assert (await rig.http.put(path, json=OPENING)).status == 200
     assert (await rig.http.delete(path)).status == 200
     assert (await rig.http.put(path, json=OPENING)).status == 410
-    assert (await rig.http.put(rig.path, json=OPENING)).status == 200
+    assert (await rig.http.put(rig.path, json=OPENING)).status == 428
+    new = (await (await rig.http.get(f"{rig.path}/generation?opening=1")).json())["generation"]
+    assert (await rig.http.put(f"{rig.path}?generation={new}", json=OPENING)).status == 200
     assert (await rig.http.delete(path)).status == 404
     for query in ("generation=no", f"generation={named['generation']}%0A", "tenant=a%0A"):
         assert (await rig.http.get(f"{rig.path}?{query}")).status == 400
 
 
 async def test_a_plain_request_whose_sender_has_left_does_not_reopen_an_id(rig, monkeypatch):
-    """Not even while the host is too busy to have cancelled its handler."""
+    """Not even while the host is too busy to have cancelled its handler, and no 428 stops it."""
+    monkeypatch.setattr("stoker.host.serving.naming.require_first_use", lambda *_: None)
     monkeypatch.setattr(Requests, "connection_lost", lambda self, error: None)
     outcomes = []
 

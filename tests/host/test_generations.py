@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from stoker.errors import Gone, NotFound, Refused, Unavailable
+from stoker.errors import GenerationRequired, Gone, NotFound, Refused, Unavailable
 from stoker.host.core import invariants
 from stoker.host.core.machine import HostCore
 from stoker.host.core.sessions import Sessions
@@ -183,3 +183,46 @@ async def test_an_open_waits_in_line_through_a_takeover_and_many_deletions(c, mo
         await (await c.user.open("once", id=other)).delete()
     assert not opening.done()
     assert (await (await opening).result()).startswith("once")
+
+
+@simulated(**ONE)
+async def test_a_plain_request_is_refused_for_a_day_and_through_a_takeover(c, monkeypatch):
+    monkeypatch.setattr(tombstones, "TOMBSTONES_MIN", 1)
+    opening = rq.Open("s", "default", "once", b"{}")
+    await host(c).ask(opening)
+    await c.user.session("s").result()
+    await c.user.session("s").delete()
+    await crash_hosts(c)
+    await asyncio.sleep(2 * tombstones.KEPT_S)
+    await (await c.user.open("mirror", {})).delete()
+    with pytest.raises(GenerationRequired):
+        await host(c).ask(opening)
+    assert c.runs["began once"] == 1
+    monkeypatch.setattr(tombstones, "DAY_S", tombstones.KEPT_S)
+    await (await c.user.open("mirror", {})).delete()
+    await host(c).ask(opening)
+
+
+@simulated(**ONE)
+async def test_a_tombstone_holds_for_its_tenant_and_for_an_operator_who_names_none(c):
+    await (await c.user.open("mirror", {}, id="s", tenant="ann")).delete()
+    await host(c).ask(rq.Open("s", "bob", "mirror", b"{}"))
+    await host(c).ask(rq.Send("s", "bob", "1", b'"hello"'))
+    with pytest.raises(GenerationRequired):
+        await host(c).ask(rq.Close("s", None, delete=True))
+
+
+@pytest.mark.parametrize("delay_ms", range(0, 60, 4))
+@simulated(**ONE)
+async def test_no_session_outlives_a_deletion_that_races_its_opening(c, delay_ms):
+    await (await c.user.open("once", {})).result()
+    named = {"generation": (await host(c).ask(rq.ReadGeneration("s", "default", True))).generation}
+
+    async def open_late():
+        await asyncio.sleep(delay_ms / 1000)
+        await host(c).ask(rq.Open("s", "default", "mirror", b"{}", **named))
+
+    deleting = host(c).ask(rq.Close("s", "default", delete=True, **named))
+    await asyncio.gather(deleting, open_late(), return_exceptions=True)
+    with pytest.raises(NotFound):
+        await c.user.session("s").status()

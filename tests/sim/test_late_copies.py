@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from stoker.client import AsyncClient
 from stoker.client.errors import SessionEnded
-from stoker.errors import Conflict, NotFound, StokerError
+from stoker.errors import Conflict, GenerationRequired, NotFound, StokerError
 from stoker.host.shards.tombstones import Tombstones
 from stoker.protocol import requests as rq
 from stoker.protocol.pinning import pin_change
@@ -26,7 +26,7 @@ PASSED_ON_COPIES = 4
 
 class Echoing:
     """A host that gets a second copy of each change, long after its sender has left. A `plain`
-    client names no generation."""
+    client names no generation unless it is told to."""
 
     def __init__(self, sessions, copies, plain):
         self._sessions, self._copies, self._plain = sessions, copies, plain
@@ -36,7 +36,11 @@ class Echoing:
 
     async def ask(self, request):
         if self._plain:
-            request = replace(request, generation="")
+            with suppress(GenerationRequired):
+                return await self._send(replace(request, generation=""))
+        return await self._send(request)
+
+    async def _send(self, request):
         if isinstance(request, rq.Open | rq.Send | rq.Cancel | rq.Close):
             self._copies(replace(request))
         return await self._sessions.ask(request)
@@ -112,13 +116,21 @@ async def storm_with_lodgers(trial, kinds=(False, True), patch=None):
 
 
 @pytest.mark.timeout(900)
-def test_no_late_copy_opens_a_session_or_reaches_a_later_one():
+@pytest.mark.parametrize("behind_a_proxy", [False, True])
+def test_no_late_copy_opens_a_session_or_reaches_a_later_one(monkeypatch, behind_a_proxy):
+    """Two safeguards stop a plain copy, and each must be enough without the other."""
+    (confirm_for_a_sender_that_has_left if behind_a_proxy else allow_plain_reuse)(monkeypatch)
     reached = Counter()
     for seed in range(SEEDS):
         verdict = run_trial(seed, storm_with_lodgers)
         assert not verdict.violations, f"seed {seed}"
         reached += verdict.counters + Counter(lives=len(verdict.evidence.keys))
     assert reached["takeovers"] and reached["lives"] > 10 * SEEDS
+
+
+def allow_plain_reuse(patch):
+    """As when the id's tombstone has been forgotten."""
+    patch.setattr("stoker.host.serving.naming.require_first_use", lambda shard, request: None)
 
 
 def tell_openings_apart(patch):
@@ -165,6 +177,7 @@ class Always:
 )
 def test_a_checker_catches(mutate, plain, kind, monkeypatch):
     mutate(monkeypatch)
+    allow_plain_reuse(monkeypatch)
     script = partial(storm_with_lodgers, kinds=(plain,))
     assert any(kind in run_trial(seed, script).violations for seed in range(SEEDS))
 
@@ -175,6 +188,7 @@ def test_tombstones_protect_a_plain_client_through_a_takeover(monkeypatch):
     passed on for it is refused only by a tombstone, which the next owner must inherit."""
     script = partial(storm_with_lodgers, kinds=(True,), patch=monkeypatch)
     tell_openings_apart(monkeypatch)
+    allow_plain_reuse(monkeypatch)
     with monkeypatch.context() as sabotage:
         forget_tombstones_in_a_takeover(sabotage)
         caught = (n for n in range(SEEDS) if "opened_twice" in run_trial(n, script).violations)

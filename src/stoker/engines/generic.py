@@ -245,6 +245,10 @@ class OpenAIEngine:
             said += ", and the server does not tell its version"
         elif self._owner in (VLLM, SGLANG):
             said += f', with engine = "{self._owner}"'
+        elif self._version:
+            said += f", and the server is {self._version}"
+        elif not self._engine:
+            said += ", and the server does not say that it is either. If it is, set `engine`"
         said += "" if private else f". {SHARE_CACHE}"
         raise EngineError(NO_PRIVATE_CACHE, said, Retry.FREE if error else Retry.NEVER)
 

@@ -28,7 +28,7 @@ from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.recovery import Unreadable
 from stoker.host.shards.shard import BARRIER, Shard
-from stoker.host.shards.tombstones import uid_of
+from stoker.host.shards.tombstones import names_of, uid_of
 from stoker.host.storage.history import is_same_message, message_digest
 from stoker.host.storage.records import ENDINGS, ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
@@ -113,6 +113,8 @@ class Service:
             return await self._describe(manager, request)
         if isinstance(request, rq.ReadGeneration):
             return await self._generation(manager, request)
+        if isinstance(request, rq.Close) and request.delete:
+            await self._bar_opening(manager, request)
         shard, session = manager.shard, await self._session(manager, request)
         match request:
             case rq.Send():
@@ -233,6 +235,8 @@ class Service:
             used = any(map(shard.tombstones.was_deleted, naming.tombstone_names(request)))
             if not (request.for_change or used):
                 return rq.Generation(generation)
+        if request.for_change:
+            naming.require_first_use(shard, request)
         await self._barrier(shard, naming.key_of(shard, request))
         return rq.Generation(generation)
 
@@ -315,6 +319,16 @@ class Service:
         if not self._rt.state.may_store(session, len(value)):
             raise Unavailable(self._rt.state.paused[session.tenant])
 
+    async def _bar_opening(self, manager: ShardManager, request: rq.Close) -> None:
+        """If the session has yet to open, a copy of its opening may still be on its way."""
+        shard, names = manager.shard, names_of(request.session, request.tenant or request.caller)
+        since, uid = request.generation, uid_of(request.session, request.generation)
+        while await self._find_own(manager, request, load=False) is None:
+            if not all(shard.tombstones.is_unused(name, since) for name in (names[0], uid)):
+                return
+            manager.bar([*names, uid], since)
+            await self._barrier(shard, BARRIER)
+
     async def _delete(self, manager: ShardManager, session: Session) -> None:
         shard, deadline_s = manager.shard, self._rt.now() + DELETE_WAIT_S
         manager.delete(session)
@@ -357,6 +371,8 @@ class Service:
             await self._await_news(shard, id, left_s)
         while True:
             found = await self._look_up(manager, request, load=False)
+            if not request.generation and 0 < request.after < _NO_EVENTS:
+                naming.require_first_use(shard, request)
             if isinstance(found, Row) and (found.events > request.after or found.state in _OVER):
                 found = await self._session(manager, request)
             id = naming.key_of(shard, request)

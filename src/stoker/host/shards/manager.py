@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import logging
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -21,13 +21,13 @@ from stoker.host.shards.expiry import has_expired, is_idle, seems_idle
 from stoker.host.shards.recovery import RETRY_S, Recovery, Unreadable
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.space import SpaceMonitor
-from stoker.host.shards.tombstones import generation_of
+from stoker.host.shards.tombstones import generation_of, names_of
 from stoker.host.storage import chunks
 from stoker.host.storage.log import BackgroundWrite, ShardLog
 from stoker.host.storage.records import Row, row_key
 from stoker.host.storage.slicing import drive
 from stoker.ledger.interface import Items, Ledger, Range, Write
-from stoker.protocol.sharding import id_in, own_key
+from stoker.protocol.sharding import id_in
 
 logger = logging.getLogger(__name__)
 
@@ -81,6 +81,8 @@ class ShardManager:
         """Each gives why the session could not be read, or None."""
         self._doomed: dict[str, str] = {}
         """The uids of the sessions that are to be deleted now, by id."""
+        self._barred: dict[tuple[str, str], list[str]] = {}
+        """Names for a tombstone, of ids that have no session, by the first and a generation."""
         self._poked = asyncio.Event()
 
     async def run(self) -> None:
@@ -129,6 +131,13 @@ class ShardManager:
         if resident.uid == session.uid if resident else row is not None and row is session.row:
             self._doomed[id] = session.uid
             self._poked.set()
+
+    def bar(self, names: list[str], generation: str) -> None:
+        """Give an id a tombstone soon, unless it gets one that is later than this generation.
+        A pass takes only a few, so ask until it has one."""
+        if len(self._barred) < DELETES_A_BACKGROUND_WRITE:
+            self._barred[names[0], generation] = names
+        self._poked.set()
 
     def is_deleting(self, session: Session) -> bool:
         return self._doomed.get(session.id) == session.uid
@@ -194,6 +203,7 @@ class ShardManager:
         self._poked.clear()
         self._uptime_s()
         await self._delete_doomed()
+        await self._write_bars()
         if self._space.quotas.pressed and self._rt.now() > self._tended_s + PRESSED_COMPACT_S:
             await self._tend(compact=self._is_pressed())
 
@@ -321,6 +331,15 @@ class ShardManager:
             await self._delete(deletes, purge=True)
             self._space.store(self._compactor.usage)
 
+    async def _write_bars(self) -> None:
+        tombstones, barred, self._barred = self.shard.tombstones, self._barred, {}
+        names = [
+            name for key, each in barred.items() if tombstones.is_unused(*key) for name in each
+        ]
+        if names:
+            write = self._deletion(tombstones.count + 1, {}, purge=False, barred=names)
+            await commit_background_writes(self.shard.log, [write])
+
     async def _delete(self, sessions: list[tuple[str, Row | None]], purge: bool) -> None:
         starts = enumerate(
             range(0, len(sessions), DELETES_A_BACKGROUND_WRITE), self.shard.tombstones.count + 1
@@ -331,10 +350,12 @@ class ShardManager:
         ]
         await commit_background_writes(self.shard.log, background_writes)
 
-    def _deletion(self, number: int, rows: dict[str, Row | None], purge: bool) -> BackgroundWrite:
+    def _deletion(
+        self, number: int, rows: dict[str, Row | None], purge: bool, barred: Sequence[str] = ()
+    ) -> BackgroundWrite:
         shard = self.shard
-        names = [own_key(id_in(id), shard.tenant_of(id) or "") for id in rows]
-        names += map(shard.uid_of, rows)
+        names = [name for id in rows for name in names_of(id_in(id), shard.tenant_of(id) or "")]
+        names += *map(shard.uid_of, rows), *barred
         tombstone, put = shard.tombstones.prepare(number, names)
 
         def on_deleted() -> None:
