@@ -46,12 +46,10 @@ class Records:
 
     def ran(self, step: StepInfo, seconds: float) -> None:
         long = seconds > SHORT_S
-        if not step.chat:
-            looked_long = self._words.is_long(step)
-            self._words.ran(step, long)
-            if looked_long:
-                remember(self._belied, _keys(step)[0], not long, IDLE_SESSIONS_MAX)
-                return  # It says nothing of the session's other calls.
+        looked_long = not step.chat and self._words.ran(step, long)
+        if looked_long:
+            remember(self._belied, _keys(step)[0], not long, IDLE_SESSIONS_MAX)
+            return  # It says nothing of the session's other calls.
         for table, key in zip((self._by_name, self._by_likeness), _keys(step), strict=True):
             owed = RUNS if long else max(table.get(key, 0) - 1, 0)
             remember(table, key, owed, IDLE_SESSIONS_MAX)

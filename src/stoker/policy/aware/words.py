@@ -3,9 +3,9 @@ the arguments: `cd repo && pytest` opens just as `cd repo && ls` does."""
 
 from __future__ import annotations
 
-import re
 from collections import OrderedDict
 from dataclasses import dataclass
+from itertools import repeat
 from math import log
 
 from stoker.policy.aware.progress import remember
@@ -19,19 +19,37 @@ TELLING = 3.0
 """A word must move the tool's odds by this factor, and leave them at least this uneven."""
 TRUST_MIN, TRUST_SPAN = 0.8, 16
 """Words are heeded while this share of about so many guesses was right. They may be mere noise."""
-_WORD = re.compile(rb"\b[A-Za-z_]+\b")
+SAMPLES = 8
+"""Once a tool has had this many runs of one length, ever fewer are read, and each counts more."""
+_SPACED = bytes(
+    c if bytes([c]).isalnum() else ord("x" if c == ord("_") else " ") for c in range(256)
+)
 
 
 @dataclass(slots=True)
 class _Runs:
     short: float = 0.0
     long: float = 0.0
+    seen: int = 0
     trust: float = 1.0
-    """Kept only for a tool as a whole."""
+    """This and the runs that were not read are kept only for a tool as a whole."""
+    unread_short: int = 0
+    unread_long: int = 0
 
-    def add(self, long: bool) -> None:
-        self.short += not long
-        self.long += long
+    def weigh(self, long: bool) -> int:
+        """How many runs this one stands for. 0: its words are not read."""
+        weight = 1 + (self.unread_long if long else self.unread_short)
+        unread = 0 if weight * SAMPLES > (self.long if long else self.short) else weight
+        if long:
+            self.unread_long = unread
+        else:
+            self.unread_short = unread
+        return weight - unread
+
+    def add(self, long: bool, weight: int) -> None:
+        self.seen += 1
+        self.short += weight * (not long)
+        self.long += weight * long
         if self.short + self.long >= RUNS_MAX:
             self.short, self.long = self.short / 2, self.long / 2
 
@@ -46,13 +64,18 @@ class Words:
         tool = self._runs.get(_tool_key(step))
         return self._guess(tool, step) if tool and tool.trust >= TRUST_MIN else None
 
-    def ran(self, step: StepInfo, long: bool) -> None:
+    def ran(self, step: StepInfo, long: bool) -> bool | None:
+        """Returns what `is_long` would have said before."""
         tool = self._touch(_tool_key(step))
-        if (guess := self._guess(tool, step)) is not None:
+        heeded, weight = tool.trust >= TRUST_MIN, tool.weigh(long)
+        guess = self._guess(tool, step) if heeded or weight else None
+        if guess is not None:
             tool.trust += ((guess == long) - tool.trust) / TRUST_SPAN
-        tool.add(long)
-        for key in _word_keys(step):
-            self._touch(key).add(long)
+        if weight:
+            tool.add(long, weight)
+            for key in _word_keys(step):
+                self._touch(key).add(long, weight)
+        return guess if heeded else None
 
     def _guess(self, tool: _Runs, step: StepInfo) -> bool | None:
         """By the word whose runs differ most from all the tool's."""
@@ -61,7 +84,7 @@ class Words:
         usual = tool.long / (tool.short + tool.long)
         guess, strongest = None, log(TELLING)
         for key in _word_keys(step):
-            if (word := self._runs.get(key)) and word.short + word.long >= RUNS_MIN:
+            if (word := self._runs.get(key)) and word.seen >= RUNS_MIN:
                 odds = (word.long + usual) / (word.short + 1 - usual)
                 shift = log(odds * tool.short / tool.long)
                 if abs(shift) > strongest:
@@ -78,5 +101,5 @@ def _tool_key(step: StepInfo) -> int:
 
 
 def _word_keys(step: StepInfo) -> list[int]:
-    tool = _tool_key(step)
-    return [hash((tool, word)) for word in dict.fromkeys(_WORD.findall(step.args[:OPENING_BYTES]))]
+    words = filter(bytes.isalpha, step.args[:OPENING_BYTES].translate(_SPACED).split())
+    return [*map(hash, zip(repeat(_tool_key(step)), dict.fromkeys(words)))]
