@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from array import array
 from collections.abc import Iterable
 from functools import lru_cache
 from itertools import accumulate
@@ -30,8 +31,8 @@ class Transcript:
 
     def __init__(self, messages: Iterable[bytes] = (), seed: int = 0) -> None:
         self.messages: list[bytes] = []
-        self.digests = [seed]
-        self.sizes = [0]
+        self.digests = array("Q", [seed])  # A list would take five times the memory.
+        self.sizes = array("Q", [0])
         for message in messages:
             self.append(message)
 
@@ -51,8 +52,8 @@ class Transcript:
             self.append(message)
         rest, digest = messages[_OPENING_MESSAGES:], self.digests[-1]
         self.messages += rest
-        self.digests += [digest := xxh3_64_intdigest(message, digest) for message in rest]
-        self.sizes += accumulate(map(len, rest), initial=self.sizes.pop())
+        self.digests.extend([digest := xxh3_64_intdigest(message, digest) for message in rest])
+        self.sizes.extend(accumulate(map(len, rest), initial=self.sizes.pop()))
 
     def starts_with(self, count: int, digest: int) -> bool:
         return count < len(self.digests) and self.digests[count] == digest
