@@ -121,10 +121,13 @@ class InstanceNode:
                 held.stateless_only = self._sandboxes.ready and not (serving or held.serving)
                 held.serving = serving
                 self._runs_tools = serving or held.stateless_only
-        names = list(self.board.controllers)
+        names, since_s = list(self.board.controllers), self._loop.time()
         for start in range(0, len(names), SURVEY_SLICE):
             if start:
                 await asyncio.sleep(0)
+            if self._loop.time() - since_s > self._ctx.tick_s:
+                self._report()  # It is the heartbeat too, so it cannot wait for many slow turns.
+                since_s = self._loop.time()
             self.board.survey(names[start : start + SURVEY_SLICE], self._loop.time())
             self._flush()
         now = self._loop.time()
