@@ -22,11 +22,11 @@ def add_report(c):
         return value if way == "return" else str(size)
 
 
-def pause_switch(c, monkeypatch):
+def pause_switch(c, monkeypatch, overdrawn=False):
     reasons = {}
 
     def review(monitor):
-        monitor._on_paused(dict(reasons))
+        monitor._on_paused(dict(reasons), frozenset(reasons if overdrawn else ()))
 
     def switch(on):
         reasons.clear()

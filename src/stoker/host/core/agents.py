@@ -25,6 +25,8 @@ from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Failure, Status
 from stoker.protocol.requests import Span
 from stoker.workflow.calls import LOOP_RULES, Call, Ended, Kind, Start
 
+SMALL_END_BYTES = 1000
+"""A result of this size never waits for space."""
 LAUNCHES_MAX = 16
 """How many agents of one session start at once. Each may make `PENDING_CALLS_MAX` calls."""
 TURN_SPANS_MAX = 20_000
@@ -159,7 +161,7 @@ class Agents:
                 return
         agent.ended = agent.ended or ran.ended
         if agent.ended is not None and agent.replayed_spans is None and not agent.ending:
-            self._end(agent, agent.ended)
+            self._end(tree, agent, agent.ended)
 
     def _open_future(self, agent: Agent, call: Call) -> Future:
         ready_at = agent.session.history.updated_at if call.kind is _SLEEP else call.at
@@ -217,13 +219,34 @@ class Agents:
         if agent.caller is None:
             notify(self._outbox, session)
 
-    def _end(self, agent: Agent, ended: Ended) -> None:
-        agent.ending = True
+    def release_ends(self, tree: Tree) -> None:
+        for agent, ended in list(tree.ends.items()):
+            self._end(tree, agent, ended)
+
+    def _has_room(self, session: Session, ended: Ended) -> bool:
+        """An end frees a journal, and may be all that can lift a pause. So ends go on in a pause,
+        until their tenant has passed a second, higher share."""
+        size = len(ended.value)
+        if session.tenant not in self._state.overdrawn or session.is_gateway:
+            return True
+        return size <= SMALL_END_BYTES or self._state.may_store(session, size)
+
+    def _end(self, tree: Tree, agent: Agent, ended: Ended) -> None:
         session, proposals = agent.session, self._proposals
         at = proposals.wall(session)
         if ended.status is Status.RESTARTED and agent.cancelled:
             # If it never waits between restarts, it would never get to hear of the cancellation.
             ended = Ended(Status.CANCELLED, b"null", ended.next_index)
+        if not self._has_room(session, ended):
+            if not proposals.gives_up(session):
+                tree.ends[agent] = ended
+                return
+            status, value = Status.FAILED, proposals.no_room(session)
+            if agent.caller is None:
+                status, value = Status.CANCELLED, b"null"
+            ended = Ended(status, value, ended.next_index)
+        tree.ends.pop(agent, None)
+        agent.ending = True
         if session.holding:
             self._leave(session, agent.start.agent, ended.status)
         if ended.status is Status.RESTARTED:
@@ -264,7 +287,7 @@ class Agents:
             for future in agent.futures.values():
                 self._calls.freeze(future)
         calls = (tree.todo, tree.held, tree.paused, tree.receivers)
-        for queue in (*calls, tree.unlaunched, tree.withheld):
+        for queue in (*calls, tree.unlaunched, tree.withheld, tree.ends):
             queue.clear()
 
     def abandon(self, tree: Tree, for_good: bool) -> None:

@@ -91,8 +91,11 @@ class Calls:
 
     def _emit(self, future: Future) -> None:
         call, agent = future.call, future.owner
+        has_room = self._state.may_store(agent.session, len(call.args))
+        if not has_room and self._proposals.gives_up(agent.session):
+            self._proposals.settle(future, Status.FAILED, self._proposals.no_room(agent.session))
         # A gateway's notice answers a request that there was room for, so it is never refused.
-        if agent.session.is_gateway or not self._proposals.refuse_if_full(future, len(call.args)):
+        elif agent.session.is_gateway or not self._proposals.refuse_if_full(future, len(call.args)):
             future.settled = True
             at = self._proposals.wall(agent.session)
             record = Emitted(agent.start.agent, call.index, call.fingerprint, at, call.args)
@@ -108,10 +111,15 @@ class Calls:
     # Holding calls back
 
     def must_pause(self, session: Session, tree: Tree, call: Call) -> bool:
-        """Events and receives keep their order, so one also waits behind another of its kind."""
-        return not self._state.may_store(session, len(call.args)) or (
-            call.kind in _ORDERED_KINDS and any(each.call.kind is call.kind for each in tree.paused)
-        )
+        """Events and receives keep their order, so one also waits behind another of its kind.
+        A gateway's session sleeps until it may forget its chats, which frees space."""
+        if call.kind is Kind.SLEEP and session.is_gateway:
+            return False
+        if call.kind in _ORDERED_KINDS and any(each.call.kind is call.kind for each in tree.paused):
+            return True
+        if self._state.may_store(session, len(call.args)):
+            return False
+        return not (call.kind is Kind.EMIT and self._proposals.gives_up(session))
 
     def unhold(self, tree: Tree, future: Future) -> None:
         tree.paused.pop(future, None)

@@ -44,6 +44,8 @@ class HostCore:
 
         outbox, salts = self.outbox, Salts(state.config)
         proposals, turns = Proposals(state, outbox), Turns(state, outbox)
+        self._proposals = proposals
+        self._proposals = proposals
         self._dispatch = dispatch = Dispatch(state, outbox, proposals)
         self._bindings = bindings = Bindings(state, outbox, proposals, dispatch)
         self._calls = calls = Calls(state, proposals, dispatch, turns)
@@ -269,6 +271,10 @@ class HostCore:
         self._dispatch.send_drops()
         self._dispatch.place_waiting()
         self._dispatch.fetcher.tick()
+        for session in self._proposals.overdue():
+            self._sessions.unpause(session)
+        for session in self._proposals.overdue():
+            self._sessions.unpause(session)
         self._calls.review_fan_outs()
         self._poll_policy()
 

@@ -1,5 +1,7 @@
 """Outcomes on their way to the ledger. Nothing acts on one until it has committed."""
 
+import logging
+
 from msgspec.structs import replace
 
 from stoker.host.core.effects import Append, Outbox
@@ -10,15 +12,21 @@ from stoker.host.storage.records import Emitted, Rebound, Record
 from stoker.limits import MIB, SESSION_BYTES_MAX
 from stoker.protocol.outcomes import Entry, Result, Status, failed
 
+logger = logging.getLogger(__name__)
+
 UNSETTLED_BYTES_MAX = MIB
 """What is in a shard's log cannot be taken back, so a pause or a close would come too late for a
 session that had put hundreds of megabytes there."""
+CANCEL_WAIT_S = 30.0
+"""How long a cancelled session waits for room for an event or a result. Most pauses are shorter."""
 
 
 class Proposals:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
         self._state = state
         self._outbox = outbox
+        self._deadlines_s: dict[Session, float] = {}
+        """Of the cancelled sessions that wait for room."""
 
     def wall(self, session: Session) -> float:
         return session.wall(self._state.now, self._state.wall)
@@ -54,14 +62,40 @@ class Proposals:
             is_event = type(record) is Emitted
             if (is_event and events_wait) or not self._state.may_store(session, weight(record)):
                 future = tree.live[record.agent].futures[record.index]
-                if not future.unwanted:
+                if is_event and self.gives_up(session):
+                    record = _entry(future, Status.FAILED, self.no_room(session), 0)
+                elif future.unwanted:  # as if its result had come later
+                    record = _entry(future, Status.CANCELLED, b"", 0)
+                else:
                     passed.append(record)
                     events_wait |= is_event
                     continue
-                record = _entry(future, Status.CANCELLED, b"", 0)  # as if its result had come later
             record.at = self.wall(session)
             self.propose(session, record)
         tree.withheld.extendleft(reversed(passed))
+
+    def gives_up(self, session: Session) -> bool:
+        """It has a value that there is no room for. Whether it is cancelled, and waited enough."""
+        if not session.clean_up_limit:
+            return False
+        now = self._state.now
+        return now >= self._deadlines_s.setdefault(session, now + CANCEL_WAIT_S)
+
+    def overdue(self) -> list[Session]:
+        """The sessions that should give up what they wait to store."""
+        state = self._state
+        self._deadlines_s = {
+            session: deadline_s
+            for session, deadline_s in self._deadlines_s.items()
+            if session.tree is not None and session.tenant in state.paused
+        }
+        return [session for session, at_s in self._deadlines_s.items() if state.now >= at_s]
+
+    def no_room(self, session: Session) -> bytes:
+        """The failure that replaces a value which a cancelled session has given up."""
+        logger.warning("cancelled session %s drops a value, as its tenant is paused", session.id)
+        message = "the session was cancelled while its tenant was paused, so this was not stored"
+        return failed("Paused", message).value
 
     def settle(self, future: Future, status: Status, value: bytes, not_before: float = 0) -> None:
         if not self.refuse_if_full(future, len(value)):

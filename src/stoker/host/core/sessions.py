@@ -274,6 +274,8 @@ class Sessions:
         if (tree := session.tree) is not None:
             tree.todo.extendleft(reversed(tree.paused))
             tree.paused.clear()
+            self._agents.release_ends(tree)
+            self._agents.release_ends(tree)
             self._state.stirred[session] = None
 
     def park(self, session: Session, reason: Parked) -> None:
