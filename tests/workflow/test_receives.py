@@ -47,7 +47,8 @@ def outcome(body, prompt):
     main, got = agent(f"{body}\nawait use()")
     try:
         assert play(Driver(main), prompt).result is None
-    except Parked:
+    except Parked as reason:
+        assert "was still open" in str(reason)
         return PARKS
     return got
 
