@@ -66,8 +66,9 @@ def adding(**lines):
         adding(more="self.fee = 5", use="self.fee += 1"),
         adding(helper="self.fee = 5", use="self.helper.fee"),
         adding(init="import fees; fees.set_up(self)", use="self.fee"),
+        adding(init="if not self: self.fee = 2  # old\n        self.fee = 5", use="self.fee"),
     ],
-    ids=["by __init__", "by its method", "to a part", "by a late module"],
+    ids=["by __init__", "by its method", "to a part", "by a late module", "now always"],
 )
 def test_a_call_that_misses_an_added_attribute_parks_and_loses_nothing(deploy, tmp_path, main):
     _, parked, rolled_back = deploy(main, "ono", {"fees": "def set_up(it): it.fee = 5"})

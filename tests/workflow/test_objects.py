@@ -154,6 +154,10 @@ PLAIN = {
     "temporary folder that is gone": does(
         "with tempfile.TemporaryDirectory() as self.last: pass", "import tempfile"
     ),
+    "arrays and iterators that stay": does(
+        "return float((A @ B).sum())",
+        "import numpy\nA, G = numpy.ones((2, 3)), (n for n in 'ab')\nB = A.T",
+    ),
     "unseeded random": does("return random.random() < 1"),
     "late import of the app's": does("import books; self.it = books.Book()"),
     "late import of a library": does("import library", LIBRARY),
@@ -213,6 +217,11 @@ REFUSED = {
     "open transaction": (does("DB.execute('insert into t values (1)')", DATABASE % "db"), ".DB`"),
     "queue": (does("Q.put(x)", "Q = queue.Queue()"), "`main.Q`"),
     "counter": (does("next(IDS)", "IDS = itertools.count()"), "`main.IDS`"),
+    "cycle": (does("next(C)", "C = itertools.cycle('ab'); [next(C) for _ in 'abc']"), "`main.C`"),
+    "reader": (does("next(R)", "import csv\nR = map(str, csv.reader('ab'))"), "`main.R`"),
+    "generator function": (does("next(G)", "def g(): yield 1\nG = g()"), "`main.G`"),
+    "async one": (does("await anext(G)", "async def g(): yield 1\nG = g()", "async def"), "n.G`"),
+    "array": (does("A[1] += 1", "import numpy\nA = numpy.zeros((3, 3))"), "`main.A`"),
     "buffer": (does("B.write(x)", "import io\nB = io.StringIO()"), "`main.B`"),
     "generator": (does("R.random()", "R = random.Random(5)"), "`main.R`"),
     "dotenv": (init("dotenv.load_dotenv('env')", top="import dotenv"), "A_KEY in the environment"),

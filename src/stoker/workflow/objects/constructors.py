@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import inspect
 from collections.abc import Iterator, Mapping
+from types import CodeType
 from typing import Any
 
 from xxhash import xxh3_64_intdigest
@@ -18,27 +19,31 @@ UNRECORDED = {"*": 0}
 """In place of the digests of an object from before format 4."""
 
 
-@per_class
-def constructor_names(cls: type) -> list[str]:
-    """All that is named by its `__init__`, and by the methods and functions that this names."""
-    names = dict.fromkeys(["__init__", "__post_init__", "model_post_init", *fields_of(cls)])
-    waiting = [vars(base).get(name) for name in names for base in cls.__mro__]
-    met = set()
+def _constructing(cls: type) -> list[CodeType]:
+    """The code of its `__init__`, and of the app's methods and functions that this names."""
+    starts = "__init__", "__post_init__", "model_post_init"
+    waiting = [vars(base).get(name) for name in starts for base in cls.__mro__]
+    met, found = set(), []
     for each in waiting:
         each = each.fset if type(each) is property else each
         if inspect.isfunction(each) and each not in met:
             met.add(each)
             waiting.append(vars(each).get("__wrapped__"))
             if is_the_apps(each.__globals__.get("__name__"), cls.__module__.partition(".")[0]):
-                names |= dict.fromkeys(found := names_in(each.__code__))
+                found.append(code := each.__code__)
                 spaces = each.__globals__, *map(vars, cls.__mro__)
-                waiting += (space[name] for name in found for space in spaces if name in space)
-    return sorted(names)
+                waiting += (space.get(name) for name in names_in(code) for space in spaces)
+    return found
+
+
+def constructor_names(cls: type) -> list[str]:
+    return [*fields_of(cls), *(name for code in _constructing(cls) for name in names_in(code))]
 
 
 @per_class
 def digest_of(cls: type) -> int:
-    return xxh3_64_intdigest(" ".join(constructor_names(cls)).encode())
+    codes = [(c.co_code, [k for k in c.co_consts if type(k) is str]) for c in _constructing(cls)]
+    return xxh3_64_intdigest(ascii([constructor_names(cls), codes]).encode())
 
 
 def is_older(cls: type, digests: Mapping[str, int]) -> bool:

@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
+import ctypes
 import gc
 import io
-import operator
 import random
 import sys
 from collections import deque
@@ -14,8 +14,10 @@ from functools import partial
 from types import ModuleType
 from typing import Any
 
+from xxhash import xxh3_64_intdigest
+
 from stoker.workflow.objects.graph.layouts import ABSENT, layout_of, space_of
-from stoker.workflow.objects.kinds import library_of
+from stoker.workflow.objects.kinds import is_standard, library_of
 
 Surface = Callable[[], list[Any]]
 
@@ -38,8 +40,10 @@ def surface_of(value: Any, named: Collection[str]) -> Surface | None:
         return (lambda: [list(layout.items(value))]) if layout.fill else None
     if issubclass(cls, io.StringIO | io.BytesIO):
         return lambda: [value.closed or (value.getvalue(), value.tell())]
-    if hasattr(cls, "__next__") and library_of(cls) in ("builtins", "itertools"):
-        return lambda: [repr(value), operator.length_hint(value), *gc.get_referents(value)]
+    if _is_an_iterator(value):
+        return partial(_position, value)
+    if _is_an_array(value):
+        return partial(_contents, value)
     if sqlite and issubclass(cls, sqlite.Connection):
         names = ["row_factory", "text_factory", "isolation_level", "in_transaction"]
         with suppress(sqlite.Error):  # A file is the outside world, but memory is not.
@@ -49,6 +53,38 @@ def surface_of(value: Any, named: Collection[str]) -> Surface | None:
     else:
         names = _attributes(value, named)
     return partial(_read, value, names) if names else None
+
+
+def _is_an_iterator(value: Any) -> bool:
+    """One of Python's own, and not a file or a cursor."""
+    cls = type(value)
+    if not (is_standard(cls) and (hasattr(cls, "__next__") or hasattr(cls, "__anext__"))):
+        return False
+    return library_of(cls) == "builtins" or not hasattr(cls, "close")
+
+
+def _position(iterator: Any) -> list[Any]:
+    """Only its memory shows how far it is, and that of the iterators from which it reads."""
+    found, start = [iterator], object.__basicsize__
+    state: list[Any] = []
+    for each in found:
+        parts = gc.get_referents(each)
+        parts += gc.get_referents(*(part for part in parts if type(part) is tuple))
+        state += ctypes.string_at(id(each) + start, type(each).__basicsize__ - start), *parts
+        found += (part for part in parts if _is_an_iterator(part) and part not in found)
+    return state
+
+
+def _is_an_array(value: Any) -> bool:
+    """One that can be written, and is no view of a file."""
+    with suppress(TypeError, ValueError, BufferError), memoryview(value) as view:
+        return not (view.readonly or hasattr(type(value), "flush"))
+    return False
+
+
+def _contents(array: Any) -> list[Any]:
+    with memoryview(array) as view:
+        return [view.shape, xxh3_64_intdigest(view if view.c_contiguous else view.tobytes())]
 
 
 def _attributes(value: Any, named: Collection[str]) -> list[str]:
