@@ -107,3 +107,5 @@ The last tester of objects showed both on real processes. No fix was tried. The 
 
 - **A shared object loses what such a module set.** `Commons._importing` accepts what a late import sets, so the worker goes on sharing, but a shared object's snapshot records no imports. The previous release lost it too.
 - **Each trial imports a large library anew.** With `import openai` in a changed `__init__`, that is about 3 s of CPU for each object. On one core, 24 objects woke in 80 s, and 44 all failed at `restore_timeout`. They took 10 and 15 s while [the node's own lock](bugs/a-trial-is-stopped-by-the-nodes-own-lock.md) stopped such trials at once. That fix stays, since the stop made every restore fail for a plain `load_dotenv()`.
+
+All of these were ended by a change of design: see `state-is-self.md`. Their programs are now rows of `tests/workflow/test_objects.py` and its neighbours, by kind.

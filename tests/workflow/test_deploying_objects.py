@@ -56,7 +56,7 @@ class It:
 
 
 def adding(**lines):
-    return ADDS.format_map(dict.fromkeys(["helper", "member", "init", "more"], "pass") | lines)
+    return ADDS.format_map(dict.fromkeys(["helper", "member", "init", "more"], "") | lines)
 
 
 @pytest.mark.parametrize(

@@ -314,6 +314,14 @@ def test_a_library_s_private_state_ends_with_the_call(node, folder, name):
     assert state and list(map(bool, answers)) == [True, False]
 
 
+@pytest.mark.parametrize("line", ["from .books import SOLD", "from . import SOLD"])
+def test_a_module_that_only_a_method_names_is_checked(node, tmp_path, line):
+    (tmp_path / "shop").mkdir()
+    modules = {"__init__": "from . import books\nSOLD = []", "books": "SOLD = []"}
+    write(tmp_path / "shop", main=does(f"{line}; SOLD.append(x)"), **modules)
+    assert ".SOLD`" in node.run(tmp_path, "a", module="shop.main")[0][0]
+
+
 def test_what_a_call_wrote_to_an_open_file_is_flushed(node, folder):
     body = "own = functools.cached_property(lambda _: open('own', 'a'))"
     write(folder, main=source("LOG = open('log', 'a')", body, "LOG.write(x); self.own.write(x)"))

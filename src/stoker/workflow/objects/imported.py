@@ -135,10 +135,12 @@ class Imported:
         self._waiting += ((cell, f"{title}.{name}") for cell, name in cells)
         parts = function.__defaults__, function.__kwdefaults__, vars(function), module
         self._follow(parts, title)
-        for name in (self.package, *names_in(code)):  # It may import them when it runs.
-            self._named.add(name)
-            if name in sys.modules:
-                self._waiting.append((sys.modules[name], name))
+        self._named.update(names := names_in(code))
+        path = (function.__globals__.get("__package__") or "").split(".")
+        for package in (".".join(path[:depth]) for depth in range(len(path) + 1)):
+            # It may import any of these when it runs, also by a relative name.
+            found = (f"{package}.{name}".strip(".") for name in names)
+            self._waiting += ((sys.modules[name], name) for name in found if name in sys.modules)
 
     def _enter_object(self, value: Any, title: str) -> bool:
         cls, layout = type(value), layout_of(type(value))
