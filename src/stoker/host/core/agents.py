@@ -7,7 +7,7 @@ from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import Calls
 from stoker.host.core.effects import Outbox, notify
 from stoker.host.core.proposals import Proposals
-from stoker.host.core.state import Agent, Future, HostState, Session, Tree
+from stoker.host.core.state import UNJUDGED_BYTES_MAX, Agent, Future, HostState, Session, Tree
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentRan, FeedAgent, StartAgent, StopAgent
 from stoker.host.storage.history import child_start
@@ -222,6 +222,8 @@ class Agents:
     def release_ends(self, tree: Tree) -> None:
         for agent, ended in list(tree.ends.items()):
             self._end(tree, agent, ended)
+            if agent.ending and self._state.proposed_bytes >= UNJUDGED_BYTES_MAX:
+                return  # The rest follow once that has committed, and space has been judged.
 
     def _has_room(self, session: Session, ended: Ended) -> bool:
         """An end frees a journal, and may be all that can lift a pause. So ends go on in a pause,

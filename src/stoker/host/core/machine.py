@@ -45,7 +45,6 @@ class HostCore:
         outbox, salts = self.outbox, Salts(state.config)
         proposals, turns = Proposals(state, outbox), Turns(state, outbox)
         self._proposals = proposals
-        self._proposals = proposals
         self._dispatch = dispatch = Dispatch(state, outbox, proposals)
         self._bindings = bindings = Bindings(state, outbox, proposals, dispatch)
         self._calls = calls = Calls(state, proposals, dispatch, turns)
@@ -131,7 +130,7 @@ class HostCore:
         stirred, state.stirred = state.stirred, {}
         for session in stirred:
             tree = session.tree if state.proposed_bytes >= UNJUDGED_BYTES_MAX else None
-            if tree is not None and (tree.todo or tree.withheld):
+            if tree is not None and (tree.todo or tree.withheld or tree.ends):
                 self._sessions.defer(session, tree)  # Space is judged only between events.
             else:
                 self._advance(session)
@@ -271,8 +270,6 @@ class HostCore:
         self._dispatch.send_drops()
         self._dispatch.place_waiting()
         self._dispatch.fetcher.tick()
-        for session in self._proposals.overdue():
-            self._sessions.unpause(session)
         for session in self._proposals.overdue():
             self._sessions.unpause(session)
         self._calls.review_fan_outs()

@@ -191,6 +191,8 @@ class Sessions:
         if session.doom is not None:
             self.close(session, "failed", session.doom)
         tree = session.tree
+        if tree is not None and tree.ends:
+            self._agents.release_ends(tree)
         if tree is None or session.finishing or not session.shard.owned:
             return
         if tree.refusal:
@@ -274,8 +276,6 @@ class Sessions:
         if (tree := session.tree) is not None:
             tree.todo.extendleft(reversed(tree.paused))
             tree.paused.clear()
-            self._agents.release_ends(tree)
-            self._agents.release_ends(tree)
             self._state.stirred[session] = None
 
     def park(self, session: Session, reason: Parked) -> None:
