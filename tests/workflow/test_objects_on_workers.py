@@ -18,6 +18,8 @@ import asyncio, functools, gc, os, random, tempfile, threading, requests, stoker
 app = stoker.App("objects")
 NOTES, TABLE, API = [], [{"n": n} for n in range(5000)], requests.Session()
 
+@functools.cache
+def table(): return [1]
 async def note(): NOTES.append(1)
 async def wait(): await asyncio.sleep(60)
 
@@ -248,3 +250,13 @@ async def test_a_random_program_answers_alike_with_and_without_crashes(tmp_path,
     steady = await answers(calls)
     assert steady == await answers(calls[:one], calls[one:other], calls[other:])
     assert [type(each) is list for each in steady] == [method < 4 for _, method in calls]
+
+
+async def test_a_detached_program_is_refused_and_a_filled_cache_is_named(app, caplog):
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        left = await settled(rig, "Own.do", {"how": "os.system('sleep 60 &')"})
+        assert "left the program" in failure(left).message
+        for _ in range(2):
+            value(await settled(rig, "Own.do", {"how": "table()"}))
+    assert caplog.text.count(".table`") == 1
