@@ -87,3 +87,18 @@ Only the chosen one was built. It cannot span machines, so `remote-bench` refuse
 
 It is one more tier: a dictionary that forgets nothing, and from which a hit costs no time. A batched server looks there again before each chunk. Without that, two
 servers that began one long prefix together would each compute its later chunks. Partial blocks are still computed again, as on every server.
+
+## Costs for each request, and chunks
+
+A cached request was nearly free, which flattered any policy that slices prefills. It now pays the front end's delay and an intake. The intake goes into the first
+step that computes for the request, since a request that begins with a load may find no step under way. Given the same costs, vLLM's scheduler agrees to the printed digit.
+
+`chunk_tokens` showed that keeping room for every begun prompt was wrong. Cells are the difference from vLLM, and the stand-in's pre-emptions.
+
+| room is kept | `chunks-tight`, mean (vLLM pre-empts 3,820 times) | `long-host` at 32 seats, p99 (10 times) |
+|---|---|---|
+| by every request, for all begun prompts | -21.1%, 75 | +5.9%, 5 |
+| only by a request that loads, as I read vLLM's source | +0.4%, 3,839 | +10.0%, 129 |
+| for loading prompts by every request, and for prefills by one that loads (chosen) | +0.4%, 3,839 | +5.9%, 5 |
+
+So chunks harm a server whose cache is too small: on the same 32 seats, vLLM's own mean rose from 44 s to 61 s with chunks of 1,024.
