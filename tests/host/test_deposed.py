@@ -60,7 +60,8 @@ async def test_a_deposed_host_does_not_give_the_result_of_a_deleted_session(c):
     with c.network.cut(["host-0"], [LEDGER]):
         await taken_over(c, id)
         await heir.ask(rq.Close(id, None, delete=True))
-        await heir.ask(rq.Open(id, "default", "once", b'{"label":"new"}'))
+        new = (await heir.ask(rq.ReadGeneration(id, "default", opening=True))).generation
+        await heir.ask(rq.Open(id, "default", "once", b'{"label":"new"}', generation=new))
         assert isinstance(await outcome(c.hosts["host-0"], rq.Describe(id, None)), Unavailable)
 
 

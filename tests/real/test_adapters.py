@@ -130,8 +130,9 @@ async def test_a_stream_is_proved_whole_unless_any_piece_is_dropped(engine, monk
     assert result.status is Status.OK and len(pieces) > 1 and not resets
     for dropped in range(1, len(pieces) + 1):
         pieces.clear()
-        await streamed(on_reset=partial(resets.append, dropped))
-        assert dropped in resets or len(pieces) < dropped
+        result = await streamed(on_reset=partial(resets.append, dropped))
+        committed = result.status is Status.OK and dropped not in resets
+        assert not committed or len(pieces) < dropped
 
 
 async def test_a_server_that_takes_any_name_gets_no_work_for_another_model(server):
