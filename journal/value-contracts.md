@@ -24,6 +24,6 @@
 
 **An event's notes.** A graph whose serializer writes only names has exponentially many paths. Taking no notes below a serializer would silently lose the zones under one that merely wraps. So the walk follows the JSON, and visits a part that the JSON does not show only once.
 
-**A repeat after a rename.** A message's digest covered its notes, which named classes. They no longer do.
+**A repeat after a rename.** The digest of a message covered its notes, which named classes. Notes no longer name them, and the digest covers only the plain JSON, so that a new client can repeat what an old one sent. The cost is that a reused id whose value differs only in a zone or an unset field counts as a repeat, and not as a `Conflict`.
 
 **What did not shrink.** The three files and their branches came to about 800 lines, and the rules and the [short check](simple-values.md) added about 600. The rest serves promises that stay, such as zones before validators, unset fields and long numbers, or is frozen for rules 1 and 2.

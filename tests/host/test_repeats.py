@@ -4,16 +4,17 @@ import pydantic
 import pytest
 
 from stoker.errors import Conflict
+from stoker.host.storage.history import is_same_message, message_digest
 from stoker.protocol import requests as rq
 from stoker.workflow.encoding.clients import write_message
 from tests.host.rig import simulated
 
 PLAIN = b'"a"'
 NOTED = b'{"$stoker":[{"literal":true}],"value":"a"}'
-NOTED_OTHERWISE = b'{"$stoker":[{"literal":true,"fold":1}],"value":"a"}'
+WITH_CLASS = b'{"$stoker":[{"literal":true},{"kinds":["shop:Tag"],"count":1}],"value":"a"}'
 
 
-@pytest.mark.parametrize(("first", "again"), [(PLAIN, NOTED), (NOTED, PLAIN)])
+@pytest.mark.parametrize(("first", "again"), [(PLAIN, NOTED), (NOTED, PLAIN), (WITH_CLASS, NOTED)])
 @simulated(hosts=1)
 async def test_notes_that_only_one_try_has_make_no_conflict(c, first, again):
     await c.user.open("mirror", id="m")
@@ -23,14 +24,12 @@ async def test_notes_that_only_one_try_has_make_no_conflict(c, first, again):
     ):
         for value in (first, again):
             await c.hosts["host-0"].ask(request(value))
-        others = [again.replace(b'"a"', b'"b"'), *[NOTED_OTHERWISE] * (first == NOTED)]
-        for other in others:
-            with pytest.raises(Conflict):
-                await c.hosts["host-0"].ask(request(other))
+        with pytest.raises(Conflict):
+            await c.hosts["host-0"].ask(request(again.replace(b'"a"', b'"b"')))
 
 
 @simulated(hosts=1)
-async def test_a_repeat_may_order_its_keys_anew_but_not_set_another_field(c):
+async def test_a_repeat_may_order_its_keys_anew_and_rename_its_classes(c):
     class Patch(pydantic.BaseModel):
         name: str = ""
         email: str = ""
@@ -40,6 +39,13 @@ async def test_a_repeat_may_order_its_keys_anew_but_not_set_another_field(c):
 
     await c.user.open("mirror", id="m")
     await send({"a": Patch(name="a"), "b": Patch(email="b")})
-    await send({"b": Patch(email="b"), "a": Patch(name="a")})
+    renamed = pydantic.create_model("Change", __base__=Patch, __module__="elsewhere")
+    await send({"b": renamed(email="b"), "a": Patch(name="a")})
     with pytest.raises(Conflict):
-        await send({"a": Patch(name="a", email=""), "b": Patch(email="b")})
+        await send({"a": Patch(name="a"), "b": Patch(name="b")})
+
+
+def test_a_digest_that_format_3_stored_still_knows_its_message():
+    stored = 488798267659839566  # Of `WITH_CLASS`, by 0.4.0.
+    assert is_same_message(stored, message_digest(NOTED))
+    assert not is_same_message(stored, message_digest(b'"b"'))

@@ -433,7 +433,7 @@ def _is_repeat(session: Session, request: rq.Send, digest: int) -> bool:
     for known in (session.history.message_ids, session.posting):
         if message_id in known:
             first = known[message_id]
-            if first is not None and not is_same_message(first, request.value, digest):
+            if first is not None and not is_same_message(first, digest):
                 raise Conflict(f"the message id {message_id!r} was already used for another body")
             return True
     return False
@@ -449,7 +449,7 @@ def _same(one: bytes, other: bytes) -> bool:
         return False
     pairs = ((bytes(first[name]), bytes(again[name])) for name in first)
     return first.keys() == again.keys() and all(
-        is_same_message(message_digest(old), new, message_digest(new)) for old, new in pairs
+        message_digest(old) == message_digest(new) for old, new in pairs
     )
 
 

@@ -60,29 +60,17 @@ def message_digest(value: bytes) -> int:
     """64 bits that tell one JSON value from another, whatever its spaces, escapes and order of
     keys. A large one is taken as it is spelt: the API has only stripped it, off the event loop.
 
-    Notes change only the lowest bits, since earlier clients send the same value without them.
+    Its notes do not count, since clients of other releases send the same value with other notes.
     """
-    plain, notes = _without_notes(value)
-    return _digest(plain) ^ (sum(map(_digest, notes)) & _NOTES_BITS | 1 if notes else 0)
-
-
-def is_same_message(known: int, value: bytes, digest: int) -> bool:
-    """Whether a value is the one whose digest is `known`, but for notes that only one has."""
-    if known == digest or known ^ digest > _NOTES_BITS:
-        return known == digest
-    plain, notes = _without_notes(value)
-    return not notes or known == _digest(plain)
-
-
-def _without_notes(value: bytes) -> tuple[bytes, list[bytes]]:
     if value.startswith(ENVELOPE_OPENING):
         with suppress(msgspec.DecodeError, KeyError, RecursionError):
-            envelope = _decode_fields(value)
-            notes = [envelope["$stoker"]]
-            if len(notes[0]) <= _REFORMAT_BYTES_MAX:  # They come in the order of the keys.
-                notes = msgspec.json.decode(notes[0], type=list[msgspec.Raw])
-            return bytes(envelope["value"]), [*map(bytes, notes)]
-    return value, []
+            value = bytes(_decode_fields(value)["value"])
+    return _digest(value)
+
+
+def is_same_message(known: int, digest: int) -> bool:
+    """Format 3 let a message's notes change the lowest bits of the digest that it stored."""
+    return known ^ digest <= _NOTES_BITS
 
 
 def _digest(value: bytes) -> int:
