@@ -33,9 +33,7 @@ class NodeContext:
     """What an operator should know now, as whole sentences by topic. Whoever sets one removes it
     when it is over. Those of hosts and instance nodes are shown by `stoker status` and the page."""
     hidden: tuple[str, ...] = ()
-    """The files that its workers must not read."""
-    sources: str = ""
-    """A folder in which its copies of the app's code outlive it. Empty: they are in memory."""
+    """The folders that its workers must not read."""
 
     @property
     def tick_s(self) -> float:

@@ -17,6 +17,7 @@ from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.data.usage import USAGE_KEY
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
+from stoker.errors import ConfigError
 from stoker.ledger.interface import Range
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.standins.server import Fleet, Served, serving
@@ -368,18 +369,14 @@ async def names() -> list[str]:
 """
 
 
-@pytest.mark.parametrize(("command", "data"), [("dev", False), ("up", False), ("up", True)])
-async def test_a_new_token_deploys_nothing(command, data, etcd, stoker, ready, until, tmp_path):
-    """Or all of the release, if that has replaced the old one's data."""
-    said = await names_after_a_token(command, data, stoker, ready, until, tmp_path)
-    assert said == ["newer" if data else "old"] * 2
+@pytest.mark.parametrize("command", ["dev", "up"])
+async def test_a_new_token_deploys_nothing(command, etcd, stoker, ready, until, tmp_path):
+    def files(name):
+        return {"prompt.txt": name, "app.py": EDITION % name, "helper.py": f"NAME = {name!r}"}
 
-
-async def names_after_a_token(command, data, stoker, ready, until, tmp_path):
     def release(name):
-        (tmp_path / "prompt.txt").write_text(name * data)
-        (tmp_path / "app.py").write_text(EDITION % name)
-        (tmp_path / "helper.py").write_text(f"NAME = {name!r}")
+        for file, text in files(name).items():
+            (tmp_path / file).write_text(text)
 
     async def names(url, token=None):
         async with AsyncClient(url, token=token) as client:
@@ -389,13 +386,29 @@ async def names_after_a_token(command, data, stoker, ready, until, tmp_path):
         return await status_without_a_token(url) == 401
 
     release("old")
+    (tmp_path / "plugins").mkdir()
+    (tmp_path / "plugins/__init__.py").touch()
     start = partial(stoker, command, "app.py", "--port", "0", *SMALL[command])
-    url = await ready(running := start())
-    assert await names(url) == ["old", "old"]
+    url, file = await ready(running := start()), tmp_path / "stoker-data/cluster.toml"
+    for name, text in {**files("newer"), "plugins/added.py": ""}.items():
+        (tmp_path / name).write_text(text)
+        with pytest.raises(ConfigError, match=f"{name} has changed since the cluster started"):
+            admin.add_tenant(file, "acme", False)
+        (tmp_path / name).unlink()
+        release("old")
+
     release("newer")
-    token = admin.add_tenant(tmp_path / "stoker-data/cluster.toml", "acme", False)
+    before = file.read_text()
+    file.write_text(f'{before}\n[tenants.typed]\ntoken_sha256 = "{"0" * 64}"\n')
+    await until(lambda: "a change of tokens would deploy it" in running.log.read_text())
+    file.write_text(before)
+    release("old")
+    assert await names(url) == ["old", "old"]
+
+    token = admin.add_tenant(file, "acme", False)
     await until(closed, 120)
-    said = await names(url, token)
+    assert await names(url, token) == ["old", "old"]
+    release("newer")
     await running.stop()
+    admin.add_tenant(file, "second", False)
     assert await names(await ready(start()), token) == ["newer", "newer"]
-    return said

@@ -1,4 +1,4 @@
-"""A sandbox runs the code that it started with, whole, whatever is copied over it."""
+"""A sandbox runs the release that it started with, or refuses. It never mixes in another."""
 
 import asyncio
 import os
@@ -8,7 +8,9 @@ from pathlib import Path
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
+from stoker.errors import ConfigError
 from stoker.protocol.outcomes import Retry
 from stoker.sandbox.killing import watchdog
 from stoker.sandbox.pool.crew import SPARES
@@ -38,7 +40,10 @@ class Till:
         import late
         from package import inner
         from namespace.deeper import module
-        return [{edition}, early.EDITION, late.EDITION, inner.EDITION, module.EDITION]
+        return [*self.loaded(), late.EDITION, inner.EDITION, module.EDITION]
+
+    def loaded(self) -> list[int]:
+        return [{edition}, early.EDITION]
 
 @app.tool
 def evaluate(expression: str) -> object:
@@ -71,6 +76,11 @@ async def evaluate(rig, expression):
     return await settled(rig, "evaluate", {"expression": expression})
 
 
+def assert_refused(result, path):
+    refusal = failure(result)
+    assert refusal.kind == "ImportError" and f"{path} has changed" in refusal.message
+
+
 async def lose_every_process(rig):
     await kill_forker_and_all_workers(value(await evaluate(rig, "os.getpid()")))
 
@@ -93,9 +103,12 @@ async def test_new_workers_run_the_old_release(deploy, fault, tmp_path):
         if fault == "a lost forker":
             await lose_every_process(rig)
         rig.bind()
+        method, count = ("Till.loaded", 2) if deploy == "copied over" else ("Till.editions", 5)
         for number in range(WORKERS):
-            said = await settled(rig, "Till.editions", target=on(1, object_id=str(number)))
-            assert value(said) == [1] * 5
+            said = await settled(rig, method, target=on(1, object_id=str(number)))
+            assert value(said) == [1] * count
+        if deploy == "copied over":
+            assert_refused(await evaluate(rig, "__import__('late').EDITION"), old / "late.py")
 
 
 BY_PATH = (
@@ -105,177 +118,53 @@ BY_PATH = (
 BY_A_NEW_FOLDER = "sys.path.insert(0, '{0}/package') or __import__('inner').EDITION"
 
 
-@pytest.mark.parametrize(
-    ("edited", "how"),
-    [
-        (MODULES, "importlib.reload(sys.modules['early']).EDITION"),
-        (MODULES, "runpy.run_path('{}/late.py')['EDITION']"),
-        (MODULES[1:], BY_PATH),
-        (MODULES[1:], BY_A_NEW_FOLDER),
-        (MODULES, "importlib.invalidate_caches() or __import__('generated').EDITION"),
-    ],
-)
-async def test_a_tool_can_run_code_that_has_been_edited_for_it(edited, how, tmp_path):
+@pytest.mark.parametrize("writer", ["a deploy", "a tool", "a tool's program"])
+async def test_a_module_that_has_changed_is_refused_whoever_wrote_it(writer, tmp_path):
+    imports = [
+        ("late.py", "__import__('late').EDITION"),
+        ("late.py", BY_PATH),
+        ("package/inner.py", "__import__('package.inner').inner.EDITION"),
+        ("package/inner.py", BY_A_NEW_FOLDER),
+        ("early.py", "importlib.reload(early).EDITION"),
+    ]
+    release(tmp_path, 1)
+    write(tmp_path / "generate", "".join(f"echo EDITION = 2 > {tmp_path / n}\n" for n in MODULES))
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        if writer == "a deploy":
+            release(tmp_path, 2)
+        elif writer == "a tool":
+            for name in MODULES:
+                value(await evaluate(rig, f"open('{tmp_path / name}', 'w').write('EDITION = 2')"))
+        else:
+            assert value(await evaluate(rig, f"os.system('sh {tmp_path}/generate')")) == 0
+        for name, how in imports:
+            assert_refused(await evaluate(rig, how.format(tmp_path)), tmp_path / name)
+        assert value(await evaluate(rig, "__import__('inspect').getsource(early)"))[10] == "1"
+        release(tmp_path, 1)
+        assert value(await evaluate(rig, imports[0][1])) == 1
+
+
+async def test_an_older_session_parks_instead(tmp_path):
     release(tmp_path, 1)
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        for name in (*edited, "generated.py"):
-            write(tmp_path / name, "EDITION = 22")
-        assert value(await evaluate(rig, how.format(tmp_path))) == 22
+        write(late := tmp_path / "late.py", "EDITION = 22")
+        run = step("evaluate", {"expression": "__import__('late').EDITION"})
+        result = await rig.start(replace(run, work=replace(run.work, rules=3)))
+        assert result.retry is Retry.PARK and f"{late} has changed" in failure(result).message
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        BY_PATH,
-        BY_A_NEW_FOLDER,
-        "os.system('touch {0}/late.py') or __import__('late').EDITION",
-        "int(__import__('inspect').getsource(early).split()[-1])",
-    ],
-)
-async def test_a_release_is_not_taken_for_a_tool_s_work(how, tmp_path):
-    release(tmp_path, 1)
-    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        release(tmp_path, 22)
-        assert value(await evaluate(rig, how.format(tmp_path))) == 1
-
-
-WRITES = [
-    "open('{0}/late.py', 'w').write('EDITION = 333')",
-    "(open('{0}/draft', 'w').write('EDITION = 333'), os.replace('{0}/draft', '{0}/late.py'))",
-    "(open('{0}/draft', 'w').write('EDITION = 333'), os.symlink('draft', '{0}/link'),"
-    " os.replace('{0}/link', '{0}/late.py'))",
-]
-
-
-@pytest.mark.parametrize("writes", WRITES)
-async def test_what_a_tool_has_written_is_not_part_of_the_release(writes, tmp_path):
-    release(tmp_path / "real", 1)
-    (current := tmp_path / "current").symlink_to(tmp_path / "real")
-    async with sandboxes(app=str(current / "shop.py")) as rig:
-        value(await evaluate(rig, writes.format(current)))
-        write(current / "early.py", "EDITION = 22")
-        await lose_every_process(rig)
-        said = await evaluate(rig, "early.EDITION, __import__('late').EDITION")
-        assert value(said) == [1, 333]
-
-
-async def test_nor_is_what_a_program_of_the_same_call_has_written(tmp_path):
-    release(tmp_path, 1)
-    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        how = f"os.system('echo EDITION = 333 > {tmp_path}/late.py') or __import__('late').EDITION"
-        assert value(await evaluate(rig, how)) == 333
-
-
-@pytest.mark.parametrize(
-    "how",
-    [
-        "os.system('echo EDITION=333 >{}/package/inner.py')",
-        "os.system('cd {}/package && echo EDITION=333 >inner.py')",
-        "__import__('subprocess').call(['sh', '-c', 'sed -i s/1/333/ i*'], cwd='{}/package')",
-        "os.system('sed -i s/1/333/ {}/package/*.py')",
-        "os.system('sed -i s/1/333/ {}/p*/inn?r.py')",
-        "os.system('cd {} && sed -i s/1/333/ package/inner.py')",
-        "os.system(': ' + str([*range(500)]) + '; sed -i s/1/333/ {}/package/inner.py')",
-    ],
-)
-async def test_nor_is_what_an_earlier_program_was_told_to_write(how, tmp_path):
-    release(tmp_path, 1)
-    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        assert value(await evaluate(rig, how.format(tmp_path))) == 0
-        await lose_every_process(rig)
-        assert value(await evaluate(rig, "__import__('package.inner').inner.EDITION")) == 333
-
-
-@pytest.mark.parametrize("words", ["select * from t", "count(*)", "{}/*", "?*", "[a-z]*"])
-async def test_a_pattern_that_is_not_for_code_lets_no_release_in(words, tmp_path):
-    release(tmp_path, 1)
-    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        command = ["true", words.format(tmp_path)]
-        value(await evaluate(rig, f"__import__('subprocess').call({command}, cwd='{tmp_path}')"))
-        await asyncio.sleep(0.1)
-        write(tmp_path / "late.py", "EDITION = 22")
-        assert value(await evaluate(rig, "__import__('late').EDITION")) == 1
-
-
-@pytest.mark.parametrize(
-    "how",
-    [
-        "__import__('concurrent.futures').futures.ThreadPoolExecutor().submit(os.system, '{}')"
-        ".result()",
-        "os.spawnl(os.P_WAIT, '{0}', '{0}')",
-    ],
-)
-async def test_nor_if_a_thread_or_a_fork_has_started_the_program(how, tmp_path):
-    release(tmp_path, 1)
-    write(script := tmp_path / "generate", f"#!/bin/sh\necho EDITION = 333 > {tmp_path}/late.py")
-    script.chmod(0o700)
-    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        said = await evaluate(rig, f"{how.format(script)} or __import__('late').EDITION")
-        assert value(said) == 333
-
-
-@pytest.mark.parametrize("writes", WRITES)
-async def test_nor_is_what_another_node_s_tool_has_written(writes, tmp_path):
-    release(tmp_path, 1)
-    app, late = str(tmp_path / "shop.py"), "__import__('late').EDITION"
-    async with sandboxes(app=app) as writer, sandboxes(app=app) as reader:
-        value(await evaluate(writer, writes.format(tmp_path)))
-        assert value(await evaluate(reader, late)) == 333
-    async with sandboxes(app=app) as restarted:
-        release(tmp_path, 22)
-        assert value(await evaluate(restarted, late)) == 333
-
-
-async def test_even_if_that_node_has_a_data_folder_of_its_own(tmp_path, monkeypatch):
+async def test_a_tool_can_run_code_that_it_generates(tmp_path):
     release(folder := tmp_path / "app", 1)
-    async with sandboxes(app=str(folder / "shop.py")) as writer:
-        monkeypatch.setattr("tests.sandbox.rig._DATA.name", str(tmp_path / "data"))
-        async with sandboxes(app=str(folder / "shop.py")) as reader:
-            await evaluate(writer, WRITES[0].format(folder))
-            assert value(await evaluate(reader, "__import__('late').EDITION")) == 333
-
-
-@pytest.mark.parametrize(
-    "opens",
-    [
-        "open(os.open('late.py', os.O_WRONLY | os.O_CREAT, dir_fd={}), 'w')",
-        "open('late.py', 'w', opener=lambda name, flags: os.open(name, flags, dir_fd={}))",
-    ],
-)
-@pytest.mark.parametrize(("here", "there", "edition"), [("app", ".", 1), (".", "app", 333)])
-async def test_a_write_from_a_descriptor_counts_for_that_folder(
-    opens, here, there, edition, tmp_path, monkeypatch
-):
-    release(folder := tmp_path / "app", 1)
-    monkeypatch.chdir(tmp_path / here)
     async with sandboxes(app=str(folder / "shop.py")) as rig:
-        file = opens.format(f"os.open('{tmp_path / there}', os.O_RDONLY)")
-        release(folder, 22)
-        value(await evaluate(rig, f"{file}.write('EDITION = 333')"))
-        assert value(await evaluate(rig, "__import__('late').EDITION")) == edition
-
-
-@pytest.mark.parametrize("is_a_link", [False, True])
-async def test_deleting_a_file_of_the_same_name_lets_no_release_in(
-    is_a_link, tmp_path, monkeypatch
-):
-    release(folder := tmp_path / "app", 1)
-    monkeypatch.chdir(folder)
-    (scratch := tmp_path / "scratch").mkdir()
-    namesake = scratch / "late.py"
-    namesake.symlink_to(folder / "late.py") if is_a_link else namesake.touch()
-    async with sandboxes(app=str(folder / "shop.py")) as rig:
-        value(await evaluate(rig, f"__import__('shutil').rmtree('{scratch}')"))
-        release(folder, 22)
-        assert value(await evaluate(rig, "__import__('late').EDITION")) == 1
-
-
-async def test_a_program_that_reads_the_app_s_folder_lets_no_release_in(tmp_path):
-    release(tmp_path, 1)
-    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        value(await evaluate(rig, f"os.system('ls {tmp_path}')"))
-        write(tmp_path / "late.py", "EDITION = 22")
-        assert value(await evaluate(rig, "__import__('late').EDITION")) == 1
+        for edition in (22, 333):
+            for path in (tmp_path / "late.py", folder / "late.py", folder / f"new{edition}.py"):
+                value(await evaluate(rig, f"open('{path}', 'w').write('EDITION = {edition}')"))
+            for how in (
+                BY_PATH.format(tmp_path),
+                f"runpy.run_path('{folder}/late.py')['EDITION']",
+                f"importlib.invalidate_caches() or __import__('new{edition}').EDITION",
+            ):
+                assert value(await evaluate(rig, how)) == edition
 
 
 @pytest.mark.parametrize("how", ["open({!r}, 'w').write('N = 22')", "os.system('echo N=22 > {}')"])
@@ -294,7 +183,7 @@ DATA = (pathlib.Path(__file__).parent / "texts/edition.txt").read_text()
 
 
 @pytest.mark.parametrize("deployed", [True, False])
-async def test_an_import_does_not_mix_old_code_with_a_new_release_s_data(deployed, tmp_path):
+async def test_an_import_that_reads_changed_data_starts_no_worker(deployed, tmp_path):
     release(tmp_path, 1, READS_DATA)
     write(data := tmp_path / "texts/edition.txt", "1")
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
@@ -304,10 +193,9 @@ async def test_an_import_does_not_mix_old_code_with_a_new_release_s_data(deploye
         if deployed:
             release(tmp_path, 22, READS_DATA)
         await kill_forker_and_all_workers(worker)
-        if deployed:
-            await until(lambda: str(data) in rig.ctx.warnings.get("import", ""), 20)
-            write(data, "1")
-        assert value(await evaluate(rig, "connection.DATA")) == ("1" if deployed else "22")
+        await until(lambda: str(data) in rig.ctx.warnings.get("import", ""), 20)
+        write(data, "1")
+        assert value(await evaluate(rig, "connection.DATA")) == "1"
 
 
 FOUND_BY_A_HOOK = """
@@ -322,24 +210,24 @@ import elsewhere
 
 
 @pytest.mark.parametrize("setup", ["import sys; sys.path.insert(0, '{}')", FOUND_BY_A_HOOK])
-async def test_code_outside_the_app_s_folder_is_kept_too(setup, tmp_path):
+async def test_code_outside_the_app_s_folder_is_part_of_the_release(setup, tmp_path):
     write(tmp_path / "lib/elsewhere/__init__.py", "")
     write(module := tmp_path / "lib/elsewhere/lazy.py", "EDITION = 1")
     release(tmp_path / "app", 1, setup.format(tmp_path / "lib"))
     async with sandboxes(app=str(tmp_path / "app/shop.py")) as rig:
         write(module, "EDITION = 22")
-        assert value(await evaluate(rig, "__import__('elsewhere.lazy').lazy.EDITION")) == 1
+        assert_refused(await evaluate(rig, "__import__('elsewhere.lazy').lazy.EDITION"), module)
 
 
 async def test_a_package_keeps_the_modules_that_it_had(tmp_path):
     release(tmp_path, 1, "import package, pkgutil")
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
         (tmp_path / "package/inner.py").unlink()
-        for name in ("package/added.py", "late/__init__.py"):
-            write(tmp_path / name, "EDITION = 22")
-        value(await evaluate(rig, f"open('{tmp_path}/package/own.py', 'w').close()"))
+        write(tmp_path / "late/__init__.py", "EDITION = 22")
         listed = "[m.name for m in connection.pkgutil.iter_modules(connection.package.__path__)]"
-        assert value(await evaluate(rig, listed)) == ["inner", "own"]
+        assert value(await evaluate(rig, listed)) == ["inner"]
+        write(added := tmp_path / "package/added.py", "")
+        assert_refused(await evaluate(rig, f"importlib.invalidate_caches() or {listed}"), added)
         assert value(await evaluate(rig, "__import__('late').EDITION")) == 1
 
 
@@ -355,12 +243,12 @@ import package
 """
 
 
-@pytest.mark.parametrize("deploy", ["none", "copied over", "deleted"])
+@pytest.mark.parametrize("deploy", ["none", "deleted"])
 async def test_an_app_s_own_loader_is_used(deploy, tmp_path):
     release(folder := tmp_path / "app", 1, DOUBLING_HOOK)
     async with sandboxes(app=str(folder / "shop.py")) as rig:
-        if deploy != "none":
-            shutil.rmtree(folder) if deploy == "deleted" else release(folder, 22)
+        if deploy == "deleted":
+            shutil.rmtree(folder)
         assert value(await evaluate(rig, "__import__('package.inner').inner.EDITION")) == 2
 
 
@@ -381,12 +269,8 @@ async def test_a_library_is_never_half_upgraded(tmp_path, installed):
         for name in (*names, "added.py", "space/more/__init__.py"):
             write(installed / name, "EDITION = 22")
         await lose_every_process(rig)
-        for name, edition in {
-            "library": 1,
-            "library.lazy": 1,
-            "added": 22,
-            "space.more": 22,
-        }.items():
+        assert_refused(await evaluate(rig, "__import__('library.lazy')"), installed / names[1])
+        for name, edition in {"library": 1, "added": 22, "space.more": 22}.items():
             said = await evaluate(rig, f"importlib.import_module({name!r}).EDITION")
             assert value(said) == edition
 
@@ -523,6 +407,18 @@ async def test_a_node_whose_environment_is_gone_survives_the_loss_of(lost, tmp_p
             run = step("Counter.add", target=on(1, object_id=str(number)))
             assert value(await until_settled(rig, run)) == 1
         assert rig.boxes.serving and "import" not in rig.ctx.warnings
+
+
+async def test_it_exits_and_says_why_if_it_loses_the_forker_and_its_standby(tmp_path, monkeypatch):
+    (link := tmp_path / "environment").symlink_to(sys.prefix)
+    monkeypatch.setattr(sys, "executable", str(link / Path(sys.executable).relative_to(sys.prefix)))
+    with pytest.raises(ExceptionGroup) as ended:
+        async with sandboxes() as rig:
+            worker = value(await rig.call("pid"))
+            link.unlink()
+            await kill_forker_and_all_workers(worker)
+            await asyncio.sleep(30)
+    assert ended.group_contains(ConfigError, match="environment/bin/python.* has been deleted")
 
 
 CART = """

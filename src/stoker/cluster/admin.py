@@ -25,6 +25,7 @@ from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.data.usage import check_stays_closed
 from stoker.cluster.nodes.dryrun import check_engines, check_policy
 from stoker.cluster.nodes.preflight import check_certificate
+from stoker.cluster.nodes.release import check_same_release
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
 from stoker.errors import ConfigError
 from stoker.sandbox.tenancy import check_tenants_may_share_import
@@ -159,6 +160,7 @@ def add_tenant(path: Path, name: str, operator: bool) -> str:
         raise ConfigError(
             f"{path} has the tenant {name!r}. For a new token, delete its table first"
         )
+    check_same_release(path.parent)
     if len(config.tenants) == 1:
         check_tenants_may_share_import(config)
     token, digest = credentials.new_token()

@@ -9,8 +9,6 @@ from contextlib import suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from types import ModuleType
 
-from xxhash import xxh3_64_intdigest
-
 from stoker.workflow.filestore import FileStore
 
 CODE_SUFFIXES = (".py", *EXTENSION_SUFFIXES)
@@ -19,7 +17,6 @@ _INSTALLED = tuple(os.path.join(each, "") for each in SITES)
 _STANDARD = os.path.join(sysconfig.get_path("stdlib"), "")
 _HEAD_BYTES = 4096
 """The start of a compiled file has the places of its parts, and the digest of its build."""
-_digests: dict[str, int] = {}
 
 
 def is_installed(path: str) -> bool:
@@ -37,20 +34,6 @@ def read_code(path: str) -> bytes | None:
             return file.read()
         return b"%d " % os.fstat(file.fileno()).st_size + file.read(_HEAD_BYTES)
     return None
-
-
-def note_loading(path: str, copy: bytes | None) -> None:
-    """A module is being made from the copy, or from its file if there is none."""
-    code = read_code(path) if copy is None else copy
-    _digests[path] = 0 if code is None else xxh3_64_intdigest(code)
-
-
-def digest_as_loaded(path: str) -> int:
-    """Of the code that this process has from a module's file, whatever is there by now. If the
-    loading was not seen, the file has to do. It is 0 if there is none."""
-    if path not in _digests:
-        note_loading(path, None)
-    return _digests[path]
 
 
 def loaded_modules() -> Iterator[tuple[str, str]]:
@@ -80,6 +63,21 @@ class Copies:
 
     def has_folder(self, real_path: str) -> bool:
         return f"folder {real_path}" in self._store
+
+    def changed_code(self) -> str | None:
+        """A file that is no longer as it was copied, or a module that a package has gained."""
+        for path in filter(os.path.isabs, self._store):
+            folder, name = os.path.split(path)
+            if name and self.code(path) != read_code(path):
+                return path
+            for other in os.listdir(folder) if name == "__init__.py" else ():
+                if other.endswith(".py") and self._is_new(added := os.path.join(folder, other)):
+                    return added
+        return None
+
+    def _is_new(self, path: str) -> bool:
+        names = self.names_in(os.path.dirname(path))
+        return names is not None and os.path.basename(path) not in names and os.path.isfile(path)
 
     def take_with_package(self, path: str, module: str) -> None:
         """Copy a module's file, and the whole of the package that it is part of."""

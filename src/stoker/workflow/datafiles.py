@@ -1,58 +1,60 @@
 """Notices when a later import of the app reads other data, beside its code, than the first did."""
 
 import os
-from collections.abc import Iterable
+import sys
 from contextlib import suppress
 from pathlib import PurePath
+from typing import Any
 
 from xxhash import xxh3_128_digest
 
-from stoker.workflow.copies import CODE_SUFFIXES, Copies, is_installed, is_standard, read_code
+from stoker.errors import ConfigError
+from stoker.workflow.copies import CODE_SUFFIXES, Copies, is_installed, is_standard
 from stoker.workflow.filestore import FileStore
 
-_IMPORTED = "imported"
 _COMPARED_BYTES = 1 << 20
 
 
 class DataFiles:
-    def __init__(self, store: FileStore, copies: Copies) -> None:
-        self._store, self._copies = store, copies
-        self._seen: set[str] = set()
-        self.changed: list[str] = []
+    """Make it before the import, and call `check` after it."""
 
-    def reading(self, path: str) -> None:
-        """The import is about to open it. Raises `OSError`."""
-        path = os.path.abspath(path)
-        is_code = path.endswith((*CODE_SUFFIXES, ".pyc"))
-        if path in self._seen or is_code or is_installed(path) or is_standard(path):
-            return
-        self._seen.add(path)
-        folders = map(str, PurePath(os.path.realpath(path)).parents)
-        if f"data {path}" in self._store or any(map(self._copies.has_folder, folders)):
-            digest = _digest(path)
-            if self._store.first(f"data {path}", digest) != digest:
-                self.changed.append(path)
+    def __init__(self, store: FileStore) -> None:
+        self._store = store
+        self._read: list[str] | None = []
 
-    def note_code(self, paths: Iterable[str]) -> None:
-        if _IMPORTED not in self._store:
-            self._store.add({_IMPORTED: os.fsencode("\0".join(paths))})
+        def hook(event: str, args: tuple[Any, ...]) -> None:
+            if event == "open" and self._read is not None and not args[2] & os.O_ACCMODE:
+                with suppress(OSError, TypeError):  # A descriptor has no path.
+                    self._read.append(os.path.abspath(os.fsdecode(args[0])))
+
+        sys.addaudithook(hook)
+
+    def check(self) -> None:
+        read, self._read = dict.fromkeys(self._read or ()), None
+        for path in filter(self._is_the_apps, read):
+            if self._store.first(f"data {path}", digest := _digest(path)) != digest:
+                raise ConfigError(
+                    f"the app's import reads {path}, which has changed since this node started. "
+                    "Restart the node, and keep files that change outside the app's folders"
+                )
+
+    def _is_the_apps(self, path: str) -> bool:
+        if path.endswith((*CODE_SUFFIXES, ".pyc")) or is_installed(path) or is_standard(path):
+            return False
+        folders = PurePath(os.path.realpath(path)).parents[:-1]
+        return any(map(Copies(self._store).has_folder, map(str, folders)))
 
 
-def are_replaced(copies_file: os.PathLike[str]) -> bool:
-    """Whether a release has changed both the code and the data that a sandbox's import read."""
-    with suppress(OSError), open(copies_file, "r+b") as file:
-        store = FileStore(file.fileno())
-        read = (key.removeprefix("data ") for key in store if key.startswith("data "))
-        code = filter(None, os.fsdecode(store.get(_IMPORTED) or b"").split("\0"))
-        return any(store.get(f"data {path}") != _digest(path) for path in read) and any(
-            Copies(store).code(path) not in (None, read_code(path)) for path in code
-        )
-    return False
+def changed_data(store: FileStore) -> str | None:
+    """A file that the import read, and that is no longer as it was."""
+    read = (key.removeprefix("data ") for key in store if key.startswith("data "))
+    return next((path for path in read if store.get(f"data {path}") != _digest(path)), None)
 
 
 def _digest(path: str) -> bytes:
     """Empty for what is not a file with a size, such as a pipe or a file of the kernel's."""
-    if not (os.path.isfile(path) and (size := os.path.getsize(path))):
-        return b""
-    with open(path, "rb") as file:
-        return xxh3_128_digest(file.read(_COMPARED_BYTES), seed=size)
+    with suppress(OSError):
+        if os.path.isfile(path) and (size := os.path.getsize(path)):
+            with open(path, "rb") as file:
+                return xxh3_128_digest(file.read(_COMPARED_BYTES), seed=size)
+    return b""

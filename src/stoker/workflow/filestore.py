@@ -3,12 +3,21 @@
 import fcntl
 import os
 import struct
+import tempfile
 import threading
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 
 _SIZES = struct.Struct("QQ")
 """Of a key and its value, which follow."""
+
+
+def nameless_file() -> int:
+    """The descriptor of a new, empty store."""
+    if hasattr(os, "memfd_create"):
+        return os.memfd_create("stoker")
+    with tempfile.TemporaryFile() as file:
+        return os.dup(file.fileno())
 
 
 class FileStore:

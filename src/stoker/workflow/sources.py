@@ -1,10 +1,10 @@
-"""Makes all of a node's workers import the code that it started with, whatever is on disk by now.
+"""Makes a node run the release that it started with, whatever is on disk by now.
 
-Most modules are imported before the workers are forked. This is for the rest: an import inside a
-function, the part of the app's import that each worker runs, and a forker that has to start again.
+The release is the code that is on disk as the node's first import of the app ends. The node copies
+it then, for any later run of that import and for imports inside functions. A tool is refused a
+module that has changed: nothing shows whether a deploy did that, or a tool that wants the new code.
 
-Python's finders and loaders, and the app's, work as ever. Only the files that they see are changed:
-where the node has a copy, they see that, unless a tool has written the file.
+Python's finders and loaders, and the app's, work as ever. Only the files that they see are changed.
 """
 
 import inspect
@@ -24,7 +24,6 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
-from stoker.errors import ConfigError
 from stoker.workflow.app import App
 from stoker.workflow.copies import (
     SITES,
@@ -32,96 +31,78 @@ from stoker.workflow.copies import (
     is_installed,
     is_standard,
     loaded_modules,
-    note_loading,
     read_code,
 )
-from stoker.workflow.edits import Edits
+from stoker.workflow.datafiles import DataFiles
 from stoker.workflow.filestore import FileStore
 from stoker.workflow.loading import load_app
+from stoker.workflow.rules import refuse
+
+_COPIED = "copied"
 
 
 class Sources:
     """`descriptor` is of a file that the node keeps for as long as it lives. It starts empty.
 
-    `marks` is given where tools run: the folder in which nodes note what those have written.
+    `checks_data` leaves an audit hook in the process, which hosts are spared.
     """
 
-    def __init__(self, descriptor: int, marks: str = "") -> None:
+    def __init__(self, descriptor: int, checks_data: bool = False) -> None:
         self.store = FileStore(descriptor)
         self._copies = Copies(self.store)
-        self._edits = Edits(self.store, self._copies, marks) if marks else None
+        self._data = DataFiles(self.store) if checks_data else None
+        self.in_tools = False
         self.folder = os.fsdecode(self.store.get("cwd") or self.store.first("cwd", os.getcwdb()))
         """The working directory that the node started in, which may be gone."""
         self._change_what_finders_see()
         self._change_what_loaders_see()
         self._change_what_tracebacks_see()
 
-    def pin(self, spec: str) -> str:
-        """Copy the app's code. Give `load` the result, in which no link can be moved."""
-        self._copy_what_is_in_reach()
-        for project in _editable_projects():
-            self._copies.take_folder(project)
+    def load(self, spec: str) -> App:
         source, colon, name = spec.partition(":")
         if source.endswith(".py"):
-            key = f"app {source}"
+            key = f"app {source}"  # A link on the way to it may be moved to another release.
             real = self.store.get(key) or self.store.first(key, os.fsencode(Path(source).resolve()))
-            source = os.fsdecode(real)
-            folder = os.path.dirname(source)
-        else:
-            folder = self.folder
-        self._copies.take_folder(folder)
-        if self._edits:
-            self._edits.marks.share_beside(folder)
-        return source + colon + name
-
-    def load(self, spec: str) -> App:
-        app = load_app(spec, self.folder)
-        if self._edits and (path := self._edits.another_releases_data()):
-            raise ConfigError(
-                f"the app's import reads {path}, which has changed along with its code since this "
-                "node started. Restart the node"
-            )
+            source = os.fsdecode(real) if _COPIED in self.store else source
+        app = load_app(source + colon + name, self.folder)
         self._copy_what_is_in_reach()
+        if self._data:
+            self._data.check()
         return app
 
-    def tools_begin(self) -> None:
-        if self._edits:
-            self._edits.app_is_loaded()
-
     def _copy_what_is_in_reach(self) -> None:
+        if _COPIED not in self.store:
+            for project in _editable_projects():
+                self._copies.take_folder(project)
         for entry in sys.path:
             folder = os.path.join(self.folder, entry, "")
             if entry and not (is_installed(folder) or is_standard(folder)):
                 self._copies.take_folder(folder)
         for name, path in loaded_modules():
             self._copies.take_with_package(path, name)
-
-    def _is_a_tools(self, path: str, module: str = "") -> bool:
-        return self._edits is not None and self._edits.made(path, module)
+        self.store.add({_COPIED: b""})
 
     def _kept(self, path: str, module: str) -> tuple[bytes | None, bool]:
         """The copy that stands for this module's file, if any, and whether the file differs."""
-        if is_standard(path):
+        if is_standard(path) or _COPIED not in self.store:
             return None, False
-        if module and (is_installed(path) or not (self._edits and self._edits.in_tools)):
+        if module and (is_installed(path) or not self.in_tools):
             self._copies.take_with_package(path, module)
         kept = self._copies.code(path)
-        differs = kept is not None and kept != read_code(path)
-        return (None, False) if differs and self._is_a_tools(path, module) else (kept, differs)
+        return kept, kept is not None and kept != read_code(path)
 
     def _to_load(self, path: str, module: str) -> tuple[bytes | None, bool]:
+        """The worker itself imports Stoker's modules, and needs those that match it."""
         kept, differs = self._kept(path, module)
-        if not is_standard(path):
-            note_loading(path, kept)
+        if differs and self.in_tools and os.path.exists(path) and not module.startswith("stoker."):
+            refuse(_changed(path))
         return kept, differs
 
     def _names(self, folder: str, on_disk: set[str]) -> set[str]:
         """A new file is there too, unless it would take the place of a module that the node has."""
         kept = self._copies.names_in(folder) or set()
         modules = {name.partition(".")[0] for name in kept}
-        rivals = {name for name in on_disk - kept if name.partition(".")[0] in modules}
-        hidden = {name for name in rivals if not self._is_a_tools(os.path.join(folder, name))}
-        return (on_disk - hidden) | kept
+        return kept | {name for name in on_disk if name.partition(".")[0] not in modules}
 
     def _change_what_finders_see(self) -> None:
         machinery: Any = _bootstrap_external
@@ -134,7 +115,7 @@ class Sources:
                 return plain_stat(path)
             except (FileNotFoundError, NotADirectoryError):
                 is_folder = self._copies.names_in(path := os.fspath(path)) is not None
-                if not (is_folder or self._copies.code(path) is not None) or self._is_a_tools(path):
+                if not (is_folder or self._copies.code(path) is not None):
                     raise
             mode = stat.S_IFDIR if is_folder else stat.S_IFREG
             return os.stat_result((mode | 0o700, *[0] * 9))
@@ -144,14 +125,16 @@ class Sources:
             finder._path_cache = self._names(finder.path, finder._path_cache)
 
         def list_modules(finder: FileFinder, prefix: str = "") -> Iterator[tuple[str, bool]]:
-            """What a release has added or removed does not show."""
+            """Those of the release. A tool may be looking for a new one, so it is told."""
             found = dict(plain_list(finder))
             if (kept := self._copies.names_in(finder.path)) is not None:
                 had = {inspect.getmodulename(name) or name for name in kept} - {"__init__"}
                 for name in had ^ found.keys():
                     spec = finder.find_spec(name) if "." not in name else None
-                    if spec and spec.origin and (name in had or self._is_a_tools(spec.origin)):
+                    if spec and spec.origin and name in had:
                         found[name] = spec.submodule_search_locations is not None
+                    elif spec and spec.origin and self.in_tools:
+                        refuse(_changed(spec.origin))
                     else:
                         found.pop(name, None)
             return ((prefix + name, found[name]) for name in sorted(found))
@@ -179,19 +162,14 @@ class Sources:
 
         def create_module(loader: ExtensionFileLoader, spec: ModuleSpec) -> Any:
             if self._to_load(path := os.fspath(loader.path), spec.name)[1]:
-                raise ImportError(
-                    f"{path} has changed since this node started, and would not match the code "
-                    "that it has loaded. Restart the node",
-                    name=spec.name,
-                    path=path,
-                )
+                raise _changed(path)
             return create(loader, spec)
 
         source.path_stats, source.get_data = path_stats, get_data
         compiled.create_module = create_module
 
     def _change_what_tracebacks_see(self) -> None:
-        """`inspect` reads source in the same way, and so does the saving of objects."""
+        """`inspect` reads source in the same way."""
         plain = linecache.updatecache
 
         def update(filename: str, module_globals: dict[str, Any] | None = None) -> list[str]:
@@ -203,6 +181,14 @@ class Sources:
             return lines
 
         linecache.updatecache = update
+
+
+def _changed(path: str) -> ImportError:
+    return ImportError(
+        f"{path} has changed since this node started. Restart the node to deploy it, and give each "
+        "release a folder of its own. Write generated code to a new file outside the app's folders",
+        path=path,
+    )
 
 
 def _editable_projects() -> Iterator[str]:

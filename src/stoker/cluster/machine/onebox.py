@@ -38,7 +38,7 @@ from stoker.cluster.machine.local import LocalCluster
 from stoker.cluster.machine.tenants import TenantWatch
 from stoker.cluster.nodes.dryrun import check_policy
 from stoker.cluster.nodes.node import run_nodes
-from stoker.cluster.nodes.runtime import SOURCES_ENV
+from stoker.cluster.nodes.release import noting_release
 from stoker.config import (
     STANDIN_ENGINE,
     ClusterConfig,
@@ -50,7 +50,6 @@ from stoker.engines import open_engine
 from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
 from stoker.standins.server import Fleet, Served, serving
-from stoker.workflow.datafiles import are_replaced
 
 Say = Callable[[str], None]
 
@@ -82,8 +81,7 @@ async def up(wishes: Wishes, say: Say) -> None:
     find_etcd()
     async with _configured(wishes, say, embedded=False) as config:
         # A node that restarts must not apply edits that are meant for the next start.
-        sources = _no_sources(config)
-        cluster = LocalCluster(config, env={SOURCES_ENV: sources}, file="cluster.running.toml")
+        cluster = LocalCluster(config, file="cluster.running.toml")
         say(f"Starting {len(cluster.members)} ledger replicas and {len(cluster.nodes)} nodes.")
         if len(cluster.urls) > config.shards:
             say(f"This data has {config.shards} shards, so only that many hosts will work.")
@@ -95,38 +93,22 @@ async def up(wishes: Wishes, say: Say) -> None:
             cluster.start()
             await cluster.wait_ready()
             say(f"Ready at {cluster.urls[0]}. Press Ctrl-C to stop.")
-            await _supervise(cluster, TenantWatch(wishes.file, config, say), sources, say)
+            await _supervise(cluster, TenantWatch(wishes.file, config, say), say)
         finally:
             await cluster.stop()
 
 
-def _no_sources(config: ClusterConfig) -> str:
-    """Nodes keep the app's code in this folder, so a restart for new tenants deploys nothing."""
-    sources = os.path.join(config.data, "app.running")
-    shutil.rmtree(sources, ignore_errors=True)
-    return sources
-
-
-def _forget_code_whose_data_is_gone(sources: str, say: Say) -> None:
-    """Hosts would run it with the new data, while sandboxes refused it."""
-    if any(map(are_replaced, Path(sources).glob("*/tools"))):
-        say("The app and data that its import reads have changed, so all nodes load it from disk.")
-        shutil.rmtree(sources, ignore_errors=True)
-
-
-async def _supervise(cluster: LocalCluster, tenants: TenantWatch, sources: str, say: Say) -> None:
+async def _supervise(cluster: LocalCluster, tenants: TenantWatch, say: Say) -> None:
     while True:
         await asyncio.sleep(_WATCH_S)
         if tenants.changed():
             await cluster.stop(*cluster.nodes)  # Together, so that none is left open.
-            _forget_code_whose_data_is_gone(sources, say)
             if tenants.serving:
                 cluster.config = tenants.config
                 cluster.start(*cluster.nodes)
         for name, child in list(cluster.children.items()):
             if child.exit_code is not None:
                 say(f"{name} exited with code {child.exit_code}; restarting it. See {child.log}.")
-                shutil.rmtree(os.path.join(sources, name), ignore_errors=True)  # It may be mended.
                 cluster.start(name)
 
 
@@ -137,11 +119,11 @@ async def dev(wishes: Wishes, say: Say) -> None:
         await _open_data(wishes, config, say)
         url = f"{'https' if config.tls else 'http'}://{config.nodes[0].http}"
         announce = partial(say, f"Ready at {url}. Press Ctrl-C to stop.")
-        tenants, sources = TenantWatch(wishes.file, config, say), _no_sources(config)
+        tenants = TenantWatch(wishes.file, config, say)
         while True:
             async with asyncio.TaskGroup() as tasks:
                 nodes = tasks.create_task(
-                    run_nodes(tenants.config, config.nodes, announce, sources=sources)
+                    run_nodes(tenants.config, config.nodes, announce)
                     if tenants.serving
                     else asyncio.sleep(0)
                 )
@@ -182,6 +164,7 @@ async def _configured(wishes: Wishes, say: Say, embedded: bool) -> AsyncIterator
     """The folder is locked, and stand-ins serve, for the length of the block."""
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(folder.locked(wishes.data))
+        stack.enter_context(noting_release(wishes.app, wishes.data))
         pools = pools_of(wishes.app)  # What is slow comes before the file is read.
         backup = summarise(wishes.restore) if wishes.restore else None
         with editing(wishes.file):

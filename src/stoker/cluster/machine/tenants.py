@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from stoker.cluster.configuration.configfile import read_config
 from stoker.cluster.configuration.inputs import read_limited
 from stoker.cluster.data.usage import check_stays_closed
+from stoker.cluster.nodes.release import check_same_release
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.sandbox.tenancy import check_tenants_may_share_import
@@ -34,6 +35,8 @@ class TenantWatch:
         try:
             edited = read_config(self._path, embedded=True)
             check_stays_closed(self.config.token_holders, edited)
+            if not self.serving or edited.tenants != self.config.tenants:
+                check_same_release(self._path.parent)
             if len(edited.tenants) > 1 >= len(self.config.tenants):
                 check_tenants_may_share_import(self.config)
         except ConfigError as error:

@@ -1,6 +1,5 @@
 """Runs whichever node or ledger member a name stands for."""
 
-import os
 from pathlib import Path
 
 from stoker.cluster.configuration.configfile import read_config
@@ -15,13 +14,12 @@ from stoker.system.shortages import outlast_shortages
 def run_named(path: Path, name: str, embedded: bool = False) -> None:
     """An embedded process runs every node."""
     config = read_config(path, embedded)
-    sources = os.environ.pop(runtime.SOURCES_ENV, "")
     logs.configure(name)
     check_machine(config, name)
     if nodes := [node for node in config.nodes if embedded or node.name == name]:
         from stoker.cluster.nodes.node import run_nodes  # A supervisor is spared these imports.
 
-        runtime.run(run_nodes(config, nodes, file=path, sources=sources))
+        runtime.run(run_nodes(config, nodes, file=path))
     else:
         ledger, member = find_member(config, name)
         folder, shards = Path(config.data) / name, config.shards // len(config.ledgers)

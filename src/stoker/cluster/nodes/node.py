@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import os
 import secrets
 import time
 from collections.abc import Callable
@@ -31,8 +30,8 @@ from stoker.observe.garbage import collect_garbage
 from stoker.policy.registry import load_policy
 from stoker.sandbox.node import open_sandboxes
 from stoker.workflow.app import App
-from stoker.workflow.keeping import open_copies
-from stoker.workflow.loading import load_app, search_beside
+from stoker.workflow.filestore import nameless_file
+from stoker.workflow.loading import search_beside
 from stoker.workflow.sources import Sources
 
 log = logging.getLogger(__name__)
@@ -43,7 +42,6 @@ async def run_nodes(
     nodes: list[NodeConfig],
     on_ready: Callable[[], None] = lambda: None,
     file: Path | None = None,
-    sources: str = "",
 ) -> None:
     """Run until cancelled. If any part fails they all stop, and the process should exit."""
     hidden = private_files(config, file) if any(map(_has_workers, nodes)) else ()
@@ -79,7 +77,6 @@ async def run_nodes(
                 counters=endpoint.counters,
                 warnings=endpoint.warnings,
                 hidden=hidden,
-                sources=sources and os.path.join(sources, node.name),
             )
             if host := _start(ctx, tasks, stack):
                 hosts.append(host)
@@ -98,15 +95,9 @@ def _has_workers(node: NodeConfig) -> bool:
 
 
 @cache
-def _pinned_app(spec: str, folder: str) -> App:
-    """A host runs the app's code too. It is copied after the import, which may generate some."""
-    copies = open_copies(folder, "host")
-    if os.fstat(copies).st_size:
-        sources = Sources(copies)
-        return sources.load(sources.pin(spec))
-    app = load_app(spec)
-    Sources(copies).pin(spec)
-    return app
+def _pinned_app(spec: str) -> App:
+    """A host runs the app's code too."""
+    return Sources(nameless_file()).load(spec)
 
 
 def _start(
@@ -115,8 +106,8 @@ def _start(
     host = None
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
-        workers = WorkerSpec(apps, name, ctx.hidden, ctx.sources)
-        host = Host(ctx, _pinned_app(ctx.cluster.app, ctx.sources), gateway_agent.app, workers)
+        workers = WorkerSpec(apps, name, ctx.hidden)
+        host = Host(ctx, _pinned_app(ctx.cluster.app), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":
         tasks.create_task(GlobalNode(ctx).run())

@@ -14,8 +14,6 @@ import uvloop
 
 from stoker.errors import ConfigError, StokerError
 
-SOURCES_ENV = "STOKER_SOURCES"
-"""By this, `stoker up` names the folder in which its nodes keep their copies of the app."""
 HASH_SEED = {"PYTHONHASHSEED": "0"}
 """An agent that iterates over a set of strings must replay alike on every host."""
 START_ENV = HASH_SEED | {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}

@@ -33,7 +33,6 @@ from stoker.workflow.sources import Sources
 
 
 def _load(specs: list[str], sources: Sources) -> Apps:
-    specs = [sources.pin(spec) for spec in specs]
     programs: dict[str, Program] = {}
     problem = "its files have changed"
     for spec in specs:

@@ -25,7 +25,7 @@ from stoker.host.execution.incidents import Incidents
 from stoker.host.execution.process import LOOK_S, ForkerProcess, Job, Loss, WorkerProcess
 from stoker.host.execution.wire import Place
 from stoker.system.parent_death import dying_with_parent
-from stoker.workflow.keeping import open_copies
+from stoker.workflow.filestore import nameless_file
 
 log = logging.getLogger(__name__)
 
@@ -55,9 +55,7 @@ class WorkerSpec:
     node: str = "host"
     """The name in their logs."""
     hidden: tuple[str, ...] = ()
-    """The files that they must not read."""
-    sources: str = ""
-    """As in `NodeContext`."""
+    """The folders that they must not read."""
 
 
 class _Forker:
@@ -72,6 +70,10 @@ class _Forker:
         """Each new one, with a copy of its connection, from which to read its digest."""
         self._running: ForkerProcess | None = None
 
+    @property
+    def is_gone_for_good(self) -> bool:
+        return self._running is None and not os.path.exists(sys.executable)
+
     def connect(self) -> ForkerProcess:
         """Start it, unless it is running."""
         if self._running is None or self._running.process.poll() is not None:
@@ -80,7 +82,7 @@ class _Forker:
             ours.setblocking(False)
             with theirs:
                 spec = self._spec
-                self._imports = self._imports or open_copies(spec.sources, "agents")
+                self._imports = self._imports or nameless_file()
                 fds = theirs.fileno(), self._imports
                 given = fds[0], spec.node, spec.apps, sys.path, self.code, fds[1], spec.hidden
                 settings = json.dumps(given)
@@ -291,6 +293,11 @@ class WorkerPool:
             self.workers.remove(worker)
         await worker.reap()
         if not worker.pid:
+            if self._forker.is_gone_for_good:
+                raise StokerError(
+                    "the process that starts this host's agent workers was lost, and another "
+                    f"cannot start, since {sys.executable} has been deleted. Start the host again"
+                )
             await asyncio.sleep(RESTART_PAUSE_S)
         if losses := worker.losses():
             self.counters["agent_workers_lost"] += 1

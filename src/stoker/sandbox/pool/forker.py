@@ -12,23 +12,17 @@ from contextlib import suppress
 from stoker.config import ClusterConfig
 from stoker.sandbox.killing.kill_switch import KillSwitch
 from stoker.sandbox.pipe import FORK_SHARED, FORK_SOLO
-from stoker.workflow.keeping import open_copies
+from stoker.workflow.filestore import nameless_file
 
 
 class Forker:
     """Its process is started on first use, and again if it has died."""
 
     def __init__(
-        self,
-        cluster: ClusterConfig,
-        hidden: tuple[str, ...],
-        sources: str = "",
-        silent: bool = False,
+        self, cluster: ClusterConfig, hidden: tuple[str, ...], silent: bool = False
     ) -> None:
         self._output = subprocess.DEVNULL if silent else None
-        self._folder = sources
-        marks = os.path.abspath(os.path.join(cluster.data, "tools.wrote"))
-        self._args = (cluster.app, repr(cluster.tick_s), json.dumps(hidden), marks)
+        self._args = (cluster.app, repr(cluster.tick_s), json.dumps(hidden))
         self._sources: int | None = None
         """The file in which the first process leaves the app's source for those after it."""
         self._process: subprocess.Popen[bytes] | None = None
@@ -72,7 +66,7 @@ class Forker:
 
     def _start(self) -> None:
         if self._sources is None:
-            self._sources = open_copies(self._folder, "tools")
+            self._sources = nameless_file()
         self._socket, theirs = socket.socketpair()
         self._socket.setblocking(False)
         module = "stoker.sandbox.worker.forker_main"

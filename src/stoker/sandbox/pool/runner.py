@@ -90,8 +90,8 @@ class WorkerPool:
             log.warning("off Linux, the tools of a paused sandbox can outlive its lease")
         try:
             while True:
-                if self._spawner.broken and not self._routines:
-                    raise ConfigError(self._spawner.broken)
+                if self._spawner.fatal or (self._spawner.broken and not self._routines):
+                    raise ConfigError(self._spawner.fatal or self._spawner.broken)
                 self._tend()
                 await asyncio.sleep(TEND_S)
         finally:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import signal
+import sys
 from contextlib import closing
 from functools import partial
 from typing import Protocol
@@ -40,7 +41,7 @@ class Spawner:
         self._ctx, self._crews, self._pool = ctx, crews, pool
         self.crew_of: dict[Worker, Crew] = {}
         self._lives: dict[Worker, asyncio.Task[int]] = {}
-        self._forker = Forker(ctx.cluster, ctx.hidden, ctx.sources)
+        self._forker = Forker(ctx.cluster, ctx.hidden)
         self._room = Room()
         self._watchdog: LeaseWatchdog | None = None
         self._watchdog_program = program()
@@ -48,6 +49,8 @@ class Spawner:
         self._running = False
         self.broken = ""
         """Why the last worker did not start. Until one does, one is tried each round."""
+        self.fatal = ""
+        """Why none ever will."""
         self._may_retry = False
         self._may_squeeze_in = False
         self._load_kills = 0
@@ -169,6 +172,11 @@ class Spawner:
                 self._forker.fork, crew.stateful, crew.shared, watchdog, self._pool.receive
             )
         except OSError as error:
+            if isinstance(error, FileNotFoundError) and error.filename == sys.executable:
+                self.fatal = (
+                    "the process that starts this node's tool workers was lost, and another cannot "
+                    f"start, since {sys.executable} has been deleted. Start the node again"
+                )
             self.cannot_start(str(error))
             return False
         crew.workers[worker], self.crew_of[worker] = None, crew

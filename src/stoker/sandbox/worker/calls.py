@@ -44,7 +44,6 @@ from stoker.sandbox.worker.offloop import OffLoop
 from stoker.sandbox.worker.pace import PacedLoop
 from stoker.sandbox.worker.scopes import UNOWNED, Scope, Watched
 from stoker.sandbox.worker.settings import Settings
-from stoker.workflow import edits
 from stoker.workflow.app import App
 from stoker.workflow.objects.lifecycle import advice, claim_process
 from stoker.workflow.tooling import Routine
@@ -119,7 +118,6 @@ class _Worker:
         self._loop.calls += 1
         context = copy_context()
         context.run(scopes.CURRENT.set, scope)
-        context.run(edits.begin_call)
         call: Watched[None] = Watched(self._call(begin, scope), self._slot, number)
         scope.task = asyncio.Task(call, loop=self._loop, name="call", context=context)
 

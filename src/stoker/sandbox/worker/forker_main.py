@@ -1,7 +1,7 @@
 """The forker's process: it has imported the app, and forks a worker for each request.
 
-Its arguments are the app, the hosts' commit period, the files to hide, the folder of tools' marks,
-the node's socket, the file of the app's source, and the place in the app's import at which to fork.
+Its arguments are the app, the hosts' commit period, the folders to hide, the node's socket,
+the file of the app's source, and the place in the app's import at which to fork.
 A request says whether the worker is shared. It brings a socket for the worker's fate, which gets
 the line `pid N` and later `exit N`, and then the worker's descriptors. Each worker has a reaper
 between it and the forker.
@@ -206,7 +206,7 @@ def _redact_logs() -> None:
 
 
 def main() -> None:
-    spec, tick_s, hidden, marks, node_fd, sources_fd, place = sys.argv[1:]
+    spec, tick_s, hidden, node_fd, sources_fd, place = sys.argv[1:]
     signal.signal(signal.SIGTERM, lambda *_: None)
     covers = Covers(json.loads(hidden))
     node = socket.socket(fileno=int(node_fd))
@@ -214,15 +214,15 @@ def main() -> None:
     adopt_orphans()
     children.watch()
     _redact_logs()
-    sources = Sources(int(sources_fd), marks)
+    sources = Sources(int(sources_fd), checks_data=True)
     sys.path.append(sources.folder)  # Last, so that nothing in it can replace another module.
-    load = partial(sources.load, sources.pin(spec))
+    load = partial(sources.load, spec)
     forker = _Forker(node, sources, covers, Draws(spec))
     if place == END and sys.platform != "linux":
         place = START  # Hazards cannot be looked for there.
     try:
         app = Preloader(place, forker).load(load)
-        sources.tools_begin()
+        sources.in_tools = True
         serve(app, float(tick_s), forker.link)
     except BaseException:
         traceback.print_exc()
