@@ -211,6 +211,9 @@ REFUSED = {
     "requests' header": (does("S.headers['token'] = x", SESSION), "`main.S`"),
     "httpx's login": (does("API.auth = x, 'password'", HTTPX), "`main.API`"),
     "library's variable": (does("library.api_key = x", LIBRARY + "import library"), "library`"),
+    "library's new variable": (does("string.n = 1", "import string"), "`main.string`"),
+    "library's class": (does("string.Template.delimiter = x", "import string"), "Template`"),
+    "enum's member": (does("E.A.n = 1", "import enum\nclass E(enum.Enum): A = 1"), "`main.E.A`"),
     "database in memory": (
         does("with DB: DB.execute('insert into t values (1)')", DATABASE % ":memory:"), "`main.DB`"
     ),

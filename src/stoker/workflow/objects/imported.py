@@ -85,6 +85,9 @@ class Imported:
                 if not self._enter(value, title):
                     closed.append(entry)
         for value, title in closed:
+            for name, part in vars(value).items() if type(value) is ModuleType else ():
+                if name in self._named and issubclass(type(part), type):
+                    closed.append((part, f"{title}.{name}"))
             if read := surface_of(value, self._named):
                 self._surfaces.append((title, read, read()))
         self._values = [holder.value for holder in self._holders]
@@ -145,7 +148,8 @@ class Imported:
     def _enter_object(self, value: Any, title: str) -> bool:
         cls, layout = type(value), layout_of(type(value))
         if issubclass(cls, Enum):
-            return True
+            self._follow((v for name, v in vars(value).items() if name[-1:] != "_"), title)
+            return False
         if issubclass(cls, threading.local):
             self._follow([vars(value)], title)
             return True

@@ -10,13 +10,14 @@ import sys
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
+from enum import Enum
 from functools import partial
 from types import ModuleType
 from typing import Any
 
 from xxhash import xxh3_64_intdigest
 
-from stoker.workflow.objects.graph.layouts import ABSENT, layout_of, space_of
+from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS, layout_of, space_of
 from stoker.workflow.objects.kinds import is_standard, library_of
 
 Surface = Callable[[], list[Any]]
@@ -31,9 +32,9 @@ def surface_of(value: Any, named: Collection[str]) -> Surface | None:
     """`named` has the names that the app's code uses."""
     cls, sqlite = type(value), sys.modules.get("sqlite3")
     if issubclass(cls, ModuleType | type):
-        space = vars(value)
-        names = [name for name in space if name in named and name[0] != "_"]
-        return (lambda: list(map(space.get, names))) if names else None
+        return _variables(vars(value), named)
+    if issubclass(cls, Enum):
+        return lambda: [each for each in vars(value).items() if each[0][-1:] != "_"]
     if library_of(cls) in _NO_STATE or value is vars(random)["_inst"]:
         return None
     if (layout := layout_of(cls)) and layout.flat:
@@ -53,6 +54,22 @@ def surface_of(value: Any, named: Collection[str]) -> Surface | None:
     else:
         names = _attributes(value, named)
     return partial(_read, value, names) if names else None
+
+
+def _variables(space: Mapping[str, Any], named: Collection[str]) -> Surface:
+    """Of a library's module or class. One with `__getattr__` may add to them by itself."""
+    first, is_lazy = set(space), "__getattr__" in space
+    names = [name for name in space if name in named and name[:1] != "_"]
+
+    def is_the_apps(name: str) -> bool:
+        is_data = type(space[name]) in (*SCALARS, list, dict, set, tuple)
+        return is_data and name in named and name[:1] != "_"
+
+    def read() -> list[Any]:
+        added = () if is_lazy or len(space) == len(first) else space.keys() - first
+        return [*map(space.get, names), *(n for n in added if is_the_apps(n))]
+
+    return read
 
 
 def _is_an_iterator(value: Any) -> bool:
