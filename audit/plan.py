@@ -48,7 +48,7 @@ class Plan:
 
     @property
     def config(self):
-        return self.folder / "cluster.toml"
+        return self.folder / "private" / "cluster.toml"
 
     @property
     def ledgers(self):
@@ -86,6 +86,7 @@ class Plan:
 
     def write(self, **settings):
         self.folder.mkdir(parents=True)
+        self.config.parent.mkdir()
         members = [
             {
                 "name": p.name,
@@ -97,7 +98,8 @@ class Plan:
         ]
         ledgers = [{"members": [m for m in members if m["name"] in each]} for each in self.ledgers]
         nodes = [self.node(place) for place in self.of("host", "global", "sandbox", "models")]
-        config = {"app": "audit.app:app", "data": "data", **settings}
+        tls = {"ca": "../tls/ca.crt", "cert": "../tls/node.crt", "key": "../tls/node.key"}
+        config = {"app": "audit.app:app", "data": "../data", "tls": tls, **settings}
         self.config.write_text(tomli_w.dumps({**config, "ledgers": ledgers, "nodes": nodes}))
         _stoker("certs", self.config)
         for tenant in (*TENANTS, RACERS_TENANT):

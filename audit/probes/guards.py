@@ -195,7 +195,7 @@ async def streams(lab):
 
 
 async def refusals_to_start(lab):
-    good, path = tomllib.loads(lab.plan.config.read_text()), lab.plan.folder / "other.toml"
+    good, path = tomllib.loads(lab.plan.config.read_text()), lab.plan.config.with_stem("other")
     faulty = {
         "another shard count": good | {"shards": 32},
         "no TLS beyond loopback": {key: good[key] for key in good.keys() - {"tls"}},

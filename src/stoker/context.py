@@ -1,6 +1,7 @@
 """All that a node is given. Real processes and the simulator differ only in what is in here."""
 
 import time
+from asyncio import Future
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -34,6 +35,8 @@ class NodeContext:
     when it is over. Those of hosts and instance nodes are shown by `stoker status` and the page."""
     hidden: tuple[str, ...] = ()
     """The folders that its workers must not read."""
+    pending_mounts: Callable[[], Future[None] | None] | None = None
+    """With `hidden`: what a call must wait for, if its worker lacks one of the node's mounts."""
 
     @property
     def tick_s(self) -> float:

@@ -6,6 +6,7 @@ from click.testing import CliRunner
 from stoker.cli.main import main
 from stoker.cluster.configuration.configfile import read_config, write_config
 from stoker.cluster.nodes.preflight import check_machine
+from stoker.cluster.nodes.private import private_folders
 from stoker.errors import ConfigError
 
 GOOD = """\
@@ -33,6 +34,7 @@ name = "gpu"
 pool = "coder"
 url = "http://gpu.example:8000"
 """
+APART = GOOD.replace("app.py", "../elsewhere/app.py")
 
 
 @pytest.fixture
@@ -103,7 +105,7 @@ def test_a_mistake_is_named(path, old, new, complaint):
 
 
 def test_leaving_loopback_takes_certificates_and_a_token(path, tmp_path):
-    path.write_text(GOOD.replace("127.0.0.1:6", "192.0.2.1:6"))
+    path.write_text(APART.replace("127.0.0.1:6", "192.0.2.1:6"))
     assert "stoker certs" in stoker("check", path).output
     stoker("certs", path)
     assert "stoker token" in stoker("check", path).output
@@ -121,6 +123,7 @@ def test_leaving_loopback_takes_certificates_and_a_token(path, tmp_path):
 
 
 def test_what_would_look_like_a_silent_peer_is_named_at_the_start(path, monkeypatch):
+    path.write_text(APART)
     stoker("certs", path)
     stoker("token", path, "acme")
     path.write_text(path.read_text().replace("127.0.0.1:6", "new.example:6"))
@@ -178,6 +181,18 @@ def test_init_writes_a_whole_file(tmp_path):
     assert len(config.ledgers[0].members) == 3
     assert sum(node.role == "host" for node in config.nodes) == 4
     assert "exists already" in stoker("init", "pkg.app", *machines, "--out", out).output
+
+
+def test_init_keeps_its_files_apart_from_the_app(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "apart.py").write_text("import stoker\napp = stoker.App('apart')")
+    init = "init", "apart.py", "192.0.2.1", "192.0.2.2", "192.0.2.3"
+    assert "Move cluster.toml to a folder" in stoker(*init, "--out", "cluster.toml").output
+    assert stoker(*init).exit_code == 0 and not (tmp_path / "cluster.toml").exists()
+    file = tmp_path / "stoker-cluster/cluster.toml"
+    assert private_folders(read_config(file), file)[0] == str(file.parent)
+    file.with_name("helper.py").touch()
+    assert "they need the module" in stoker("check", file).output
 
 
 @pytest.mark.parametrize(("machines", "shards"), [(3, 12), (4, 12), (10, 30)])

@@ -2,18 +2,23 @@
 
 import asyncio
 import os
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
 from functools import partial
 
+import psutil
 import pytest
 
 from stoker.client import AsyncClient
-from stoker.cluster.configuration.credentials import authority_key_path, secure
+from stoker.cluster.configuration.credentials import authority_key_path, secure, tls_files
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import Launch, LocalCluster
+from stoker.cluster.nodes.mounts import Mounts
+from stoker.cluster.nodes.private import fail_if_replaced, private_folders
 from stoker.config import ClusterConfig, InstanceConfig
 from stoker.errors import ConfigError
 from stoker.net.tls import client_context
+from tests.sandbox.rig import forker_of
+from tests.sandbox.test_budgets import wake_ups
 
 APP = """
 import os, subprocess, stoker
@@ -96,27 +101,85 @@ async def test_workers_cannot_read_the_node_s_files(user, ledgers, at_import, et
         for pid in (child.pids()[0] for child in cluster.children.values()):
             paths += filter(os.path.isfile, (f"/proc/{pid}/fd/{n}" for n in range(3, 40)))
         for agent in ("by_tool", "by_agent"):
-            assert await ask(agent, paths=[*paths, config.tls.ca]) == [config.tls.ca]
+            assert await ask(agent, paths=[*paths, config.app]) == [config.app]
         key = config.tls.key
         script = f"umount {key}; ln {key} {tmp_path}/link; cat {key} {tmp_path}/link; id -u"
         assert await ask("by_shell", script=script) == f"{1000 if USERS[user] else os.getuid()}\n"
 
 
 @pytest.mark.parametrize("user", USERS)
-async def test_a_replaced_file_is_hidden_again_and_its_neighbours_stay(user, tmp_path, until):
-    config = layout(tmp_path)
-    async with running(config, USERS[user]) as (cluster, ask):
-        beside = cluster.data / "notes"
-        assert await ask("by_shell", script=f"echo kept > {beside}; cat {beside}") == "kept\n"
-        assert beside.read_text() == "kept\n"
-        beside.replace(cluster.config_path)
+async def test_a_replaced_file_is_never_in_view(user, tmp_path):
+    async with running(layout(tmp_path), USERS[user]) as (cluster, ask):
+        forker = forker_of(int(await ask("by_shell", script="echo $PPID")))
+        forker.suspend()
+        try:
+            (draft := tmp_path / "draft").write_text(cluster.config_path.read_text())
+            draft.replace(cluster.config_path)
+            seen = f"/proc/{forker.pid}/root{cluster.config_path}"
+            assert not await asyncio.to_thread(os.path.isfile, seen)
+        finally:
+            forker.resume()
+        for agent in ("by_tool", "by_agent"):
+            assert not await ask(agent, paths=[str(cluster.config_path)])
 
-        async def hidden():
-            paths = [str(cluster.config_path)]
-            return not (await ask("by_tool", paths=paths) or await ask("by_agent", paths=paths))
 
-        await until(hidden)
-        assert cluster.config_path.read_text() == "kept\n"
+async def test_a_node_exits_if_a_hidden_folder_is_moved_away(tmp_path, until):
+    async with running(layout(tmp_path)) as (cluster, _):
+        (node,) = cluster.children.values()
+        moved = cluster.data.rename(tmp_path / "moved")
+        await until(lambda: node.exit_code)
+        moved.rename(cluster.data)
+        assert f"{cluster.data} has been moved or deleted" in node.log.read_text()
+
+
+@pytest.mark.parametrize("secret", ["cluster.toml", "node.key", "the cluster's data"])
+@pytest.mark.parametrize("needed", ["the app", "the module", "the working directory"])
+def test_a_node_refuses_to_hide_what_tools_need(secret, needed, tmp_path, monkeypatch):
+    def folder_of(name):
+        (folder := tmp_path / ("both" if name in (secret, needed) else name)).mkdir(exist_ok=True)
+        return folder
+
+    (folder_of("the module") / "helper.py").touch()
+    monkeypatch.chdir(folder_of("the working directory"))
+    config = ClusterConfig(
+        app=str(folder_of("the app") / "source/app.py"),
+        data=str(folder_of("the cluster's data")),
+        tls=tls_files(folder_of("node.key")),
+    )
+    with pytest.raises(ConfigError, match=f"both holds {secret}.* need {needed} .*Move {secret}"):
+        private_folders(config, folder_of("cluster.toml") / "cluster.toml")
+
+
+async def test_hiding_makes_no_idle_process_wake(tmp_path, until):
+    async with running(layout(tmp_path)) as (cluster, ask):
+        await ask("by_tool", paths=[])
+        family = [
+            process
+            for process in map(psutil.Process, cluster.pids())
+            if any(word.endswith(".forker_main") for word in process.cmdline())
+        ]
+
+        async def a_second_passes_with_none():
+            before = wake_ups(family)
+            await asyncio.sleep(1)
+            return wake_ups(family) == before
+
+        assert len(family) >= 6
+        await until(a_second_passes_with_none)
+
+
+async def test_nor_does_the_node_look_at_its_mounts_on_a_timer(tmp_path):
+    def run():
+        with closing(asyncio.SelectorEventLoop()) as loop:
+            duties = Mounts(hidden := (str(tmp_path),)).run(), fail_if_replaced(hidden)
+            tasks = list(map(loop.create_task, duties))
+            loop.run_until_complete(asyncio.sleep(0.01))
+            timers = list(loop._scheduled)
+            assert all(task.cancel() for task in tasks)
+            loop.run_until_complete(asyncio.wait(tasks))
+        return timers
+
+    assert not await asyncio.to_thread(run)
 
 
 async def test_a_node_that_cannot_hide_its_key_does_not_start(tmp_path):
@@ -160,6 +223,34 @@ async def test_tools_see_a_volume_come_and_go(secured, user, tmp_path, until):
         await until(partial(lists, ""))
 
 
+SLOW_TO_PASS_ON = """
+import sys, time
+if mounts := sys.modules.get("stoker.cluster.nodes.mounts"):
+    show = mounts._show_to_forkers
+    mounts._show_to_forkers = lambda *args: time.sleep(2) or show(*args)
+"""
+
+
+async def test_a_call_waits_until_its_worker_has_a_new_volume(tmp_path, until):
+    (volume := tmp_path / "volume").mkdir()
+    config = layout(tmp_path, SLOW_TO_PASS_ON)
+    async with running(config, (*MOUNTS_A_VOLUME, str(volume))) as (_, ask):
+        assert await ask("by_shell", script=f"ls {volume}") == ""
+        (tmp_path / "volume wanted").touch()
+        await until(lambda: list(tmp_path.glob("volume.*")))
+        assert await ask("by_shell", script=f"ls {volume}; touch {volume}/new") == "mounted\n"
+        assert not list(volume.iterdir())
+
+
+async def test_agents_get_a_new_volume_though_no_tool_is_called(tmp_path, until):
+    (volume := tmp_path / "volume").mkdir()
+    async with running(layout(tmp_path), (*MOUNTS_A_VOLUME, str(volume))) as (_, ask):
+        sees = partial(ask, "by_agent", paths=[str(volume)])
+        assert not await sees()
+        (tmp_path / "volume wanted").touch()
+        await until(sees)
+
+
 @pytest.mark.parametrize("prefix", [WITHOUT_SYS_ADMIN, USERS["an ordinary user"]])
 async def test_files_are_hidden_though_python_starts_with_a_thread(prefix, tmp_path):
     (site := tmp_path / "site").mkdir()
@@ -168,9 +259,9 @@ async def test_files_are_hidden_though_python_starts_with_a_thread(prefix, tmp_p
     )
     config = layout(tmp_path)
     async with running(config, (*prefix, "env", f"PYTHONPATH={site}")) as (_, ask):
-        key, certificate = config.tls.key, config.tls.ca
+        key = config.tls.key
         for agent in ("by_tool", "by_agent"):
-            assert await ask(agent, paths=[key, certificate]) == [certificate]
+            assert await ask(agent, paths=[key, config.app]) == [config.app]
         assert await ask("by_shell", script=f"umount {key}; cat {key}") == ""
 
 

@@ -168,7 +168,7 @@ def node(config: Path, name: str, embedded: bool) -> None:
 @click.argument("app")
 @click.argument("machines", nargs=-1, required=True)
 @_model_options
-@_option("--out", "cluster.toml", "The file to write.", type=_FILE)
+@_option("--out", "stoker-cluster/cluster.toml", "In a folder with no code.", type=_FILE)
 def init(app: str, machines: tuple[str, ...], models: list[InstanceConfig], out: Path) -> None:
     """Write a configuration that spreads APP over three or more MACHINES.
 

@@ -21,8 +21,8 @@ if TYPE_CHECKING:
     from stoker.client import Client
 
 DEFAULT_URL = f"http://127.0.0.1:{DEFAULT_PORT}"
-DEFAULT_CONFIGS = Path("stoker-data/cluster.toml"), Path("cluster.toml")
-"""Where `dev` and `up`, and where `init`, write theirs."""
+DEFAULT_CONFIGS = [Path(each, "cluster.toml") for each in ("stoker-data", "stoker-cluster", ".")]
+"""Where `dev` and `up`, and where `init`, write theirs, and then the working directory."""
 TIMEOUT_S, CONNECT_TIMEOUT_S = 20.0, 5.0
 """A command outlasts the slowest takeover, and soon says so if no cluster runs."""
 

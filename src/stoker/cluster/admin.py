@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from stoker.api.checks import check_name
 from stoker.cluster.configuration import credentials
@@ -25,6 +26,7 @@ from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.data.usage import check_stays_closed
 from stoker.cluster.nodes.dryrun import check_engines, check_policy
 from stoker.cluster.nodes.preflight import check_certificate
+from stoker.cluster.nodes.private import check_apart_from_app
 from stoker.cluster.nodes.release import check_same_release
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
 from stoker.errors import ConfigError
@@ -76,10 +78,12 @@ def initialise(
     config.tenants["operator"] = TenantConfig(token_sha256=digest, operator=True)
     validate(config)
     asyncio.run(check_engines(config))
+    anchored = absolute_app(app, path.resolve().parent)
+    check_apart_from_app(replace(config, app=anchored, data=str(path.parent), tls=None), path)
     write_config(config, path, editable=True)
     return (
         f"Wrote {path}.\n{certify(path)}\n\n"
-        f"On each machine, run `stoker node {path.name} NAME` for each of its names:\n"
+        f"On each machine, run `stoker node {path} NAME` for each of its names:\n"
         f"{_describe(config)}\n\n"
         f"The operator's token is shown only now:\n  export STOKER_TOKEN={token}"
     )
@@ -90,6 +94,7 @@ def check(path: Path) -> str:
     with naming(path):
         check_policy(config)
         asyncio.run(check_engines(config))
+    check_apart_from_app(config, path)
     if len(config.tenants) > 1:
         check_tenants_may_share_import(config)
     for host in dict.fromkeys(each.host for each in listeners(config) if each.key != "http"):

@@ -51,7 +51,8 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
         folder.mkdir(parents=True, exist_ok=True)
     setup = setup_for(Plan(job.scenario), job.speed, str(records))
     write_app(setup, app)
-    cluster = LocalCluster(structs.replace(run_spec.config, app=str(app), data=str(data)))
+    config = structs.replace(run_spec.config, app=str(app), data=str(data / "cluster"))
+    cluster = LocalCluster(config, logs=data / "logs")
     fleets = {name: fleet for name, fleet in run_spec.standins.items() if name in names}
     standins = Standins(fleets, setup, data, lambda name: Launch())
     relay = Relay(run_spec, machine, records, data / "logs")

@@ -131,5 +131,5 @@ def _save(
     )
     key_path.touch(0o600)
     key_path.chmod(0o600)
-    key_path.write_bytes(secret)  # In place: running workers could read a new file for a moment.
+    key_path.write_bytes(secret)
     path.write_bytes(certificate.public_bytes(_PEM))

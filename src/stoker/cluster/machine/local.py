@@ -47,10 +47,12 @@ class LocalCluster:
         env: Mapping[str, str] | None = None,
         launches: Mapping[str, Launch] | None = None,
         file: str = "cluster.toml",
+        logs: Path | None = None,
     ) -> None:
         self.data = Path(config.data).resolve()
         self.config = replace(config, data=str(self.data))
         self.config_path = self.data / file
+        self._logs = logs or self.data / "logs"
         self.members = [member.name for ledger in config.ledgers for member in ledger.members]
         self.nodes = [node.name for node in config.nodes[: None if config.ledgers else 1]]
         self.children: dict[str, Child] = {}
@@ -94,7 +96,7 @@ class LocalCluster:
                 launch = self.launches.get(name, Launch())
                 self.children[name] = Child(
                     [*command, name],
-                    self.data / "logs" / f"{name}.log",
+                    self._logs / f"{name}.log",
                     {**START_ENV, **os.environ, **HASH_SEED, **self._env, **launch.env},
                     launch.prefix,
                 )
@@ -144,7 +146,7 @@ class LocalCluster:
                 await self._wait_for_nodes(waiting)
         except TimeoutError:
             raise Unavailable(
-                f"not ready after {timeout_s:g} s: {', '.join(waiting)}. See {self.data / 'logs'}"
+                f"not ready after {timeout_s:g} s: {', '.join(waiting)}. See {self._logs}"
             ) from None
 
     async def _wait_for_members(self, waiting: dict[str, None]) -> None:

@@ -13,7 +13,8 @@ from stoker.api.server import serve
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.nodes.hugepages import keep_on_huge_pages
-from stoker.cluster.nodes.private import pass_on_mounts, private_files
+from stoker.cluster.nodes.mounts import Mounts
+from stoker.cluster.nodes.private import fail_if_replaced, private_folders
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
 from stoker.context import NodeContext
 from stoker.control.global_controller import GlobalNode
@@ -44,7 +45,7 @@ async def run_nodes(
     file: Path | None = None,
 ) -> None:
     """Run until cancelled. If any part fails they all stop, and the process should exit."""
-    hidden = private_files(config, file) if any(map(_has_workers, nodes)) else ()
+    hidden = private_folders(config, file) if any(map(_has_workers, nodes)) else ()
     async with (
         open_ledgers(config) as ledgers,
         contextlib.AsyncExitStack() as stack,
@@ -53,8 +54,9 @@ async def run_nodes(
         for ledger in ledgers:
             if isinstance(ledger, EtcdLedger):
                 tasks.create_task(ledger.fail_if_rewound())
-        if hidden:
-            tasks.create_task(pass_on_mounts(hidden))
+        if mounts := Mounts(hidden) if hidden else None:
+            tasks.create_task(mounts.run())
+            tasks.create_task(fail_if_replaced(hidden))
         search_beside(config.app)  # A policy may lie there, and not every node loads the app.
         warnings: dict[str, str] = {}
         cluster = await join(config, nodes, ledgers, warnings)
@@ -77,6 +79,7 @@ async def run_nodes(
                 counters=endpoint.counters,
                 warnings=endpoint.warnings,
                 hidden=hidden,
+                pending_mounts=mounts.pending if mounts else None,
             )
             if host := _start(ctx, tasks, stack):
                 hosts.append(host)

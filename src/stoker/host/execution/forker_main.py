@@ -26,9 +26,9 @@ from stoker.host.execution.priority import give_way
 from stoker.host.execution.wire import Place
 from stoker.host.execution.worker import Apps, Worker
 from stoker.observe import logs
+from stoker.system.hiding import Covers
 from stoker.system.parent_death import die_with
 from stoker.workflow.calls import Program
-from stoker.workflow.hiding import Covers
 from stoker.workflow.sources import Sources
 
 
@@ -80,8 +80,7 @@ def _work(forker: int, fds: list[int], place: Place, apps: Apps, covers: Covers)
 def _next_request(control: socket.socket, covers: Covers) -> tuple[bytes, list[int]]:
     with selectors.PollSelector() as selector:
         selector.register(control, selectors.EVENT_READ)
-        while not selector.select(covers.wait_s):
-            covers.renew()
+        selector.select()  # Whatever default timeout the app has set.
     covers.renew()
     return socket.recv_fds(control, wire.TO_FORKER.size, 2)[:2]
 

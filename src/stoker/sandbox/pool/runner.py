@@ -61,7 +61,8 @@ class WorkerPool:
         self._snapshots = Snapshots()
         self._routines: dict[str, dict[str, Traits]] = {}
         self._early: dict[int, Job] = {}
-        """Jobs that came before the first worker had said what the app's routines are."""
+        """Jobs that came before the first worker had said what the app's routines are, or
+        before workers had a new mount."""
         self._after_death: dict[int, Job] = {}
         """Jobs whose object's last worker is still being killed."""
         self._placed: dict[int, Worker] = {}
@@ -113,6 +114,11 @@ class WorkerPool:
 
     def begin(self, job: Job) -> None:
         if not self._routines:
+            self._early[job.number] = job
+            return
+        if self._ctx.pending_mounts and (mounts := self._ctx.pending_mounts()):
+            if not self._early:
+                mounts.add_done_callback(self._begin_early)
             self._early[job.number] = job
             return
         if self._one_tenant and self._is_of_a_second_tenant(job):
@@ -348,8 +354,12 @@ class WorkerPool:
             spares = SHARED_SPARES if crew.shared else SPARES
             crew.wanted = spares * ((crew.shared, crew.stateful) in kinds)
         self._spawner.tend_watchdog()
-        while self._early:
-            self.begin(self._early.pop(next(iter(self._early))))
+        self._begin_early()
+
+    def _begin_early(self, _: object = None) -> None:
+        early, self._early = self._early, {}
+        for job in early.values():
+            self.begin(job)
 
     def died(self, worker: Worker, exit_code: int) -> None:
         crew, culprit = self._crew_of[worker], None

@@ -32,7 +32,7 @@ from stoker.sandbox.worker.draws import Draws
 from stoker.sandbox.worker.hazards import Hazards, descriptors
 from stoker.sandbox.worker.preload import END, START, Preloader
 from stoker.sandbox.worker.reaper import STOPPED_S, fork_reaper, fork_worker, refuse
-from stoker.workflow.hiding import Covers
+from stoker.system.hiding import Covers
 from stoker.workflow.sources import Sources
 
 NICENESS = 5
@@ -107,7 +107,7 @@ class _Forker:
         for source in (self._node.fileno(), woken):
             selector.register(source, selectors.EVENT_READ)
         while True:
-            wait_s = self._covers.wait_s or (STOPPED_S / 4 if self._stopped else None)
+            wait_s = STOPPED_S / 4 if self._stopped else None
             ready = [key.fd for key, _ in selector.select(wait_s)]
             self._covers.renew()
             if woken in ready:

@@ -1,9 +1,9 @@
 """Keeps a node's key, its cluster's file and its ledger from the processes that run the app's code.
 
-A forker takes a mount namespace of its own, in which each such path is covered. One that may not
-make it by itself makes a user namespace too. Its workers then give up the capabilities with which
-they could take a cover off. Since they have fewer than the node, or none in its user namespace,
-the kernel also refuses them its memory, and its view of the files under /proc.
+A forker takes a mount namespace of its own, in which each of their folders is covered. One that may
+not make it by itself makes a user namespace too. Its workers then give up the capabilities with
+which they could take a cover off. Since they have fewer than the node, or none in its user
+namespace, the kernel also refuses them its memory, and its view of the files under /proc.
 
 As a program it needs only the standard library. `try PATHS` says why this machine cannot do that,
 `run COMMAND` runs a forker in a user namespace, and `show PID POINTS -- PATHS` gives a forker the
@@ -21,13 +21,10 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-LOOK_S = 0.05
-"""A file that is replaced loses its cover, so the forker looks this often."""
-
 _NEWNS, _NEWUSER = 0x20000, 0x10000000
 _INERT = 0xF
 """Read-only, with no devices, programs or set-user-id."""
-_REMOUNT, _BIND, _RECURSIVE, _SLAVE = 0x20, 0x1000, 0x4000, 0x80000
+_RECURSIVE, _SLAVE = 0x4000, 0x80000
 _OPEN_TREE, _MOVE_MOUNT = 428, 429
 _HERE, _CLONE_ALL, _FROM_DESCRIPTOR, _DETACH = -100, 0x8001, 4, 2
 _PR_CAPBSET_READ, _PR_CAPBSET_DROP, _CAPABILITY_VERSION = 23, 24, 0x20080522
@@ -55,12 +52,8 @@ class Covers:
             _enter_namespace()
             self.renew()
 
-    @property
-    def wait_s(self) -> float | None:
-        """The longest that may pass before the next `renew`."""
-        return LOOK_S if self._paths else None
-
     def renew(self) -> None:
+        """A mount above a folder would bring another into view."""
         for path in self._paths:
             if os.access(path, os.F_OK):  # What this user cannot reach needs no cover.
                 with suppress(FileNotFoundError):
@@ -169,20 +162,10 @@ def _run(command: list[str]) -> None:
     os.execv(command[0], command)
 
 
-def _cover(path: str) -> None:
-    """A folder becomes an empty one, and a file a device that even root may not open."""
-    mode = os.stat(path).st_mode
-    if stat.S_ISDIR(mode) and not (
-        mode == stat.S_IFDIR and os.path.ismount(os.path.realpath(path))
-    ):
-        _mount("hidden", path, b"tmpfs", _INERT)
-    elif stat.S_ISREG(mode):
-        _mount(os.devnull, path, None, _BIND)
-        try:
-            _mount("none", path, None, _REMOUNT | _BIND | _INERT)
-        except OSError as error:
-            if error.errno != errno.EINVAL:  # Then it has been replaced again, and is next.
-                raise
+def _cover(folder: str) -> None:
+    """With an empty one, unless it is one already."""
+    if not (os.stat(folder).st_mode == stat.S_IFDIR and os.path.ismount(folder)):
+        _mount("hidden", folder, b"tmpfs", _INERT)
 
 
 def _show(forker: str, points: list[str], paths: list[str]) -> None:
@@ -190,9 +173,8 @@ def _show(forker: str, points: list[str], paths: list[str]) -> None:
     users, mounts = (os.open(f"/proc/{forker}/ns/{kind}", os.O_RDONLY) for kind in ("user", "mnt"))
     if not os.path.samestat(os.fstat(users), os.stat("/proc/self/ns/user")):
         _call("setns", users, _NEWUSER)
-    hidden = list(map(os.path.realpath, paths))
     Covers(paths)
-    shown = [each for each in sorted(points) if not any(map(Path(each).is_relative_to, hidden))]
+    shown = [each for each in sorted(points) if not any(map(Path(each).is_relative_to, paths))]
     trees = {
         point: _call("syscall", _OPEN_TREE, _HERE, point, _CLONE_ALL)
         for point in filter(os.path.exists, map(os.fsencode, shown))
