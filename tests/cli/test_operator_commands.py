@@ -92,6 +92,13 @@ def test_show_says_why(stoker):
     assert "0.0.0" in stoker("show", "team", "--all")
 
 
+def test_show_prints_a_sessions_messages(stoker):
+    stoker("start", "echo", "--id", "mail")
+    stoker("send", "mail", "--value", '{"a": [1]}')
+    assert stoker("show", "mail", "--messages") == 'given   {"a":[1]}\n'
+    assert json.loads(stoker("show", "mail", "--messages", "--json"))["value"] == {"a": [1]}
+
+
 def test_listing_and_steering(stoker):
     for id in ("t-1", "t-2"):
         stoker("start", "echo", "--id", id, "--tenant", "t")

@@ -135,7 +135,7 @@ async def cancel_during_a_replay_that_parks(c, monkeypatch, as_child, crash):
     held, performers = [], c.hosts["host-0"]._rt._performers
 
     def slowly(perform, order):
-        if order.task.start.args == b'{"delegate":false}':
+        if order.task.start.agent == ("0.0" if as_child else "0"):
             held.append(partial(perform, order))
         else:
             perform(order)

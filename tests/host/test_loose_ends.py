@@ -1,6 +1,8 @@
 """A session's status shows its unhandled failures and counts its unread messages."""
 
 import asyncio
+from datetime import datetime
+from zoneinfo import ZoneInfo
 
 import pytest
 
@@ -73,3 +75,35 @@ async def test_unread_messages_are_counted_however_the_session_ends(c, ending):
     await {"done": session.result, "cancelled": session.cancel, "closed": session.close}[ending]()
     await reach_state(session, ending)
     assert await shown(c, session) == (3, (), (0, 1))
+
+
+@simulated(hosts=2)
+async def test_the_messages_that_it_holds_can_be_sent_to_another_session(c, monkeypatch):
+    monkeypatch.setattr("stoker.host.serving.service.PAGE_EVENTS_MAX", 2)
+
+    @c.app.agent
+    async def reader(again: bool) -> None:
+        message = stoker.receive()
+        await asyncio.sleep(10)
+        if again:
+            stoker.restart(False)
+        await message
+        await stoker.receive()
+        await asyncio.sleep(1000)
+
+    @c.app.agent
+    async def zoned() -> str:
+        return str((await stoker.receive(datetime)).tzinfo)
+
+    await crash_hosts(c)
+    session = await c.user.open("reader", {"again": True})
+    sent = [datetime(2001, 2, day, tzinfo=ZoneInfo("Asia/Tokyo")) for day in (1, 2, 3)]
+    for value in sent:  # The restart hands the first on, and the last stays in the inbox.
+        await session.send(value)
+    await asyncio.sleep(300)
+    *given, waiting = await session.messages(datetime)
+    assert [each.value for each in given if each.at] == sent[:2]
+    assert (waiting.seq, waiting.at) == (3, 0)
+    other = await c.user.open("zoned")
+    await other.send(waiting.value)
+    assert await other.result() == "Asia/Tokyo"

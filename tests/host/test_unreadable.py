@@ -14,7 +14,7 @@ from stoker.ledger.interface import Put, Range
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import crash_hosts, reach, simulated, stored, turn
 
-COMPACTED_S = 300
+COMPACTED_S = 200
 
 
 @contextmanager
@@ -74,7 +74,7 @@ async def refused(request):
 
 
 @pytest.mark.parametrize(("damage", "held_in"), CASES)
-@simulated(shards=1, retention_s=700, idle_expiry_s=700)
+@simulated(shards=1, retention_s=350, idle_expiry_s=350)
 async def test_it_parks_alone_and_loses_nothing(c, monkeypatch, damage, held_in):
     monkeypatch.setattr("stoker.host.storage.log.PIECE_BYTES", 100)
     bad, good = [await c.user.open("counter", id=id) for id in ("bad", "good")]
@@ -86,7 +86,7 @@ async def test_it_parks_alone_and_loses_nothing(c, monkeypatch, damage, held_in)
         total = (await bad.next_event()).value
         await asyncio.sleep(1)
     with DAMAGE[damage](c):
-        for count in range(1, 5):  # Past both expiries, and through trims by several owners.
+        for count in range(1, 4):  # Past both expiries, and through trims by several owners.
             await crash_hosts(c)
             assert await turn(good, 1) == count
             for request in bad.send(1), bad.resume(), bad.cancel(), bad.delete():

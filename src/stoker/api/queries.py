@@ -57,6 +57,10 @@ class Polling(OfSession):
     wait_s: Wait = 0.0
 
 
+class Paging(OfSession):
+    after: Cursor = 0
+
+
 class Following(OfSession):
     after: Cursor = 0
     tokens: Annotated[bool, Meta(description="Also send provisional model output.")] = False

@@ -222,6 +222,14 @@ async def poll_events(request: web.Request, query: queries.Polling) -> web.Strea
     return await _answer(request, _pinned(request, question, query))
 
 
+@_route("GET /v1/sessions/{id}/messages", queries.Paging, bodies.EventPage)
+async def get_messages(request: web.Request, query: queries.Paging) -> web.StreamResponse:
+    """Read the messages that the session still holds, oldest first, until a page is empty.
+    They have the form of events. `at` is when the agent was given one, or 0 if it has not been."""
+    question = requests.ReadMessages(*_session(request, query), query.after)
+    return await _answer(request, _pinned(request, question, query))
+
+
 @_route("GET /v1/sessions/{id}/stream", queries.Following, None)
 async def stream_events(request: web.Request, query: queries.Following) -> web.StreamResponse:
     """Follow a session as server-sent events: `message`, `tokens`, and last `end`.

@@ -224,9 +224,16 @@ def list_sessions(
 @click.command()
 @_SESSION
 @click.option("--all", "every", is_flag=True, help="Every future, not only the critical path.")
+@click.option("--messages", is_flag=True, help="Print the messages that it holds instead.")
 @connected
-def show(client: Client, as_json: bool, session_id: str, every: bool) -> None:
+def show(client: Client, as_json: bool, session_id: str, every: bool, messages: bool) -> None:
     """Show a session, and why its turn took as long as it did."""
+    if messages:
+        for each in client.session(session_id).messages():
+            if not as_json:
+                echo("given   " if each.at else "waiting ", nl=False)
+            echo_json(each if as_json else each.value)
+        return
     timeline = client.session(session_id).timeline()
     if as_json:
         echo_json(timeline)

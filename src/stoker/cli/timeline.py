@@ -29,6 +29,10 @@ def echo_timeline(timeline: Timeline, every: bool) -> None:
     if status.error:
         echo(f"\n{status.error.kind}: {status.error.message}", fg="red")
         echo(status.error.traceback, nl=False)
+    for failure in status.unhandled:
+        echo(f"Unhandled {failure.kind}: {failure.message}", fg="red")
+    if status.unread:
+        echo(f"It has {counted(status.unread, 'unread message')}; --messages lists those it holds.")
     echo(f"\n{turn.why}")
     futures = [each for each in turn.futures if every or (each.critical and each.kind != "agent")]
     if not futures:

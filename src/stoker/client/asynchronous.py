@@ -325,6 +325,18 @@ class AsyncSession:
             return status
         return await self.status()  # Another call has pinned the handle meanwhile.
 
+    async def messages(self, returns: type[T] = ANY) -> Sequence[Event[T]]:
+        """The messages that it still holds, oldest first, read as events are.
+        `at` is when the agent was given one, or 0 if it has not been."""
+        found: list[Event[T]] = []
+        while True:
+            request = requests.ReadMessages(self.id, self.tenant, len(found))
+            if not (page := (await self._ask(request, EventPage)).events):
+                return found
+            for each in page:
+                value = _decode(f"message {each.seq}", each.value, each.notes, returns)
+                found.append(Event(each.seq, each.at, value))
+
     async def timeline(self) -> Timeline:
         """The futures of the current turn, or else the last one, and where its time went."""
         return await self._ask(requests.ReadTimeline(self.id, self.tenant), Timeline)

@@ -157,6 +157,9 @@ class Session(_Blocking):
         """Raises `TimeoutError` after `timeout_s`. The session carries on."""
         return self._thread.run(_within(timeout_s, partial(self._twin._result, returns)))
 
+    def messages(self, returns: type[T] = ANY) -> Sequence[Event[T]]:
+        return self._thread.run(self._twin.messages(returns))
+
     def next_event(self, returns: type[T] = ANY, *, timeout_s: float | None = None) -> Event[T]:
         """Raises `TimeoutError` after `timeout_s`."""
         return self._thread.run(_within(timeout_s, partial(self._twin._next_event, returns)))

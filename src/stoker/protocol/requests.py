@@ -100,6 +100,13 @@ class ReadEvents(SessionRequest):
     """Also follow provisional model output from this cursor. Start at 0."""
 
 
+class ReadMessages(SessionRequest):
+    """Replies with `Events`, whose values are the messages that the session still holds, oldest
+    first. Each has the time at which its agent was given it, or 0 if that has yet to happen."""
+
+    after: int = 0
+
+
 class ReadTimeline(SessionRequest):
     """Replies with `Timeline`: the current turn, or else the last one."""
 
@@ -278,7 +285,8 @@ class Oversize(Struct, tag=True, tag_field="type"):
 
 OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
-)
+    | ReadMessages
+)  # fmt: skip
 Request = OfSession | ListSessions | ReadStats | Drain | Forget
 Reply = (
     SessionStatus | Events | Timeline | Generation | SessionList | ClusterStats | Drained | Oversize

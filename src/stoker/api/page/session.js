@@ -28,6 +28,7 @@ export function sessionView(id, redraw) {
     render: (width) => [
       title(status),
       status.error && failure(status),
+      (status.unhandled ?? []).map(unhandled),
       h("section.card", h("p.why", turn.why), turn.futures.length > 0 && breakdown(turn.critical)),
       turn.futures.length > 0 && [
         card("Timeline", timeline.controls(), timeline.render(width - CARD_MARGINS_PX), legend()),
@@ -54,6 +55,7 @@ const title = (status) =>
       "span.dim",
       `${status.agent} · version ${status.version} · tenant ${status.tenant} · `,
       `turn ${count(status.turns)} · opened ${new Date(status.created_at * 1000).toLocaleString()}`,
+      status.unread > 0 && ` · unread messages: ${count(status.unread)}`,
     ),
   );
 
@@ -65,6 +67,8 @@ const failure = ({ id, state, error }) =>
     error.traceback && h("pre", error.traceback),
     state === "parked" && h("p", "Once its code is put right: ", h("code", `stoker resume ${id}`)),
   );
+
+const unhandled = ({ kind, message }) => h("div.warning", h("b", `Unhandled ${kind}: `), message);
 
 function excerpt(json) {
   const text = json.startsWith('"') ? JSON.parse(json) : indent(json, VALUE_CHARS_MAX);

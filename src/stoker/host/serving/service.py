@@ -23,7 +23,14 @@ from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
 from stoker.host.serving import naming
 from stoker.host.serving.door import Door
-from stoker.host.serving.views import Listing, listed, status_of, timeline_of
+from stoker.host.serving.views import (
+    Listing,
+    as_output,
+    listed,
+    messages_of,
+    status_of,
+    timeline_of,
+)
 from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.recovery import Unreadable
@@ -130,6 +137,10 @@ class Service:
             case rq.ReadTimeline():
                 await self._await_replay(shard, session)
         await self._barrier(shard, session.id)
+        if isinstance(request, rq.ReadMessages):
+            page = _page_of(messages_of(session), request.after)
+            shown = [rq.Event(each.seq, each.at, as_output(each.value)) for each in page]
+            return rq.Events(shown, self._status(session))
         if isinstance(request, rq.ReadTimeline):
             return timeline_of(self._rt, session)
         if isinstance(request, rq.Close) and request.delete:
@@ -380,7 +391,7 @@ class Service:
                 await self._await_replay(shard, found)
             page = rq.Events([], status_of(self._rt, id, found), [], request.tokens_after or 0)
             if isinstance(found, Session):
-                _fill(page, found, request)
+                page.events = _page_of(found.history.events, request.after)
                 self._add_tokens(page, found, request)
             left_s, parked = deadline_s - now(), found.state == "parked"
             over = found.state in _OVER  # Even an end needs proof: its id may have been reused.
@@ -458,11 +469,10 @@ def _check_size(value: bytes) -> None:
         raise TooLarge(f"a value may have {VALUE_BYTES_MAX} bytes, and this has {len(value)}")
 
 
-def _fill(page: rq.Events, session: Session, request: rq.ReadEvents) -> None:
-    size, after = 0, max(request.after, 0)
-    for seq, (at, value) in enumerate(
-        session.history.events[after : after + PAGE_EVENTS_MAX], after + 1
-    ):
-        page.events.append(rq.Event(seq, at, value))
+def _page_of(values: list[tuple[float, bytes]], after: int) -> list[rq.Event]:
+    page, size, after = list[rq.Event](), 0, max(after, 0)
+    for seq, (at, value) in enumerate(values[after : after + PAGE_EVENTS_MAX], after + 1):
+        page.append(rq.Event(seq, at, value))
         if (size := size + len(value)) > PAGE_BYTES:
             break
+    return page

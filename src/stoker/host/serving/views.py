@@ -3,6 +3,7 @@
 import heapq
 from collections import Counter
 from collections.abc import Iterable
+from contextlib import suppress
 from itertools import chain, islice
 from operator import attrgetter
 
@@ -12,10 +13,13 @@ from stoker.host.core.state import GATED, Session
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
-from stoker.host.storage.records import ENDINGS, NO_LOOSE_ENDS, Row
-from stoker.protocol.outcomes import Failure, Timing
+from stoker.host.storage.records import ENDINGS, NO_LOOSE_ENDS, ROOT, Row
+from stoker.protocol.outcomes import OK, Failure, Timing
+from stoker.protocol.outputs import ENVELOPE_OPENING, NOTES_MARK
 from stoker.protocol.requests import ListSessions, SessionStatus, Span, Timeline
 from stoker.protocol.sharding import id_in
+from stoker.workflow.replay.inbox import UNREAD
+from stoker.workflow.replay.receives import receive_call
 
 
 def status_of(
@@ -59,6 +63,31 @@ def _failure_in(value: bytes) -> Failure:
         return msgspec.json.decode(value, type=Failure)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         return Failure("Unreadable", f"the session's failure cannot be decoded: {error}")
+
+
+def messages_of(session: Session) -> list[tuple[float, bytes]]:
+    """Those of its first agent's current run, then those that wait, as `ReadMessages` says."""
+    history, mark = session.history, receive_call().fingerprint
+    found: list[tuple[float, bytes]] = []
+    if (again := history.restarts.get(ROOT)) is not None:
+        fields = msgspec.json.decode(again.args, type=dict[str, msgspec.Raw])
+        handed_on = msgspec.json.decode(fields.get(UNREAD, b"[]"), type=list[msgspec.Raw])
+        found += ((again.at, bytes(value)) for value in handed_on)
+    received = (each for each in history.journals.get(ROOT, ()) if each.fingerprint == mark)
+    found += ((entry.at, bytes(entry.value)) for entry in received if entry.status is OK)
+    return found + [(0.0, value) for value in history.inbox]
+
+
+def as_output(message: bytes) -> bytes:
+    """In the form of an event, whose notes follow its JSON. One that waits may not have been
+    checked yet, so whatever is not an envelope is shown as it is."""
+    if message.startswith(ENVELOPE_OPENING):
+        with suppress(msgspec.DecodeError, RecursionError):
+            fields = msgspec.json.decode(message, type=dict[str, msgspec.Raw])
+            if fields.keys() == {"$stoker", "value"}:
+                json, notes = bytes(fields["value"]), bytes(fields["$stoker"])
+                return json if notes == b"[]" else json + NOTES_MARK + notes
+    return message
 
 
 def timeline_of(runtime: Runtime, session: Session) -> Timeline:
