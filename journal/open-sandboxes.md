@@ -8,6 +8,8 @@ Five of the tests were also run on 7b4c84e. A module that a program rewrites, an
 
 A module that a program rewrote in an earlier call, and one that a release changed by itself, leave the same disk. Only the kernel knows the writer, and fanotify tells only root (`bugs/generated-code-is-pinned.md`). The two tests want opposite answers for that one state.
 
+Settled: both are refused (`releases.md`).
+
 ## A repeated import that empties a folder
 
 A tenant's own name needs the code after the draw to run again. Skipping that code's deletions would break what follows them, such as `mkdir`, `git clone`, `create table` or `bind`, and that tenant could then never be served.
@@ -24,6 +26,8 @@ Settled as a limit: whatever the import makes is common to all tenants, and the 
 
 The kernel takes the cover off a file that is replaced, and nothing lets an ordinary user act in the same instant. inotify would only shorten the time. Covering the whole folder would end it, but the cluster's file usually lies beside the app, where tools write. A new volume has the same gap, since a mount cannot be made to wait for the node.
 
+Settled: whole folders are covered, and calls wait for a new mount (`hidden-folders.md`).
+
 ## The app's import in a host
 
 A host needs the key, and imports the app in its own process. A cover cannot keep a process's memory from itself, so the fix is a host that never imports the app.
@@ -31,3 +35,5 @@ A host needs the key, and imports the app in its own process. A cover cannot kee
 ## Data files, and a deleted environment
 
 See `bugs/old-code-with-new-data.md` and `bugs/a-deleted-environment-stops-a-node.md`.
+
+Settled: a sandbox refuses any changed data that its import reads, and a node that can start no forker exits (`releases.md`).

@@ -385,6 +385,17 @@ async def test_a_host_ends_if_its_code_can_no_longer_be_loaded(tmp_path):
     assert caught.group_contains(StokerError, match="could not load the app")
 
 
+async def test_and_if_its_environment_has_been_deleted(tmp_path, monkeypatch):
+    with pytest.raises(ExceptionGroup) as caught:
+        async with running(agents.app, WorkerSpec((agents.__name__,))) as core:
+            await core.settled(task := core.start("gated"))
+            monkeypatch.setattr("sys.executable", str(tmp_path / "python"))
+            psutil.Process(worker_of(core, task).pid).parent().kill()
+            await eventually(lambda: core.counters["agent_workers_lost"])
+            await core.play(task)
+    assert caught.group_contains(StokerError, match="python has been deleted")
+
+
 async def test_losing_the_process_that_forks_workers_costs_only_a_replay(core):
     await core.settled(task := core.start("fan", count=3))
     psutil.Process(worker_of(core, task).pid).parent().kill()
