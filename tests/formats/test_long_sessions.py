@@ -11,8 +11,10 @@ import pytest
 
 import stoker
 from stoker import sim
+from stoker.config import ClusterConfig
 from stoker.control.global_controller import TERM_KEY
-from stoker.host.storage.records import Head
+from stoker.host.shards.expiry import seems_idle
+from stoker.host.storage.records import Head, Row
 from stoker.ledger.interface import Put
 from stoker.protocol import stored
 from tests.formats.app import app
@@ -83,6 +85,18 @@ def test_values_that_have_not_changed_are_stored_as_before():
     """An older supervisor reads them while the ledger's members are upgraded one at a time."""
     assert stored.encode(7) == b"\x01\x07"
     assert stored.encode(Head(1, "a", 1))[0] == stored.FORMAT
+
+
+def test_the_newest_format_has_been_recorded():
+    for kind in "ledger", "gateway", "snapshots":
+        assert (FOLDER / f"{kind}-{stored.FORMAT}.json").exists(), "run tests/formats/record.py"
+
+
+@pytest.mark.parametrize("holds_unread", [False, True])
+def test_a_row_of_format_3_with_an_unread_message_is_not_idle(holds_unread):
+    fields = ["t", "a", "1", "waiting", 0, 0, 1, 0, 0, None, 1, [[1, 1]], 0, 0, 0, "", holds_unread]
+    row = stored.decode(stored.encode(fields), Row)
+    assert seems_idle(row, 1e9, ClusterConfig(app="")) is not holds_unread
 
 
 if __name__ == "__main__":
