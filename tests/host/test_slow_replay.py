@@ -17,7 +17,9 @@ def test_the_next_shard_waits_for_the_part_of_a_slice_that_is_still_replaying(si
     async def main():
         now, turns = asyncio.get_running_loop().time, asyncio.Lock()
         shard = SimpleNamespace(wait=lambda id, wait_s: asyncio.sleep(wait_s))
-        slow, other = (Recovery(SimpleNamespace(now=now), shard, None, turns) for _ in range(2))
+        slow, other = (
+            Recovery(SimpleNamespace(now=now), shard, None, None, turns) for _ in range(2)
+        )
         slow._waking.append(SimpleNamespace(id="slow", waking=True))
         began_s = now()
         await asyncio.gather(slow._in_slices(iter([size])), other._in_slices(iter([size])))
