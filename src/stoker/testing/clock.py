@@ -9,6 +9,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any
 
 import psutil
@@ -74,6 +75,20 @@ class SkippingLoop(asyncio.SelectorEventLoop):
             yield
         finally:
             self._skipper.tools_running -= 1
+
+    def _add_reader(self, fd: int, callback: Any, *args: Any) -> Any:
+        transport = getattr(callback, "__self__", None)
+        if isinstance(transport, asyncio.Transport) and "write" not in vars(transport):
+            for name in "write", "writelines":
+                write = getattr(transport, name)
+                setattr(transport, name, partial(self._write, fd, callback, write))
+        return super()._add_reader(fd, callback, *args)  # type: ignore[misc]
+
+    def _write(self, fd: int, on_readable: Any, write: Any, data: Any) -> None:
+        """Another rehearsal's connection is watched, and slows the clock, only once it is used."""
+        if write.__self__.is_reading() and not self.is_closed():
+            self._add_reader(fd, on_readable)
+        write(data)
 
     def run_in_executor(self, *args: Any) -> Any:  # type: ignore[override]
         future = super().run_in_executor(*args)

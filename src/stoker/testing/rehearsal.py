@@ -10,7 +10,7 @@ import msgspec
 
 from stoker.errors import Conflict
 from stoker.protocol.outcomes import Failure, Result, Status, Timing
-from stoker.testing.clock import SkippingLoop
+from stoker.testing.runner import Runner
 from stoker.testing.scripts import ModelRequest, Script, ScriptedModels
 from stoker.testing.stage import EPOCH, Player, Stage
 from stoker.workflow.app import App
@@ -45,14 +45,14 @@ class Rehearsal:
         data = write_arguments(args)
         app.check_args(name, data)
         self._signature = app.agents[name].signature
-        loop = SkippingLoop()
-        self._runner = asyncio.Runner(loop_factory=lambda: loop)
+        self._runner = Runner()
         self._models = ScriptedModels(models or {})
         self._inbox: list[bytes] = []
-        self._stage = Stage(loop, app, self._models, tools or {}, crash)
+        self._stage = Stage(self._runner.loop, app, self._models, tools or {}, crash)
         start = Start("rehearsal", "rehearsal", tenant, "0", name, data, EPOCH)
         self._root = Player(self._stage, start, lambda _: None)
-        self._stage.soon(self._root.begin)
+        with self._runner.entered():
+            self._stage.soon(self._root.begin)
         try:
             self._runner.run(self._settle())
         except BaseException:
@@ -108,7 +108,8 @@ class Rehearsal:
     @property
     def elapsed_s(self) -> float:
         """Virtual time since the session opened."""
-        return self._stage.wall() - EPOCH
+        with self._runner.entered():
+            return self._stage.wall() - EPOCH
 
     def send(self, value: Any) -> None:
         """Send a message, and run until the session waits again."""
@@ -124,7 +125,8 @@ class Rehearsal:
 
     def cancel(self) -> None:
         """Cancel the session, and let it clean up."""
-        self._stage.soon(self._root.stop)
+        with self._runner.entered():
+            self._stage.soon(self._root.stop)
         self._runner.run(self._settle())
 
     async def _settle(self) -> None:
