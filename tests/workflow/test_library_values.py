@@ -1,11 +1,13 @@
 """The response models of the openai and mcp packages need no wrapping."""
 
+import httpx
 import mcp.types
 import openai.types
 import pydantic
 import pytest
 from openai.types import chat, responses
 
+from stoker.errors import BadRequest
 from stoker.workflow.encoding.shapes import why_unusable
 from tests.workflow.doors import BETWEEN, CLIENTS, INSIDE, as_an_event, structure
 
@@ -59,7 +61,7 @@ def test_every_model_may_be_an_annotation(module):
 @pytest.mark.parametrize(
     "value",
     [
-        chat.ChatCompletion.construct(**COMPLETION),  # As the client makes it.
+        chat.ChatCompletion.construct(**COMPLETION),
         mcp.types.CallToolResult.model_validate({"content": CONTENT, "_meta": {"a": 1}}),
         mcp.types.ListToolsResult.model_validate({"tools": [{"name": "a", "inputSchema": {}}]}),
     ],
@@ -75,3 +77,25 @@ def test_one_with_an_unclear_union_goes_between_agents_and_tools(door):
     assert structure(door(responses.Response, value)) == structure(value)
     assert door(responses.Response, RESPONSE).output_text == "hi"
     assert responses.Response.model_validate(as_an_event(dict, value)).output_text == "hi"
+
+
+@pytest.mark.parametrize("door", [*INSIDE, *CLIENTS, as_an_event])
+def test_the_real_client_s_response_goes_without_its_request_id(door):
+    reply = httpx.Response(200, json=COMPLETION, headers={"x-request-id": "r"})
+    with httpx.Client(transport=httpx.MockTransport(lambda _: reply)) as http:
+        client = openai.OpenAI(api_key="k", base_url="http://a.test", http_client=http)
+        value = client.chat.completions.create(model="m", messages=[])
+    back = door(chat.ChatCompletion, value)
+    assert back.to_dict() == value.to_dict()
+    assert value._request_id == "r" and not hasattr(back, "_request_id")
+
+
+@pytest.mark.parametrize("door", BETWEEN)
+def test_such_an_attribute_of_the_app_s_own_class_is_refused_with_its_fix(door):
+    class Own(chat.ChatCompletion):
+        pass
+
+    value = Own.construct(**COMPLETION)
+    value._cost = 5
+    with pytest.raises(BadRequest, match=r"`_cost` of a Own .* Keep it in a field"):
+        door(Own, value)

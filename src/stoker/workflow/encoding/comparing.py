@@ -247,6 +247,8 @@ class Comparison:
             for name in had | has:
                 if name in left_out and as_json(had.get(name)) == as_json(has.get(name)):
                     continue
+                if name not in has and records.is_a_librarys_note(type(sent), name):
+                    continue
                 if name not in has or name not in had:
                     raise _another_value((place, back, name), sent)
                 if not _is_same_scalar(had[name], has[name]):
@@ -547,7 +549,10 @@ def _where(place: _Place) -> str:
 
 def _another_value(place: _Place, sent: Any) -> Changed:
     where = _where(place) or f"a {type(sent).__name__}"
-    return Changed(f"{where} would come back with another value")
+    return Changed(
+        f"{where} would come back with another value. Keep it in a field that is written and read "
+        "unchanged, or send plain data"
+    )
 
 
 def _another_type(sent: Any, back: Any, place: _Place, why: str = _ANNOTATE) -> Changed:

@@ -16,6 +16,7 @@ from typing import Annotated, Any, TypeVar
 
 from msgspec import UNSET, Struct
 
+from stoker.workflow.copies import is_installed
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.values import assign
 
@@ -336,6 +337,14 @@ def attributes_of(value: Any) -> dict[str, Any]:
         if not isinstance(getattr(kind, name, None), cached_property):
             found[name] = each
     return found
+
+
+def is_a_librarys_note(kind: type, name: str) -> bool:
+    """Whether it is a private attribute that an installed library's class does not declare, as
+    with OpenAI's `_request_id`. A copy has no such attribute, so it cannot have a wrong one."""
+    path = getattr(sys.modules.get(kind.__module__), "__file__", None) or ""
+    is_declared = hasattr(kind, name) or name in getattr(kind, "__private_attributes__", ())
+    return name[:1] == "_" and not is_declared and is_installed(path)
 
 
 def unset_fields(model: Any) -> list[str]:
