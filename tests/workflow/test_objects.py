@@ -36,10 +36,25 @@ def does(use, top="", kind="def"):
     return source(top, "", use, kind=kind)
 
 
+def cached(made, use, top=""):
+    return source(top, f"it = functools.cached_property(lambda self: {made})", use)
+
+
 LIBRARY = "import sys; sys.path.append(os.path.abspath('site-packages'))\n"
 HTTPX = """import httpx
 def page(request): return httpx.Response(200, json={"data": []}, headers={"set-cookie": "a=b"})
 API = httpx.Client(transport=httpx.MockTransport(page), base_url="http://a.test")
+"""
+NEW_CLIENT = "httpx.Client(transport=httpx.MockTransport(page), base_url='http://a.test')"
+OPENAI = """import httpx, openai, pydantic
+class Title(pydantic.BaseModel): text: str
+def page(request):
+    choice = {"message": {"content": '{"text": "t"}'}, "finish_reason": "stop"}
+    return httpx.Response(200, json={"choices": [choice]}, headers={"set-cookie": "a=b"})
+def connect():
+    http = httpx.Client(transport=httpx.MockTransport(page))
+    return openai.OpenAI(api_key="k", base_url="http://a.test", http_client=http)
+def ask(ai): return ai.chat.completions.parse(model="m", messages=[], response_format=Title)
 """
 SESSION = "import requests\nS = requests.Session()"
 DATABASE = "import sqlite3\nDB = sqlite3.connect(%r); DB.execute('create table if not exists t(x)')"
@@ -86,6 +101,16 @@ PLAIN = {
         "import sqlite3",
         "db = functools.cached_property(lambda self: sqlite3.connect(':memory:'))",
         "return self.db.execute('select 1').fetchall()",
+    ),
+    "cached SDK": cached("connect()", "return ask(self.it).choices[0].message.content", OPENAI),
+    "cached client": cached(NEW_CLIENT, "return str(self.it.base_url)", HTTPX),
+    "cached lock": cached("threading.Lock()", "with self.it: return x"),
+    "cached database in a file": cached(
+        "sqlite3.connect('db')", "with self.it as db: db.execute('insert into t values (1)')",
+        DATABASE % "db",
+    ),
+    "parsed message": once(
+        "self.it = ask(connect()).choices[0].message", "self.it.parsed.text", OPENAI
     ),
     "the import's client": once("self.lock = LOCK", "self.lock is LOCK", "LOCK = threading.Lock()"),
     "own __new__": source(
@@ -259,7 +284,30 @@ REFUSED = {
     "the import's row": (init("self.rows = list(T)", top="T = [{}]"), "It.rows cannot be saved"),
     "a shared `__dict__`": (init("self.__dict__ = D", top="D = {}"), "belongs to `main.D`"),
     "client": (init("self.api = requests.Session()", top=SESSION), "It.api cannot be saved"),
+    "client's fix": (init("self.api = requests.Session()", top=SESSION), "such as a login"),
     "lambda": (init("self.f = lambda: 1"), "It.f cannot be saved"),
+    "factory": (init("self.n = collections.defaultdict(lambda: 1)"), "a name at the top of a mod"),
+    "own array": (init("self.a = numpy.ones(2)", top="import numpy"), "Convert it to data"),
+    "program's result": (init("self.r = s.run('true')", top="import subprocess as s"), "Convert"),
+    "cached arrays": (cached("[]", "self.it.append(numpy.ones(2))", "import numpy"), "Convert"),
+    "cached header": (cached(NEW_CLIENT, "self.it.headers['a'] = x", HTTPX), "call changed it"),
+    "cached cookie": (cached(NEW_CLIENT, "self.it.get('/')", HTTPX), "call changed it"),
+    "cached key": (cached("connect()", "self.it.api_key = x", OPENAI), "call changed it"),
+    "cached position": (cached("open('env')", "self.it.read(1)"), "call changed it"),
+    "cached output": (cached("open('out', 'w')", "self.it"), "which is not data"),
+    "cached lock, held": (cached("threading.Lock()", "self.it.acquire()"), "call changed it"),
+    "cached table": (
+        cached("s.connect(':memory:')", "self.it.execute('create table t(x)')",
+               "import sqlite3 as s"),
+        "call changed it",
+    ),
+    "cached rows": (
+        cached("s.connect(':memory:').execute('create table t(x)').connection",
+               "with self.it as db: db.execute('insert into t values (1)')", "import sqlite3 as s"),
+        "call changed it",
+    ),
+    "cached hidden state": (cached("threading.Event()", "self.it.set()"), "Event, which is not"),
+    "cached, then assigned": (cached("None", "self.it = open('env')"), "which is not data"),
     "iterator": (init("self.ids = itertools.count()"), "It.ids cannot be saved"),
     "log handler": (
         init("self.log = l.getLogger('a'); self.log.addHandler(l.NullHandler())",

@@ -201,7 +201,7 @@ DEEDS = [
     "self.seen.add(str(x)) or list(self.seen)",
     "self.dice.random()",
     "self.later.append(x) or len(self.later)",
-    "self.db.execute(f'create table t{x}(a)').execute('pragma schema_version').fetchone()[0]",
+    "self.db.execute('pragma schema_version').fetchone()[0]",
     "cached().append(x) or len(cached())",
     "HASH.update(bytes(x)) or HASH.hexdigest()",
     "[UP.is_set(), UP.set()]",
@@ -211,6 +211,7 @@ DEEDS = [
 FAILING = [
     "LOG.append(x) or len(LOG)",
     "next(IDS)",
+    "self.db.execute(f'create table t{x}(a)').execute('pragma schema_version').fetchone()[0]",
     "DICE.random()",
     "os.environ.setdefault('FIRST', str(x))",
     "self.log.append(x) or 1 / 0",

@@ -21,6 +21,7 @@ from operator import is_
 from types import BuiltinMethodType, CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+from stoker.workflow.objects import resources
 from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS, layout_of, space_of
 from stoker.workflow.objects.graph.stored import pairs
 from stoker.workflow.objects.kinds import is_standard, is_the_apps, is_transparent, library_of
@@ -64,7 +65,8 @@ class Imported:
         loggers = logging.root, *logging.root.manager.loggerDict.values()
         self.log_handlers = [each for one in loggers for each in getattr(one, "handlers", ())]
         self._roots: list[Any] = []
-        self._named: set[str] = set()
+        self.named: set[str] = set()
+        """The names that the app's code uses."""
         self._holders: list[Holder] = []
         self._surfaces: list[tuple[str, Surface, list[Any]]] = []
         self._waiting: deque[tuple[Any, str]] = deque()
@@ -86,9 +88,9 @@ class Imported:
                     closed.append(entry)
         for value, title in closed:
             for name, part in vars(value).items() if type(value) is ModuleType else ():
-                if name in self._named and issubclass(type(part), type):
+                if name in self.named and issubclass(type(part), type):
                     closed.append((part, f"{title}.{name}"))
-            if read := surface_of(value, self._named):
+            if read := surface_of(value, self.named):
                 self._surfaces.append((title, read, read()))
         self._values = [holder.value for holder in self._holders]
         self._dicts = [each for each in self._values if issubclass(type(each), dict)]
@@ -138,7 +140,7 @@ class Imported:
         self._waiting += ((cell, f"{title}.{name}") for cell, name in cells)
         parts = function.__defaults__, function.__kwdefaults__, vars(function), module
         self._follow(parts, title)
-        self._named.update(names := names_in(code))
+        self.named.update(names := names_in(code))
         path = (function.__globals__.get("__package__") or "").split(".")
         for package in (".".join(path[:depth]) for depth in range(len(path) + 1)):
             # It may import any of these when it runs, also by a relative name.
@@ -153,6 +155,8 @@ class Imported:
         if issubclass(cls, threading.local):
             self._follow([vars(value)], title)
             return True
+        if cls is cached_property:
+            resources.watch(value)
         space = space_of(value)  # Python makes it on first use, which would look like a change.
         is_open = cls is CellType or issubclass(cls, dict | list | set | tuple)
         if is_open or (is_transparent(cls, self.package) and not (layout and layout.flat)):

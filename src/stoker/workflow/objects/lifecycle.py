@@ -31,6 +31,7 @@ from stoker.workflow.objects.guard import Guard
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.leftovers import Programs
 from stoker.workflow.objects.older import Older
+from stoker.workflow.objects.resources import Resources
 from stoker.workflow.objects.settings import Settings
 from stoker.workflow.rules import current_rules, refuse
 
@@ -84,6 +85,7 @@ class Held:
     """Of the constructors that made it and its parts."""
     temporary: list[Any] = field(default_factory=list)
     """The temporary files that this call has made."""
+    resources: Resources = field(default_factory=Resources)
 
 
 class Lifecycle:
@@ -129,11 +131,14 @@ class Lifecycle:
             if type(instance) is not cls:
                 raise Unsavable(cls.__name__, "it has changed its class")
             temporary = leftovers.temporary_files(held.temporary)
-            held.state = snapshots.save(instance, self.imported, held.digests, temporary)
+            held.state = snapshots.save(
+                instance, self.imported, held.digests, temporary, held.resources
+            )
         except Unsavable as error:
             refusal = BadRequest(str(error))
         else:
             held.instance, held.temporary = ABSENT, []
+            held.resources.clear()
             return held.state
         refuse(refusal)
 
@@ -160,6 +165,8 @@ class Lifecycle:
 
     async def _run(self, held: Held, function: Any, /, *args: Any, **kwargs: Any) -> Any:
         call: Awaitable[Any] = self._call(function, args, kwargs)
+        if not self._saves_itself:
+            held.resources.collect(self.imported.package, self.imported.named)
         if guard := self._guard():
             leftovers.note_temporary_files(held.temporary)
             call = guard.watch(call)
@@ -236,14 +243,14 @@ class Lifecycle:
                 await self._run(held, self._hook(self._adopt), held.instance, found.outside)
             except Exception as error:
                 raise Parked(f"the `adopt` of {name} raised {error!r}") from error
-            return self._convert(Older(held.instance, {}, ()))
+            return self._convert(Older(held.instance, {}, ()), held.resources)
         held = self._convert(found)
         for module in found.imports:  # The object may count on what these did, so it is checked.
             with suppress(ModuleNotFoundError):
                 await self._run(held, import_module, module)
         return held
 
-    def _convert(self, found: Older) -> Held:
+    def _convert(self, found: Older, resources: Resources | None = None) -> Held:
         saved = f"a {self._cls.__name__} that an earlier release saved"
         fix = "`@app.stateful(adopt=...)`"
         if found.outside:
@@ -254,7 +261,9 @@ class Lifecycle:
         if self._saves_itself:
             return Held(found.instance, b"", UNRECORDED)
         try:
-            state = snapshots.save(found.instance, self.imported, UNRECORDED, copies=True)
+            state = snapshots.save(
+                found.instance, self.imported, UNRECORDED, (), resources, copies=True
+            )
         except Unsavable as error:
             raise Parked(f"{saved} needs mending with {fix}, since {error}") from None
         return Held(ABSENT, state)

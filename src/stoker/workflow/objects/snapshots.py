@@ -18,6 +18,7 @@ from stoker.workflow.objects.graph.reader import Reader
 from stoker.workflow.objects.graph.stored import OWN_BYTES, OWN_DATA, SELF, Graph, Snapshot
 from stoker.workflow.objects.graph.writer import TEMPORARY, Unsavable, Writer
 from stoker.workflow.objects.imported import Imported
+from stoker.workflow.objects.resources import Resources
 from stoker.workflow.rules import current_rules
 
 
@@ -26,16 +27,17 @@ def save(
     imported: Imported,
     digests: Mapping[str, int],
     temporary: Sequence[str] = (),
+    resources: Resources | None = None,
     copies: bool = False,
 ) -> bytes:
     """`digests` are those of its last snapshot, and `temporary` the paths that it may not name.
     With `copies`, data that the import made is copied and not refused."""
     cls = type(instance)
-    (writer := Writer(imported, copies)).add_object(instance)
+    (writer := Writer(imported, copies, resources)).add_object(instance)
     if current_rules() < 3 and any(map(settling.may_settle, writer.met)):
         for name, value in settling.settled(cls, layouts.attributes(instance)).items():
             layouts.set_attribute(instance, name, value)
-        (writer := Writer(imported, copies)).add_object(instance)
+        (writer := Writer(imported, copies, resources)).add_object(instance)
     graph = writer.finish()
     whole = msgspec.msgpack.encode(graph) if temporary else b""
     if any(os.fsencode(os.path.basename(path)) in whole for path in temporary):

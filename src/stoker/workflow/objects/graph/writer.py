@@ -12,7 +12,7 @@ from datetime import tzinfo
 from enum import Enum, Flag
 from functools import cached_property
 from itertools import chain
-from types import BuiltinFunctionType, FunctionType, ModuleType, UnionType
+from types import BuiltinFunctionType, FunctionType, GeneratorType, ModuleType, UnionType
 from typing import Any
 
 from msgspec.structs import replace
@@ -27,12 +27,23 @@ from stoker.workflow.objects.graph.records import fields_of
 from stoker.workflow.objects.graph.stored import Graph, Node
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.kinds import can_be_copied, is_a_handle, is_standard, is_transparent
+from stoker.workflow.objects.resources import Resources
 
 _KEEP_THE_PROCESS = "Give the class `snapshot` and `restore` methods, so that it keeps its process"
 TEMPORARY = f"it names a temporary file or folder, which only this machine has. {_KEEP_THE_PROCESS}"
-_NOT_DATA = (
-    "which is not data. Make it when the app is imported or in a `functools.cached_property`, or "
-    "give the class `snapshot` and `restore` methods"
+_FOR_A_HANDLE = (
+    "If it must remember something, such as a login or rows in memory, give the class `snapshot` "
+    "and `restore` methods. Otherwise make it when the app is imported, or in a plain `@property`"
+)
+_FOR_CODE = "Use one that has a name at the top of a module, and not a lambda or a local one"
+_FOR_THE_REST = (
+    "Convert it to data, as with `list(...)`, `.tolist()` or a dict of the parts that you need. "
+    "Or work it out in a plain `@property`, or give the class `snapshot` and `restore` methods"
+)
+_CHANGED = (
+    "the call changed it, but the next call would get a new one from its `cached_property`. Make "
+    "the change inside that property. If it must remember something, such as a login or rows in "
+    "memory, give the class `snapshot` and `restore` methods"
 )
 _ADDRESS_LEAST = 1 << 32
 _AS_THEY_ARE = frozenset({type(None), bool, float})
@@ -45,11 +56,16 @@ class Unsavable(Exception):
 
 class Writer:
     def __init__(
-        self, imported: Imported, copies: bool = False, known: Container[int] | None = None
+        self,
+        imported: Imported,
+        copies: bool = False,
+        resources: Resources | None = None,
+        known: Container[int] | None = None,
     ) -> None:
         """With `copies`, data that the import made is copied and not refused. With `known`, it
         only tries whether a value can be written, if those with these ids can."""
         self._imported, self._copies, self._known = imported, copies, known
+        self._resources = resources or Resources()
         self._graph = Graph(home=imported.home)
         self._numbers: dict[int, int] = {}
         self.met: list[Any] = []
@@ -170,11 +186,22 @@ class Writer:
         if cls.__module__ == "tempfile":
             raise Unsavable(self._title, TEMPORARY)
         if layout is None or not copyable:
-            raise Unsavable(self._title, f"it holds a {cls.__name__}, {_NOT_DATA}")
+            raise Unsavable(self._title, self._why_not(value))
         if key in imported.made:
             self._check_imported(value, layout)
         self._refuse_a_finalizer(value, key)
         return self._copy(value, key, layout)
+
+    def _why_not(self, value: Any) -> str:
+        cls = type(value)
+        if value in self._resources and not self._resources.is_as_made(value):
+            return f"it holds a {cls.__name__}, and {_CHANGED}"
+        if issubclass(cls, FunctionType | type):
+            kind = "function" if cls is FunctionType else "class"
+            return f"it holds a {kind}, `{value.__qualname__}`, that no name leads to. {_FOR_CODE}"
+        is_held_open = is_a_handle(cls, self._imported.package) and cls is not GeneratorType
+        fix = _FOR_A_HANDLE if is_held_open else _FOR_THE_REST
+        return f"it holds a {cls.__name__}, which is not data. {fix}"
 
     def _check_imported(self, value: Any, layout: Layout) -> None:
         """A copy of what can change would part from the import's own."""
@@ -197,6 +224,8 @@ class Writer:
         cls, name = type(value), ""
         if issubclass(cls, ModuleType):
             module = value.__name__
+        elif cls is typing.TypeVar:
+            module, name = value.__module__, value.__name__
         elif cls in (FunctionType, BuiltinFunctionType) or issubclass(cls, type):
             module, name = value.__module__, value.__qualname__
             if is_model(value) and (generic := value.__pydantic_generic_metadata__)["origin"]:
@@ -281,28 +310,37 @@ class Writer:
             self._spaces.setdefault(id(space), []).append((node, space))
 
     def _kept(self, owner: Any, attributes: Mapping[Any, Any]) -> list[tuple[Any, Any]]:
-        """A `cached_property` that cannot be saved is worked out again in the next call. A
-        temporary file would come back empty, so it stays, to be refused."""
         self._notes.update(id(v) for name, v in attributes.items() if str(name)[-2:] == "__")
         cached = _cached_properties(type(owner))
         return [
             (name, value)
             for name, value in attributes.items()
-            if name not in cached
-            or type(value).__module__ == "tempfile"
-            or (self._known is None and self._can_write(value))
+            if name not in cached or not self._is_made_again(value, cached[name])
         ]
+
+    def _is_made_again(self, value: Any, module: str) -> bool:
+        """For the value of a `cached_property` of that module. A library's is its own business."""
+        if self._imported.is_the_apps(module):
+            is_new = value in self._resources and id(value) not in self._imported.names
+            return is_new and self._resources.is_as_made(value)
+        return self._known is not None or not self._can_write(value)
 
     def _can_write(self, value: Any) -> bool:
         try:
             if type(value) not in layouts.SCALARS:
-                Writer(self._imported, self._copies, self._numbers).add("", value, "")
+                trial = Writer(self._imported, self._copies, self._resources, self._numbers)
+                trial.add("", value, "")
         except Unsavable:
             return False
         return True
 
 
 @per_class
-def _cached_properties(cls: type) -> frozenset[str]:
-    members = {name: each for base in cls.__mro__[::-1] for name, each in vars(base).items()}
-    return frozenset(name for name, each in members.items() if type(each) is cached_property)
+def _cached_properties(cls: type) -> dict[str, str]:
+    """Each one's name, and the module of the class that defines it."""
+    owners = {name: base for base in cls.__mro__[::-1] for name in vars(base)}
+    return {
+        name: base.__module__
+        for name, base in owners.items()
+        if type(vars(base)[name]) is cached_property
+    }
