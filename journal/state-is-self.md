@@ -52,3 +52,5 @@ Comparing `gc.get_referents` of all containers at once, by identity, makes a lar
 ## What stays
 
 A library's private state ends with each call, with no error: cookies, a private counter in its object, a hash, a `functools.cache`. The answer is the same with and without a fault, but it is not plain Python's.
+
+Two parts of this design changed later: `cached-properties.md` and `rehearsals-share-a-process.md`.

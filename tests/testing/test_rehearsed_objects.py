@@ -4,6 +4,7 @@ import asyncio
 import functools
 from unittest import mock
 
+import httpx
 import pytest
 
 import stoker
@@ -114,3 +115,30 @@ def test_a_cached_function_that_a_call_fills_is_named(rehearse, recwarn):
 @pytest.mark.parametrize(("crash", "restores"), [(True, [0, 1, 2]), (False, [0, 0, 0])])
 def test_a_class_that_saves_itself_is_restored_only_after_a_crash(rehearse, crash, restores):
     assert rehearse(app, thrice, crash=crash).result == restores
+
+
+def portal(request):
+    headers = {"set-cookie": "user=ann"} if request.url.path == "/login" else {}
+    return httpx.Response(200, text=request.headers.get("cookie", ""), headers=headers)
+
+
+PORTAL = httpx.Client(transport=httpx.MockTransport(portal), base_url="http://a.test")
+
+
+@app.stateful
+class Visitor:
+    async def visit(self, first: str, stay_s: int) -> str:
+        await asyncio.to_thread(PORTAL.get, first)
+        await asyncio.sleep(stay_s)
+        return (await asyncio.to_thread(PORTAL.get, "/me")).text
+
+
+@app.agent
+async def visits() -> list[str]:
+    together = await asyncio.gather(Visitor().visit("/login", 1), Visitor().visit("/login", 60))
+    return [*together, await Visitor().visit("/", 0)]
+
+
+def test_a_login_lasts_for_its_call_and_its_loss_is_named(rehearse):
+    with pytest.warns(UserWarning, match=r"cookies of `.*PORTAL`.*`snapshot` and `restore`"):
+        assert rehearse(app, visits).result == ["user=ann", "user=ann", ""]

@@ -365,6 +365,27 @@ def test_a_library_s_private_state_ends_with_the_call(node, folder, name):
     assert state and list(map(bool, answers)) == [True, False]
 
 
+@pytest.mark.parametrize(
+    "program",
+    [
+        once("API.get('/')", "dict(API.cookies)", HTTPX + "API.cookies['own'] = '1'"),
+        once("S.cookies['a'] = 'b'", "dict(S.cookies)", SESSION),
+        once("ask(AI)", "dict(vars(AI)['_client'].cookies)", OPENAI + "AI = connect()"),
+    ],
+    ids=["httpx", "requests", "openai"],
+)
+def test_a_cookie_ends_with_the_call_in_a_rehearsal_too(node, folder, program):
+    write(folder, main=program)
+    answers = node.rehearse(folder, "ab")
+    assert answers == node.run(folder, "ab")[0]
+    assert ["a" in cookies for cookies in answers] == [True, False]
+
+
+def test_a_rehearsal_refuses_a_call_that_leaves_a_detached_program(node, folder):
+    write(folder, main=does("os.system('sleep 60 &')"))
+    assert "left the program `sleep` running" in node.rehearse(folder, "a")[0]
+
+
 @pytest.mark.parametrize("line", ["from .books import SOLD", "from . import SOLD"])
 def test_a_module_that_only_a_method_names_is_checked(node, tmp_path, line):
     (tmp_path / "shop").mkdir()

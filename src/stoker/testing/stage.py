@@ -18,6 +18,7 @@ from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Result, Retry, Status,
 from stoker.protocol.outputs import split_output
 from stoker.testing.clock import SkippingLoop
 from stoker.testing.guard import Company, RehearsedGuard, noting_globals, without_tools_globals
+from stoker.testing.isolation import Isolation
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.workflow.app import App
 from stoker.workflow.calls import Call, Ended, Kind, Parked, Start
@@ -200,6 +201,7 @@ class Stage:
         self.queued = 0
         self._loop, self._models, self._entries = loop, models, 0
         self._stubs, self._company = set(tools), Company()
+        self._isolation = Isolation()
         self._kept: dict[str | None, Any] = {}
         forget_classes()
         if unknown := sorted(tools.keys() - app.routines.keys()):
@@ -267,7 +269,10 @@ class Stage:
         advice: list[str] = []
 
         async def guarded() -> Any:
-            with RehearsedGuard(routine.lifecycle().imported, is_alone) as guard:
+            imported = routine.lifecycle().imported
+            guard = RehearsedGuard(imported, is_alone)  # It lists what the test has patched in.
+            jars = () if routine.shared else [jar for jar, _ in imported.jars.values()]
+            with guard, self._isolation.of_a_call(jars):
                 result = await guard.follow(self._call_method(routine, call, step))
                 advice.extend(() if routine.shared else guard.empty_caches())
                 return result

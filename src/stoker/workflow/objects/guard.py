@@ -15,6 +15,7 @@ from stoker.workflow.objects import imports, leftovers
 from stoker.workflow.objects.graph.layouts import attributes
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.leftovers import Programs, Running
+from stoker.workflow.objects.resources import cookies_in
 from stoker.workflow.objects.settings import Settings, count_seeds
 from stoker.workflow.rules import refuse
 
@@ -39,6 +40,7 @@ class Guard:
         self._in_a_library = False
         self._running_before = self._running()
         self._caches = [(each, each.cache_info()) for each in imported.caches]
+        self._cookies = [(jar, title, cookies_in([jar])) for jar, title in imported.jars.values()]
         imports.watch(self._importing)
 
     def watch(self, call: Awaitable[Any]) -> Awaitable[Any]:
@@ -64,7 +66,8 @@ class Guard:
         settings = filter(self._answers_for, self._settings.changed())
         return [
             f"changed `{title}`, but only `self` is saved. Keep data on `self`, and make and set "
-            "up clients when the app is imported"
+            "up clients when the app is imported. A class whose client logs in needs `snapshot` "
+            "and `restore` methods"
             for title in filter(self._answers_for, self._imported.changed())
         ] + list(map(self._settings.complaint, settings))
 
@@ -86,6 +89,11 @@ class Guard:
             for each, first in self._caches
             if each.cache_info().currsize > first.currsize
             if self._imported.is_the_apps(each.__module__)
+        ] + [
+            f"A method changed the cookies of `{title}`, and that ends with the call. If it logs "
+            "in, keep a client on `self`, and give the class `snapshot` and `restore` methods."
+            for jar, title, first in self._cookies
+            if cookies_in([jar]) != first
         ]
 
     @contextmanager

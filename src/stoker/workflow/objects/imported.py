@@ -24,7 +24,13 @@ from typing import Any, NamedTuple
 from stoker.workflow.objects import resources
 from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS, layout_of, space_of
 from stoker.workflow.objects.graph.stored import pairs
-from stoker.workflow.objects.kinds import is_standard, is_the_apps, is_transparent, library_of
+from stoker.workflow.objects.kinds import (
+    is_a_handle,
+    is_standard,
+    is_the_apps,
+    is_transparent,
+    library_of,
+)
 from stoker.workflow.objects.surfaces import Surface, are_alike, surface_of
 
 _LEAD_ON = (staticmethod, classmethod, property, cached_property, ContextVar, BuiltinMethodType)
@@ -62,6 +68,8 @@ class Imported:
         self.modules: dict[str, ModuleType] = {}
         self.caches: list[Any] = []
         self.files: list[io.IOBase] = []
+        self.jars: dict[int, tuple[Any, str]] = {}
+        """By id: each client's cookie jar, and its variable."""
         loggers = logging.root, *logging.root.manager.loggerDict.values()
         self.log_handlers = [each for one in loggers for each in getattr(one, "handlers", ())]
         self._roots: list[Any] = []
@@ -90,6 +98,9 @@ class Imported:
             for name, part in vars(value).items() if type(value) is ModuleType else ():
                 if name in self.named and issubclass(type(part), type):
                     closed.append((part, f"{title}.{name}"))
+            if is_a_handle(type(value), self.package):
+                for jar in resources.cookie_jars(value):
+                    self.jars.setdefault(id(jar), (jar, title))
             if read := surface_of(value, self.named):
                 self._surfaces.append((title, read, read()))
         self._values = [holder.value for holder in self._holders]

@@ -65,7 +65,7 @@ def claim_process(programs: Programs = tuple) -> None:
 
 
 def advice() -> list[str]:
-    """What this process's calls could do faster, for the node to log once."""
+    """What this process's calls did that will not last, for the node to log once."""
     return [line for guard in _guards.values() for line in guard.advice()]
 
 
