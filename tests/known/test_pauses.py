@@ -103,7 +103,7 @@ async def test_a_session_that_is_taken_over_goes_on_within_two_seconds():
     async with running(app, WorkerSpec((__name__,))) as core:
         task, journal = await think(core)
         core.stop(task)
-        again = core.start("thinker", journal, uid=task.start.uid, recovered=True)
+        again = core.start("thinker", journal, uid=task.start.uid)
         took_s = await seconds_for(core.settled(again))
     assert took_s <= 2
 
