@@ -33,7 +33,8 @@ _KEEP_THE_PROCESS = "Give the class `snapshot` and `restore` methods, so that it
 TEMPORARY = f"it names a temporary file or folder, which only this machine has. {_KEEP_THE_PROCESS}"
 _FOR_A_HANDLE = (
     "If it must remember something, such as a login or rows in memory, give the class `snapshot` "
-    "and `restore` methods. Otherwise make it when the app is imported, or in a plain `@property`"
+    "and `restore` methods. Otherwise open it in the method that uses it, or in a plain "
+    "`@property`. An HTTP client can also be made when the app is imported"
 )
 _FOR_CODE = "Use one that has a name at the top of a module, and not a lambda or a local one"
 _FOR_THE_REST = (
