@@ -23,3 +23,23 @@ A counter, in three alternate rounds of 100 calls, from the node's start of a ca
 | plain, with `shared=True` | 1.4 to 1.6 | 2.1 to 2.2 |
 
 Calls back to back took no longer than calls 30 ms apart, so four ready workers hide the fork from one caller. The CPU is far above a step's budget. It has not been profiled.
+
+## An import that cannot be copied
+
+A newcomer's program had `D = tempfile.mkdtemp(); DB = sqlite3.connect(D + "/a.db")` at import, and three inserts through a plain class counted 1, 1, 1, where 0.4.0 counted 1, 2, 3. The open file makes each worker run the rest of the import, and a worker for each call ran it for each call. A `DROP TABLE` there emptied a database before every call. Each rule had been tested, but never the two together.
+
+These options were weighed by reading. Only the last was built.
+
+| option | why not |
+|---|---|
+| Refuse only if the repeated part draws a name | It misses `DROP TABLE`, and no detector can see every effect |
+| Fork the finished import anyway, as a forking web server does | Copies share a connection. A library whose thread does not restart after a fork drops its queue silently, or hangs in its `flush` |
+| Refuse whatever the import leaves | A telemetry library's thread would rule out plain classes, with nothing for the user to move |
+| Always let the object keep its worker, as 0.4.0 did | The app's own connection holds state, such as a temporary table, that a crash silently drops |
+| **Refuse what is open and the app's own threads. Beside libraries' threads, the object keeps its worker** | Chosen. It uses the forker's list of hazards, and the test for whose thread it is that calls already have |
+
+What it costs: beside a library's thread, private state of libraries outlives a call, as in a rehearsal or a shared worker. The rest of the import also runs for each new object, and after a failed call, as in 0.4.0.
+
+Tools have the same kind of fault, once for each worker. They were never promised one process, and the import runs again on every node anyway, so the manual and the forker's message now say that it must not reset data.
+
+A `logging` file with mode `"w"` counted as a hazard, so each new worker truncated it. Forks write on from one common position, so it is now copied.

@@ -36,6 +36,9 @@ app = stoker.App("shop")
 
 @app.stateful
 class Till:
+    def snapshot(self): return b""
+    def restore(self, saved): ...
+
     def editions(self) -> list[int]:
         import late
         from package import inner

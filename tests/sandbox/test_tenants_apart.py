@@ -151,7 +151,8 @@ async def test_a_second_tenant_that_the_file_does_not_name_is_parked(tmp_path):
 
 
 async def test_what_each_worker_makes_for_itself_is_not_refused(tmp_path):
-    app = app_in(tmp_path, "FILE = open(__file__); DRAWN = uuid.uuid4()")
+    thread = "import threading; threading.Thread(target=time.sleep, args=[600]).start()"
+    app = app_in(tmp_path, f"{thread}; DRAWN = uuid.uuid4()")
     async with sandboxes(app=app, tenants="ab") as rig:
         assert len({drawn for _, drawn in await ask_all(rig, "ab", "DRAWN")}) == 2 * len(WAYS)
 

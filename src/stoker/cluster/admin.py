@@ -30,7 +30,7 @@ from stoker.cluster.nodes.private import check_apart_from_app
 from stoker.cluster.nodes.release import check_same_release
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
 from stoker.errors import ConfigError
-from stoker.sandbox.tenancy import check_tenants_may_share_import
+from stoker.sandbox.tenancy import check_import, check_tenants_may_share_import
 from stoker.workflow.loading import load_app
 
 _TLS = credentials.tls_files(Path("tls"))
@@ -95,8 +95,7 @@ def check(path: Path) -> str:
         check_policy(config)
         asyncio.run(check_engines(config))
     check_apart_from_app(config, path)
-    if len(config.tenants) > 1:
-        check_tenants_may_share_import(config)
+    check_import(config)
     for host in dict.fromkeys(each.host for each in listeners(config) if each.key != "http"):
         if config.tls:
             check_certificate(config.tls, host)

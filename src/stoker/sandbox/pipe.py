@@ -30,7 +30,10 @@ class Traits(Struct, array_like=True, frozen=True):
     restore_timeout_s: float | None = None
     across_tenants: bool = False
     rebuilt: bool = False
-    """Its class has no `restore`, so nothing of an object but its snapshot outlives a call."""
+    """Its class has no `restore`, so nothing of an object but its snapshot outlives a call.
+    False if a new worker runs the app's import again: the object then keeps the one that it has."""
+    refusal: str = ""
+    """Why it cannot run in this app, if that is so."""
 
 
 class Begin(Wire, tag=0):
@@ -60,6 +63,12 @@ class Catalog(Wire, tag=3):
     routines: dict[str, dict[str, Traits]]
     one_tenant: str = ""
     """Why the import that it is a copy of may serve only one tenant, if that is so."""
+
+    @property
+    def refusal(self) -> str:
+        """The first of its routines'."""
+        found = (traits.refusal for code in self.routines.values() for traits in code.values())
+        return next(filter(None, found), "")
 
 
 class Broken(Wire, tag=4):

@@ -72,7 +72,7 @@ class Forker:
         module = "stoker.sandbox.worker.forker_main"
         with theirs:
             given = (theirs.fileno(), self._sources)
-            args = (*self._args, *map(str, given), "end")
+            args = (*self._args, *map(str, given), "end", "")
             self._process = subprocess.Popen(
                 [sys.executable, "-uP", "-m", module, *args],
                 stdin=subprocess.DEVNULL,

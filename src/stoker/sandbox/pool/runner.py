@@ -35,6 +35,7 @@ from stoker.sandbox.pool.snapshots import Snapshots
 from stoker.sandbox.pool.solo import SoloCrew
 from stoker.sandbox.pool.spawner import Spawner
 from stoker.workflow.objects.commons import CANNOT_SHARE
+from stoker.workflow.rules import CONTRACT_RULES
 
 GRACE_STEPS = 4
 """The grace is counted in steps, so that a pause of the whole node uses up only one."""
@@ -137,6 +138,9 @@ class WorkerPool:
                 self._after_death[job.number] = job
                 return
         traits = self._traits(job)
+        if traits.refusal:
+            retry = Retry.PARK if 0 < job.invoke.rules < CONTRACT_RULES else Retry.NEVER
+            return self._soon(self._events.ended, job, failed("BadRequest", traits.refusal, retry))
         shares = traits.shared and not self._suspects.sets_apart(job)
         crew = (self._shared if shares else self._solo)[target is not None]
         tenant = EVERYONE if shares and traits.across_tenants else job.invoke.tenant
@@ -343,13 +347,18 @@ class WorkerPool:
         self._one_tenant = self._one_tenant or catalog.one_tenant
         self._spawner.started(worker, self._now())
         self.hand_all(crew.joined(worker))
-        if not self._routines:
+        if catalog.routines != self._routines:  # A later import may leave other things open.
             self._learn(catalog)
         self._spawner.replenish_all()
 
     def _learn(self, catalog: Catalog) -> None:
         self._routines = catalog.routines
-        kinds = {(t.shared, t.stateful) for code in self._routines.values() for t in code.values()}
+        self._ctx.warnings.pop("classes", None)
+        if refusal := catalog.refusal:
+            self._ctx.warnings["classes"] = f"Methods are refused, because {refusal}."
+            log.error("%s", refusal)
+        routines = (traits for code in self._routines.values() for traits in code.values())
+        kinds = {(each.shared, each.stateful) for each in routines if not each.refusal}
         for crew in self._crews:
             spares = SHARED_SPARES if crew.shared else SPARES
             crew.wanted = spares * ((crew.shared, crew.stateful) in kinds)

@@ -26,7 +26,6 @@ from stoker.sandbox.pipe import (
     SLOT_BYTES,
     Begin,
     Broken,
-    Catalog,
     Ended,
     Gone,
     Pipe,
@@ -35,10 +34,10 @@ from stoker.sandbox.pipe import (
     Stop,
     Stopped,
     ToWorker,
-    Traits,
     Unstoppable,
 )
 from stoker.sandbox.worker import children, quiet, scopes, sigterm
+from stoker.sandbox.worker.catalog import Import, catalog
 from stoker.sandbox.worker.cycles import Collector
 from stoker.sandbox.worker.offloop import OffLoop
 from stoker.sandbox.worker.pace import PacedLoop
@@ -46,7 +45,6 @@ from stoker.sandbox.worker.scopes import UNOWNED, Scope, Watched
 from stoker.sandbox.worker.settings import Settings
 from stoker.workflow.app import App
 from stoker.workflow.objects.lifecycle import advice, claim_process
-from stoker.workflow.tooling import Routine
 
 TIDY_S = 0.1
 """How long a worker that is about to be killed lets an object's tasks clean up."""
@@ -64,8 +62,6 @@ class Link(NamedTuple):
 
     node: socket.socket
     slot: memoryview | None
-    drawn: str
-    """What the import has made that tenants may not share, if anything."""
 
 
 class _Worker:
@@ -293,39 +289,14 @@ def _die() -> NoReturn:
     os._exit(1)
 
 
-def _catalog(app: App, drawn: str) -> Catalog:
-    routines = {
-        version: {name: _traits(routine) for name, routine in code.routines.items()}
-        for version, code in app.versions().items()
-    }
-    if not drawn or app.tenants_share_import:
-        return Catalog(routines)
-    return Catalog(
-        routines,
-        f"importing the app makes {drawn}, which every tenant would have in common. Make it in a "
-        "tool or an object, or declare App(..., tenants_share_import=True) if they may",
-    )
-
-
-def _traits(routine: Routine) -> Traits:
-    return Traits(
-        stateful=routine.cls is not None,
-        shared=routine.shared,
-        isolated=routine.isolated,
-        restore_timeout_s=routine.restore_timeout_s,
-        across_tenants=routine.across_tenants,
-        rebuilt=routine.cls is not None and not hasattr(routine.cls, "restore"),
-    )
-
-
-async def _start(app: App | ConfigError, loop: PacedLoop, link: Link) -> None:
+async def _start(app: App | ConfigError, loop: PacedLoop, link: Link, imported: Import) -> None:
     worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, link)
     await worker.pipe.open()
-    hello = Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app, link.drawn)
+    hello = Broken(str(app)) if isinstance(app, ConfigError) else catalog(app, imported)
     worker.pipe.send(hello)
 
 
-def become_worker(shared: bool, descriptors: list[int], drawn: str) -> Link:
+def become_worker(shared: bool, descriptors: list[int]) -> Link:
     """The descriptors are the pipe, the slot if `shared`, and the lease watchdog's two if it is
     stateful."""
     sigterm.disregard()
@@ -338,12 +309,12 @@ def become_worker(shared: bool, descriptors: list[int], drawn: str) -> Link:
     elif descriptors:
         claim_process(children.living)
     children.enter_worker(shared, Lease(*descriptors) if descriptors else None)
-    return Link(node, slot, drawn)
+    return Link(node, slot)
 
 
-def serve(app: App | ConfigError, tick_s: float, link: Link) -> None:
+def serve(app: App | ConfigError, tick_s: float, link: Link, imported: Import) -> None:
     """Be a worker for the rest of this process's life."""
     runner = OffLoop(loop := PacedLoop(CommitTick(tick_s), link.slot))
     if isinstance(app, App):
         runner.adopt(app)
-    runner.run(_start(app, loop, link))
+    runner.run(_start(app, loop, link, imported))

@@ -41,8 +41,8 @@ class Draws:
     read for a log, so they count only if they turn up in a name.
     """
 
-    def __init__(self, spec: str) -> None:
-        self._package = spec.partition(":")[0].partition(".")[0]
+    def __init__(self, package: str) -> None:
+        self._package = package
         self._seeded: set[int] = set()
         self._drawn_in = ""
         self._read_at: float | None = None

@@ -1,7 +1,7 @@
 """The forker's process: it has imported the app, and forks a worker for each request.
 
 Its arguments are the app, the hosts' commit period, the folders to hide, the node's socket,
-the file of the app's source, and the place in the app's import at which to fork.
+the file of the app's source, the place in the app's import at which to fork, and `Import.held`.
 A request says whether the worker is shared. It brings a socket for the worker's fate, which gets
 the line `pid N` and later `exit N`, and then the worker's descriptors. Each worker has a reaper
 between it and the forker.
@@ -27,6 +27,7 @@ from stoker.sandbox.killing.trees import adopt_orphans, children_of, kill_childr
 from stoker.sandbox.pipe import FORK_SHARED
 from stoker.sandbox.worker import children
 from stoker.sandbox.worker.calls import Link, become_worker, serve
+from stoker.sandbox.worker.catalog import Import
 from stoker.sandbox.worker.chance import Generators
 from stoker.sandbox.worker.draws import Draws
 from stoker.sandbox.worker.hazards import Hazards, descriptors
@@ -42,10 +43,12 @@ step needs the nodes on their machine. See journal/brief-steps.md."""
 
 class _Forker:
     link: Link
-    """Set in a worker."""
+    drawn: str
+    """Both are set in a worker."""
 
-    def __init__(self, node: socket.socket, sources: Sources, covers: Covers, draws: Draws) -> None:
-        self._node, self._sources, self._covers, self._draws = node, sources, covers, draws
+    def __init__(self, node: socket.socket, sources: Sources, covers: Covers, package: str) -> None:
+        self._node, self._sources, self._covers, self._package = node, sources, covers, package
+        self._draws = Draws(package)
         self._spared: set[int] = set()
         """Its own children, which are the reapers."""
         self._stopped: dict[int, float] = {}
@@ -55,13 +58,14 @@ class _Forker:
 
     def watch_import(self) -> Hazards:
         self._draws.start()
-        return Hazards()
+        return Hazards(self._package)
 
-    def start_again(self, place: str, hazard: str) -> NoReturn:
+    def start_again(self, place: str, hazard: str, held: str) -> NoReturn:
         part = "all of that import" if place == START else f"what comes after `{place}`"
         print(
             f"stoker: importing the app leaves {hazard}, which workers cannot share, so each "
-            f"runs {part} by itself. They start soonest if the slow imports come before it.",
+            f"runs {part} by itself, at any time. That code must be safe to run again, and must "
+            "not reset data. Workers start soonest if the slow imports come before it.",
             file=sys.stderr,
         )
         # A new program has none of the threads, and is left none of the processes and files.
@@ -75,13 +79,15 @@ class _Forker:
                 os.set_inheritable(descriptor, descriptor in kept)
         with contextlib.suppress(FileNotFoundError):
             os.chdir(self._sources.folder)
-        os.execve(sys.executable, [*self._command[:-1], place], self._environment)
+        *command, earlier_place, earlier_held = self._command
+        held = held if earlier_place == END else earlier_held  # Only a whole import shows it.
+        os.execve(sys.executable, [*command, place, held], self._environment)
 
     def fork(self) -> None:
         """Serve the node's requests. It returns only in a new worker."""
         try:
             self._draws.stop()
-            drawn = self._draws.found()
+            self.drawn = self._draws.found()
             self._generators.find()
             importlib.invalidate_caches()
             gc.freeze()  # Or a worker's first collection would copy every page that has objects.
@@ -91,7 +97,7 @@ class _Forker:
             _lead_a_group(shared, fate)
             self._covers.seal()
             self._generators.renew()
-            self.link = become_worker(shared, given, drawn)
+            self.link = become_worker(shared, given)
         except BaseException:  # The app's import may be below us, and must not see this.
             traceback.print_exc()
             os._exit(1)
@@ -206,7 +212,7 @@ def _redact_logs() -> None:
 
 
 def main() -> None:
-    spec, tick_s, hidden, node_fd, sources_fd, place = sys.argv[1:]
+    spec, tick_s, hidden, node_fd, sources_fd, place, held = sys.argv[1:]
     signal.signal(signal.SIGTERM, lambda *_: None)
     covers = Covers(json.loads(hidden))
     node = socket.socket(fileno=int(node_fd))
@@ -217,13 +223,13 @@ def main() -> None:
     sources = Sources(int(sources_fd), checks_data=True)
     sys.path.append(sources.folder)  # Last, so that nothing in it can replace another module.
     load = partial(sources.load, spec)
-    forker = _Forker(node, sources, covers, Draws(spec))
+    forker = _Forker(node, sources, covers, spec.partition(":")[0].partition(".")[0])
     if place == END and sys.platform != "linux":
         place = START  # Hazards cannot be looked for there.
     try:
         app = Preloader(place, forker).load(load)
         sources.in_tools = True
-        serve(app, float(tick_s), forker.link)
+        serve(app, float(tick_s), forker.link, Import(forker.drawn, place != END, held))
     except BaseException:
         traceback.print_exc()
     finally:

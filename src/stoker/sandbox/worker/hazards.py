@@ -2,6 +2,7 @@
 
 import fcntl
 import gc
+import logging
 import os
 import posix
 import stat
@@ -13,6 +14,7 @@ from pathlib import Path
 import psutil
 
 from stoker.sandbox.killing.trees import children_of
+from stoker.workflow.objects import leftovers
 
 _FORK_SAFE_THREADS = ("jemalloc_bg_thd",)
 
@@ -20,26 +22,26 @@ _FORK_SAFE_THREADS = ("jemalloc_bg_thd",)
 class Hazards:
     """What the process holds when this is made is the runtime's own. Linux only."""
 
-    def __init__(self) -> None:
+    def __init__(self, package: str) -> None:
+        self._package = package
         self._descriptors = set(descriptors())
         self._lasting_threads: set[str] = set()
 
     def find(self) -> str | None:
         """Names one thing that a fork would lose or share."""
-        try:
-            return next(self._all(), None)
-        except OSError as error:
-            return f"something that cannot be examined ({error})"
+        return _first(self._all())
+
+    def find_state(self) -> str | None:
+        """As `find`, but for libraries' threads, which are their private affair."""
+        return _first(self._with_state())
 
     def find_after_collecting(self) -> str | None:
         """A file may be open only because it is garbage."""
         gc.collect()
         return self.find()
 
-    def _all(self) -> Iterator[str]:
-        for thread in threading.enumerate():
-            if thread is not threading.main_thread():
-                yield f"the thread {thread.name}"
+    def _with_state(self) -> Iterator[str]:
+        yield from leftovers.threads(self._package).values()
         for descriptor in descriptors():
             if descriptor not in self._descriptors and not _can_be_shared(descriptor):
                 yield f"an open {os.readlink(f'/proc/self/fd/{descriptor}')}"
@@ -50,6 +52,12 @@ class Hazards:
                     yield f"the process {child.name()}"
         if b" rw-s " in Path("/proc/self/maps").read_bytes():
             yield "shared memory, such as a lock of multiprocessing"
+
+    def _all(self) -> Iterator[str]:
+        yield from self._with_state()
+        for thread in threading.enumerate():
+            if thread is not threading.main_thread():
+                yield f"the thread {thread.name}"
         if (threads := _native_threads()) and not threads & self._lasting_threads:
             # OpenBLAS, which numpy loads, ends its threads before a fork and starts them on use.
             if (pid := posix.fork()) == 0:
@@ -58,6 +66,13 @@ class Hazards:
             threads = self._lasting_threads = _native_threads()
         if threads:
             yield "a library's own thread"
+
+
+def _first(hazards: Iterator[str]) -> str | None:
+    try:
+        return next(hazards, None)
+    except OSError as error:
+        return f"something that cannot be examined ({error})"
 
 
 def descriptors() -> list[int]:
@@ -74,7 +89,16 @@ def _can_be_shared(descriptor: int) -> bool:
     if any(os.path.sameopenfile(descriptor, stream) for stream in (1, 2)):
         return True
     flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
-    return stat.S_ISREG(status.st_mode) and flags == os.O_WRONLY | os.O_APPEND
+    is_a_log = flags == os.O_WRONLY | os.O_APPEND or descriptor in _logging_files()
+    return stat.S_ISREG(status.st_mode) and is_a_log
+
+
+def _logging_files() -> Iterator[int]:
+    """Whatever their mode, copies write on from one common position."""
+    for reference in list(vars(logging)["_handlerList"]):
+        if isinstance(handler := reference(), logging.StreamHandler):
+            with suppress(AttributeError, OSError, ValueError):
+                yield handler.stream.fileno()
 
 
 def _native_threads() -> set[str]:

@@ -1,0 +1,123 @@
+"""A plain class never has the app's import run again for each call."""
+
+import textwrap
+
+import msgspec
+import pytest
+
+from stoker.errors import ConfigError
+from stoker.protocol.outcomes import Retry
+from stoker.sandbox.tenancy import check_import
+from tests.sandbox.rig import failure, on, sandboxes, step, value
+from tests.sandbox.test_plain_objects import series
+
+APP = """
+import os, pathlib, sys, tempfile, stoker
+HERE = pathlib.Path(__file__).parent
+sys.path.append(str(HERE / "site-packages"))
+{at_import}
+MARKS = pathlib.Path(tempfile.mkdtemp(dir=HERE)) / "marks"
+SEEN = []
+app = stoker.App("imported")
+def mark():
+    {in_call}
+    with MARKS.open("a") as file:
+        file.write("x")
+    return len(MARKS.read_text()), os.getpid()
+@app.tool
+def add(): return mark()
+@app.stateful
+class Plain:
+    def add(self): return mark()
+    def leak(self): SEEN.append(1)
+@app.stateful(shared=True)
+class Shared:
+    async def add(self): return mark()
+"""
+LIBRARY = """
+import queue, threading
+_asked = queue.Queue()
+def _serve():
+    while True:
+        _asked.get().set()
+def ask():
+    _asked.put(answered := threading.Event())
+    assert answered.wait(30)
+threading.Thread(target=_serve, daemon=True).start()
+"""
+
+
+def write_app(folder, at_import, in_call="pass"):
+    (folder / "site-packages").mkdir()
+    (folder / "site-packages" / "threaded.py").write_text(LIBRARY)
+    source = APP.format(at_import=textwrap.dedent(at_import), in_call=in_call)
+    (app := folder / "imported.py").write_text(source)
+    return str(app)
+
+
+async def counts_and_processes(rig, name):
+    counts, pids = zip(*map(value, await series(rig, name, 3)), strict=True)
+    return counts, len(set(pids))
+
+
+UNCOPYABLE = {
+    "a.db": "import sqlite3; DB = sqlite3.connect(HERE / 'a.db')",
+    "an open socket": "import socket; PAIR = socket.socketpair()",
+    "the process sleep": "import subprocess; HELPER = subprocess.Popen(['sleep', '600'])",
+    "the thread of `wait`": """
+        import threading
+        def wait(): threading.Event().wait()
+        threading.Thread(target=wait, daemon=True).start()
+        """,
+    "imported.py": "import threaded; FILE = open(__file__)",
+}
+
+
+@pytest.mark.parametrize("thing", UNCOPYABLE)
+async def test_a_plain_class_is_refused_if_the_import_cannot_be_copied(thing, tmp_path):
+    async with sandboxes(app=write_app(tmp_path, UNCOPYABLE[thing])) as rig:
+        assert thing in rig.ctx.warnings["classes"], "before any call"
+        rig.bind()
+        for rules, retry in (4, Retry.NEVER), (3, Retry.PARK):
+            run = step("Plain.add", target=on(1, object_id=str(rules)))
+            run.work = msgspec.structs.replace(run.work, rules=rules)
+            result = await rig.start(run)
+            assert (result.retry, failure(result).kind) == (retry, "BadRequest")
+            assert thing in failure(result).message
+        assert value(await rig.call("add"))[0] == 1
+        assert await counts_and_processes(rig, "Shared.add") == ((1, 2, 3), 1)
+    with pytest.raises(ConfigError, match=thing):
+        check_import(rig.ctx.cluster)
+
+
+@pytest.mark.parametrize(
+    "at_import",
+    [
+        "import httpx, openai; WEB, LLM = httpx.Client(), openai.OpenAI(api_key='none')",
+        "import dotenv; (HERE / '.env').write_text('A=b'); dotenv.load_dotenv(HERE / '.env')",
+        "import numpy; numpy.ones((500, 500)) @ numpy.ones((500, 500))",
+        "import sqlite3; sqlite3.connect(HERE / 'a.db').close()",
+    ],
+)
+async def test_an_ordinary_import_is_copied_for_each_call(at_import, tmp_path):
+    async with sandboxes(app=write_app(tmp_path, at_import)) as rig:
+        rig.bind()
+        assert await counts_and_processes(rig, "Plain.add") == ((1, 2, 3), 3)
+
+
+@pytest.mark.parametrize("mode", ["a", "w", "a+"])
+async def test_a_log_file_has_the_lines_of_every_call(mode, tmp_path):
+    at_import = f"import logging; logging.basicConfig(filename=HERE / 'log', filemode={mode!r})"
+    async with sandboxes(app=write_app(tmp_path, at_import, "logging.warning('called')")) as rig:
+        rig.bind()
+        assert await counts_and_processes(rig, "Plain.add") == ((1, 2, 3), 3)
+    assert (tmp_path / "log").read_text() == "WARNING:root:called\n" * 3
+
+
+async def test_beside_a_librarys_thread_an_object_keeps_its_worker_and_is_checked(tmp_path):
+    async with sandboxes(app=write_app(tmp_path, "import threaded", "threaded.ask()")) as rig:
+        rig.bind()
+        assert await counts_and_processes(rig, "Plain.add") == ((1, 2, 3), 1)
+        first = await rig.call("Plain.add", target=on(1, object_id="p"))
+        leak = await rig.call("Plain.leak", target=on(2, first, object_id="p"))
+        assert "SEEN" in failure(leak).message
