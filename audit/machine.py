@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from audit.processes import Node
-from audit.record import note, now
+from audit.record import follow, note, now
 from audit.schedule import FOREVER, Drawing
 
 
@@ -12,6 +12,12 @@ async def sleep_until(at):
     """By the true clock, on a machine whose own may run fast or slow."""
     while (left_s := at - now()) > 0:  # noqa: ASYNC110
         await asyncio.sleep(min(left_s, 0.5))
+
+
+def _methods_running(entries, node):
+    last = {each["value"]: each for each in entries if each["kind"] in ("tick", "made")}
+    ticks = (each for each in last.values() if each["kind"] == "tick" and each.get("object"))
+    return [each for each in ticks if each["instance"] == f"{node.name}-i"]
 
 
 class Machine:
@@ -84,6 +90,20 @@ class Machine:
     async def _pause(self, node, fault):
         async with node.paused(fault.how):
             await self._last(fault)
+
+    async def _ambush(self, node, fault):
+        """Pauses a sandbox while a method runs there. Its workers go on first, so that nothing but
+        the lease can have stopped them."""
+        deadline = now() + fault.seconds
+        with contextlib.closing(follow()) as news:
+            while not (calls := _methods_running(next(news), node)) and now() < deadline:  # noqa: ASYNC110
+                await asyncio.sleep(0.05)
+            async with node.paused("main"):
+                async with node.paused("tree"):
+                    await self._last(fault)
+                    calls = _methods_running([*calls, *next(news)], node)
+                    note("ambush", holders=[[each["session"], each["fence"]] for each in calls])
+                await asyncio.sleep(1)
 
     async def _copy(self, node, fault):
         await node.copy_disk()

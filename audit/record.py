@@ -19,10 +19,13 @@ VALUE = re.compile(r"[\w/.-]+#!?\w+")
 _BOOTED_AT = os.environ.get("AUDIT_BOOTED_AT")
 
 
+def _path(folder):
+    return Path(folder) / f"{os.uname().nodename}.jsonl"
+
+
 @cache
 def _file(folder):
-    path = Path(folder) / f"{os.uname().nodename}.jsonl"
-    return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    return os.open(_path(folder), os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 
 
 def now():
@@ -40,6 +43,15 @@ def note(kind, **fields):
     """One write, so a killed process leaves whole lines. The time is read before it."""
     line = json.dumps({"kind": kind, "t": now(), **fields}) + "\n"
     os.write(_file(os.environ[FOLDER_VARIABLE]), line.encode())
+
+
+def follow():
+    """Each `next` gives the entries that this machine has noted since the one before."""
+    with _path(os.environ[FOLDER_VARIABLE]).open("rb") as file:
+        rest = file.read().rpartition(b"\n")[2]
+        while True:
+            *lines, rest = (rest + file.read()).split(b"\n")
+            yield list(map(json.loads, lines))
 
 
 def load(*folders):

@@ -86,6 +86,8 @@ class Drawing:
             at += dice.expovariate(1 / gap)
         if plan.profile == "deploy":
             faults += self.deploy()
+        if plan.profile == "leftovers":
+            faults += self.ambushes()
         if plan.profile in UPGRADES:
             faults += self.upgrade()
         return sorted([*faults, *self.lasting(), *self.long_absence()], key=lambda fault: fault.at)
@@ -159,6 +161,12 @@ class Drawing:
             Fault(at + 4.5, 0.5, "spoil", self.fragile, self.dice.choice(["old", "empty"])),
             Fault(at + 4.5, 5, self.dice.choice(["kill", "pause"]), [holder], "tree"),
         ]
+
+    def ambushes(self):
+        """Random faults can all miss the running methods, and so leave the lease untried."""
+        names = self.plan.names("sandbox")
+        gap = self.plan.seconds / (len(names) + 1)
+        return [Fault(gap * (n + 0.5), 10, "ambush", [name]) for n, name in enumerate(names)]
 
     def deploy(self):
         names = self.plan.names("sandbox") + self.plan.names("host")

@@ -84,6 +84,8 @@ def verdict(job, code, output):
     found = list(dict.fromkeys(each.strip() for each in _FINDING.findall(output)))
     if caught := [name for name in found if name in job.must_break]:
         return True, f"caught by {', '.join(caught)}"
+    if "one_holder" in job.must_break and " 0 paused holders overtaken" in output:
+        return False, "INCONCLUSIVE: no holder was replaced while it was paused in a method"
     if job.must_break:
         return False, f"NOT CAUGHT (exit {code})"
     if new := [name for name in found if name not in job.known]:

@@ -27,6 +27,7 @@ def report(record):
         f"{attempts} attempts, {len(record.of('reply', 'chat', 'race'))} replies, "
         f"{sum(saw['replaying'] for saw in record.of('saw'))} outcomes replayed, "
         f"{holders.moves(record)} moves of a holder, "
+        f"{holders.overtaken(record)} paused holders overtaken, "
         f"{sum(end - start for start, end in record.no_majority):.0f} s with no majority",
         f"{sum(saw['in_worker'] for saw in record.of('saw'))} of {len(record.of('saw'))} "
         "outcomes seen in a host's worker, "

@@ -14,6 +14,18 @@ def moves(record):
     return len(holders) - len({session for session, _ in holders})
 
 
+def overtaken(record):
+    """How many holders were paused in a method until another had begun."""
+    effects = _effects(record)
+    return sum(
+        any(
+            e["session"] == session and e["fence"] > fence and e["t"] < ambush["t"] for e in effects
+        )
+        for ambush in record.of("ambush")
+        for session, fence in set(map(tuple, ambush["holders"]))
+    )
+
+
 def one_holder(record):
     """Once a new holder has started a call, the old one has no effect."""
     newest = {}

@@ -43,6 +43,13 @@ def test_each_edit_of_the_product_still_fits(edits, tmp_path):
         compile(text, file, "exec")
 
 
+def test_a_run_that_never_tried_the_lease_is_inconclusive():
+    job = suite.Job("job", "", ("one_holder",))
+    for count, word in ((0, "INCONCLUSIVE"), (10, "NOT CAUGHT")):
+        passed, words = suite.verdict(job, 0, f"3 moves, {count} paused holders overtaken")
+        assert not passed and words.startswith(word)
+
+
 def test_the_suite_names_only_what_exists():
     jobs = suite.jobs("older")
     assert len({job.name for job in jobs}) == len(jobs)
