@@ -64,6 +64,7 @@ _BUDGET = web.AppKey("budget", Budget)
 _TIMESHARE = web.AppKey("timeshare", TimeShare)
 _OCCUPANCY = web.AppKey("occupancy", Occupancy)
 _METRICS = web.AppKey("metrics", metrics.NodeMetrics)
+_HAS_APP: web.AppKey[Callable[[], bool]] = web.AppKey("has_app")
 
 _MEDIA_TYPES = {
     "html": "text/html",
@@ -168,6 +169,8 @@ async def _ready(request: web.Request) -> web.StreamResponse:
         raise Unavailable(
             "this host cannot reach the ledger or most hosts, or a shard has no owner"
         )
+    if not request.app[_HAS_APP]():
+        raise Unavailable("this sandbox is still importing the app, or cannot start a worker")
     return await _health(request)
 
 
@@ -307,11 +310,13 @@ async def serve(
     sessions: Sessions | None,
     mounts: Sequence[Mount] = (),
     shards: Container[int] = (),
+    has_app: Callable[[], bool] = lambda: True,
 ) -> None:
     """Serve `ctx.node.http` until cancelled. On a host, `mounts` add routes behind its checks, and
-    `shards` are those that it owns."""
+    `shards` are those that it owns. A node with sandboxes is ready only while it `has_app`."""
     host, _ = split_address(ctx.node.http)
     app = _build(ctx, sessions, mounts)
+    app[_HAS_APP] = has_app
     app[SHARDS] = shards, ctx.cluster.shards
     if not is_loopback(host) and not app[_ACCESS].has_tokens:
         raise ConfigError(

@@ -106,7 +106,7 @@ def _pinned_app(spec: str) -> App:
 def _start(
     ctx: NodeContext, tasks: asyncio.TaskGroup, stack: contextlib.AsyncExitStack
 ) -> Host | None:
-    host = None
+    host = sandboxes = None
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
         workers = WorkerSpec(apps, name, ctx.hidden)
@@ -123,5 +123,8 @@ def _start(
         tasks.create_task(InstanceNode(ctx, engines, sandboxes).run())
     if ctx.node.http:
         mounts = [partial(mount, lost=host.lost_hosts)] if host else []
-        tasks.create_task(serve(ctx, host, mounts, host.shards if host else ()))
+        shards = host.shards if host else ()
+        tasks.create_task(
+            serve(ctx, host, mounts, shards, lambda: sandboxes is None or sandboxes.ready)
+        )
     return host
