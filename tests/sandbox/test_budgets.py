@@ -120,3 +120,17 @@ async def test_only_a_few_bystanders_of_crashes_run_alone(tmp_path, monkeypatch)
         await pids_in(waits["started"], 60)
         (tmp_path / "go").touch()
         assert len({value(await each) for each in answers}) == 3 + 1
+
+
+async def test_a_worker_lost_to_a_neighbour_does_not_count_as_a_calls_first_sigkill(tmp_path):
+    waits = {"path": str(tmp_path / "go"), "started": str(tmp_path / "started")}
+    run = step("shared_wait_for", waits, session="bystander")
+    async with sandboxes() as rig:
+        answer = rig.start(run)
+        await pids_in(waits["started"])
+        await rig.time_out_once_started("shared_threaded", str(tmp_path / "neighbour"))
+        assert (await answer).retry is Retry.FREE
+        for starts, kind in (2, "WorkerLost"), (3, "Crashed"):
+            answer = rig.start(run)
+            psutil.Process((await pids_in(waits["started"], starts))[-1]).kill()
+            assert failure(await answer).kind == kind

@@ -1,6 +1,7 @@
 """Who pays when a worker dies: the culprit fails, and its neighbours run again for free."""
 
 import signal
+from typing import TypeVar
 
 from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.sandbox.jobs import Job
@@ -12,6 +13,8 @@ SUSPECTS_MAX = 100_000
 ALONE_MAX = 64
 """Of the calls that are only suspected, at most this many run alone at once. The rest share."""
 
+T = TypeVar("T")
+
 
 class Suspects:
     """Calls that asked to share a worker, and get one of their own since they may have ended one.
@@ -21,13 +24,13 @@ class Suspects:
 
     def __init__(self) -> None:
         self._strikes: dict[str, int] = {}
+        self._sigkilled: dict[str, None] = {}
+        """Calls whose worker has had SIGKILL from outside. A strike can have other causes."""
         self._guilty: dict[Caller, None] = {}
         self._alone: list[Job] = []
 
     def convict(self, caller: Caller) -> None:
-        self._guilty[caller] = None
-        if len(self._guilty) > SUSPECTS_MAX:
-            del self._guilty[next(iter(self._guilty))]
+        _remember(self._guilty, caller)
 
     def includes(self, job: Job) -> bool:
         is_struck = self._strikes.get(job.run.key, 0) >= STRIKES_TO_ISOLATE
@@ -56,11 +59,19 @@ class Suspects:
         if exit_code != -signal.SIGKILL:
             found = alone or (None if worker.threads_busy else on_loop)
         else:
-            found = alone if alone and alone.run.key in self._strikes else None
+            found = alone if alone and alone.run.key in self._sigkilled else None
+            for job in jobs:
+                _remember(self._sigkilled, job.run.key)
         if found is None:
             for job in jobs:
                 self.strike(job, STRIKES_TO_ISOLATE if job is on_loop else 1)
         return found
+
+
+def _remember(suspects: dict[T, None], suspect: T) -> None:
+    suspects[suspect] = None
+    if len(suspects) > SUSPECTS_MAX:
+        del suspects[next(iter(suspects))]
 
 
 def caller_of(job: Job) -> Caller:
