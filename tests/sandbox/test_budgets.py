@@ -130,7 +130,10 @@ async def test_a_worker_lost_to_a_neighbour_does_not_count_as_a_calls_first_sigk
         await pids_in(waits["started"])
         await rig.time_out_once_started("shared_threaded", str(tmp_path / "neighbour"))
         assert (await answer).retry is Retry.FREE
-        for starts, kind in (2, "WorkerLost"), (3, "Crashed"):
-            answer = rig.start(run)
-            psutil.Process((await pids_in(waits["started"], starts))[-1]).kill()
-            assert failure(await answer).kind == kind
+        answer = rig.start(run)
+        psutil.Process((await pids_in(waits["started"], 2))[-1]).kill()
+        again = asyncio.create_task(pids_in(waits["started"], 3))
+        await asyncio.wait([answer, again], return_when=asyncio.FIRST_COMPLETED)
+        assert not answer.done(), "the node runs it again"
+        psutil.Process((await again)[-1]).kill()
+        assert failure(await answer).kind == "Crashed"
