@@ -77,6 +77,64 @@ async def test_unread_messages_are_counted_however_the_session_ends(c, ending):
     assert await shown(c, session) == (3, (), (0, 1))
 
 
+@pytest.mark.parametrize("parks", ["as it gets it", "as its next run starts"])
+@pytest.mark.parametrize("takeovers", [False, True])
+@simulated(hosts=1)
+async def test_a_step_that_parks_has_not_read_its_message(c, parks, takeovers):
+    @c.app.agent
+    async def forgetful(restarts: bool, again: bool = False) -> None:
+        if again:
+            await asyncio.gather(stoker.receive(), stoker.receive())
+        message = stoker.receive()
+        if restarts:
+            await asyncio.sleep(2)
+            stoker.restart(False, True)
+        await asyncio.wait([message])
+        await stoker.receive()
+
+    await crash_hosts(c)
+    session = await c.user.open("forgetful", {"restarts": parks != "as it gets it"})
+    await session.send("hello")
+    await reach_state(session, "parked")
+    assert (await session.status()).unread == 1
+    if takeovers:
+        assert await shown(c, session) == (1, (), (0, 0))
+    await session.close()
+    assert await shown(c, session) == (1, (), (0, 1))
+
+
+@pytest.mark.parametrize("unread", [0, 1])
+@simulated(hosts=1)
+async def test_a_replay_that_parks_keeps_the_count(c, unread):
+    greeting = ["hello"]
+
+    @c.app.agent
+    async def changing(reads: bool) -> None:
+        await stoker.emit(greeting[0])
+        await stoker.receive()
+        await (stoker.receive() if reads else asyncio.wait([stoker.receive()]))
+        await asyncio.sleep(1000)
+
+    await crash_hosts(c)
+    session = await c.user.open("changing", {"reads": not unread})
+    for n in range(2):
+        await session.send(n)
+    assert await shown(c, session) == (unread, (), (0, 0))
+    greeting[0] = "hi"
+    await asyncio.sleep(1000)
+    await reach_state(session, "parked")
+    assert await shown(c, session) == (unread, (), (0, 0))
+
+
+@simulated(hosts=1)
+async def test_a_message_that_commits_with_a_close_is_counted(c):
+    await deploy(c)
+    session = await c.user.open("careless", {"count": 0})
+    await reach_state(session, "waiting")
+    await asyncio.gather(session.send("hello"), session.close())
+    assert await shown(c, session) == (1, (), (0, 1))
+
+
 @simulated(hosts=2)
 async def test_the_messages_that_it_holds_can_be_sent_to_another_session(c, monkeypatch):
     monkeypatch.setattr("stoker.host.serving.service.PAGE_EVENTS_MAX", 2)

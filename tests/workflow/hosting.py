@@ -3,8 +3,7 @@
 import msgspec
 
 from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import Kind
-from stoker.workflow.replay.inbox import UNREAD
+from stoker.workflow.calls import UNREAD, Kind
 
 
 def waiting(d, kind):

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from enum import StrEnum
 from typing import NamedTuple, Protocol
 
-from msgspec import Struct
+from msgspec import Raw, Struct, json
 
 from stoker.protocol.outcomes import Entry, Failure, Status
 from stoker.protocol.transcript import Transcript
@@ -17,6 +17,8 @@ LOOP_RULES = 4
 all its agents follow those rules until its first agent restarts, which records the newest."""
 KNOWN_LOOP_RULES = range(1, LOOP_RULES + 1)
 """The rules that this release can replay."""
+UNREAD = "$unread"
+"""Beside the arguments of a restart: messages that were committed, but that nobody read."""
 
 
 class Kind(StrEnum):
@@ -123,6 +125,12 @@ def strayed(agent: str, how: str) -> Parked:
         f"the agent {agent} strayed from its journal: {how}. An agent must take time, chance and "
         "outside data from Stoker or from a tool, and changed code needs a new App version"
     )
+
+
+def handed_on(args: bytes) -> list[bytes]:
+    """The unread messages beside the arguments of a restart."""
+    fields = json.decode(args, type=dict[str, Raw])
+    return [bytes(each) for each in json.decode(fields.get(UNREAD, b"[]"), type=list[Raw])]
 
 
 class AgentRun(Protocol):

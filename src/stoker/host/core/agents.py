@@ -217,6 +217,7 @@ class Agents:
             future.ready_s = self._state.now
         tree.todo.extend(futures)
         if agent.caller is None:
+            tree.unread = 0
             notify(self._outbox, session)
 
     def release_ends(self, tree: Tree) -> None:

@@ -62,7 +62,7 @@ class Calls:
     def hand_out_messages(self, session: Session, tree: Tree) -> None:
         while tree.receivers and session.unclaimed_messages:
             future = tree.receivers.popleft()
-            future.settled = True
+            future.settled, tree.last_receive = True, future.call.index
             session.unclaimed_messages -= 1
             call, at = future.call, self._proposals.wall(session)
             record = Delivered(future.owner.start.agent, call.index, call.fingerprint, at)

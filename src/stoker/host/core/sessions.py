@@ -3,7 +3,7 @@
 import logging
 from collections import deque
 
-from stoker.host.core import upgrades
+from stoker.host.core import unread, upgrades
 from stoker.host.core.agents import Agents
 from stoker.host.core.backlog import Heard, Stored
 from stoker.host.core.bindings import Bindings
@@ -92,6 +92,8 @@ class Sessions:
     ) -> None:
         session = self._admit(shard, id, history, row)
         session.uncompacted, session.was_at_rest = tail, upgrades.was_at_rest(row, tail)
+        if session.parked:  # Only a resume replays it.
+            unread.count_without_replay(session, session.history.unrun.get(ROOT, 0), 0)
         self._bindings.on_committed(session)
         heard = shard.backlog.take(id) if id in shard.backlog else None
         self.wake(session, in_turn=True, heard=heard)
@@ -176,8 +178,9 @@ class Sessions:
         if reason := upgrades.why_unknown(history, self._state.versions):
             self.park(session, Parked(reason))
             return
-        session.holding.clear()
         tree = session.tree = Tree(heard=heard, first=first, in_doubt=in_doubt)
+        tree.unread = session.held().unread
+        session.holding.clear()
         tree.cancelled_unseen = tree.unheeded = history.unheeded
         if in_turn:
             self._turns.begin(session, since=history.turn_at)
@@ -302,6 +305,10 @@ class Sessions:
         logger.warning("session %s is parked: %s", session.id, reason)
         self._state.counters["parked"] += 1
         session.parked = Failure("Parked", reason)
+        if session.tree is not None:
+            unread.count_at_stop(session, session.tree)
+        else:
+            unread.count_without_replay(session, 0, 0)
         self._unload(session)
         self._bindings.release(session)
         notify(self._outbox, session)
@@ -345,6 +352,7 @@ class Sessions:
         session.doom = None
         if not session.finishing:
             if session.tree is not None:
+                unread.count_at_stop(session, session.tree)
                 self._agents.freeze(session.tree)
             if session.holding:
                 self._proposals.propose(session, Left(ROOT, session.held()))

@@ -102,6 +102,10 @@ class Tree:
     narrowed: bool = False
     """Its tool calls are so brief that it may have only a few in flight."""
     receivers: deque[Future] = field(default_factory=deque)
+    last_receive: int | None = None
+    """The index of the latest call that was handed a message."""
+    unread: int = 0
+    """How many unread messages the first agent was known to hold before this replay."""
     sleeps: dict[Future, None] = field(default_factory=dict)
     waking: bool = True
     """The agents are still being replayed, so the rest of this is incomplete."""

@@ -18,7 +18,7 @@ from stoker.protocol.outcomes import OK, Failure, Timing
 from stoker.protocol.outputs import ENVELOPE_OPENING, NOTES_MARK
 from stoker.protocol.requests import ListSessions, SessionStatus, Span, Timeline
 from stoker.protocol.sharding import id_in
-from stoker.workflow.replay.inbox import UNREAD
+from stoker.workflow.calls import handed_on
 from stoker.workflow.replay.receives import receive_call
 
 
@@ -70,9 +70,7 @@ def messages_of(session: Session) -> list[tuple[float, bytes]]:
     history, mark = session.history, receive_call().fingerprint
     found: list[tuple[float, bytes]] = []
     if (again := history.restarts.get(ROOT)) is not None:
-        fields = msgspec.json.decode(again.args, type=dict[str, msgspec.Raw])
-        handed_on = msgspec.json.decode(fields.get(UNREAD, b"[]"), type=list[msgspec.Raw])
-        found += ((again.at, bytes(value)) for value in handed_on)
+        found += ((again.at, value) for value in handed_on(again.args))
     received = (each for each in history.journals.get(ROOT, ()) if each.fingerprint == mark)
     found += ((entry.at, bytes(entry.value)) for entry in received if entry.status is OK)
     return found + [(0.0, value) for value in history.inbox]

@@ -1,0 +1,42 @@
+"""Counts a session's unread messages when its first agent stops before it can report them.
+
+An agent reports its count after each whole step. A step that parks, or that a close forestalls,
+has no effect, so it has read nothing. Only the first agent receives, one message at a time.
+"""
+
+from stoker.host.core.state import Session, Tree
+from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Delivered, LooseEnds
+from stoker.protocol.outcomes import CANCEL_INDEX
+from stoker.workflow.calls import handed_on
+
+
+def count_at_stop(session: Session, tree: Tree) -> None:
+    root = tree.live[ROOT]
+    if root.replayed_spans is not None:
+        steps = len(session.history.journals.get(ROOT, ())) + 1
+        count_without_replay(session, steps - root.unfed if root.launched else 0, tree.unread)
+    elif root.ending and root.ended is not None:  # Its restart is on the way to the ledger.
+        _set(session, len(handed_on(root.ended.value)))
+    elif tree.last_receive in root.futures:
+        _set(session, session.held().unread + 1)
+
+
+def count_without_replay(session: Session, steps: int, known: int) -> None:
+    """Only the run's first `steps` have been seen, and `known` is the count from before them.
+
+    A message in a later step that came since the row was stored may have been read or not. It is
+    counted, since a message that nobody read must never go unreported."""
+    history = session.history
+    journal = history.journals.get(ROOT, [])
+    unseen = {entry.index for entry in journal[max(steps - 1, 0) :]}
+    doubtful = any(type(each) is Delivered and each.index in unseen for each in session.uncompacted)
+    never_ran = not steps and unseen <= {CANCEL_INDEX}
+    if never_ran and (restart := history.restarts.get(ROOT)) is not None:
+        known = len(handed_on(restart.args))
+    _set(session, max(known, session.held().unread, int(doubtful)))
+
+
+def _set(session: Session, unread: int) -> None:
+    if unread:
+        unhandled = session.holding.get(ROOT, NO_LOOSE_ENDS).unhandled
+        session.holding[ROOT] = LooseEnds(unread, unhandled)
