@@ -180,3 +180,24 @@ async def test_a_cancel_in_a_short_pause_loses_no_event(c, monkeypatch):
     switch(False)
     assert (await session.next_event()).value == noise(0, 300_000)
     await reach_state(session, "cancelled", within_s=2)
+
+
+@pytest.mark.parametrize("as_child", [False, True])
+@simulated(hosts=1)
+async def test_the_cancellation_of_an_end_that_waits_outlives_its_host(c, monkeypatch, as_child):
+    @c.app.agent
+    async def report(as_child: bool) -> str:
+        if as_child:
+            return await report(False)
+        await asyncio.sleep(5)
+        return noise(0, 400_000)
+
+    switch = pause_switch(c, monkeypatch, overdrawn=True)
+    session = await c.user.open("report", {"as_child": as_child})
+    await asyncio.sleep(2)
+    switch(True)
+    await asyncio.sleep(10)
+    await session.cancel()
+    await crash_hosts(c)
+    await asyncio.sleep(300)
+    assert (await session.status()).state == "cancelled"

@@ -106,8 +106,8 @@ class Agents:
         self.add(agent.session, tree, agent.start, agent.caller).cancelled = agent.cancelled
 
     def cancel(self, agent: Agent) -> None:
-        ending = agent.ended is not None and agent.ended.status is not Status.RESTARTED
-        if not agent.cancelled and not ending:
+        restarts = agent.ended is not None and agent.ended.status is Status.RESTARTED
+        if not agent.cancelled and (restarts or not agent.ending):
             agent.cancelled = True
             at = self._proposals.wall(agent.session)
             entry = Entry(agent.start.agent, CANCEL_INDEX, 0, Status.CANCELLED, b"", at)
