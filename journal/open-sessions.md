@@ -10,7 +10,7 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 
 **A session that restarts keeps its events.** Dropping the oldest would turn a loud failure into a loss of confirmed events, which a slow reader has been promised. Leaving them out of the limit would let one session outgrow its host's memory, because a session is loaded whole. A whole fix stores old events under keys of their own and reads them by the page. That changes folding, deletion and the accounts of space, and was not tried. Nothing smaller is safe: an event's number is its place in the session's one list, a rewrite of the session deletes all its earlier chunks, and reads, takeovers and backups all expect that list to be whole. The ids of messages, which make a retry safe, would also have to be paged, since each counts 96 bytes for life. Until then, hand a very long conversation on to a new session.
 
-**A paused tenant's session with a large event waiting cannot end by `cancel`.** A tester of the core found it. The agent cannot end before what it has emitted is stored, and a clean-up may store only 256 KB during a pause. Adding what is waiting to that allowance would let a tenant fill the ledger for everyone by cancelling its sessions. The `emit` could be failed, as in a session that is full. But a cancelled agent ends as cancelled whatever has failed, and most pauses last seconds, so that would turn a delay into the silent loss of an event. Neither was built. Nothing is lost, and `close` ends such a session.
+**A paused tenant's session with a large event waiting cannot end by `cancel`.** A tester of the core found it. The agent cannot end before what it has emitted is stored, and a clean-up may store only 256 KB during a pause. Adding what is waiting to that allowance would let a tenant fill the ledger for everyone by cancelling its sessions. The `emit` could be failed, as in a session that is full. But a cancelled agent ends as cancelled whatever has failed, and most pauses last seconds, so that would turn a delay into the silent loss of an event. Neither was built. Nothing is lost, and `close` ends such a session. *Now fixed: see [work-in-a-pause.md](work-in-a-pause.md).*
 
 **For a few seconds after an upgrade from 0.3.0, a nearly full ledger can pause its sessions.** At 85% of a quota of 64 or 256 MiB, messages got 503 for 1 to 5 s, and the release of format 2 does the same. The inherited log counts twice until it has been folded, as any log does. But format 1 records no size for chunks, so they are taken to fill all that is in use, which counts the log a third time. Subtracting the log from what is in use would mend that. It was not done, since the log's figure is fresher than the ledger's, and a fast writer would then be charged too little and pass its share. The pause ends by itself.
 
@@ -20,8 +20,8 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 
 **In a rollback, the drain of the last host that has the newer version takes 60 s.** A tester of the operator's tools found it on real processes: that drain took 62 s, and the other seven 1 to 2 s. No session paused for over 2 s, and nothing was lost. `passed_over` in `shards/adoption.py` keeps shards from the hosts that were rolled back until `RETURNING_S` after a host with the newer version was last fit, so the draining host is the only one that may own them. A draining host could be left out of that count. But the hosts see just the same when the only host with a new version is drained for a restart, and the others have missed the deploy. They would then take its shards at once and park its new sessions, which is what the wait prevents. To tell the two apart, the operator would have to declare a rollback, so no fix was tried. The test is `tests/known/test_hosts.py::test_the_last_host_of_a_rollback_drains_at_once`.
 
-**A sandbox that holds a paused tenant's result does not finish draining.** A tester of the operator's tools found it, and the release of format 2 does the same. A result that a pause leaves no room for stays on its sandbox, and `still_held` in `serving/overview.py` counts it until the pause ends. The count is true: the sandbox has the only copy, and a restart would run the call again, which a drain is meant to avoid. To store the result would let the tenant pass its share. A fix has to move such results to the host's memory or to another sandbox, and was not tried. Nothing is lost. The test is `tests/known/test_hosts.py::test_a_sandbox_drains_while_a_tenant_is_paused`.
+**A sandbox that holds a paused tenant's result does not finish draining.** A tester of the operator's tools found it, and the release of format 2 does the same. A result that a pause leaves no room for stays on its sandbox, and `still_held` in `serving/overview.py` counts it until the pause ends. The count is true: the sandbox has the only copy, and a restart would run the call again, which a drain is meant to avoid. To store the result would let the tenant pass its share. A fix has to move such results to the host's memory or to another sandbox, and was not tried. Nothing is lost. The test is `tests/known/test_hosts.py::test_a_sandbox_drains_while_a_tenant_is_paused`. *Now fixed: see [work-in-a-pause.md](work-in-a-pause.md).*
 
-**Agents' results are stored in spite of a pause for space.** Making them wait made some pauses permanent and some cancels hang, and was undone. Both attempts are in `bugs/agents-results-ignore-the-pause.md`.
+**Agents' results are stored in spite of a pause for space.** Making them wait made some pauses permanent and some cancels hang, and was undone. Both attempts are in `bugs/agents-results-ignore-the-pause.md`. *Now fixed: see [work-in-a-pause.md](work-in-a-pause.md).*
 
 **Closed:** the late plain request and the copy of a refused `open`, in `late-copies.md`; and the host whose servers all refuse, in `absent-pools.md`.

@@ -1,6 +1,6 @@
 # Agents' results are stored in spite of a pause for space
 
-This bug is open. Its fix was undone.
+Two fixes were undone, as told here. The third, which stands, is in [work-in-a-pause.md](../work-in-a-pause.md).
 
 **Found by** a tester of the operator's tools, on real processes and with no fault.
 
