@@ -16,7 +16,8 @@ import pydantic
 import pytest
 
 import stoker
-from stoker.workflow.encoding.codecs import codec_for, fill
+from stoker.workflow.encoding.codecs import codec_for
+from stoker.workflow.encoding.holes import fill
 from tests.workflow.driver import Box, Driver, echo, model
 
 

@@ -20,14 +20,8 @@ from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
 from stoker.workflow.calls import Call, ChatState, Kind, MessagesDropped
 from stoker.workflow.encoding import values as earlier
-from stoker.workflow.encoding.codecs import (
-    Codec,
-    checked_codec,
-    codec_for,
-    is_checked,
-    reader_for,
-    to_json,
-)
+from stoker.workflow.encoding.checked import checked_codec
+from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, reader_for, to_json
 from stoker.workflow.encoding.holes import outcome
 from stoker.workflow.encoding.outlines import outline_options
 from stoker.workflow.encoding.values import Owned
@@ -248,7 +242,8 @@ def _pack(model: Model, log: _Log, run: Run, values: list[bytes]) -> bytes:
         return msgspec.json.encode(_Packed(model.pool, model._limits, model._options, messages))
     options = msgspec.json.decode(model._request()[0])
     data = msgspec.json.encode(_Packed(model.pool, model._limits, options, messages))
-    return outcome(data, partial(checked_codec(Chat).read_sealed, data, "a chat"), mutable=False)
+    read = partial(checked_codec(Chat).decode, data, "a chat", sealed=True)
+    return outcome(data, read, mutable=False)
 
 
 def _unpack(log: _Log, values: list[bytes]) -> None:

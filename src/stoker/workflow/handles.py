@@ -13,7 +13,7 @@ from stoker.errors import BadRequest, ConfigError, TooLarge
 from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.workflow.calls import Call, Kind
-from stoker.workflow.encoding.codecs import fill
+from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.replay.futures import Future, Work, fingerprint

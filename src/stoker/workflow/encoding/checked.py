@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
-import gc
-from collections.abc import Collection, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from collections.abc import Collection
+from contextlib import suppress
 from enum import Enum, auto
 from functools import cached_property, lru_cache, partial
-from typing import Any, Never, NoReturn
+from typing import Any, NoReturn
 
 import msgspec
 
@@ -42,7 +41,7 @@ from stoker.workflow.encoding.places import aliases_within, find
 from stoker.workflow.encoding.reading import Manner, Reader
 from stoker.workflow.encoding.simple import simple_test
 from stoker.workflow.encoding.splicing import split
-from stoker.workflow.encoding.values import Owned, check_size
+from stoker.workflow.encoding.values import Owned, check_size, uncollected
 from stoker.workflow.encoding.writing import (
     SIMPLE,
     Writer,
@@ -56,9 +55,7 @@ from stoker.workflow.encoding.writing import (
 from stoker.workflow.encoding.zones import read_with_zones
 from stoker.workflow.rules import CONTRACT_RULES, current_rules, refuse
 
-_LARGE_BYTES = 1 << 18
 _IMMUTABLE = SIMPLE | {float, bytes}
-_NOTHING = nullcontext()
 _LITERAL = Note(literal=True)
 _encode = msgspec.json.Encoder().encode
 
@@ -195,7 +192,7 @@ class CheckedCodec:
         if marked is not None:
             value = self._respelt(marked, data, what)
             return self._encode(what, use, value, loose and {id(value)})
-        with _uncollected(data):
+        with uncollected(data):
             data, back, found = self._try_out(value, data, what, Terms.NONE, loose, outward)
         if found.doubt:
             _refuse(what, found.doubt)
@@ -297,16 +294,9 @@ class CheckedCodec:
         except Changed as change:
             raise BadRequest(f"{what} would not survive as JSON: {change}") from None
 
-    def decode(self, data: bytes | msgspec.Raw, what: str) -> Any:
-        """For what `encode` wrote."""
-        return self._decode(data, what, sealed=False)
-
-    def read_sealed(self, data: bytes | msgspec.Raw, what: str) -> Any:
-        """As `decode`, but a chat in it is only to be compared or passed on."""
-        return self._decode(data, what, sealed=True)
-
-    def _decode(self, data: bytes | msgspec.Raw, what: str, sealed: bool) -> Any:
-        with _uncollected(data):
+    def decode(self, data: bytes | msgspec.Raw, what: str, sealed: bool = False) -> Any:
+        """For what `encode` wrote. If `sealed`, a chat in it is only compared or passed on."""
+        with uncollected(data):
             return self._read(*_unwrap(data, what), what, sealed)
 
     def _read(
@@ -345,7 +335,7 @@ class CheckedCodec:
         if type(value) in SIMPLE and self.kind in (type(value), Any) and data[:1] != b"{":
             return value, data
         mutable = type(value) not in _IMMUTABLE and not self._reader.has_owned
-        return value, outcome(data, partial(self.read_sealed, exact, what), mutable)
+        return value, outcome(data, partial(self.decode, exact, what, sealed=True), mutable)
 
     def receive(self, message: bytes, what: str) -> tuple[Any, bytes]:
         """A client's message, and what its future holds."""
@@ -382,7 +372,7 @@ class CheckedCodec:
     ) -> tuple[Any, bytes]:
         """For JSON that no `encode` has checked: its value, and JSON that `decode` reads so."""
         try:
-            with _uncollected(data):
+            with uncollected(data):
                 return self._take(data, notes, what, terms, source)
         except Changed as change:
             if self._reader.has_pydantic and _LITERAL not in notes:
@@ -438,7 +428,7 @@ class CheckedCodec:
     def _require_steady(self, data: bytes, value: Any, what: str, left_out: str) -> None:
         """`left_out` is as in a `Comparison`."""
         try:
-            Comparison().check(value, self.read_sealed(data, what), Terms.EXACT)
+            Comparison().check(value, self.decode(data, what, sealed=True), Terms.EXACT)
         except Changed as change:
             raise _unsteady(what, str(change)) from None
         if left_out:
@@ -452,7 +442,7 @@ def checked_codec(kind: Any) -> CheckedCodec:
 @lru_cache(maxsize=4096)
 def _checked(kind: Any, spelling: str) -> CheckedCodec:
     """`A | B` equals `B | A`, but Pydantic prefers the first member, and lists it first."""
-    return CheckedCodec({object: Any, NoReturn: None, Never: None}.get(kind, kind))
+    return CheckedCodec(values.SYNONYMS.get(kind, kind))
 
 
 def _refuse(what: str, why: str) -> NoReturn:
@@ -480,20 +470,6 @@ def _with_notes(
     if writer.noteworthy:
         notes += NoteTaker(for_host, writer.literal).take(value)
     return check_size(wrap(data, notes, always=for_host), what)
-
-
-def _uncollected(data: bytes | msgspec.Raw) -> AbstractContextManager[None]:
-    """The collector would pass over a large value's new containers again and again."""
-    return _collector_held() if len(data) > _LARGE_BYTES and gc.isenabled() else _NOTHING
-
-
-@contextmanager
-def _collector_held() -> Iterator[None]:
-    gc.disable()
-    try:
-        yield
-    finally:
-        gc.enable()
 
 
 def _unwrap(data: bytes | msgspec.Raw, what: str) -> tuple[bytes, list[Note]]:

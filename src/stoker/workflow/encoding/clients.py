@@ -8,8 +8,7 @@ import msgspec
 
 from stoker.errors import BadRequest, StokerError
 from stoker.workflow.encoding import records, shapes
-from stoker.workflow.encoding.checked import CheckedCodec, write_noted
-from stoker.workflow.encoding.codecs import checked_codec
+from stoker.workflow.encoding.checked import CheckedCodec, checked_codec, write_noted
 from stoker.workflow.encoding.comparing import Terms
 from stoker.workflow.encoding.notes import close_envelope, open_envelope, read_notes
 from stoker.workflow.encoding.places import without_unset

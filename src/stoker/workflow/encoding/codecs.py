@@ -12,31 +12,15 @@ import msgspec
 from stoker.errors import BadRequest
 from stoker.workflow.encoding import shapes, values
 from stoker.workflow.encoding.checked import CheckedCodec, checked_codec, write_event, write_plain
-from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.notes import unwrap
 from stoker.workflow.rules import current_rules, refuse
 
-__all__ = [
-    "Codec",
-    "checked_codec",
-    "codec_for",
-    "fill",
-    "is_checked",
-    "reader_for",
-    "to_event",
-    "to_json",
-]
 
-
-class EarlierCodec:
+class EarlierCodec(values.Codec):
     """Loop rules 1 and 2. What it writes, reads and refuses of their own data must never change."""
 
-    __slots__ = ("_codec", "decode", "encode", "encode_for_agent", "schema")
-
-    def __init__(self, codec: values.Codec) -> None:
-        self._codec = codec
-        self.encode, self.decode, self.schema = codec.encode, codec.decode, codec.schema
-        self.encode_for_agent = codec.encode
+    __slots__ = ()
+    encode_for_agent = values.Codec.encode
 
     def encode_result(self, value: Any, what: str, holes: list[Any] | None, final: bool) -> bytes:
         return self.encode(value, what, holes)
@@ -53,8 +37,10 @@ class EarlierCodec:
         """Rules 1 let a float round an integer. Neither knows the notes that a client now sends."""
         with suppress(msgspec.DecodeError):
             message = unwrap(message)[0]
-        decode = self._codec.decode_message if current_rules() >= 2 else self.decode
-        return decode(message, what), message
+        value = self.decode(message, what)
+        if current_rules() >= 2:
+            values.refuse_rounding(message, value, what)
+        return value, message
 
 
 Codec = CheckedCodec | EarlierCodec
@@ -65,7 +51,7 @@ def is_checked() -> bool:
 
 
 def codec_for(kind: Any) -> Codec:
-    return checked_codec(kind) if is_checked() else _earlier(values.codec_for(kind))
+    return checked_codec(kind) if is_checked() else _earlier(kind)
 
 
 def reader_for(kind: Any, what: str) -> Codec:

@@ -23,9 +23,9 @@ from stoker.workflow.encoding import records, shapes
 from stoker.workflow.encoding.matching import as_json, origins
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.notes import label_of, parts_of
-from stoker.workflow.encoding.records import SEQUENCES, SETS
-from stoker.workflow.encoding.values import Owned
-from stoker.workflow.encoding.writing import BYTES, MERGED_KEYS, SIMPLE, Writer, is_same_data, parse
+from stoker.workflow.encoding.records import BYTES, SEQUENCES, SETS
+from stoker.workflow.encoding.values import MERGED_KEYS, Owned
+from stoker.workflow.encoding.writing import SIMPLE, Writer, is_same_data, parse
 
 _CONTAINERS = (dict, *SEQUENCES, *SETS)
 _JSON = SIMPLE | {float}

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 _MASK = '"**********"'
-_BINARY = "$base64"
+BINARY = "$base64"
 """Pydantic writes bytes as text. Those that are not text become an object with this one key."""
 
 
@@ -53,18 +53,18 @@ def _wrap_binary(rich: Any, found: list[bytes]) -> Any:
             rich.decode()
         except UnicodeDecodeError:
             found.append(rich)
-            return {_BINARY: base64.b64encode(rich).decode()}
+            return {BINARY: base64.b64encode(rich).decode()}
     return rich
 
 
-def _unwrap_binary(plain: Any) -> Any:
-    if isinstance(plain, list):
-        return list(map(_unwrap_binary, plain))
+def unwrap_binary(plain: Any) -> Any:
+    if isinstance(plain, list | tuple):
+        return type(plain)(map(unwrap_binary, plain))
     if not isinstance(plain, dict):
         return plain
-    if plain.keys() == {_BINARY}:
-        return base64.b64decode(plain[_BINARY], validate=True)
-    return {key: _unwrap_binary(item) for key, item in plain.items()}
+    if plain.keys() == {BINARY}:
+        return base64.b64decode(plain[BINARY], validate=True)
+    return {key: unwrap_binary(item) for key, item in plain.items()}
 
 
 def dump_model(value: Any, binary: bool) -> Any:
@@ -95,6 +95,6 @@ def validate(data: bytes, from_json: Callable[..., Any], from_python: Callable[.
     try:
         return from_json(data)
     except ValueError:
-        if b'"%b"' % _BINARY.encode() not in data:
+        if b'"%b"' % BINARY.encode() not in data:
             raise
-        return from_python(_unwrap_binary(msgspec.json.decode(data)), strict=False)
+        return from_python(unwrap_binary(msgspec.json.decode(data)), strict=False)

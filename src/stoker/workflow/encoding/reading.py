@@ -6,7 +6,6 @@ which each such part is a class of its own, which it hands to a hook.
 
 from __future__ import annotations
 
-import base64
 import dataclasses
 import typing
 from collections import Counter, OrderedDict, deque
@@ -16,17 +15,23 @@ from contextvars import ContextVar
 from datetime import datetime, time
 from functools import cached_property
 from importlib import import_module
-from pathlib import PurePath
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
 from msgspec import NODEFAULT, UNSET, Struct, structs
 
 from stoker.workflow.encoding import records
-from stoker.workflow.encoding.models import is_model
+from stoker.workflow.encoding.models import BINARY, is_model, unwrap_binary
 from stoker.workflow.encoding.records import UNIONS, types_within
-from stoker.workflow.encoding.values import Owned, assign, from_plain, is_open_dict, self_contained
-from stoker.workflow.encoding.writing import BINARY, LONG_NEGATIVE, Sealed, parse
+from stoker.workflow.encoding.values import (
+    Owned,
+    assign,
+    from_plain,
+    schema_of,
+    self_contained,
+    without_definitions,
+)
+from stoker.workflow.encoding.writing import LONG_NEGATIVE, Sealed, parse
 from stoker.workflow.encoding.zones import Zones, zoned_validator
 
 _PYDANTIC = ("pydantic", "pydantic_core", "annotated_types")
@@ -85,18 +90,9 @@ def _describe(shadow: Any, definitions: _Schema) -> _Schema:
     def hook(kind: Any) -> _Schema:
         if isinstance(kind, _StandIn):
             return kind.part.describe(definitions) or {"description": "any"}
-        if is_model(kind):
-            return _without_definitions(kind.model_json_schema(), definitions)
-        if is_open_dict(kind):
-            return {"type": "object"}
-        return {"type": "string"} if issubclass(kind, PurePath) else {"description": "any"}
+        return schema_of(kind, definitions)
 
-    return _without_definitions(msgspec.json.schema(shadow, schema_hook=hook), definitions)
-
-
-def _without_definitions(schema: _Schema, definitions: _Schema) -> _Schema:
-    definitions.update(schema.get("$defs", {}))
-    return {key: value for key, value in schema.items() if key != "$defs"}
+    return without_definitions(msgspec.json.schema(shadow, schema_hook=hook), definitions)
 
 
 def _hook(kind: Any, plain: Any) -> Any:
@@ -147,18 +143,8 @@ def _validate(plain: Any, from_json: Callable[..., Any], from_python: Callable[.
                 raise
     else:
         with suppress(ValueError):
-            return from_python(_unmarked(plain), strict=True)
-    return from_python(_unmarked(plain), strict=False)
-
-
-def _unmarked(plain: Any) -> Any:
-    if isinstance(plain, list | tuple):
-        return type(plain)(map(_unmarked, plain))
-    if not isinstance(plain, dict):
-        return plain
-    if plain.keys() == {BINARY}:
-        return base64.b64decode(plain[BINARY], validate=True)
-    return {key: _unmarked(item) for key, item in plain.items()}
+            return from_python(unwrap_binary(plain), strict=True)
+    return from_python(unwrap_binary(plain), strict=False)
 
 
 def _is_rule(metadata: Any) -> bool:
@@ -319,8 +305,7 @@ class _Record(_Built):
         if self._is_msgspecs:
             return msgspec.convert(given, self._source, dec_hook=lambda _, made: made)
         own = {each.name: each for each in getattr(self._class, "__attrs_attrs__", ())}
-        fields = own or records.pydantic_fields(self._class)
-        aliases = {name: field.alias for name, field in fields.items() if field.alias}
+        aliases = {name: field.alias for name, field in own.items() if field.alias}
         taken = {aliases.get(k, k): v for k, v in given.items() if k in self._parameters}
         record = self._class(**taken)
         for name, value in given.items():
@@ -413,5 +398,5 @@ class _Mixed(_Either):
     def describe(self, definitions: _Schema) -> _Schema:
         if self._adapter is None:
             return super().describe(definitions)
-        schema = _without_definitions(self._adapter.json_schema(), definitions)
+        schema = without_definitions(self._adapter.json_schema(), definitions)
         return dict(schema["prefixItems"][0])

@@ -15,7 +15,7 @@ import string
 import sys
 import typing
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from decimal import Decimal
 from enum import Enum
 from functools import lru_cache, partial
@@ -36,7 +36,9 @@ from stoker.workflow.rules import current_rules
 HOLE = b"\0"
 """Stands for a value that is not known yet. JSON text never holds this byte."""
 
+SYNONYMS: dict[Any, Any] = {object: Any, NoReturn: None, Never: None}
 _LARGE_BYTES = 1 << 18
+_NOTHING = nullcontext()
 _JSON_TYPES = (str, int, float, bool, list, dict)
 _NOT_NUMBERS = frozenset({str, int, bool, bytes, type(None)})
 _SHAPES = bytes(48 if chr(n) in string.digits else n if n in b".e" else 32 for n in range(256))
@@ -45,7 +47,7 @@ _LONG_INTEGER = b" " + b"0" * 16
 _LARGE_FLOATS = (b"0" * 16 + b".", b"0e00")
 _SEQUENCES = (list, tuple)
 _TEXT = frozenset({str})
-_MERGED_KEYS = "two keys of a dict would be the same text in JSON"
+MERGED_KEYS = "two keys of a dict would be the same text in JSON"
 _encode_plain = msgspec.json.Encoder().encode
 _encode_text_keys = msgspec.msgpack.Encoder(order="deterministic").encode
 """It raises `TypeError` for a dict with any other keys, since it sorts them."""
@@ -92,14 +94,14 @@ def from_plain(kind: Any, plain: Any) -> Any:
         return kind._from_plain(plain)
     if isinstance(kind, type) and issubclass(kind, PurePath):
         return kind(plain)
-    if is_open_dict(kind) and isinstance(plain, dict):
+    if _is_open_dict(kind) and isinstance(plain, dict):
         return kind(plain)
     if kind is object:
         return plain
     raise TypeError(f"JSON cannot be read as {kind!r}")
 
 
-def is_open_dict(kind: Any) -> bool:
+def _is_open_dict(kind: Any) -> bool:
     """A class such as `Message`, which adds no state to a dict."""
     return isinstance(kind, type) and kind.__base__ is dict and vars(kind).get("__slots__") == ()
 
@@ -108,6 +110,20 @@ def check_size(data: bytes, what: str) -> bytes:
     if len(data) > VALUE_BYTES_MAX:
         raise TooLarge(f"{what} is {len(data):,} bytes; VALUE_BYTES_MAX is {VALUE_BYTES_MAX:,}")
     return data
+
+
+def uncollected(data: bytes | msgspec.Raw) -> AbstractContextManager[None]:
+    """The collector would pass over a large value's new containers again and again."""
+    return _collector_held() if len(data) > _LARGE_BYTES and gc.isenabled() else _NOTHING
+
+
+@contextmanager
+def _collector_held() -> Iterator[None]:
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
 
 
 def _hook(holes: list[Any] | None, item: Any) -> Any:
@@ -126,7 +142,7 @@ def _refuse_losses(value: Any) -> None:
     if isinstance(value, dict) and not _TEXT.issuperset(map(type, value)):
         keys = msgspec.json.encode(dict.fromkeys(value), enc_hook=str)
         if len(msgspec.json.decode(keys)) < len(value):
-            raise ValueError(_MERGED_KEYS)
+            raise ValueError(MERGED_KEYS)
     for part in _parts(value):
         if type(part) not in _NOT_NUMBERS:
             _refuse_losses(part)
@@ -239,7 +255,7 @@ def _change(sent: Any, back: Any) -> str | None:
     elif isinstance(sent, dict) and isinstance(back, dict):
         # A `TypedDict` also comes back with fewer keys, but they are all text.
         if len(back) < len(sent) and not _TEXT.issuperset(map(type, back)) and _is_careful():
-            return _MERGED_KEYS
+            return MERGED_KEYS
         for key in sent:
             if key not in back and not isinstance(key, str):
                 return f"the key {key!r} would come back as a string"
@@ -300,7 +316,7 @@ class Codec:
     __slots__ = ("_adapter", "_decode", "_is_exact", "_plain", "_sort", "kind")
 
     def __init__(self, kind: Any) -> None:
-        self.kind = kind
+        self.kind = kind = SYNONYMS.get(kind, kind)
         self._adapter: Any = None
         self._sort = False
         self._plain = True
@@ -348,43 +364,33 @@ class Codec:
         return data
 
     def decode(self, data: bytes | msgspec.Raw, what: str) -> Any:
-        # The collector would pass over a large value's new containers again and again.
-        if hold_collector := len(data) > _LARGE_BYTES and gc.isenabled():
-            gc.disable()
         try:
-            return self._decode(data)
+            with uncollected(data):
+                return self._decode(data)
         except (Exception, SystemExit) as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None
-        finally:
-            if hold_collector:
-                gc.enable()
-
-    def is_read_by_msgspec(self) -> bool:
-        return self._adapter is None
-
-    def decode_message(self, data: bytes, what: str) -> Any:
-        """For what a client wrote, which no `encode` has checked."""
-        value = self.decode(data, what)
-        refuse_rounding(data, value, what)
-        return value
 
     def schema(self) -> dict[str, Any]:
         """A JSON Schema, with the definitions that it refers to under `$defs`."""
         if self._adapter is not None:
             return dict(self._adapter.json_schema())
         nested: dict[str, Any] = {}
-
-        def hook(kind: Any) -> dict[str, Any]:
-            if is_open_dict(kind):
-                return {"type": "object"}
-            if not is_model(kind):
-                return {"type": "string"} if issubclass(kind, PurePath) else {"description": "any"}
-            schema = dict(kind.model_json_schema())
-            nested.update(schema.pop("$defs", {}))
-            return schema
-
-        schema = msgspec.json.schema(self.kind, schema_hook=hook)
+        schema = msgspec.json.schema(self.kind, schema_hook=partial(schema_of, definitions=nested))
         return self_contained(schema, schema.pop("$defs", {}) | nested)
+
+
+def schema_of(kind: Any, definitions: dict[str, Any]) -> dict[str, Any]:
+    """For a class that msgspec does not know."""
+    if is_model(kind):
+        return without_definitions(kind.model_json_schema(), definitions)
+    if _is_open_dict(kind):
+        return {"type": "object"}
+    return {"type": "string"} if issubclass(kind, PurePath) else {"description": "any"}
+
+
+def without_definitions(schema: dict[str, Any], definitions: dict[str, Any]) -> dict[str, Any]:
+    definitions.update(schema.get("$defs", {}))
+    return {key: value for key, value in schema.items() if key != "$defs"}
 
 
 def self_contained(schema: dict[str, Any], definitions: dict[str, Any]) -> dict[str, Any]:
@@ -451,6 +457,4 @@ def _hints(kind: type) -> dict[str, Any]:
     return typing.get_type_hints(kind)
 
 
-@lru_cache(maxsize=4096)
-def codec_for(kind: Any) -> Codec:
-    return Codec({object: Any, NoReturn: None, Never: None}.get(kind, kind))
+codec_for = lru_cache(maxsize=4096)(Codec)

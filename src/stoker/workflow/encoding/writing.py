@@ -25,19 +25,16 @@ from msgspec import UNSET, Raw, Struct
 from stoker.errors import BadRequest, StokerError, TooLarge
 from stoker.workflow.calls import Parked
 from stoker.workflow.encoding import records
+from stoker.workflow.encoding.models import BINARY
 from stoker.workflow.encoding.nesting import nests_deeper
-from stoker.workflow.encoding.records import SEQUENCES, SETS
-from stoker.workflow.encoding.values import HOLE, Owned, check_size
+from stoker.workflow.encoding.records import BYTES, SEQUENCES, SETS
+from stoker.workflow.encoding.values import HOLE, MERGED_KEYS, Owned, check_size
 from stoker.workflow.rules import refuse
 
 DEPTH_MAX = 128
 """Python's own limit depends on its caller's stack, so a replay could meet it elsewhere."""
-BINARY = "$base64"
-"""Pydantic writes bytes as text. Those that are not text become an object with this one key."""
-MERGED_KEYS = "two keys of a dict would be the same text in JSON"
 LONG_NEGATIVE = re.compile(rb"-\d{4300}")
 """msgspec counts the sign among an integer's 4,300 digits."""
-BYTES = records.BYTES
 SIMPLE = frozenset({str, int, bool, type(None)})
 
 _TEXT = frozenset({str})
@@ -112,11 +109,6 @@ def _path_text(key: Any) -> str:
     if not isinstance(key, PurePath):
         raise TypeError(f"a {type(key).__name__} cannot be a key")
     return str(key)
-
-
-def in_order(items: Iterable[Any]) -> list[Any]:
-    """A set's items, in the order of their JSON."""
-    return sorted(items, key=lambda item: _encode(Writer().plain(item)))
 
 
 class Writer:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import io
 import time
 from collections.abc import Awaitable, Callable, Generator, Iterator
@@ -73,7 +72,7 @@ class Guard:
 
     def _running(self) -> Running:
         package = self._imported.package
-        on_the_loop = leftovers.tasks(asyncio.all_tasks(), package) | leftovers.timers(package)
+        on_the_loop = leftovers.tasks(package) | leftovers.timers(package)
         in_threads = leftovers.threads(package) | leftovers.pooled(package)
         return on_the_loop | in_threads | leftovers.programs(self._programs())
 

@@ -8,7 +8,7 @@ import sys
 import tempfile
 import threading
 import traceback
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 from concurrent.futures.thread import _threads_queues
 from contextlib import suppress
 from contextvars import ContextVar
@@ -60,10 +60,10 @@ def pooled(package: str) -> Running:
     }
 
 
-def tasks(among: Iterable[asyncio.Task[Any]], package: str) -> Running:
+def tasks(package: str) -> Running:
     return {
         task: name
-        for task in among
+        for task in asyncio.all_tasks()
         if not task.cancelling() and (name := task_name(task.get_coro(), package))
     }
 

@@ -7,7 +7,7 @@ from typing import Any
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.outputs import split_output
 from stoker.workflow.calls import Call, Kind
-from stoker.workflow.encoding.codecs import fill
+from stoker.workflow.encoding.holes import fill
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 
 
@@ -21,7 +21,7 @@ class Emit(Work):
         call = self.call
         if values:
             call.args = fill(call.args, values, "the event")
-        # Its notes name classes, which a deploy may rename.
+        # In format 3 its notes named classes, which a deploy may rename.
         call.fingerprint = fingerprint(Kind.EMIT, call.name, split_output(call.args)[0])
 
     def accept(self, entry: Entry) -> tuple[None, bytes]:

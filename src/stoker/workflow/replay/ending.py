@@ -17,7 +17,7 @@ import msgspec
 from stoker.errors import StokerError
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import Kind, Parked
-from stoker.workflow.encoding.codecs import fill
+from stoker.workflow.encoding.holes import fill
 from stoker.workflow.failures import describe
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.hosted import HostedLoop

@@ -15,7 +15,7 @@ class HostedLoop(AgentLoop):
     def __init__(self, start: Start, seed: int) -> None:
         super().__init__(start.at, seed, start.loop_rules)
         self.origin = start
-        self.pending = PendingCalls(self, start.first_index, start.loop_rules)
+        self.pending = PendingCalls(self, start.first_index)
         self._alarms = Alarms()
         self._abandoned: Parked | None = None
 

@@ -32,7 +32,7 @@ class PendingCalls:
         "next_index", "open", "unhandled",
     )  # fmt: skip
 
-    def __init__(self, loop: AgentLoop, first_index: int, loop_rules: int) -> None:
+    def __init__(self, loop: AgentLoop, first_index: int) -> None:
         self._loop = loop
         self.next_index = first_index
         self.open: dict[int, Work] = {}
@@ -45,7 +45,7 @@ class PendingCalls:
         """The run is being abandoned, so nothing starts."""
         self.errors: list[BaseException] = []
         """Each may reach itself through its traceback, so the run clears those at its end."""
-        self.unhandled = Unhandled(only_events=loop_rules < 2)
+        self.unhandled = Unhandled(only_events=loop.rules < 2)
         self._fresh: list[Work] = []
         self._queue: list[Work] = []
         self._advancing = False
@@ -111,7 +111,7 @@ class PendingCalls:
                 work.waiting += 1
                 needed._work.dependents = needed._work.dependents or []
                 needed._work.dependents.append(work)
-            elif needed.cancelled() or self.unhandled.error_of(needed):
+            elif needed.cancelled() or needed._exception:  # `exception()` counts as handling it.
                 work.waiting = _MADE_TOO_LATE
         work.future._needs = tuple(needs)
         call.after = tuple(dict.fromkeys((*needs, *call.after)))
@@ -238,7 +238,7 @@ class PendingCalls:
             if needed.cancelled():
                 message = f"its dependency {needed.id} was cancelled"
                 return self._fail(work, CallFailed(work.call.name, "Cancelled", message), needed)
-            if is_done(needed) and isinstance(error := self.unhandled.error_of(needed), CallFailed):
+            if is_done(needed) and isinstance(error := needed._exception, CallFailed):
                 same = CallFailed(error.call, error.kind, error.message, error.traceback)
                 if not work.local:  # What a chat's edit inherits is news to that chat's next call.
                     same._looks = error._looks

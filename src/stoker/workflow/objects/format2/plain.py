@@ -7,10 +7,9 @@ from typing import Any
 from stoker.workflow.encoding.ordered import OrderedFrozenSet, OrderedSet
 
 _FACTORIES = (int, float, bool, str, bytes, list, set, dict, Counter, deque)
-_DEFAULT_DICTS: dict[Any, str] = {kind: f"defaultdict({kind.__name__})" for kind in _FACTORIES}
 _MAPPINGS: dict[str, Any] = {
     **{kind.__name__: kind for kind in (dict, Counter, OrderedDict)},
-    **{name: partial(defaultdict, kind) for kind, name in _DEFAULT_DICTS.items()},
+    **{f"defaultdict({kind.__name__})": partial(defaultdict, kind) for kind in _FACTORIES},
 }
 CONTAINERS: dict[str, Any] = {
     "list": list,
