@@ -1,6 +1,7 @@
 """A pool's calls and chats go to its own servers, and do not wait for a removed one."""
 
 import asyncio
+from contextlib import ExitStack
 
 import pytest
 
@@ -59,6 +60,50 @@ def test_a_removed_pool_is_warned_of_and_its_calls_fail_once_its_node_is_forgott
             assert not host.stats().warnings
             assert await turn(await c.client(timeout_s=60).open("talk"), "hello")
 
+    sim.run(play())
+
+
+@pytest.mark.parametrize("why", ["its server is down", "the host is cut off from it"])
+def test_forgetting_a_node_that_still_runs_fails_no_call(why):
+    class Restarting(Parrot):
+        unresponsive = answering = False
+
+        async def describe(self):
+            return None if down else await super().describe()
+
+        async def complete(self, completion):
+            refusal = failed("EngineDown", "down", Retry.FREE)
+            return refusal if down else await super().complete(completion)
+
+    async def play():
+        config = layout("large", "small")
+        node = config.nodes.pop()  # The hosts' file lacks its pool.
+        async with sim.SimCluster(config, make_app(), Restarting) as c:
+            c.config.nodes.append(node)
+            c.start(node.name)
+            await asyncio.sleep(5)
+            user, host = c.client(timeout_s=60), c.hosts["host-0"]
+            with ExitStack() as fault:
+                if why == "its server is down":
+                    down.append(True)
+                    fault.callback(down.clear)
+                else:
+                    fault.enter_context(c.network.cut([node.name], list(c.hosts)))
+                await asyncio.sleep(20)
+                session = await user.open("brief")
+                await asyncio.sleep(20)
+                if down:
+                    assert "stoker forget" not in " ".join(host.stats().warnings)
+                    with pytest.raises(stoker.Conflict, match="still running"):
+                        await host.ask(rq.Forget(node.name))
+                else:
+                    for _ in range(5):  # At each point between two of the node's polls.
+                        await host.ask(rq.Forget(node.name))
+                        await asyncio.sleep(10.1)
+                await asyncio.sleep(20)
+            assert await session.result()
+
+    down = []
     sim.run(play())
 
 

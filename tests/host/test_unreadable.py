@@ -151,3 +151,21 @@ async def test_a_damaged_batch_of_the_log_stops_only_its_shard(c):
     await crash_hosts(c)
     assert await turn(bad, 3) == 3
     await reach(lambda: not c.hosts["host-0"].stats().warnings)
+
+
+@simulated(shards=2, hosts=2)
+async def test_a_damaged_shard_holds_up_no_drain(c):
+    ids = {shard_of(id, 2): id for id in "abcdef"}
+    bad, good = [await c.user.open("mirror", id=ids[shard]) for shard in range(2)]
+    assert await turn(bad, 1) == 1
+    with replaced(c, b"log/0000/", b"\x02\x01"):
+        await crash_hosts(c)
+        await asyncio.sleep(30)
+        for name in "host-0", "host-1", "instances-0":
+            await c.user.drain(name)
+            await asyncio.sleep(60)
+            assert not await c.user.drain(name)
+            assert await turn(good, name) == name
+            await c.user.drain(name, undo=True)
+    await crash_hosts(c)
+    assert await turn(bad, 3) == 3

@@ -8,7 +8,7 @@ from math import inf
 from stoker.config import SANDBOX_POOL
 from stoker.host.core.failure_detector import FailureDetector
 from stoker.limits import SILENCE_S
-from stoker.membership import Member
+from stoker.membership import POLL_S, Member
 from stoker.policy.interface import Dispatcher
 from stoker.protocol.signals import Instance, Load
 from stoker.protocol.steps import Report
@@ -19,6 +19,8 @@ BACKLOG_S = 0.1
 """A report that is read this soon after a stall may be as old as the stall."""
 REFUSING_S = 10.0
 """A shorter refusal is waited out. Moving a shard starts its sessions' long methods again."""
+ENROLMENT_S = 8 * POLL_S
+"""A forgotten node's pools stay known for this long. If it still runs, it enrols again by then."""
 
 
 @dataclass(slots=True, eq=False)
@@ -34,6 +36,10 @@ class Node:
     @property
     def heard(self) -> bool:
         return any(not server.lost for server in self.servers)
+
+    def reports(self, now: float) -> bool:
+        """It runs, though none of its instances may serve."""
+        return now - self.reported_s < UNANSWERED_S
 
 
 @dataclass(slots=True, eq=False)
@@ -74,6 +80,8 @@ class Fleet:
         self._newly_lost: set[str] = set()
         self._last_resorts: list[Server] = []
         self._excused_s = -inf
+        self._forgotten_s: dict[str, float] = {}
+        """When a node of each pool was forgotten."""
         self._wanted_s: dict[str, float] = {}
         """When a call last found no sandbox with its version of the app."""
         self._refusing_s: dict[str, float] = {}
@@ -89,7 +97,7 @@ class Fleet:
             member = current.get(address)
             if member is None or member.incarnation != node.member.incarnation:
                 if member is None and node.member.name not in members:  # It has been forgotten.
-                    self.pools -= {server.instance.pool for server in node.servers}
+                    self._forgotten_s |= {server.instance.pool: now for server in node.servers}
                 self._remove(self.nodes.pop(address), now)
         for address, member in current.items():
             node = self.nodes.setdefault(address, Node(member, now, now))
@@ -153,7 +161,15 @@ class Fleet:
             if now - server.node.reported_s > self._patience.limit_s(now):
                 server.stateless_only = False
         lost, self._newly_lost = self._newly_lost, set()
+        self._drop_forgotten_pools(now)
         return lost
+
+    def _drop_forgotten_pools(self, now: float) -> None:
+        for pool, since_s in list(self._forgotten_s.items()):
+            if now - max(since_s, self._excused_s) > ENROLMENT_S:
+                del self._forgotten_s[pool]
+                if pool not in self.slots:
+                    self.pools.discard(pool)
 
     def reach(self) -> dict[str, int]:
         """How many instances of each pool are neither lost nor drained."""
@@ -180,21 +196,20 @@ class Fleet:
                 del self._missed[pool]
         return list(self._missed)
 
-    def _absent_pools(self) -> dict[str, str]:
+    def _absent_pools(self) -> dict[str, Node]:
         """Those whose every instance is lost, and a node that had each."""
         servers = self.servers.values()
         heard = {
             server.instance.pool for server in servers if not server.lost or server.stateless_only
         }
-        return {
-            s.instance.pool: s.node.member.name for s in servers if s.instance.pool not in heard
-        }
+        return {s.instance.pool: s.node for s in servers if s.instance.pool not in heard}
 
     def warnings(self, now: float) -> list[str]:
-        heard = (node for node in self.nodes.values() if now - node.reported_s < UNANSWERED_S)
+        heard = (node for node in self.nodes.values() if node.reports(now))
+        advice = " If its node has been removed for good, run `stoker forget {}`."
         absent = [
-            f"No instance of {pool} is serving, so its calls wait. If its node has been removed "
-            f"for good, run `stoker forget {node}`."
+            f"No instance of {pool} is serving, so its calls wait."
+            + ("" if node.reports(now) else advice.format(node.member.name))
             for pool, node in self._absent_pools().items()
         ]
         if not self.serves(SANDBOX_POOL) and any(

@@ -123,6 +123,7 @@ class RequestRouter:
                     len(self._owned_shards.held()) if request.name == self._ctx.node.name else 0
                 )
                 served = [shard.number for shard in self._service.served()]
+                served += (shard.number for shard in self._rt.shards.values() if shard.damage)
                 return rq.Drained(shards + overview.still_held(self._rt, request.name), served)
         shard = shard_of(request.session, self._ctx.cluster.shards)
         manager = self._owned_shards.managers.get(shard)
@@ -188,7 +189,8 @@ class RequestRouter:
         await membership.refresh()
         if (member := membership.members.get(name)) is None:
             raise NotFound(f"there is no node named {name!r}, or it has been forgotten already")
-        heard = member.address in nodes and nodes[member.address].heard
+        node = nodes.get(member.address)
+        heard = node is not None and (node.heard or node.reports(self._rt.now()))
         if heard or member.incarnation in self._ownership.hosts:
             raise Conflict(f"{name} is still running: drain it and stop it first")
         await membership.forget(name)
