@@ -71,8 +71,8 @@ async def test_a_server_that_takes_any_name_must_list_the_model(kind, model, sen
     ("before", "after", "answer", "serves", "requests"),
     [
         (["p-0513"], ["p-0513", "p-0806"], by_name("p"), True, 0),
-        (["p-0513"], ["p-0806"], by_name("p"), True, 2),
-        (["p"], ["p-0806"], by_name("p"), True, 2),
+        (["p-0513"], ["p-0806"], by_name("p"), True, 3),
+        (["p"], ["p-0806"], by_name("p"), True, 3),
         (["p"], [], by_name("p"), True, 0),
         (["base", "p"], ["base"], by_name("base"), False, 2),
         (["p"], ["tiny"], said(), False, 1),
@@ -87,3 +87,22 @@ async def test_a_server_whose_list_loses_a_model_must_show_that_it_goes_by_names
         for _ in range(2):
             assert bool(await engine.describe()) == serves
     assert len(mock.chats) == requests
+
+
+@pytest.mark.parametrize("kind", ["sglang", "llamacpp", "openai"])
+@pytest.mark.parametrize("status", [400, 401, 403])
+@pytest.mark.parametrize("refusals", [1, 2])
+async def test_a_spell_of_refusing_everything_proves_no_model(kind, status, refusals):
+    spell = []
+
+    async def answer(request):
+        if spell:
+            return web.json_response({"error": {"message": "refused"}}, status=spell.pop())
+        return web.json_response(said())
+
+    async with engine_on(answer, kind=kind, pages=listing(kind, "p")) as (engine, mock):
+        mock.pages |= listing(kind, "tiny")
+        spell += [status] * refusals
+        for _ in range(2):
+            assert await engine.describe() is None
+        assert "it serves 'tiny', and not 'p'" in engine.trouble(0)

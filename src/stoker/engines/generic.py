@@ -32,7 +32,7 @@ from stoker.engines.failures import (
     from_status,
 )
 from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge, Response
-from stoker.engines.models import Model, ModelCheck, WrongModel, listed_in
+from stoker.engines.models import IGNORE_NAMES, Model, ModelCheck, WrongModel, listed_in
 from stoker.engines.options import offered_tools
 from stoker.engines.releases import LLAMACPP, OWNERS, SGLANG, VLLM, VLLM_SALTS_SINCE, at_least
 from stoker.errors import ConfigError
@@ -153,7 +153,7 @@ class OpenAIEngine:
 
     @property
     def ignores_names(self) -> bool:
-        return self._engine in (SGLANG, LLAMACPP)
+        return self._engine in IGNORE_NAMES
 
     @property
     def evidence(self) -> Evidence | None:

@@ -15,6 +15,7 @@ from stoker.engines.releases import LLAMACPP, SGLANG
 from stoker.protocol.outcomes import Retry
 
 MADE_UP_NAME = "stoker-no-such-model"
+IGNORE_NAMES = (SGLANG, LLAMACPP)
 _REFUSES_NAME = (400, 401, 403, NOT_FOUND, 422)
 _SHOWN_MAX = 3
 
@@ -60,11 +61,13 @@ class ModelCheck:
         self._expected: frozenset[str] = frozenset()
         self._refuted: frozenset[str] = frozenset()
         """The list with which it last proved to lack the model."""
+        self._takes_any_name = False
 
     def note(self, models: list[Model], engine: str) -> None:
         if not (names := _names(models, engine)):
             return
         self._listed, self.name = frozenset(names), names.get(self._wanted, self._wanted)
+        self._takes_any_name = engine in IGNORE_NAMES
         must_list = engine == SGLANG or (engine == LLAMACPP and self._config.model)
         if self._wanted in names or (must_list and not self._expected):
             self._expected, self._refuted = frozenset([self._wanted]), frozenset()
@@ -84,17 +87,28 @@ class ModelCheck:
         )
 
     async def _serves_by_name(self) -> bool:
+        """Only an answer between two refusals shows it: a server may refuse all for a while."""
+        if self._takes_any_name or not await self._refuses_a_made_up_name():
+            return False
+        try:
+            await self._chat()
+        except EngineError as error:
+            if error.status == NOT_FOUND:
+                return False
+            raise self._unproven(error) from None
+        return await self._refuses_a_made_up_name()
+
+    async def _refuses_a_made_up_name(self) -> bool:
         try:
             await self._chat(model=MADE_UP_NAME)
             return False
         except EngineError as error:
             if error.status not in _REFUSES_NAME:
-                raise WrongModel(f"it does not list {self._wanted!r}: {error}") from None
-        try:
-            await self._chat()
-        except EngineError as error:
-            return error.status != NOT_FOUND
+                raise self._unproven(error) from None
         return True
+
+    def _unproven(self, error: EngineError) -> WrongModel:
+        return WrongModel(f"it does not list {self._wanted!r}: {error}")
 
 
 def _names(models: list[Model], engine: str) -> dict[str, str]:
