@@ -28,3 +28,9 @@ vLLM and hosted APIs refuse unknown names themselves, and pay nothing.
 
 A llama.cpp with no `model`, or an unknown server that takes any name and has never listed the model, is held to its first list only until its controller restarts.
 If the list cannot be read just after a reply, the last reading stands.
+
+## Two refusals are no proof
+
+The first version took a refused made-up name, and any answer but 404 to the real one, for proof. A review found that a server which refuses everything for a
+moment, as behind a proxy with a stale key, passes that, and its wrong list was then trusted for good. Now the real name must be answered between two refusals
+of the made-up one, and SGLang and llama.cpp are not asked. That costs one more one-token request when a list changes.
