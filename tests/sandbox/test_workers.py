@@ -249,7 +249,8 @@ async def test_new_calls_avoid_a_shared_worker_that_is_blocked(started, caplog):
 async def test_a_node_whose_workers_no_longer_start_stops_serving(change, why, tmp_path, caplog):
     (needed := tmp_path / "needed").write_text("")
     source = f"from tests.sandbox.tools_app import app\nexec(open({str(needed)!r}).read())"
-    (path := tmp_path / "changing.py").write_text(source)
+    (folder := tmp_path / "app").mkdir()  # A changed file in there is refused for itself.
+    (path := folder / "changing.py").write_text(source)
     async with sandboxes(app=str(path)) as rig:
         worker = value(await rig.call("pid"))
         needed.write_text(change)
