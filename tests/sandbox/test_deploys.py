@@ -246,13 +246,19 @@ import package
 """
 
 
-@pytest.mark.parametrize("deploy", ["none", "deleted"])
+@pytest.mark.parametrize("deploy", ["none", "copied over", "deleted"])
 async def test_an_app_s_own_loader_is_used(deploy, tmp_path):
     release(folder := tmp_path / "app", 1, DOUBLING_HOOK)
     async with sandboxes(app=str(folder / "shop.py")) as rig:
         if deploy == "deleted":
             shutil.rmtree(folder)
-        assert value(await evaluate(rig, "__import__('package.inner').inner.EDITION")) == 2
+        elif deploy == "copied over":
+            release(folder, 22)
+        said = await evaluate(rig, "__import__('package.inner').inner.EDITION")
+        if deploy == "copied over":
+            assert_refused(said, folder / "package/inner.py")
+        else:
+            assert value(said) == 2
 
 
 @pytest.fixture
