@@ -54,7 +54,7 @@ def _sharing(app):
 
 def _add_objects(app, shared):
     class Notes:
-        """Only its calls that fail leave something running, since any other would be refused."""
+        """A call of it that leaves something running is refused, and must leave no trace."""
 
         def __init__(self) -> None:
             self.lines: list[str] = []
@@ -62,7 +62,7 @@ def _add_objects(app, shared):
         async def write(
             self, label: str, inputs: Values, seconds: float, fail: bool, leave: str
         ) -> str:
-            return await _write(self.lines, label, inputs, seconds, fail, leave * fail)
+            return await _write(self.lines, label, inputs, seconds, fail, leave)
 
     class Board(_SavesItself):
         def __init__(self) -> None:
@@ -119,7 +119,8 @@ def _add_steps(app):
         work=app.tool(work),
         shared_work=app.tool(name="shared_work", **_sharing(app))(work),
         grind=grind,
-        classes=[*notes, Folder],
+        plain_classes=notes,
+        classes=[*notes, *notes, Folder],
         outward_classes=[*boards, Diary],
     )
 

@@ -110,6 +110,7 @@ class Moves:
             leave = dice.choice(LEFTOVERS) if dice.random() < self._untidy else ""
             call = write(label, inputs, seconds, fail, leave)
             may = ["ValueError"] * fail + ["Timeout"] * timed
+            may += ["BadRequest"] * (bool(leave) and kind in parts.plain_classes)
             if doomed is None and dice.random() < 0.2:
                 doomed, may = call, [*may, *CANCEL]
             calls.append(self.me.watch(label, call, inputs, may, earlier=[*earlier]))

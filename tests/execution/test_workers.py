@@ -127,14 +127,15 @@ async def test_a_run_known_to_be_heavy_goes_straight_to_a_heavy_worker(core):
     assert worker_of(core, again).place is Place.HEAVY
 
 
-async def test_a_large_argument_or_result_is_not_decoded_in_the_shared_worker(core):
-    value = "x" * 3_000_000
+@pytest.mark.parametrize("value", [ROWS, "x" * 3_000_000], ids=["many parts", "large"])
+async def test_a_costly_value_is_decoded_in_a_worker_and_a_large_one_apart(core, value):
     for args, result in (({"rows": value}, ""), ({}, value)):
         task = core.start("reader", **args)
         core.answer(task, (await core.settled(task)).calls[0], result)
         await core.settled(task)
         assert core.result(task) == [len(args.get("rows", "")), len(result)]
-        assert worker_of(core, task).tenant == "a"
+        assert worker_of(core, task).pid != os.getpid()
+        assert value is ROWS or worker_of(core, task).tenant == "a"
 
 
 async def test_costly_arguments_and_messages_are_checked_in_a_worker(core, monkeypatch):

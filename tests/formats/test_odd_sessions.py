@@ -45,9 +45,15 @@ def test_a_waiting_session_replays_as_it_ran(id, message, result):
     assert sim.run(finish(id, message)) == result
 
 
-def test_a_session_that_had_abandoned_a_receive_parks_and_names_it():
-    with pytest.raises(stoker.SessionFailed, match=r"parked: the receive at .*odd\.py:\d+ was"):
-        sim.run(finish("loops", "last"))
+def test_a_session_that_had_abandoned_a_receive_parks_and_keeps_its_messages():
+    async def story():
+        async with restarted("odd-2.json", app) as client:
+            await (session := client.session("loops")).send("last")
+            with pytest.raises(stoker.SessionFailed, match=r"parked: the receive at .*odd\.py:\d+"):
+                await session.result()
+            return [each.value for each in await session.messages()]
+
+    assert sim.run(story()) == ["for the abandoned receive", "last"]
 
 
 @pytest.mark.parametrize(("id", "ending"), [("failing", "failed"), ("cancelled", "cancelled")])
