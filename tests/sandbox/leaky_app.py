@@ -33,6 +33,10 @@ def write(path):
         file.write(f"{os.getpid()}\n")
 
 
+def is_written(path):
+    return os.path.exists(path) and os.path.getsize(path) > 0
+
+
 def writer(path):
     while True:
         write(path)
@@ -158,7 +162,7 @@ CHANGES = {
 
 async def leave(how: str, path: str, then: str = "return") -> int:
     WAYS[how](path)
-    while then == "raise once it writes" and not os.path.exists(path):  # noqa: ASYNC110, ASYNC240
+    while then == "raise once it writes" and not is_written(path):  # noqa: ASYNC110
         await asyncio.sleep(0.005)
     if then.startswith("raise"):
         raise OSError("after the work began")
@@ -251,12 +255,14 @@ def sync_throw(name: str, where: str) -> None:
     _throw(name)
 
 
-class _Leaky:
+class _Saving:
     def snapshot(self) -> bytes:
         return b""
 
     def restore(self, saved: bytes) -> None: ...
 
+
+class _Leaky:
     async def leave(self, how: str, path: str, then: str = "return") -> int:
         return await leave(how, path, then)
 
@@ -269,12 +275,22 @@ class _Leaky:
 
 
 @app.stateful
-class Box(_Leaky):
+class Box(_Leaky, _Saving):
     pass
 
 
 @app.stateful(shared=True)
-class SharedBox(_Leaky):
+class SharedBox(_Leaky, _Saving):
+    pass
+
+
+@app.stateful
+class PlainBox(_Leaky):
+    pass
+
+
+@app.stateful(shared=True)
+class SharedPlainBox(_Leaky):
     pass
 
 

@@ -139,11 +139,13 @@ async def test_or_what_it_may_have_given_to_a_thread_of_the_import(tmp_path):
         assert doomed(int(failure(await rig.call("fail")).message))
 
 
-@pytest.mark.parametrize("box", ["Box", "SharedBox"])
+@pytest.mark.parametrize("box", ["Box", "SharedBox", "PlainBox", "SharedPlainBox"])
 async def test_a_method_never_runs_beside_what_a_failed_one_left(box, effects):
     async with sandboxes() as rig:
         rig.bind()
-        args = {"how": "thread", "path": effects, "then": "raise"}
+        # A plain class's worker is killed so soon that the thread might never give its pid.
+        then = "raise once it writes" if box == "PlainBox" else "raise"
+        args = {"how": "thread", "path": effects, "then": then}
         failure(await rig.call(f"{box}.leave", args, target=on(1)))
         (first, *_) = await pids_in(effects)
         assert value(await rig.call(f"{box}.behave", {"how": ""}, target=on(1))) != first

@@ -27,11 +27,13 @@ def effects(tmp_path):
     return tmp_path / "effects"
 
 
-@pytest.fixture
-async def start_holder(effects):
+@pytest.fixture(params=["Counter", "PlainCounter"])
+async def start_holder(request, effects):
+    """Each test runs on a class that saves itself, and on a plain one."""
     nodes = []
 
     async def start(method="Counter.scribble", processes=2, launcher=()):
+        method = method.replace("Counter", request.param)
         command = [*launcher, sys.executable, "-m", "tests.sandbox.holder", method, str(effects)]
         root = Path(__file__).parents[2]
         nodes.append(node := psutil.Popen(command, cwd=root, stdout=subprocess.PIPE, text=True))

@@ -82,7 +82,10 @@ async def test_a_released_fence_stays_dead_while_the_ledger_still_shows_it(make,
         assert value(await rig.call(add, target=on(2, first, fence=2, send_state=True))) == 2
 
 
-@pytest.mark.parametrize(("counter", "ended"), [("Counter", 2), ("SharedCounter", 1)])
+@pytest.mark.parametrize(
+    ("counter", "ended"),
+    [("Counter", 2), ("SharedCounter", 1), ("PlainCounter", 2), ("SharedPlainCounter", 1)],
+)
 async def test_a_cancelled_call_leaves_no_trace_and_never_overlaps_the_next(
     counter, ended, tmp_path
 ):
@@ -98,7 +101,9 @@ async def test_a_cancelled_call_leaves_no_trace_and_never_overlaps_the_next(
         assert sum(map(doomed, pids)) == ended, "only a shared worker is left"
 
 
-@both_ways
+@pytest.mark.parametrize(
+    "counter", ["Counter", "SharedCounter", "PlainCounter", "SharedPlainCounter"]
+)
 async def test_the_holder_that_reaches_the_ledger_but_not_its_host_stops_in_time(counter, tmp_path):
     path = str(tmp_path / "effects")
     async with sandboxes() as rig:
@@ -116,12 +121,13 @@ async def test_the_holder_that_reaches_the_ledger_but_not_its_host_stops_in_time
         assert (tmp_path / "effects").stat().st_size == size
 
 
-async def test_a_lapse_kills_stateful_work_only_and_bindings_are_read_again(tmp_path):
+@pytest.mark.parametrize("counter", ["SyncCounter", "SyncPlainCounter"])
+async def test_a_lapse_kills_stateful_work_only_and_bindings_are_read_again(counter, tmp_path):
     stateful, stateless, go = (str(tmp_path / name) for name in ("a", "b", "go"))
     async with sandboxes() as rig:
         rig.bind()
-        first = await rig.call("SyncCounter.add", target=on(1))
-        holder = rig.call("SyncCounter.spin", {"started": stateful}, target=on(2, first))
+        first = await rig.call(f"{counter}.add", target=on(1))
+        holder = rig.call(f"{counter}.spin", {"started": stateful}, target=on(2, first))
         bystander = rig.call("wait_for", {"path": go, "started": stateless})
         (pid,), _ = await pids_in(stateful), await pids_in(stateless)
         rig.ledger.cut = True
@@ -129,11 +135,11 @@ async def test_a_lapse_kills_stateful_work_only_and_bindings_are_read_again(tmp_
         assert not alive(pid)
         assert not rig.boxes.serving
         rig.bind(fence=2)
-        stale = rig.call("SyncCounter.add", target=on(2, first, send_state=True))
+        stale = rig.call(f"{counter}.add", target=on(2, first, send_state=True))
         rig.ledger.cut = False
         assert await stale == "unbound"
         target = on(2, first, fence=2, send_state=True)
-        assert value(await rig.call("SyncCounter.add", target=target)) == 2
+        assert value(await rig.call(f"{counter}.add", target=target)) == 2
         (tmp_path / "go").touch()
         assert value(await bystander)
 

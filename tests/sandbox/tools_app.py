@@ -286,21 +286,13 @@ class _Plain:
         atexit.register(os.remove, path)
 
 
-@app.stateful
-class PlainCounter(_Plain):
-    pass
-
-
-@app.stateful(shared=True)
-class SharedPlainCounter(_Plain):
-    pass
-
-
 class _Counting:
-    """It saves itself, so it keeps its process."""
-
     def __init__(self) -> None:
         self.count = 0
+
+
+class _Saving:
+    """It saves itself, so it keeps its process."""
 
     def snapshot(self) -> int:
         return self.count
@@ -349,17 +341,26 @@ class _Async(_Counting):
 
 
 @app.stateful
-class Counter(_Async):
+class Counter(_Async, _Saving):
     pass
 
 
 @app.stateful(shared=True)
-class SharedCounter(_Async):
+class SharedCounter(_Async, _Saving):
     pass
 
 
 @app.stateful
-class SyncCounter(_Counting):
+class PlainCounter(_Plain, _Async):
+    pass
+
+
+@app.stateful(shared=True)
+class SharedPlainCounter(_Plain, _Async):
+    pass
+
+
+class _Sync(_Counting):
     def add(self) -> int:
         self.count += 1
         return self.count
@@ -399,3 +400,13 @@ class SyncCounter(_Counting):
     def spin(self, started: str) -> None:
         note(started)
         sum(range(10**15))
+
+
+@app.stateful
+class SyncCounter(_Sync, _Saving):
+    pass
+
+
+@app.stateful
+class SyncPlainCounter(_Sync):
+    pass
