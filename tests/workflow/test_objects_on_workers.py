@@ -79,6 +79,9 @@ LEAKS = {
     "asyncio.get_running_loop().call_soon(NOTES.append, 1) and asyncio.sleep(0.01)": "NOTES",
     "asyncio.create_task(wait()) and 1": "task of `wait`",
     "threading.Timer(60, note).start()": "thread of `note`",
+    "asyncio.get_running_loop().call_later(60, note) and 1": "timer of `note`",
+    "asyncio.get_running_loop().run_in_executor(None, lambda: threading.Event().wait(60))"
+    " and asyncio.sleep(0.1)": "thread of `<lambda>`",
 }
 LOOK = {"how": "[NOTES, self.lines, TABLE[9], [*API.headers], os.getenv('PROJECT'), os.getcwd()]"}
 

@@ -249,5 +249,5 @@ def test_many_small_records_that_fit_as_json_are_saved(row, monkeypatch):
     assert len(state := save(table)) <= limit
     assert load(Table, state).rows == table.rows
     table.rows = ["a" * limit]
-    with pytest.raises(stoker.TooLarge):
+    with pytest.raises(stoker.TooLarge, match=r"largest part is .*rows"):
         save(table)

@@ -44,6 +44,7 @@ from stoker.sandbox.worker.pace import PacedLoop
 from stoker.sandbox.worker.scopes import UNOWNED, Scope, Watched
 from stoker.sandbox.worker.settings import Settings
 from stoker.workflow.app import App
+from stoker.workflow.objects.commons import share_process
 from stoker.workflow.objects.lifecycle import advice, claim_process
 
 TIDY_S = 0.1
@@ -306,6 +307,7 @@ def become_worker(shared: bool, descriptors: list[int]) -> Link:
     if shared:
         slot = memoryview(mmap.mmap(descriptors[0], SLOT_BYTES)).cast("Q")
         os.close(descriptors.pop(0))
+        share_process(quiet.deferred)
     elif descriptors:
         claim_process(children.living)
     children.enter_worker(shared, Lease(*descriptors) if descriptors else None)

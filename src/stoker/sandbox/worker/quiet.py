@@ -68,6 +68,15 @@ async def cancel_orphans(scope: Scope, within_s: float) -> None:
         await asyncio.wait(orphans, timeout=within_s)
 
 
+def deferred() -> list[Any]:
+    """The functions that the running call has left to a timer or a pool of threads."""
+    if not (scope := CURRENT.get()) or not (scope.timers or scope.work):
+        return []
+    timers: list[Any] = _timers(scope)
+    jobs = [function for job, function in scope.work.copy().items() if function and not job.done()]
+    return [timer._callback for timer in timers] + jobs
+
+
 def _is_only_gathered(task: Any, scope: Scope) -> bool:
     waiters = [callback for callback, _ in task._callbacks or () if callback != scope.work.pop]
     names = [getattr(waiter, "__qualname__", "") for waiter in waiters]

@@ -36,7 +36,8 @@ class Scope(Struct, eq=False):
     """Of its latest call."""
     task: asyncio.Task[None] | None = None
     """Of the call that is running."""
-    work: dict[asyncio.Future[Any] | Future[Any], None] = {}
+    work: dict[asyncio.Future[Any] | Future[Any], object] = {}
+    """A job in a pool of threads has its function here."""
     children: list[Child] = []
     spawned: bool = False
     """It has started a thread or a process, which may have ended since."""
@@ -56,8 +57,8 @@ class Scope(Struct, eq=False):
     keeps_children: bool = True
     """False once nothing will end this scope, so that late children belong to the worker."""
 
-    def track(self, work: asyncio.Future[Any] | Future[Any]) -> None:
-        self.work[work] = None
+    def track(self, work: asyncio.Future[Any] | Future[Any], function: object = None) -> None:
+        self.work[work] = function
         work.add_done_callback(self.work.pop)
 
     def note_timer(self, timer: asyncio.TimerHandle, sleeper: asyncio.Task[Any] | None) -> None:
@@ -140,13 +141,13 @@ def _watch_threads(slot: memoryview) -> None:
 
     def tracked(pool: ThreadPoolExecutor, function: Any, /, *args: Any, **kwargs: Any) -> Any:
         scope = CURRENT.get()
-        return track(submit(pool, run, scope, partial(function, *args, **kwargs)))
+        return track(submit(pool, run, scope, partial(function, *args, **kwargs)), function)
 
     def tracked_in_process(pool: ProcessPoolExecutor, /, *args: Any, **kwargs: Any) -> Any:
         return track(submit_to_process(pool, *args, **kwargs))
 
-    def track(future: Future[T]) -> Future[T]:
-        (CURRENT.get() or UNOWNED).track(future)
+    def track(future: Future[T], function: object = None) -> Future[T]:
+        (CURRENT.get() or UNOWNED).track(future, function)
         pooled.add(future)
         return future
 

@@ -10,7 +10,7 @@ from __future__ import annotations
 import asyncio
 import logging
 import os
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from functools import cache
 from typing import Any, NoReturn
@@ -27,7 +27,17 @@ CANNOT_SHARE = 113
 _CALL: ContextVar[tuple[Commons, Running]] = ContextVar("stoker.commons")
 """The guard of the running call, and the tasks that it has started."""
 
+Deferred = Callable[[], list[Any]]
+"""Lists the functions that the running call has left to a timer or a pool of threads."""
+_deferred: Deferred = list
+
 log = logging.getLogger(__name__)
+
+
+def share_process(deferred: Deferred) -> None:
+    """For a shared worker, which alone knows whose timers and jobs are whose."""
+    global _deferred
+    _deferred = deferred
 
 
 def _stop_sharing(complaint: str) -> NoReturn:
@@ -52,6 +62,9 @@ class Commons(Guard):
     def check(self, cls: type, instance: Any) -> None:
         for name in self._left():
             _stop_sharing(left_running(name))
+        for function in _deferred():
+            if name := leftovers.own_name(function, self._imported.package):
+                _stop_sharing(left_running(f"`{name}`"))
 
     def _running(self) -> Running:
         return leftovers.threads(self._imported.package)

@@ -43,7 +43,7 @@ def threads(package: str) -> Running:
         thread: f"the thread of `{name}`"
         for thread in threading.enumerate()
         for function in (thread.run, *map(vars(thread).get, ("_target", "function")))
-        if (name := _own_name(function, package))
+        if (name := own_name(function, package))
     }
 
 
@@ -78,11 +78,11 @@ def timers(package: str) -> Running:
     return {
         id(timer): f"the timer of `{name}`"
         for timer in getattr(asyncio.get_running_loop(), "_scheduled", ())
-        if (name := _own_name(timer._callback, package))
+        if (name := own_name(timer._callback, package))
     }
 
 
-def _own_name(function: Any, package: str) -> str:
+def own_name(function: Any, package: str) -> str:
     function = getattr(function, "func", function)
     is_own = is_the_apps(getattr(function, "__module__", None), package)
     return getattr(function, "__qualname__", "") if is_own else ""
