@@ -6,7 +6,9 @@ import pytest
 
 import stoker
 from stoker.host.shards.space import SpaceMonitor
-from tests.host.rig import crash_hosts, noise, simulated
+from stoker.host.storage.records import usage_key
+from stoker.ledger.interface import Put
+from tests.host.rig import crash_hosts, noise, simulated, stored, turn
 from tests.host.test_ledger_space import QUOTA, TENANTS, limit_ledger, settle, warnings
 
 
@@ -79,3 +81,31 @@ async def test_a_host_that_is_slow_to_learn_of_a_pause_stores_nothing_meanwhile(
     await crash_hosts(c)
     await settle(c)
     assert c.ledgers[0].store.used_bytes < 0.8 * QUOTA
+
+
+@simulated(hosts=1)
+async def test_an_adopted_method_runs_again_if_its_binding_ends_in_a_pause(c, monkeypatch):
+    switch = pause_switch(c, monkeypatch)
+    session = await c.user.open("counter", {"seconds": 5})
+    await session.send(1)
+    await asyncio.sleep(2)
+    switch(True)
+    await crash_hosts(c)
+    await asyncio.sleep(15)
+    await c.fault("kill", "instances", ["instances-0", "instances-1"], 0.5)
+    await asyncio.sleep(30)
+    switch(False)
+    assert (await session.next_event()).value == 1
+
+
+@pytest.mark.parametrize("value", [b"\x02\x01", b"\xff", b""])
+@simulated(hosts=1)
+async def test_a_host_does_without_a_usage_that_it_cannot_decode(c, value):
+    session = await c.user.open("mirror")
+    c.kill("host-0")
+    await asyncio.sleep(1)
+    c.ledgers[0].store.apply([], [Put(usage_key(0), value)])
+    c.start("host-0")
+    assert await turn(session, 2) == 2
+    await asyncio.sleep(10)
+    assert stored(c, usage_key(0))[0][1] != value

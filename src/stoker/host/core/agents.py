@@ -71,6 +71,8 @@ class Agents:
                 agent.steps_done += 1
             elif entry.index == CANCEL_INDEX:
                 agent.cancelled = True
+                if caller is None:
+                    session.cancelled_at = entry.at
         tree.live[start.agent] = agent
         tree.unlaunched.append(agent)
         if session.turn is not None:
@@ -110,6 +112,8 @@ class Agents:
         if not agent.cancelled and (restarts or not agent.ending):
             agent.cancelled = True
             at = self._proposals.wall(agent.session)
+            if agent.caller is None:
+                agent.session.cancelled_at = at
             entry = Entry(agent.start.agent, CANCEL_INDEX, 0, Status.CANCELLED, b"", at)
             self._proposals.propose(agent.session, entry)
 
@@ -244,7 +248,7 @@ class Agents:
             if not proposals.gives_up(session):
                 tree.ends[agent] = ended
                 return
-            status, value = Status.FAILED, proposals.no_room(session)
+            status, value = Status.FAILED, proposals.no_room(session).value
             if agent.caller is None:
                 status, value = Status.CANCELLED, b"null"
             ended = Ended(status, value, ended.next_index)

@@ -93,7 +93,8 @@ class Calls:
         call, agent = future.call, future.owner
         has_room = self._state.may_store(agent.session, len(call.args))
         if not has_room and self._proposals.gives_up(agent.session):
-            self._proposals.settle(future, Status.FAILED, self._proposals.no_room(agent.session))
+            failure = self._proposals.no_room(agent.session)
+            self._proposals.settle(future, Status.FAILED, failure.value)
         # A gateway's notice answers a request that there was room for, so it is never refused.
         elif agent.session.is_gateway or not self._proposals.refuse_if_full(future, len(call.args)):
             future.settled = True

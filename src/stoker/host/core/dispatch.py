@@ -167,6 +167,8 @@ class Dispatch:
             self._paused[step] = None
             return
         step.announced = True
+        if step.instance is not None and step.stateful and not _serves(step.session, step.instance):
+            step.instance = None  # The binding under which it was adopted has ended since.
         if step.chat is not None:
             step.home = self._home(step)
         go = self._policy.step_ready(step, self._state.now)
@@ -347,11 +349,13 @@ class Dispatch:
             if step.phase in (NEW, SETTLED):
                 return
         if result.status is OK:
-            if not state.paused or state.may_store(step.session, result.size):
+            if not state.paused or state.may_store_result(step, result.size):
                 self._accept(step, done, result)
             elif state.may_hold(done.instance, result.size):
                 self._accept(step, done, result, withhold=True)
                 self._hold(step)
+            elif self._proposals.gives_up(step.session):
+                self._accept(step, done, self._proposals.no_room(step.session))
             else:  # The controller offers it again later.
                 self._put_aside(step)
         elif self.current(done.key, done.attempt):
@@ -364,6 +368,12 @@ class Dispatch:
             return
         if step in self._state.held_results:
             self._drop(kept.instance, kept.key, step.session.shard.number)
+        elif (
+            step.phase is SENT
+            and not self._state.may_store_result(step, kept.size)
+            and self._proposals.gives_up(step.session)
+        ):
+            self._proposals.resolve(step, self._proposals.no_room(step.session))
         else:
             self.fetcher.on_kept(step, kept)
 

@@ -63,7 +63,7 @@ class Fetcher:
         state, session = self._state, step.session
         if step.phase >= SETTLED or not session.shard.owned:
             return False
-        return state.may_store(session, kept.size) or state.may_hold(kept.instance, kept.size)
+        return state.may_store_result(step, kept.size) or state.may_hold(kept.instance, kept.size)
 
     def _ask(self, window: _Window) -> None:
         state = self._state

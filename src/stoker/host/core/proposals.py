@@ -63,7 +63,7 @@ class Proposals:
             if (is_event and events_wait) or not self._state.may_store(session, weight(record)):
                 future = tree.live[record.agent].futures[record.index]
                 if is_event and self.gives_up(session):
-                    record = _entry(future, Status.FAILED, self.no_room(session), 0)
+                    record = _entry(future, Status.FAILED, self.no_room(session).value, 0)
                 elif future.unwanted:  # as if its result had come later
                     record = _entry(future, Status.CANCELLED, b"", 0)
                 else:
@@ -91,11 +91,11 @@ class Proposals:
         }
         return [session for session, at_s in self._deadlines_s.items() if state.now >= at_s]
 
-    def no_room(self, session: Session) -> bytes:
+    def no_room(self, session: Session) -> Result:
         """The failure that replaces a value which a cancelled session has given up."""
         logger.warning("cancelled session %s drops a value, as its tenant is paused", session.id)
         message = "the session was cancelled while its tenant was paused, so this was not stored"
-        return failed("Paused", message).value
+        return failed("Paused", message)
 
     def settle(self, future: Future, status: Status, value: bytes, not_before: float = 0) -> None:
         if not self.refuse_if_full(future, len(value)):
@@ -114,6 +114,10 @@ class Proposals:
         entry.state, entry.state_version = result.state, result.state_version
         if result.cache_shared:  # These would tell one tenant what another has asked.
             entry.timing = replace(result.timing, cached_tokens=-1, recompute_s=0.0, warmed_s=0.0)
+        if session.clean_up_limit and not withhold and future.call.at < session.cancelled_at:
+            size = weight(entry)
+            session.earlier_room -= size
+            session.clean_up_limit += size
         self.offer(session, entry, withhold)
 
     def refuse_if_full(self, future: Future, size: int) -> bool:

@@ -343,8 +343,9 @@ class Sessions:
             self.close(session, "cancelled")
 
     def _allow_clean_up(self, session: Session) -> None:
-        size = session.history.size + session.unsettled_bytes
-        session.clean_up_limit = session.clean_up_limit or size + CLEAN_UP_BYTES
+        if not session.clean_up_limit:
+            session.clean_up_limit = session.history.size + session.unsettled_bytes + CLEAN_UP_BYTES
+            session.earlier_room = CLEAN_UP_BYTES
         self.unpause(session)  # It cannot end before the events that a pause has held back.
 
     def close(self, session: Session, state: Ending, value: bytes = b"") -> None:

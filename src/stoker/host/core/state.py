@@ -186,6 +186,9 @@ class Session:
     """Its end has been proposed, so nothing more may be."""
     clean_up_limit: int = 0
     """Once it is cancelled: the size to which it may grow although its tenant is paused."""
+    cancelled_at: float = 0.0
+    earlier_room: int = 0
+    """What the results of the steps called before then may still add, beside its clean-up."""
     parked: Failure | None = None
     was_at_rest: bool = False
     """Its last owner had no call in flight."""
@@ -436,6 +439,12 @@ class HostState:
         if session.tenant not in self.paused:
             return True
         return session.history.size + session.unsettled_bytes + size < session.clean_up_limit
+
+    def may_store_result(self, step: Step, size: int) -> bool:
+        session = step.session
+        if session.tenant in self.paused and step.future.call.at < session.cancelled_at:
+            return size < session.earlier_room
+        return self.may_store(session, size)
 
     def may_hold(self, instance: str | None, size: int) -> bool:
         """Whether to take a result that cannot be stored yet, because its instance is draining."""

@@ -6,12 +6,16 @@ by the clock. So the speed of a writer does not decide how far it gets past its 
 """
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from math import inf
 
+from msgspec import DecodeError
+
 from stoker.context import NodeContext
+from stoker.errors import ConfigError
 from stoker.host.storage.log import BackgroundWrite
 from stoker.host.storage.quotas import LedgerUsage, Quotas
 from stoker.host.storage.records import USAGES, usage_key
@@ -19,6 +23,8 @@ from stoker.host.storage.usage import Usage, UsageMeter
 from stoker.ledger.interface import LedgerUnavailable, Put, Range, ledger_of
 from stoker.limits import MIB
 from stoker.protocol import stored
+
+logger = logging.getLogger(__name__)
 
 CALM_S, PRESSED_S, GAP_S = 5.0, 1.0, 0.1
 """Between readings: at most while no tenant is held back, at most while one is, and at least."""
@@ -154,7 +160,13 @@ class SpaceMonitor:
             shard = int(key[len(USAGES) :])
             if shard not in self._meters and value != self._stored.get(shard):
                 self._stored[shard] = value
-                self._count(shard, stored.decode(value, Usage))
+                try:
+                    usage = stored.decode(value, Usage)
+                except (DecodeError, ConfigError, IndexError, ValueError) as error:
+                    # The shard's owner works it out from the shard, and stores it again.
+                    logger.warning("the usage of shard %d cannot be read: %r", shard, error)
+                else:
+                    self._count(shard, usage)
 
     async def _read_health(self, position: int) -> None:
         health = await self._ctx.ledgers[position].health()
