@@ -11,6 +11,13 @@ from audit.record import note, unpadded
 from audit.wire import BROKEN, frames
 
 LIVE = ("working", "waiting")
+UPGRADE_PARKS = ("when Stoker was upgraded", "The release that began this session held such calls")
+"""The two reasons for which an upgrade parks a sound session, and its operator is to resume it."""
+
+
+def awaits_resume(status):
+    reason = status["error"]["message"] if status["state"] == "parked" else ""
+    return any(words in reason for words in UPGRADE_PARKS)
 
 
 class Session:
@@ -32,8 +39,15 @@ class Session:
         fields = {"status": reply.status, "body": seen, "host": reply.host, "since": reply.since}
         note("reply", session=self.id, op=op, **fields, **about)
         if reply.status == 200 and op != "trespass" and seen["events"] <= self.cursor:
-            self.state = seen["state"]
+            await self._learn(seen)
         return reply
+
+    async def _learn(self, status):
+        if self.wire.plan.profile in UPGRADES and awaits_resume(status):
+            note("resuming", session=self.id)
+            await self.wire.insist("POST", f"{self.path}/resume", self.tenant, None)
+        else:
+            self.state = status["state"]
 
     def _read(self, events, after):
         for expected, event in enumerate(events, after + 1):
@@ -95,7 +109,7 @@ class Session:
                     elif frame["event"] == "end":
                         fields = {"status": 200, "body": data, "host": host, "since": since}
                         note("reply", session=self.id, op="end", last=after, **fields)
-                        self.state = data["state"]
+                        await self._learn(data)
                     if self.heard >= len(self.sent):
                         return
         await asyncio.sleep(0.05)

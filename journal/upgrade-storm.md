@@ -58,3 +58,7 @@ None of the 1,133 alarms in the four upgrades was caused by the upgrade or by th
 Cut replies explain them only if that mock ended its streams tidily, and 0.3.0 raises several other kinds by itself.
 
 These runs leave out deleted and reused ids, which 0.3.0 lacks, sessions left idle for minutes, several tenants, and upgrades from formats 2 and 3.
+
+## The audit's own upgrade from 0.4.0
+
+The audit's `upgrade` job, with seed 816163519, first broke `right_ending` for 3 of 27 sessions. One had parked at the gate for sessions in mid-work, and two before a background call in a clean-up. Both parks are the contract, and the audit's user had never been taught to resume. It now resumes for those two reasons, and only in an upgrade. Any other park still breaks the check, and the final state must still be the right one. With the same seed, two sessions parked and were resumed, and all 31 checks held.

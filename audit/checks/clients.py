@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from audit.plan import UPGRADES
 from audit.record import label_of, lineage
+from audit.sessions import LIVE, awaits_resume
 
 ENDED = {"done", "failed", "cancelled", "closed"}
 
@@ -164,10 +165,11 @@ def expected_replies(record):
 def right_ending(record):
     asked = {entry["session"]: entry["how"] for entry in record.of("ending")}
     events = _events(record)
+    upgraded = record.of("run")[-1]["profile"] in UPGRADES
     for reply in _statuses(record.of("reply")):
         session, status = reply["session"], reply["body"]
         wanted = {"cancel": "cancelled", "close": "closed", None: "done"}[asked.get(session)]
-        stopped = status["state"] not in ("working", "waiting")
+        stopped = status["state"] not in LIVE and not (upgraded and awaits_resume(status))
         if (stopped or reply["op"] in ("final", "close")) and status["state"] != wanted:
             yield f"{session} is {status['state']}, not {wanted}: {status['error']}"
         for event in events[session].values() if reply["op"] == "final" else ():
