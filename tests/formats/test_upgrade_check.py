@@ -99,3 +99,10 @@ def test_the_command_prints_json_and_refuses_what_is_no_backup(backup_of):
     assert (findings["live"], findings["would_park"][1]["agent"]) == (5, "loops")
     assert command(backup_of("gateway-3.json"), APP).returncode == 0
     assert "is not a Stoker backup" in command(FOLDER / "app.py", APP).stderr
+
+
+def test_an_import_that_sandboxes_would_refuse_fails_the_check(backup_of, tmp_path):
+    source = f"import socket\nfrom {APP} import app\nPAIR = socket.socketpair()"
+    (app := tmp_path / "connected.py").write_text(source)
+    done = command(str(backup_of("gateway-3.json")), str(app))
+    assert done.returncode and "`restore`" in done.stderr

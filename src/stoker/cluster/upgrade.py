@@ -7,8 +7,10 @@ from msgspec import Struct
 
 from stoker.cluster.data import backup
 from stoker.cluster.data.sessions import Damage, LiveSession, live_sessions
+from stoker.config import ClusterConfig
 from stoker.gateway.agent import app as gateway_app
 from stoker.host.replay_check import why_parks
+from stoker.sandbox.tenancy import check_import
 from stoker.workflow.app import App
 from stoker.workflow.loading import load_app
 
@@ -27,7 +29,9 @@ class Findings(Struct):
 
 
 def check_backup(path: Path, app: str) -> Findings:
+    """Raises `ConfigError` for an app that hosts or sandboxes would refuse."""
     loaded = load_app(app)
+    check_import(ClusterConfig(app=app, tenants=backup.summarise(path).usage.tenants or {}))
     header, ledger = backup.load(path)
     return check_sessions(live_sessions(ledger, header.shards), loaded)
 
