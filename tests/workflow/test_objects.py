@@ -183,6 +183,11 @@ PLAIN = {
         "return float((A @ B).sum())",
         "import numpy\nA, G = numpy.ones((2, 3)), (n for n in 'ab')\nB = A.T",
     ),
+    "logging through a queue": does(
+        "logging.warning(x)",
+        "import logging.handlers\nQ = queue.Queue()\n"
+        "logging.root.addHandler(logging.handlers.QueueHandler(Q))",
+    ),
     "unseeded random": does("return random.random() < 1"),
     "late import of the app's": does("import books; self.it = books.Book()"),
     "late import of a library": does("import library", LIBRARY),

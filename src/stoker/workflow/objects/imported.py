@@ -101,13 +101,18 @@ class Imported:
             if is_a_handle(type(value), self.package):
                 for jar in resources.cookie_jars(value):
                     self.jars.setdefault(id(jar), (jar, title))
-            if read := surface_of(value, self.named):
+            if (read := surface_of(value, self.named)) and not self._is_a_log_queue(value):
                 self._surfaces.append((title, read, read()))
         self._values = [holder.value for holder in self._holders]
         self._dicts = [each for each in self._values if issubclass(type(each), dict)]
         self._sized = [each for each in self._values if type(each) in (list, dict, set, deque)]
         self._unchanged: tuple[list[Any], list[int]] | None = None
         self.changed_holders()
+
+    def _is_a_log_queue(self, value: Any) -> bool:
+        """A log is the outside world, and so is the queue that leads to it."""
+        cls: Any = getattr(sys.modules.get("logging.handlers"), "QueueHandler", ())
+        return any(isinstance(each, cls) and each.queue is value for each in self.log_handlers)
 
     def _enter(self, value: Any, title: str) -> bool:
         """False if what is in it is a library's business."""
