@@ -1,5 +1,6 @@
 """A plain class never has the app's import run again for each call."""
 
+import socket
 import textwrap
 
 import msgspec
@@ -88,6 +89,16 @@ async def test_a_plain_class_is_refused_if_the_import_cannot_be_copied(thing, tm
         assert await counts_and_processes(rig, "Shared.add") == ((1, 2, 3), 1)
     with pytest.raises(ConfigError, match=thing):
         check_import(rig.ctx.cluster)
+
+
+async def test_a_refusal_names_a_connections_peer_and_says_to_close_it(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        host, port = server.getsockname()
+        at_import = f"import socket; LINK = socket.create_connection({(host, port)})"
+        async with sandboxes(app=write_app(tmp_path, at_import)) as rig:
+            refusal = rig.ctx.warnings["classes"]
+    assert f"an open connection to {host} port {port}" in refusal
+    assert "before the import ends" in refusal
 
 
 @pytest.mark.parametrize(

@@ -46,6 +46,9 @@ def _traits(routine: Routine, imported: Import) -> Traits:
 def _no_copy(cls: type, imported: Import) -> str:
     return (
         f"each call of {cls.__name__} starts in a copy of the imported app, but the import leaves "
-        f"{imported.held}, which cannot be copied. Open or start it in the tools and methods that "
-        f"use it, or give {cls.__name__} `snapshot` and `restore` and do so in its `__init__`"
+        f"{imported.held}, which cannot be copied. Close or stop it before the import ends: a "
+        "client stays connected after a request, so give the import a client of its own and "
+        "`close()` that, and a database needs `close()` even after `with`. Or open or start it in "
+        f"the tools and methods that use it, or give {cls.__name__} `snapshot` and `restore` and "
+        "do so in its `__init__`"
     )

@@ -5,6 +5,7 @@ import gc
 import logging
 import os
 import posix
+import socket
 import stat
 import threading
 from collections.abc import Iterator
@@ -44,7 +45,7 @@ class Hazards:
         yield from leftovers.threads(self._package).values()
         for descriptor in descriptors():
             if descriptor not in self._descriptors and not _can_be_shared(descriptor):
-                yield f"an open {os.readlink(f'/proc/self/fd/{descriptor}')}"
+                yield _describe(descriptor)
         for pid in children_of(os.getpid()):
             with suppress(psutil.Error):
                 child = psutil.Process(pid)
@@ -79,6 +80,23 @@ def descriptors() -> list[int]:
     """Those that are open, less the one that lists them."""
     listed = os.listdir("/proc/self/fd")
     return [int(name) for name in listed if os.path.lexists(f"/proc/self/fd/{name}")]
+
+
+def _describe(descriptor: int) -> str:
+    target = os.readlink(f"/proc/self/fd/{descriptor}")
+    if not target.startswith("socket:"):
+        return f"an open {target}"
+    blocking = os.get_blocking(descriptor)  # Wrapping it applies the app's default timeout.
+    wrapped = socket.socket(fileno=descriptor)
+    try:
+        peer = wrapped.getpeername()
+    except OSError:
+        peer = None
+    finally:
+        os.set_blocking(wrapped.detach(), blocking)
+    if isinstance(peer, tuple):
+        return f"an open connection to {peer[0]} port {peer[1]}"
+    return f"an open connection to {peer}" if peer else "an open socket"
 
 
 def _can_be_shared(descriptor: int) -> bool:
