@@ -11,6 +11,7 @@ from stoker.protocol.outcomes import Retry
 from stoker.sandbox.tenancy import check_import
 from tests.sandbox.rig import failure, on, sandboxes, step, value
 from tests.sandbox.test_plain_objects import series
+from tests.workflow.test_objects_on_workers import settled
 
 APP = """
 import os, pathlib, sys, tempfile, stoker
@@ -132,3 +133,27 @@ async def test_beside_a_librarys_thread_an_object_keeps_its_worker_and_is_checke
         first = await rig.call("Plain.add", target=on(1, object_id="p"))
         leak = await rig.call("Plain.leak", target=on(2, first, object_id="p"))
         assert "SEEN" in failure(leak).message
+
+
+@pytest.mark.parametrize(
+    "at_import",
+    [
+        "import numpy; numpy.random.seed(0); source = lambda: numpy.random",
+        "import random; source = functools.cache(lambda: random.Random(0))",
+        "import numpy; source = functools.cache(lambda: numpy.random.default_rng(0))",
+    ],
+)
+async def test_only_a_tool_may_draw_from_a_generator_that_the_import_seeded(at_import, tmp_path):
+    app = write_app(tmp_path, f"import functools; {at_import}\nsource()", "source().random()")
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        for name in "Plain.add", "Shared.add":
+            assert "the import seeded" in failure(await settled(rig, name, {})).message
+        assert len({value(await rig.call("add"))[1] for _ in range(3)}) < 3
+
+
+async def test_randoms_own_generator_is_new_in_each_call_whatever_the_seed(tmp_path):
+    app = write_app(tmp_path, "import random; random.seed(0)", "return random.random()")
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        assert len(set(map(value, await series(rig, "Plain.add", 3)))) == 3

@@ -188,6 +188,12 @@ PLAIN = {
         "import logging.handlers\nQ = queue.Queue()\n"
         "logging.root.addHandler(logging.handlers.QueueHandler(Q))",
     ),
+    "unseeded numpy": does("numpy.random.seed(); numpy.random.rand()", "import numpy.random"),
+    "a seed at import, and a generator on self": init(
+        "self.rng = random.Random(0)",
+        "return numpy.random.default_rng(self.rng.getrandbits(64)).random()",
+        "import numpy; numpy.random.seed(0)",
+    ),
     "unseeded random": does("return random.random() < 1"),
     "late import of the app's": does("import books; self.it = books.Book()"),
     "late import of a library": does("import library", LIBRARY),
@@ -263,6 +269,12 @@ REFUSED = {
     "seed": (init("random.seed(5)"), "random seed"),
     "seed by name": (init("seed(5)", top="from random import seed"), "random seed"),
     "numpy's seed": (init("numpy.random.seed(5)", top="import numpy"), "random seed"),
+    "numpy, seeded at import": (
+        does("numpy.random.randint(9)", "import numpy; numpy.random.seed(0)"), "the import seeded"
+    ),
+    "numpy's spare normal": (
+        does("r.randn()", "import numpy.random as r; r.seed(0); r.randn()"), "the import seeded"
+    ),
     "decimal": (does("decimal.getcontext().prec = 3", "import decimal"), "decimal context"),
     "module path": (does("sys.path.append(x)", "import sys"), "module path"),
     "signal handler": (init("signal.signal(10, print)", top="import signal"), "signal handler"),

@@ -11,6 +11,7 @@ from typing import Any, Self
 
 from stoker.testing.clock import living_children
 from stoker.workflow.objects import imports
+from stoker.workflow.objects.generators import Reader
 from stoker.workflow.objects.graph.layouts import ABSENT, layout_of
 from stoker.workflow.objects.graph.stored import pairs
 from stoker.workflow.objects.guard import Guard, stepwise
@@ -79,7 +80,10 @@ class Company:
 class RehearsedGuard(Guard):
     """For one call. If others run beside it, it answers only for what its own steps did."""
 
-    def __init__(self, imported: Imported, is_alone: Callable[[], bool]) -> None:
+    def __init__(
+        self, imported: Imported, is_alone: Callable[[], bool], seeded: list[Reader]
+    ) -> None:
+        self._seeded_by_the_app = seeded
         super().__init__(imported, Settings(), living_children)
         self._is_alone = is_alone
         self._before_the_step: set[Any] = set()
@@ -105,6 +109,9 @@ class RehearsedGuard(Guard):
 
     def follow(self, call: Awaitable[Any]) -> Awaitable[Any]:
         return stepwise(call, self._begin_step, self._end_step)
+
+    def _seeded(self) -> list[Reader]:
+        return self._seeded_by_the_app
 
     def _findings(self) -> set[Any]:
         return {*self._imported.changed(), *self._settings.changed(), *self._running()}

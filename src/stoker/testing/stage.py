@@ -270,7 +270,7 @@ class Stage:
 
         async def guarded() -> Any:
             imported = routine.lifecycle().imported
-            guard = RehearsedGuard(imported, is_alone)  # It lists what the test has patched in.
+            guard = RehearsedGuard(imported, is_alone, routine.seeded)  # It lists a test's patches.
             jars = () if routine.shared else [jar for jar, _ in imported.jars.values()]
             with guard, self._isolation.of_a_call(jars):
                 result = await guard.follow(self._call_method(routine, call, step))

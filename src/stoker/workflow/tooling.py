@@ -16,7 +16,7 @@ import inspect
 from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from types import CoroutineType
 from typing import Any, Protocol
@@ -29,6 +29,7 @@ from stoker.workflow.calls import Parked
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.encoding.writing import SIMPLE
 from stoker.workflow.failures import describe
+from stoker.workflow.objects.generators import Reader, numpys_own
 from stoker.workflow.objects.lifecycle import Adopt, Held, Lifecycle, lifecycle_of
 
 RESTORE_LEAST_S, RESTORE_UNTIMED_S = 120.0, 600.0
@@ -88,6 +89,8 @@ class Routine:
     constructor: Signature | None = None
     restore_timeout_s: float | None = None
     adopt: Adopt | None = None
+    seeded: list[Reader] = field(default_factory=numpys_own, compare=False)
+    """As of its declaration, for a rehearsal, in which a later seed may be a test's or a tool's."""
 
     def lifecycle(self) -> Lifecycle:
         assert self.cls is not None

@@ -9,8 +9,7 @@ from functools import partial, wraps
 from typing import Any
 from weakref import WeakValueDictionary
 
-_ENTROPY_LEAST = 1 << 96
-"""numpy takes 128 bits from the system for a generator with no seed. People's seeds are smaller."""
+from stoker.workflow.objects.generators import copied, has_a_seed, state_of
 
 
 class Generators:
@@ -18,6 +17,7 @@ class Generators:
 
     def __init__(self) -> None:
         self._unseeded: WeakValueDictionary[int, random.Random] = WeakValueDictionary()
+        self._seeded: WeakValueDictionary[int, random.Random] = WeakValueDictionary()
         self._renewals: list[Callable[[], object]] = []
         self._seed = seed = random.Random.seed
 
@@ -25,8 +25,9 @@ class Generators:
         def noted(generator: random.Random, a: Any = None, version: int = 2) -> None:
             seed(generator, a, version)
             self._unseeded.pop(id(generator), None)
-            if a is None:
-                self._unseeded[id(generator)] = generator
+            self._seeded.pop(id(generator), None)
+            if generator is not vars(random)["_inst"]:
+                (self._unseeded if a is None else self._seeded)[id(generator)] = generator
 
         random.Random.seed = noted  # type: ignore[method-assign, assignment]
 
@@ -34,11 +35,13 @@ class Generators:
         """In the forker, before its heap is frozen. Python renews `random`'s own generator."""
         random.Random.seed = self._seed  # type: ignore[method-assign]
         self._renewals = [generator.seed for generator in self._unseeded.values()]
+        copied[:] = [partial(random.Random.getstate, each) for each in self._seeded.values()]
         if numpy := sys.modules.get("numpy.random"):
             for each in gc.get_objects():
                 if issubclass(type(each), getattr(numpy, "BitGenerator", ())):
-                    entropy = getattr(each._seed_seq, "entropy", None)
-                    if isinstance(entropy, int) and entropy >= _ENTROPY_LEAST:
+                    if has_a_seed(each):
+                        copied.append(partial(state_of, each))
+                    else:
                         self._renewals.append(partial(_renew_numpy, each))
 
     def renew(self) -> None:

@@ -10,7 +10,7 @@ from types import ModuleType, coroutine
 from typing import Any
 
 from stoker.errors import BadRequest
-from stoker.workflow.objects import imports, leftovers
+from stoker.workflow.objects import generators, imports, leftovers
 from stoker.workflow.objects.graph.layouts import attributes
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.leftovers import Programs, Running
@@ -34,6 +34,7 @@ class Guard:
 
     def __init__(self, imported: Imported, settings: Settings, programs: Programs = tuple) -> None:
         count_seeds(imported.modules.values())
+        settings.watch_draws(self._seeded())
         imported.accept()
         self._imported, self._settings, self._programs = imported, settings, programs
         self._in_a_library = False
@@ -56,6 +57,9 @@ class Guard:
         for file in (*self._imported.files, *own):
             with suppress(OSError, ValueError):
                 file.flush()  # The process is about to be killed.
+
+    def _seeded(self) -> list[generators.Reader]:
+        return generators.copied + generators.numpys_own()
 
     def _answers_for(self, finding: Any) -> bool:
         """Whether a changed variable or setting, or some running work, is this call's doing."""

@@ -17,9 +17,12 @@ from functools import wraps
 from types import ModuleType
 from typing import Any
 
+from stoker.workflow.objects.generators import Reader
+
 _LIMITS = [each for name, each in vars(resource).items() if name.startswith("RLIMIT_")]
 _SEEDERS = {"random": ("seed", "setstate"), "numpy.random": ("seed", "set_state")}
 ENVIRONMENT, FOLDER = "environment", "working directory"
+_DRAWS = "seeded generators"
 _last_mask = 0o022
 _seeds = 0
 _counters: dict[int, Callable[..., Any]] = {}
@@ -102,14 +105,27 @@ class Settings:
         """With `only_data` it has those through which objects could pass data on."""
         names = [name for name in _OF_OBJECTS if not (only_data and name in _HOLD_NO_DATA)]
         self.first: dict[str, Any] = {name: _OF_OBJECTS[name]() for name in names}
+        self._readers = _OF_OBJECTS
+
+    def watch_draws(self, seeded: list[Reader]) -> None:
+        """Not for tools, whose worker lives on and so draws the next number."""
+        if seeded:
+            self._readers = _OF_OBJECTS | {_DRAWS: lambda: [read() for read in seeded]}
+            self.accept([_DRAWS])
 
     def changed(self) -> list[str]:
-        return [name for name, first in self.first.items() if _OF_OBJECTS[name]() != first]
+        return [name for name, first in self.first.items() if self._readers[name]() != first]
 
     def accept(self, names: Iterable[str]) -> None:
-        self.first |= {name: _OF_OBJECTS[name]() for name in names}
+        self.first |= {name: self._readers[name]() for name in names}
 
     def complaint(self, name: str) -> str:
+        if name == _DRAWS:
+            return (
+                "drew from a random generator that the import seeded, so every call would draw "
+                "the same. Remove that seed, or keep `self.rng = random.Random(seed)`, and for "
+                "numpy draw from `numpy.random.default_rng(self.rng.getrandbits(64))`"
+            )
         what = f"the process's {name}"
         if name == ENVIRONMENT:
             entries = self.first[name].items() ^ READERS[name]().items()

@@ -1,0 +1,39 @@
+"""Random generators that the import has seeded. Every fork would draw the same from them."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Callable
+from typing import Any
+
+Reader = Callable[[], object]
+"""Gives a generator's state, in a form that can be compared."""
+
+_ENTROPY_LEAST = 1 << 96
+"""numpy takes 128 bits from the system for a generator with no seed. People's seeds are smaller."""
+
+copied: list[Reader] = []
+"""Those that the forker has found, wherever they are kept. Only it sees the whole import."""
+
+
+def has_a_seed(bit_generator: Any) -> bool:
+    entropy = getattr(bit_generator._seed_seq, "entropy", None)
+    return not (isinstance(entropy, int) and entropy >= _ENTROPY_LEAST)
+
+
+def numpys_own() -> list[Reader]:
+    """The one behind `numpy.random.seed`, if that has been called."""
+    own = getattr(sys.modules.get("numpy.random.mtrand"), "_rand", None)
+    if own is None or not has_a_seed(own._bit_generator):
+        return []
+    return [lambda: _comparable(own.get_state(legacy=False))]
+
+
+def state_of(bit_generator: Any) -> object:
+    return _comparable(bit_generator.state)
+
+
+def _comparable(state: Any) -> object:
+    if isinstance(state, dict):
+        return list(map(_comparable, state.values()))
+    return state.tobytes() if hasattr(state, "tobytes") else state
