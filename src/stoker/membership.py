@@ -95,16 +95,16 @@ class Membership:
         await self.refresh()
 
     async def forget(self, name: str) -> None:
-        """Remove a node's entry. If it runs again, it enrols again."""
-        entry = Range.key(MEMBERS + name.encode())
-        while not await self._change([Guard(VERSION, self._version)], entry):
+        """Remove a node's entry and its drain. If it runs again, it enrols again."""
+        entry, drain = (Range.key(prefix + name.encode()) for prefix in (MEMBERS, DRAINING))
+        while not await self._change([Guard(VERSION, self._version)], entry, drain):
             await self.refresh()
         await self.refresh()
 
-    async def _change(self, guards: list[Guard], write: Write) -> bool:
+    async def _change(self, guards: list[Guard], *writes: Write) -> bool:
         self._changes += 1
         version = stored.encode((self._incarnation, self._changes))
-        return (await self._ledger.txn(guards, [write, Put(VERSION, version)])).ok
+        return (await self._ledger.txn(guards, [*writes, Put(VERSION, version)])).ok
 
     async def refresh(self) -> None:
         """Catch up. Raises `LedgerUnavailable`."""

@@ -153,3 +153,21 @@ def test_a_server_s_missing_setting_parks_a_session_that_began_before_it_was_nee
     named = []
     monkeypatch.setattr("stoker.host.serving.service.LOOP_RULES", rules)
     sim.run(play())
+
+
+def test_a_node_that_takes_a_forgotten_one_s_name_does_not_inherit_its_drain():
+    async def play():
+        async with sim.SimCluster(layout("large", "small"), make_app(), Parrot) as c:
+            user, name = c.client(timeout_s=60), c.config.nodes[-1].name
+            await (await user.open("brief")).result()
+            await user.drain(name)
+            c.kill(name)
+            await asyncio.sleep(60)
+            await c.hosts["host-0"].ask(rq.Forget(name))
+            c.start(name)
+            await asyncio.sleep(10)
+            session = await user.open("brief")
+            await asyncio.sleep(30)
+            assert (await session.status()).state == "done"
+
+    sim.run(play())

@@ -6,8 +6,10 @@ import pytest
 
 import stoker
 from stoker.control.controller import Controller
+from stoker.host.core.agents import Agents
 from stoker.protocol.outcomes import Retry
 from tests.host.rig import crash_hosts, reach, reach_state, simulated
+from tests.host.test_adoption import earlier_release
 
 REASON = "mend the code"
 
@@ -103,3 +105,48 @@ async def test_a_refused_clean_up_is_not_cut_short(c):
     await session.resume()
     assert (await session.next_event()).value == 3
     await reach_state(session, "cancelled")
+
+
+@simulated(hosts=1)
+async def test_a_refusal_in_an_old_session_s_replay_spares_no_child_its_check(c, monkeypatch):
+    @c.app.tool
+    async def slow(seconds: float) -> None:
+        await asyncio.sleep(seconds)
+        if not c.runs["mended"]:
+            raise ValueError(REASON)
+
+    async def numbers():
+        yield 1
+
+    @c.app.agent
+    async def descend(depth: int) -> None:
+        if depth:
+            return await descend(depth - 1)
+        unfinished = numbers()
+        await anext(unfinished)
+        await slow(500)
+
+    @c.app.agent
+    async def job() -> None:
+        child = descend(1)
+        await slow(10.5)
+        await child
+
+    await crash_hosts(c)
+    with earlier_release():
+        session = await c.user.open("job")
+        await asyncio.sleep(10)
+    launch = Agents.launch
+
+    def children_are_late(self, session, tree):
+        if tree.unlaunched[0].caller is None or c.runs["mended"]:
+            launch(self, session, tree)
+
+    monkeypatch.setattr(Agents, "launch", children_are_late)
+    await crash_hosts(c)
+    for reason in REASON, "when Stoker was upgraded":
+        await reach_state(session, "parked")
+        assert reason in (await session.status()).error.message
+        c.runs["mended"] = 1
+        await session.resume()
+    await session.result()

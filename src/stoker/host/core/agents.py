@@ -161,7 +161,7 @@ class Agents:
         if replaying and not agent.unfed:
             self._caught_up(tree, agent)
             if tree.in_doubt and not ran.plain:
-                tree.refusal = upgrades.why_in_doubt(agent.start)
+                tree.refusal, tree.doubt_shown = upgrades.why_in_doubt(agent.start), True
                 return
         agent.ended = agent.ended or ran.ended
         if agent.ended is not None and agent.replayed_spans is None and not agent.ending:

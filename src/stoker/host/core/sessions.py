@@ -200,7 +200,8 @@ class Sessions:
             return
         if tree.refusal:
             self._halt(session, tree.refusal)
-            self._adopt(session, tree)  # Only a resume lifts the halt.
+            if tree.doubt_shown:
+                self._adopt(session, tree)  # Only a resume lifts the halt.
             return
         if tree.withheld:
             self._proposals.release_withheld(session, tree)

@@ -125,6 +125,8 @@ class Tree:
     """While it wakes after a takeover: what controllers have said of its steps."""
     deferred: bool = False
     """A `Resume` is on its way."""
+    doubt_shown: bool = False
+    """Its refusal is a doubt about an earlier release, which a resume settles."""
     in_doubt: bool = False
     """An earlier release left it in mid-work, so it parks unless each agent's replay is plain."""
     refusal: str = ""
