@@ -61,6 +61,7 @@ class Machine:
         async with self.down(nodes, gently):
             for node in nodes:
                 node.source = ""
+            note("upgraded")
 
     async def _do(self, fault):
         nodes = [self.nodes[name] for name in fault.names if name in self.nodes]

@@ -16,8 +16,9 @@ UPGRADE_PARKS = ("when Stoker was upgraded", "The release that began this sessio
 
 
 def awaits_resume(status):
+    """Which of those reasons it is parked for, if any."""
     reason = status["error"]["message"] if status["state"] == "parked" else ""
-    return any(words in reason for words in UPGRADE_PARKS)
+    return next((words for words in UPGRADE_PARKS if words in reason), "")
 
 
 class Session:
@@ -44,7 +45,6 @@ class Session:
 
     async def _learn(self, status):
         if self.wire.plan.profile in UPGRADES and awaits_resume(status):
-            note("resuming", session=self.id)
             await self.wire.insist("POST", f"{self.path}/resume", self.tenant, None)
         else:
             self.state = status["state"]

@@ -175,6 +175,20 @@ def right_ending(record):
         for event in events[session].values() if reply["op"] == "final" else ():
             if f"/v{status['version']}." not in event["value"]["from"]:
                 yield f"{session} is of version {status['version']}, but ran other code"
+    yield from _needless_parks(record)
+
+
+def _needless_parks(record):
+    """An upgrade parks only sessions that began before it, and each once for each reason."""
+    upgraded_at = max((each["t"] for each in record.of("upgraded")), default=0)
+    parks = {}
+    for reply in _statuses(record.of("reply")):
+        if reason := awaits_resume(status := reply["body"]):
+            key = reply["session"], status["created_at"], reason
+            parks.setdefault(key, set()).add(status["events"])
+    for (session, created_at, reason), points in parks.items():
+        if created_at > upgraded_at or len(points) > 1:
+            yield f"{session} parked after {sorted(points)} events, with '{reason}'"
 
 
 def tenants_apart(record):
