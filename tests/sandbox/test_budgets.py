@@ -9,7 +9,7 @@ import pytest
 from stoker.protocol.outcomes import Retry
 from stoker.sandbox.pool import blame, crew
 from stoker.sandbox.pool import shared as sharing
-from tests.sandbox.rig import failure, pids_in, sandboxes, step, until, value
+from tests.sandbox.rig import failure, forker_of, pids_in, sandboxes, step, until, value
 from tests.sandbox.test_tenants_apart import app_in, ask
 
 SLOTS = 4
@@ -137,3 +137,25 @@ async def test_a_worker_lost_to_a_neighbour_does_not_count_as_a_calls_first_sigk
         assert not answer.done(), "the node runs it again"
         psutil.Process((await again)[-1]).kill()
         assert failure(await answer).kind == "Crashed"
+
+
+async def test_a_sigkill_counts_twice_only_against_a_call_that_the_worker_had_read(tmp_path):
+    waits = {"path": str(tmp_path / "go"), "started": str(tmp_path / "started")}
+    run = step("sync_wait_for", waits)
+    async with sandboxes() as rig:
+        answer = rig.start(run)
+        (first,) = await pids_in(waits["started"])
+        forker = forker_of(first)
+        psutil.Process(first).kill()
+        assert (await answer).retry is Retry.FREE
+        value(await rig.call("sync_pid"))  # So that its session may have a ready worker again.
+        await rig.until_no_worker_is_starting()
+        idle = [worker for reaper in forker.children() for worker in reaper.children()]
+        for worker in idle:
+            worker.suspend()
+        await until(lambda: all(worker.status() == psutil.STATUS_STOPPED for worker in idle))
+        answer = rig.start(run)
+        await until(lambda: rig.boxes._runner._placed)
+        for worker in idle:
+            worker.kill()
+        assert (await answer).retry is Retry.FREE

@@ -42,6 +42,8 @@ class Begin(Wire, tag=0):
     run: Run
     saved: bytes | None = None
     """As in `Job`."""
+    acknowledge: bool = False
+    """Asks for `Received`."""
 
 
 class Stop(Wire, tag=1):
@@ -117,8 +119,14 @@ class Unstoppable(Wire, tag=10):
     object: str | None
 
 
+class Received(Wire, tag=11):
+    """The worker was alive when it got the call."""
+
+    number: int
+
+
 ToWorker = Begin | Stop | Forget
-FromWorker = Catalog | Broken | Prepared | Saving | Ended | Stopped | Gone | Unstoppable
+FromWorker = Catalog | Broken | Received | Prepared | Saving | Ended | Stopped | Gone | Unstoppable
 _WEIGHERS: Weighers = {
     Begin: lambda begin: work_bytes(begin.run.work),
     Ended: lambda ended: ended.result.size,

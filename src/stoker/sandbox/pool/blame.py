@@ -52,14 +52,18 @@ class Suspects:
         if len(self._strikes) > SUSPECTS_MAX:
             self._strikes = dict(list(self._strikes.items())[-SUSPECTS_MAX // 2 :])
 
+    def had_sigkill(self, job: Job) -> bool:
+        return job.run.key in self._sigkilled
+
     def culprit(self, worker: Worker, exit_code: int) -> Job | None:
-        """SIGKILL comes from outside, from an operator or for memory, so once proves nothing."""
+        """SIGKILL comes from outside, from an operator or for memory, so once proves nothing.
+        Nor does twice, if the second worker died before it had read the call."""
         jobs, on_loop = worker.jobs.values(), worker.on_loop
         alone = next(iter(jobs)) if len(jobs) == 1 else None
         if exit_code != -signal.SIGKILL:
             found = alone or (None if worker.threads_busy else on_loop)
         else:
-            found = alone if alone and alone.run.key in self._sigkilled else None
+            found = alone if alone and alone.number in worker.acknowledged else None
             for job in jobs:
                 _remember(self._sigkilled, job.run.key)
         if found is None:

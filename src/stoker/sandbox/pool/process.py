@@ -67,6 +67,8 @@ class Worker:
         self._pid = 0
         self._cpu_s: float | None = None
         self.jobs: dict[int, Job] = {}
+        self.acknowledged: set[int] = set()
+        """The numbers of the calls for which it has sent `Received`."""
         self.objects: dict[str, Caller] = {}
         self.forgetting: set[str] = set()
         self._ending = asyncio.Event()

@@ -21,6 +21,7 @@ from stoker.sandbox.pipe import (
     FromWorker,
     Gone,
     Prepared,
+    Received,
     Saving,
     Stop,
     Stopped,
@@ -190,7 +191,8 @@ class WorkerPool:
         if not worker.jobs:
             self._crew_of[worker].occupy(worker)
         worker.jobs[job.number], self._placed[job.number] = job, worker
-        worker.send(Begin(job.number, job.prepare, job.run, job.saved))
+        acknowledge = self._suspects.had_sigkill(job)
+        worker.send(Begin(job.number, job.prepare, job.run, job.saved, acknowledge))
         if job.prepare is Prepare.REUSE:
             return self._events.started(job)
         assert job.invoke.target is not None
@@ -273,6 +275,8 @@ class WorkerPool:
         elif isinstance(message, Saving):
             job = worker.jobs[message.number]
             self._events.saving(job, self._traits(job).restore_timeout_s)
+        elif isinstance(message, Received):
+            worker.acknowledged.add(message.number)
         elif isinstance(message, Catalog):
             self._joined(worker, message)
         elif isinstance(message, Broken):

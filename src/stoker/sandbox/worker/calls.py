@@ -30,6 +30,7 @@ from stoker.sandbox.pipe import (
     Gone,
     Pipe,
     Prepared,
+    Received,
     Saving,
     Stop,
     Stopped,
@@ -105,6 +106,9 @@ class _Worker:
     def _begin(self, begin: Begin) -> None:
         work, number = begin.run.work, begin.number
         assert isinstance(work, Invoke)
+        if begin.acknowledge:
+            self.pipe.send(Received(number))
+            self.pipe.flush()
         if work.target is None:
             scope = self._of_calls[number] = self._only or Scope(number)
         elif (kept := self._of_objects.get(work.target.object)) is None:
