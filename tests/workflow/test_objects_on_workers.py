@@ -82,6 +82,8 @@ LEAKS = {
     "asyncio.get_running_loop().call_later(60, note) and 1": "timer of `note`",
     "asyncio.get_running_loop().run_in_executor(None, lambda: threading.Event().wait(60))"
     " and asyncio.sleep(0.1)": "thread of `<lambda>`",
+    "asyncio.ensure_future(asyncio.to_thread(lambda: threading.Event().wait(60)))"
+    " and asyncio.sleep(0.1)": "thread of `<lambda>`",
 }
 LOOK = {"how": "[NOTES, self.lines, TABLE[9], [*API.headers], os.getenv('PROJECT'), os.getcwd()]"}
 

@@ -11,8 +11,8 @@ import traceback
 from collections.abc import Callable, Collection
 from concurrent.futures.thread import _threads_queues
 from contextlib import suppress
-from contextvars import ContextVar
-from functools import cache
+from contextvars import Context, ContextVar
+from functools import cache, partial
 from typing import Any
 
 from stoker.workflow.objects.kinds import is_the_apps
@@ -83,7 +83,9 @@ def timers(package: str) -> Running:
 
 
 def own_name(function: Any, package: str) -> str:
-    function = getattr(function, "func", function)
+    while isinstance(function, partial):
+        runs_another = isinstance(getattr(function.func, "__self__", None), Context)  # to_thread
+        function = function.args[0] if runs_another and function.args else function.func
     is_own = is_the_apps(getattr(function, "__module__", None), package)
     return getattr(function, "__qualname__", "") if is_own else ""
 
