@@ -61,7 +61,8 @@ class Machine:
         async with self.down(nodes, gently):
             for node in nodes:
                 node.source = ""
-            note("upgraded")
+            if any(node.name in self.plan.names("host") for node in nodes):
+                note("upgraded")
 
     async def _do(self, fault):
         nodes = [self.nodes[name] for name in fault.names if name in self.nodes]

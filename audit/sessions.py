@@ -46,6 +46,7 @@ class Session:
     async def _learn(self, status):
         if self.wire.plan.profile in UPGRADES and awaits_resume(status):
             await self.wire.insist("POST", f"{self.path}/resume", self.tenant, None)
+            note("resumed", session=self.id, reason=awaits_resume(status))
         else:
             self.state = status["state"]
 

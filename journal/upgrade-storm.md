@@ -61,6 +61,6 @@ These runs leave out deleted and reused ids, which 0.3.0 lacks, sessions left id
 
 ## The audit's own upgrade from 0.4.0
 
-The audit's `upgrade` job, with seed 816163519, first broke `right_ending` for 3 of 27 sessions. One had parked at the gate for sessions in mid-work, and two before a background call in a clean-up. Both parks are the contract, and the audit's user had never been taught to resume. It now resumes for those two reasons, and only in an upgrade. Any other park still breaks the check, and the final state must still be the right one. With the same seed, two sessions parked and were resumed, and all 31 checks held. A reviewer found that too loose, so the check also demands that such a session began before the upgrade, and parks for each reason at only one count of events. That a session at rest never parks is left to `tests/host/test_adoption.py`.
+The audit's `upgrade` job, with seed 816163519, first broke `right_ending` for 3 of 27 sessions. One had parked at the gate for sessions in mid-work, and two before a background call in a clean-up. Both parks are the contract, and the audit's user had never been taught to resume. It now resumes for those two reasons, and only in an upgrade. Any other park still breaks the check, and the final state must still be the right one. With the same seed, two sessions parked and were resumed, and all 31 checks held. A reviewer found that too loose, so the check also demands that such a session began before the upgrade, and never parks for the same reason after its resume. That a session at rest never parks is left to `tests/host/test_adoption.py`.
 
-A third run of that seed broke the check in another way, and this stays open. One agent was in its clean-up at the stop, and 0.4.0 had cancelled its background call. Today's loop leaves that call running, so the replay parks at the cancelled entry, and a resume parks it again. Feeding it the cancellation after a resume would come later than 0.4.0's did, so the rest of the journal need not match. That was not built. The audit does not excuse this park, so its `upgrade` job can fail on it.
+Two of six runs broke the check in another way, and this stays open. In each, one agent was in its clean-up at the stop, and 0.4.0 had cancelled its background call. Today's loop leaves that call running, so the replay parks at the cancelled entry, and a resume parks it again. Feeding it the cancellation after a resume would come later than 0.4.0's did, so the rest of the journal need not match. That was not built. The audit does not excuse this park, so its `upgrade` job can fail on it.

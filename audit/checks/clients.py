@@ -181,14 +181,12 @@ def right_ending(record):
 def _needless_parks(record):
     """An upgrade parks only sessions that began before it, and each once for each reason."""
     upgraded_at = max((each["t"] for each in record.of("upgraded")), default=0)
-    parks = {}
+    resumed = {(e["session"], e["reason"]): e["t"] for e in reversed(record.of("resumed"))}
     for reply in _statuses(record.of("reply")):
-        if reason := awaits_resume(status := reply["body"]):
-            key = reply["session"], status["created_at"], reason
-            parks.setdefault(key, set()).add(status["events"])
-    for (session, created_at, reason), points in parks.items():
-        if created_at > upgraded_at or len(points) > 1:
-            yield f"{session} parked after {sorted(points)} events, with '{reason}'"
+        if reason := awaits_resume(reply["body"]):
+            again = reply["since"] > resumed.get((reply["session"], reason), float("inf"))
+            if again or reply["body"]["created_at"] > upgraded_at:
+                yield f"{reply['session']} parked {'again' if again else 'though new'}: {reason}"
 
 
 def tenants_apart(record):
