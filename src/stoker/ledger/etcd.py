@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
+from stoker.blobs.interface import Blobs
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.ledger.channel import ABSENT_KEY, Channel, EtcdError
 from stoker.ledger.checksums import Damaged, seal, unseal
@@ -57,6 +58,8 @@ class EtcdLedger:
     It uses a member only once that member's supervisor has checked its data. The supervisors, which
     do the checking, pass `unchecked`, and carry on whatever a member shows.
     """
+
+    blobs: Blobs
 
     def __init__(
         self, config: LedgerConfig, tls: TlsConfig | None = None, *, unchecked: bool = False

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
+from stoker.blobs.interface import Blobs
 from stoker.errors import Unavailable
 
 T = TypeVar("T")
@@ -74,6 +75,10 @@ class LedgerUnavailable(Unavailable):
 
 class Ledger(Protocol):
     """Calls give up after a short deadline with `LedgerUnavailable`, and never resend a write."""
+
+    @property
+    def blobs(self) -> Blobs:
+        """The store on the same members, for the shards of this ledger."""
 
     async def txn(
         self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from sortedcontainers import SortedDict
 
+from stoker.blobs.memory import MemoryBlobs
 from stoker.ledger.interface import (
     Committed,
     Guard,
@@ -22,6 +23,7 @@ class MemoryLedger:
 
     def __init__(self, quota_bytes: int = 8 << 30) -> None:
         self.items: SortedDict[bytes, bytes] = SortedDict()
+        self.blobs = MemoryBlobs()
         self.revision = 1
         self.used_bytes = 0
         self.quota_bytes = quota_bytes

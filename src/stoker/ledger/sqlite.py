@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from stoker.blobs.interface import Blobs
 from stoker.errors import ConfigError
 from stoker.ledger.checksums import is_bare, seal, unseal
 from stoker.ledger.interface import (
@@ -40,6 +41,8 @@ _SEALED_AT_ONCE = 16
 
 class SqliteLedger:
     """Every commit is synced. One thread does the work, so calls apply in the order made."""
+
+    blobs: Blobs
 
     def __init__(self, path: str | Path) -> None:
         self._path = Path(path)

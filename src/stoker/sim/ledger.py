@@ -12,6 +12,7 @@ from functools import partial
 from random import Random
 from typing import Any, TypeVar
 
+from stoker.blobs.interface import Blobs
 from stoker.ledger.interface import (
     Committed,
     Guard,
@@ -139,6 +140,7 @@ class LedgerClient:
         self._ledger = ledger
         self._name = name
         self._process = process
+        self.blobs: Blobs = ledger.store.blobs
 
     def _call(self, operation: Callable[[], T], writes: bool = False) -> asyncio.Future[T]:
         if self._process.dead:

@@ -1,0 +1,52 @@
+"""Blobs in one process's memory, for tests."""
+
+from collections.abc import Mapping, Sequence
+
+from stoker.blobs.interface import BlobMissing, BlobsFull, BlobSpace, Names
+from stoker.blobs.names import is_whole, shard_of_prefix
+
+
+class MemoryBlobs:
+    """A deleted blob is gone at once, unless `pin` was called."""
+
+    def __init__(self, quota_bytes: int = 1 << 40) -> None:
+        self.items: dict[str, bytes] = {}
+        self.used_bytes = 0
+        self.quota_bytes = quota_bytes
+        self._pinned = False
+        self._deleted: dict[str, bytes] = {}
+
+    async def put(self, blobs: Mapping[str, bytes]) -> None:
+        for name, data in blobs.items():
+            if not is_whole(name, data):
+                raise ValueError(f"{name} is not the name of these bytes")
+            if name not in self.items:
+                if self.used_bytes + len(data) > self.quota_bytes:
+                    raise BlobsFull("the blob store is full")
+                self.items[name] = data
+                self.used_bytes += len(data)
+
+    async def get(self, names: Sequence[str]) -> list[bytes]:
+        try:
+            return [self.items[n] if n in self.items else self._deleted[n] for n in names]
+        except KeyError as error:
+            raise BlobMissing(f"there is no blob {error}") from None
+
+    async def list(self, prefixes: Sequence[str]) -> Names:
+        for prefix in prefixes:
+            shard_of_prefix(prefix)
+        starts = tuple(prefixes)
+        return sorted(name for name in self.items if name.startswith(starts))
+
+    async def delete(self, names: Sequence[str]) -> None:
+        for name in names:
+            if (data := self.items.pop(name, None)) is not None:
+                self.used_bytes -= len(data)
+                if self._pinned:
+                    self._deleted[name] = data
+
+    async def pin(self) -> None:
+        self._pinned = True
+
+    async def space(self) -> BlobSpace:
+        return BlobSpace(self.used_bytes, self.quota_bytes)

@@ -1,0 +1,44 @@
+"""A blob's name: `SHARD/LABEL-SIZE-HASH`. It is all that a reader needs to check the bytes."""
+
+import re
+from typing import NamedTuple
+
+import xxhash
+
+BLOB_BYTES_MAX = 128 << 20
+
+_NAME = re.compile(r"(0|[1-9][0-9]{0,5})/([\w.-]{1,160})-(0|[1-9][0-9]{0,9})-([0-9a-f]{32})", re.A)
+_PREFIX = re.compile(r"(0|[1-9][0-9]{0,5})/[\w.-]*", re.A)
+
+
+class BlobName(NamedTuple):
+    shard: int
+    label: str
+    size: int
+    digest: str
+
+
+def name_blob(shard: int, label: str, data: bytes) -> str:
+    """The writer chooses `label`, from letters, digits and `_.-`, and never uses one twice."""
+    name = f"{shard}/{label}-{len(data)}-{xxhash.xxh3_128_hexdigest(data)}"
+    parse_name(name)
+    return name
+
+
+def parse_name(name: str) -> BlobName:
+    """Raises `ValueError`."""
+    found = _NAME.fullmatch(name)
+    if not found or int(found[3]) > BLOB_BYTES_MAX:
+        raise ValueError(f"{name!r} is not the name of a blob of at most {BLOB_BYTES_MAX} bytes")
+    return BlobName(int(found[1]), found[2], int(found[3]), found[4])
+
+
+def shard_of_prefix(prefix: str) -> int:
+    """A prefix is `SHARD/` and the start of a label. Raises `ValueError`."""
+    if not (found := _PREFIX.fullmatch(prefix)):
+        raise ValueError(f"{prefix!r} is not the start of a blob's name")
+    return int(found[1])
+
+
+def is_whole(name: str, data: bytes) -> bool:
+    return name.endswith(f"-{len(data)}-{xxhash.xxh3_128_hexdigest(data)}")
