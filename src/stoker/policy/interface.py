@@ -7,7 +7,7 @@ which differs between nodes.
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import Any, NamedTuple, Protocol
 
@@ -22,6 +22,8 @@ class Setting:
     rng: Random
     speed: float
     options: Mapping[str, float]
+    weights: Mapping[str, float] = field(default_factory=dict)
+    """Of the tenants whose weight is not 1."""
 
 
 @dataclass(slots=True, eq=False)
@@ -39,6 +41,10 @@ class TurnInfo:
     """How long the session had waited before it."""
     sandbox: str | None = None
     notes: Any = None
+    recovered: bool = False
+    """It was under way when this host took it over, or replayed it."""
+    made_tokens: int = 0
+    """For a request to the gateway: the replies that its chat has had since the user last spoke."""
 
 
 @dataclass(slots=True, eq=False)

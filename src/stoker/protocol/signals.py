@@ -5,7 +5,13 @@ Durations are in the workload's seconds: real ones times the cluster's `speed`.
 
 from enum import IntEnum
 
-from msgspec import Struct
+from msgspec import Struct, field
+
+from stoker.protocol.costs import PRIOR, Costs
+from stoker.protocol.histogram import Histogram
+
+Ranks = tuple[tuple[float, float], ...]
+"""(Seconds from now, hits expected per second held from then on). The first is at 0."""
 
 
 class Instance(Struct, frozen=True):
@@ -46,6 +52,19 @@ class Hint(Struct, array_like=True, gc=False):
     """The agent has been waiting for a person or for other agents."""
     tenant: str = ""
     record: Record = Record.NONE
+    age_s: float = 0.0
+    """Since its turn began."""
+    path_s: float = 0.0
+    """How long the steps that it depends on would have taken with no waiting. The rest of `age_s`
+    has been lost."""
+    floor_s: float = 0.0
+    """Its turn's floor so far: the longest such path, with this step's `new_s`."""
+    rest_s: float = 0.0
+    """A low estimate of what the turn's floor will still grow by."""
+    new_s: float = 0.0
+    """The prefill of the part of its prompt that no server has had."""
+    width: int = 1
+    """Its turn's outstanding steps, itself included. At 1 the whole turn waits for it."""
 
 
 class Advice(Struct, array_like=True, gc=False):
@@ -53,8 +72,13 @@ class Advice(Struct, array_like=True, gc=False):
 
     release: bool = False
     """The chat is over here. The controller also forgets its transcript."""
-    ranks: tuple[tuple[float, float], ...] = ()
-    """(Seconds from now, hits expected per second held from then on). The first is at 0."""
+    ranks: Ranks = ()
+    """Empty until such waits have been seen."""
+    wait_s: float = 0.0
+    """The mean time until the chat's next step. 0: unknown."""
+    working: bool = True
+    """It waits for a tool, and not for its user, for other agents or at the gate. So does a chat
+    that has had no advice since its last step."""
 
 
 class Load(Struct, array_like=True, gc=False):
@@ -87,6 +111,95 @@ class Load(Struct, array_like=True, gc=False):
     """Send it no new steps. It goes on with those that it has started."""
     cache_in_use: float = 0.0
     """The share of the cache that the running requests hold."""
+    costs: Costs | None = None
+    """A model server's own fit, once it has one."""
+    slowness: float = 1.0
+    """The time between a reply's tokens, over what it would be alone."""
+    token_s: float = 0.0
+    decode_s: float = 0.0
+    """The sum of `Costs.decode` over its running and queued steps."""
+    cache_k: float = 0.0
+    """The size of its largest tier of cache. 0: unknown."""
+    evict_age_s: float = 3600.0
+    """How long an unused prefix lasts there."""
+    recompute: float = 0.0
+    """The share of its time that goes on prefill beyond each step's `Hint.new_s`."""
+
+
+class Tally(Struct):
+    """What hosts have seen of one kind of session. Tallies add up."""
+
+    turns: float = 0.0
+    steps: float = 0.0
+    width: float = 0.0
+    """The sum of the most agents that each turn had at work."""
+    pools: dict[str, float] = {}
+    """The turns that used each."""
+    floors: Histogram = field(default_factory=Histogram)
+    waits: dict[str, Histogram] = {}
+    """Between a chat's steps, by what it waited for."""
+
+
+class Wait(Struct, array_like=True, frozen=True):
+    mean_s: float = 0.0
+    median_s: float = 0.0
+    ranks: Ranks = ()
+
+
+class Table(Struct, frozen=True):
+    """What to expect of a turn of one kind."""
+
+    steps: float = 0.0
+    width: float = 1.0
+    pools: tuple[str, ...] = ()
+    floor_s: float = 0.0
+    """A low estimate."""
+    waits: dict[str, Wait] = {}
+
+
+class Demand(Struct):
+    """One host's agents whose turns use one pool. One with several calls counts for each."""
+
+    running: float = 0.0
+    wanting: dict[str, float] = {}
+    """By tenant: those that run, are held, or are expected of turns that have just begun."""
+    short_steps: int = 0
+    late_steps: int = 0
+    """Since the last summary."""
+    replies: Histogram | None = None
+    """Their lengths in tokens. It comes with the tallies."""
+
+
+class Allowance(Struct, array_like=True, frozen=True):
+    """So many agents may run, of so many that want to, on all hosts together."""
+
+    limit: float
+    wanting: float
+
+
+class PoolPlan(Struct):
+    """The global controller's word on one pool."""
+
+    costs: Costs = PRIOR
+    slowness: float = 1.0
+    """The mean of `Load.slowness`."""
+    cache_fill: float = 0.0
+    paced: bool = True
+    """Some of its turns are so brief that one long prefill would ruin them."""
+    short_reply_tokens: float = 16.0
+    """Nearly every reply is longer."""
+    slow: dict[str, float] = {}
+    """Routing weights: how many times as long as usual each slow instance takes."""
+    pressure: float = 0.0
+    """The load on whatever runs out first. 1 is all that the pool should take."""
+    allowance: Allowance | None = None
+    """For all tenants together, but those in `floods`."""
+    floods: dict[str, Allowance] = {}
+    """The share of each tenant that alone wants more than the whole pool."""
+    fair_share: float = 0.0
+    """The weighted max-min share, in agents, of a tenant of weight 1."""
+    shares: dict[str, float] = {}
+    """For each tenant that wants more than its share: how many times as much."""
 
 
 class Summary(Struct):
@@ -109,6 +222,9 @@ class Summary(Struct):
     """Working turns, and idle sessions that will soon begin one."""
     repairing: bool = False
     """It has just seen a fleet that was coping lose instances."""
+    pools: dict[str, Demand] = {}
+    tallies: dict[str, Tally] | None = None
+    """By kind. They come only every few seconds."""
 
 
 class Directive(Struct):
@@ -127,3 +243,6 @@ class Directive(Struct):
     """On all hosts."""
     repairing: bool = False
     """The load is high only while lost contexts are made again, so no host holds turns."""
+    pools: dict[str, PoolPlan] = {}
+    tables: dict[str, Table] | None = None
+    """By kind. They come only every few seconds."""

@@ -1,0 +1,31 @@
+"""`policy_options`: each one, set to 0, takes a mechanism away, to measure what it is worth."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, fields
+
+from stoker.errors import ConfigError
+
+
+@dataclass(frozen=True, slots=True)
+class Options:
+    door: float = 1
+    gate: float = 1
+    routing: float = 1
+    sharing: float = 1
+    tables: float = 1
+    weights: float = 1
+    dependencies: float = 1
+
+    priority: float = 1
+    migration: float = 1
+    lifetime: float = 1
+    slicing: float = 1
+    yielding: float = 1
+    refreshing: float = 1
+
+    @classmethod
+    def read(cls, options: Mapping[str, float]) -> "Options":
+        known = [field.name for field in fields(cls)]
+        for name in options.keys() - known:
+            raise ConfigError(f"policy_options: remove `{name}`. The keys are {', '.join(known)}")
+        return cls(**options)
