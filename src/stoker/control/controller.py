@@ -12,6 +12,7 @@ from stoker.control.held import BLOCKED, FINISHED, OFFERED, QUEUED, RUNNING, Hel
 from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.policy.interface import CacheOrder, Evict, Job, Scheduler, Warm
+from stoker.protocol.deltas import Delta
 from stoker.protocol.messages import Message
 from stoker.protocol.moves import COPY_ATTEMPT, Answer, Offer
 from stoker.protocol.outcomes import OK, Result, Suspicion
@@ -191,7 +192,7 @@ class Controller:
             self._tell(run, reply(self.name, run.key, run.shard, step.attempt))
             self._advance(now)
 
-    def on_text(self, run: Run, text: str) -> None:
+    def on_text(self, run: Run, text: Delta) -> None:
         step = self._running(run)
         if step is not None:
             self._tell(run, Tokens(run.key, step.attempt, step.streamed_chars, text))

@@ -29,6 +29,7 @@ from stoker.control.effects import Start, StartWarm
 from stoker.control.executors import Completion, Engine, RemoteEngine
 from stoker.control.stalls import HUNG_S, OVERDUE_S, STUCK_S, Silence, StallDetector
 from stoker.control.switchboard import Switchboard
+from stoker.protocol.deltas import Delta
 from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
 from stoker.protocol.steps import Prompt, Run
@@ -273,7 +274,7 @@ class EngineDriver:
         result.suspicion = Suspicion(crashes=1)
         return result
 
-    def _on_text(self, run: Run, text: str) -> None:
+    def _on_text(self, run: Run, text: Delta) -> None:
         if (request := self._requests.get(run.key)) is not None:
             self._stalls.on_output(request.silence, True, self._now())
             request.heard |= bool(text)

@@ -6,6 +6,7 @@ from typing import Protocol, runtime_checkable
 from msgspec import Struct
 
 from stoker.policy.interface import Evict, Rank
+from stoker.protocol.deltas import Delta
 from stoker.protocol.outcomes import Result
 from stoker.protocol.signals import Instance
 from stoker.protocol.steps import Discard, Release, Run
@@ -18,11 +19,11 @@ class Completion(Struct, frozen=True):
     priority: int = 0
     cache_salt: str = ""
     timeout_s: float | None = None
-    on_text: Callable[[str], None] | None = None
+    on_text: Callable[[Delta], None] | None = None
     """Stream the reply, and pass each piece here."""
     salt_optional: bool = False
     on_progress: Callable[[], None] | None = None
-    """Called for a piece of a stream that is not text, such as reasoning."""
+    """Called for a piece of a stream that has nothing to show, such as a signature."""
     on_reset: Callable[[], None] | None = None
     """Called when the text so far is thrown away."""
     verbatim: bool = False

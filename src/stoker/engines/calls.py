@@ -7,6 +7,7 @@ import asyncio
 from collections.abc import Coroutine
 from typing import Any, Protocol
 
+import msgspec
 from msgspec.structs import replace
 
 from stoker.control.executors import Completion
@@ -36,6 +37,7 @@ from stoker.engines.failures import (
 from stoker.engines.http import Exchange, ReplyTooLarge, Response
 from stoker.engines.repairs import Repairs
 from stoker.engines.replies import Reply
+from stoker.protocol.deltas import deltas_of
 from stoker.protocol.outcomes import Result, Retry, Suspicion, failed
 
 CATCH_UP_S = 1.0
@@ -107,10 +109,10 @@ class Call(asyncio.Future[Result]):
         self._waits, self._suspected = 0, False
         """How many are left to this request. The first needs none: nothing is lost with it."""
         self._repairs: Repairs | None = None
-        self._answer: tuple[Result, str] | None = None
-        """The answer to a repaired chat, and its text, while earlier forms are tried again."""
-        self._first: tuple[Result, str] | None = None
-        """A reply that nothing proves whole, and its text, while a second is asked for."""
+        self._answer: tuple[Result, bool] | None = None
+        """The answer to a repaired chat, and whether it streamed, while earlier forms are tried."""
+        self._first: Result | None = None
+        """A reply that nothing proves whole, while a second is asked for."""
         self._exchange: Exchange | None = None
         self._check: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -182,7 +184,7 @@ class Call(asyncio.Future[Result]):
         self._send(self._reply is not None, now())
 
     def _on_outcome(self, outcome: Response | Exception) -> None:
-        adapter, reply, text = self._adapter, self._reply, ""
+        adapter, reply = self._adapter, self._reply
         streaming = isinstance(outcome, Exception) or outcome.body is None
         try:
             if isinstance(outcome, Exception):
@@ -195,7 +197,7 @@ class Call(asyncio.Future[Result]):
                 if outcome.body is None:
                     reply.end_events(reset=False)
                 elif outcome.status == 200:
-                    text = reply.feed_whole(outcome.body, outcome.framed)
+                    reply.feed_whole(outcome.body, outcome.framed)
                 else:
                     raise from_status(outcome.status, outcome.body, retry_after_s(outcome.headers))
             result = reply.result(self._bytes, adapter.context_tokens)
@@ -206,20 +208,20 @@ class Call(asyncio.Future[Result]):
         if self.done():  # A listener has cancelled it.
             return
         if reply.unproven and not adapter.endings.true_unstreamed:
-            self._wait_for(self._check_ending(result, text, reply.last_token))
+            self._wait_for(self._check_ending(result, reply.last_token))
         elif streaming and reply.evidence and not reply.evidence.is_plain(reply.tally):
             self._wait_for(self._check_stream(result, reply, reply.evidence))
         else:
-            self._on_reply(result, text, reply.in_doubt, streaming)
+            self._on_reply(result, reply.in_doubt, streaming)
 
     async def _check_stream(self, result: Result, reply: Reply, evidence: Evidence) -> None:
         self._stop_timer()
         if await evidence.proves(reply.tally, result, self._completion.options, self._adapter.post):
-            self._on_reply(result, "", reply.in_doubt, streamed=True)
+            self._on_reply(result, reply.in_doubt, streamed=True)
         else:
             self._on_error(IrregularStream("nothing shows that it is whole"), streaming=True)
 
-    async def _check_ending(self, result: Result, text: str, token: int | None) -> None:
+    async def _check_ending(self, result: Result, token: int | None) -> None:
         """This server says `tool_calls` of a reply that it aborted too. But the model ended the
         reply only if its last token is one that does. Failing that, a cut reply is the shorter."""
         if self._reply:
@@ -228,14 +230,14 @@ class Call(asyncio.Future[Result]):
         ended = None if token is None else await self._adapter.endings.ends_reply(token)
         if ended is None:
             if self._first is None:
-                self._first = result, text
+                self._first = result
                 return self._ask_unstreamed()
-            result, text = max((result, text), self._first, key=lambda each: len(each[0].value))
+            result = max(result, self._first, key=lambda each: len(each.value))
         elif not ended:
             result.finish_reason = LENGTH
-        self._on_reply(result, text, ended is False, streamed=False)
+        self._on_reply(result, ended is False, streamed=False)
 
-    def _on_reply(self, result: Result, text: str, in_doubt: bool, streamed: bool) -> None:
+    def _on_reply(self, result: Result, in_doubt: bool, streamed: bool) -> None:
         if in_doubt and self._doubts < DOUBTS_MAX:
             self._doubts += 1
             return self._ask_unstreamed()
@@ -245,9 +247,9 @@ class Call(asyncio.Future[Result]):
             self._withdraw_answer()
             repairs.answered()
             if not repairs.confirmed:
-                self._answer, self._first = (result, text), None
+                self._answer, self._first = (result, streamed), None
                 return self._send_again(stream=False)
-        self._succeed(result, text)
+        self._succeed(result, streamed)
 
     def _withdraw_answer(self) -> None:
         if self._answer and self._completion.on_reset:
@@ -259,13 +261,13 @@ class Call(asyncio.Future[Result]):
             self._completion.on_reset()
         self._send_again(stream=False)
 
-    def _succeed(self, result: Result, unheard: str) -> None:
+    def _succeed(self, result: Result, streamed: bool) -> None:
         if self._adapter.ignores_names and not self.done():
-            self._wait_for(self._check_model(result, unheard))
+            self._wait_for(self._check_model(result, streamed))
         else:
-            self._deliver(result, unheard)
+            self._deliver(result, streamed)
 
-    async def _check_model(self, result: Result, unheard: str) -> None:
+    async def _check_model(self, result: Result, streamed: bool) -> None:
         """Another model may have taken the server's address since it was last probed."""
         self._stop_timer()
         try:
@@ -273,9 +275,9 @@ class Call(asyncio.Future[Result]):
         except (EngineError, OSError) as error:
             self._fail(ENGINE_DOWN, error, Retry.FREE)
         else:
-            self._deliver(result, unheard)
+            self._deliver(result, streamed)
 
-    def _deliver(self, result: Result, unheard: str) -> None:
+    def _deliver(self, result: Result, streamed: bool) -> None:
         adapter, completion = self._adapter, self._completion
         result.cache_shared = not self._salted
         if not (self._repairs or self._quirks <= adapter.quirks):
@@ -284,8 +286,9 @@ class Call(asyncio.Future[Result]):
         if len(adapter.roots) > 1:
             adapter.roots = self._roots[:1]
         adapter.backoff.answered(completion.chat, self.get_loop().time())
-        if unheard and completion.on_text:
-            completion.on_text(unheard)
+        if completion.on_text and not streamed:
+            for delta in deltas_of(msgspec.json.decode(result.value)):
+                completion.on_text(delta)
         self._settle(result)
 
     def _on_error(self, error: Exception, streaming: bool) -> None:

@@ -36,9 +36,11 @@ from stoker.engines.failures import (
     from_status,
 )
 from stoker.engines.http import ReplyTooLarge
+from stoker.engines.live import Halves, coalesce
 from stoker.engines.options import offered_tools, stops_at, wants_several
 from stoker.engines.tallies import Tally
 from stoker.engines.toolcalls import ToolCalls, stops_short
+from stoker.protocol.deltas import Delta, reasoning_of
 from stoker.protocol.outcomes import OK, Result, Retry, Timing
 from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS, mend, text_of, token_limit
 
@@ -175,13 +177,13 @@ class Reply(Struct, eq=False):
     _failing: bool = False
     """An `error` event has begun, and its data is to come."""
     _streamed: bool = False
-    _halves: bool = False
-    _half: str = ""
-    """The first half of a UTF-16 pair, kept from the listener until the second comes."""
+    _halves: Halves | None = None
+    """None: all its characters have been whole."""
+    _untold: list[Delta] = []
     _texts: list[str] = []
     """The content's pieces since the last that was not plain text."""
     _pieces: list[Fields] = []
-    _calls: list[Any] = []
+    _calls: ToolCalls | None = None
     _latest: Fields | None = None
     """The last piece that said more than text. A keep-alive may repeat it."""
     _summary: Fields | None = None
@@ -192,10 +194,10 @@ class Reply(Struct, eq=False):
     _reasoning_tokens: int = 0
     _timing: Timing = msgspec.field(default_factory=Timing)
 
-    def feed_whole(self, body: bytes, framed: bool) -> str:
-        """Returns its text. A body that is not `framed` ended where its connection did."""
+    def feed_whole(self, body: bytes, framed: bool) -> None:
+        """A body that is not `framed` ended where its connection did."""
         try:
-            text = self._read(body or b"null")
+            self._read(body or b"null")
         except EngineError as error:
             unreadable = error.kind == BAD_REPLY and not framed
             if unreadable and stops_short(body.decode(errors="replace")):
@@ -203,13 +205,12 @@ class Reply(Struct, eq=False):
             raise
         if not (body or framed):
             raise _broken()
-        return mend(text) if self._halves else text
 
     def feed_events(self, piece: bytes) -> None:
         *lines, self._rest = (self._rest + piece).split(b"\n")
         if lines and not self._streamed:
             self._streamed, lines[0] = True, lines[0].removeprefix(BOM_UTF8)
-        said, latest = "", self._latest
+        latest = self._latest
         for line in lines:
             name, _, value = line.partition(b":")
             value = value.strip()
@@ -221,9 +222,9 @@ class Reply(Struct, eq=False):
             elif name == b"data" and value == b"[DONE]":
                 self._done = True
             elif name == b"data" and value:
-                said += self._read(value)
-        if said:
-            self._tell(said)
+                self._read(value)
+        if self._untold:
+            self._tell()
         elif self._completion.on_progress and self._latest != latest:
             self._completion.on_progress()
 
@@ -250,23 +251,19 @@ class Reply(Struct, eq=False):
             return EngineError(ENGINE_ERROR, str(error), Retry.COUNTED)
         return error
 
-    def _tell(self, text: str) -> None:
-        if self._halves:
-            text, self._half = self._half + text, ""
-            if "\ud800" <= text[-1:] <= "\udbff":
-                text, self._half = text[:-1], text[-1]
-            text = mend(text)
-        if text and self._completion.on_text:
-            self._completion.on_text(text)
+    def _tell(self) -> None:
+        untold, self._untold = self._untold, []
+        if on_text := self._completion.on_text:
+            for delta in coalesce(untold, self._halves):
+                on_text(delta)
 
-    def _read(self, encoded: bytes) -> str:
-        """Returns the text that is new."""
+    def _read(self, encoded: bytes) -> None:
         try:
             body = _decode_body(encoded)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            body, self._halves = _decode_halves(encoded), True
+            body, self._halves = _decode_halves(encoded), self._halves or {}
         if body is None:
-            return ""
+            return
         if body.error or body.object == "error":
             raise self._blame(from_status(None, encoded))
         if body.usage or body.timings:
@@ -285,7 +282,6 @@ class Reply(Struct, eq=False):
             said += self._read_choice(choice)
         if self._streamed and (said or (self._latest is not latest and _is_made(self._latest))):
             self._count_piece(said, _count_so_far(body))
-        return said
 
     def _count_piece(self, text: str, count: int) -> None:
         """A stream that can never be proved is given up at once, mostly before any text."""
@@ -345,8 +341,16 @@ class Reply(Struct, eq=False):
 
     def _add(self, fields: Fields) -> str:
         content = fields.pop("content", None)
-        if len(fields) > ("role" in fields):
-            self._add_others(fields)
+        calls = self._add_others(fields) if len(fields) > ("role" in fields) else ()
+        if text := self._add_content(content):
+            self._untold.append(text)
+        for call in calls:
+            self._calls = self._calls or ToolCalls(self._streamed, self._completion.options)
+            if delta := self._calls.add(call):
+                self._untold.append(delta)
+        return text
+
+    def _add_content(self, content: Any) -> str:
         if type(content) is str:
             if content:
                 self._texts.append(content)
@@ -364,13 +368,15 @@ class Reply(Struct, eq=False):
         if says_something(fields):
             self._latest, self.begun = fields, True
 
-    def _add_others(self, fields: Fields) -> None:
+    def _add_others(self, fields: Fields) -> list[Any]:
+        """Returns its pieces of tool calls, which come after its text."""
         self._note(fields)
-        calls = fields.get("tool_calls") or []
-        calls = list(filter(says_something, calls if type(calls) is list else [calls]))
+        given = fields.get("tool_calls") or []
+        calls = list(filter(says_something, given if type(given) is list else [given]))
         if fields.get("audio") or (says_something(fields.get("function_call")) and not calls):
             raise EngineError(BAD_REPLY, "`function_call` and `audio` are not kept", Retry.NEVER)
-        self._calls += calls
+        if reasoning := reasoning_of(fields):
+            self._untold.append(reasoning)
         kept = {
             name: value
             for name, value in fields.items()
@@ -378,6 +384,7 @@ class Reply(Struct, eq=False):
         }
         if kept:
             self._pieces.append(kept)
+        return calls
 
     def result(self, prompt_bytes: int, context_tokens: int = 0) -> Result:
         """Counts that the engine left out are estimated. May also raise `ReplyTooLarge`."""
@@ -393,7 +400,7 @@ class Reply(Struct, eq=False):
             reason = self._add_calls(message, reason, prompt_bytes, context_tokens)
         elif reason == TOOL_CALLS:
             raise EngineError(BAD_REPLY, "it ended for a tool call, with none", Retry.COUNTED)
-        if self._halves:
+        if self._halves is not None:
             message = json.loads(mend(json.dumps(message, ensure_ascii=False)))
         for name, value in (self._summary or {}).items():
             if name not in ("role", "index") and value and value != message.get(name):
@@ -410,7 +417,8 @@ class Reply(Struct, eq=False):
     def _add_calls(self, message: Fields, reason: str, prompt_bytes: int, context: int) -> str:
         """Returns the true reason."""
         options, made = self._completion.options, max(self._output_tokens, 0)
-        calls = ToolCalls(self._calls, self._streamed, options)
+        calls = self._calls
+        assert calls is not None
         full = 0 < context <= self._timing.prompt_tokens + made
         limit = token_limit(options) or 0
         if made > limit + _OVERSHOOT_TOKENS:  # So this server's limit leaves reasoning out.

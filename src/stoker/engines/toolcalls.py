@@ -15,6 +15,7 @@ from xxhash import xxh32_hexdigest
 from stoker.engines.deltas import Fields, join_fields, join_text
 from stoker.engines.failures import BAD_REPLY, EngineError, IrregularStream
 from stoker.engines.options import offered_tools
+from stoker.protocol.deltas import ToolDelta
 from stoker.protocol.outcomes import Retry
 from stoker.protocol.replies import mend
 
@@ -62,26 +63,27 @@ def stops_short(text: str) -> bool:
 
 
 class ToolCalls:
-    """`pieces` are the items of `tool_calls`, in all the chunks of a stream or in a whole reply.
+    """It is given the items of `tool_calls`, in all the chunks of a stream or in a whole reply.
 
     In a regular stream each call has one name, in its first piece, and an index or an id of its
     own. Raises `IrregularStream` for any other, and `EngineError` if a piece is unreadable.
     """
 
-    def __init__(self, pieces: list[Any], streamed: bool, options: bytes) -> None:
+    def __init__(self, streamed: bool, options: bytes) -> None:
         self._calls: list[_Call] = []
         self._by_index: dict[int | None, _Call] = {}
         self._ids: set[str] = set()
         self._streamed = streamed
         self._options = options
-        for fields in pieces:
-            try:
-                self._add(msgspec.convert(fields, _Piece), fields)
-            except (msgspec.ValidationError, UnicodeError) as error:
-                said = f"unreadable tool call: {error}"
-                raise EngineError(BAD_REPLY, said, Retry.COUNTED) from None
+        self._showable = True
 
-    def _add(self, piece: _Piece, fields: Fields) -> None:
+    def add(self, fields: Any) -> ToolDelta | None:
+        """Returns what a listener may be shown. That ends at a call whose id is not known yet, or
+        at a piece that goes back to an earlier call."""
+        try:
+            piece = msgspec.convert(fields, _Piece)
+        except (msgspec.ValidationError, UnicodeError) as error:
+            raise EngineError(BAD_REPLY, f"unreadable tool call: {error}", Retry.COUNTED) from None
         function = piece.function or _Function()
         id, name, arguments = piece.id or "", function.name or "", function.arguments
         if not isinstance(arguments, str):
@@ -96,6 +98,10 @@ class ToolCalls:
         if arguments:
             call.arguments.append(arguments)
         call.pieces.append(fields)
+        self._showable &= bool(call.id) and call is self._calls[-1]
+        if not (self._showable and self._streamed):
+            return None
+        return ToolDelta(len(self._calls) - 1, name and mend(id), name and mend(name), arguments)
 
     def _begins_call(self, index: int | None, id: str) -> bool:
         if id and id in self._ids:

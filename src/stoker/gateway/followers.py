@@ -47,6 +47,7 @@ class Follower:
         self.waiters: dict[str, Waiter] = {}
         self.texts: dict[str, str] = {}
         """Provisional text, by future."""
+        self._offsets: dict[str, int] = {}
         self.uploading = asyncio.Lock()
         """Held for a long request. Many half-stored ones would not fit the agent's history."""
         self._sessions = sessions
@@ -90,10 +91,12 @@ class Follower:
         request = self._request
         if request.tokens_after is not None:
             request.tokens_after = page.tokens_cursor
+        self._offsets = {future: self._offsets[future] for future in self.texts}
         for piece in page.provisional:
             before = self.texts.get(piece.future, "") if piece.offset else ""
-            if len(before) == piece.offset:
+            if piece.offset in (0, self._offsets.get(piece.future)):
                 self.texts[piece.future] = before + piece.text
+                self._offsets[piece.future] = piece.offset + len(piece.delta)
         for event in page.events:
             self._hand_over(event)
             request.after = event.seq

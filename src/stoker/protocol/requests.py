@@ -6,6 +6,7 @@ from typing import Literal, Protocol
 
 from msgspec import Struct
 
+from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
 from stoker.protocol.outcomes import Failure, Status, Timing
 from stoker.protocol.signals import Directive, Load, Summary
 from stoker.protocol.steps import Wire
@@ -176,12 +177,32 @@ class Event(Struct):
     value: bytes
 
 
-class Provisional(Struct):
-    """Model output that has not committed. `offset` 0 resets what was shown for that future."""
+class Provisional(Struct, omit_defaults=True):
+    """Model output that has not committed: more of the answer's `text`, of the `reasoning`, or of
+    a `tool_call`. `offset` counts the characters of all three that came before it, and 0 resets
+    what was shown for that future."""
 
     future: str
     offset: int
     text: str
+    reasoning: str = ""
+    reasoning_field: str = ""
+    """The engine's name for the reasoning in a message."""
+    tool_call: ToolDelta | None = None
+
+    @classmethod
+    def of(cls, future: str, offset: int, delta: Delta) -> "Provisional":
+        if isinstance(delta, str):
+            return cls(future, offset, delta)
+        if isinstance(delta, Reasoning):
+            return cls(future, offset, "", delta.text, delta.field)
+        return cls(future, offset, "", tool_call=delta)
+
+    @property
+    def delta(self) -> Delta:
+        if self.reasoning:
+            return Reasoning(self.reasoning, self.reasoning_field)
+        return self.tool_call or self.text
 
 
 class Events(Struct, tag=True, tag_field="type"):
@@ -305,7 +326,7 @@ def value_bytes(reply: Reply) -> int:
         for event in reply.events:
             size += len(event.value) + _ITEM_BYTES
         for piece in reply.provisional:
-            size += len(piece.text) + _ITEM_BYTES
+            size += len(piece.delta) + _ITEM_BYTES
         return size
     return reply.value_bytes if isinstance(reply, Oversize) else 0
 

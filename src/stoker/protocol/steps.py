@@ -7,6 +7,7 @@ gets everything about that shard's steps.
 
 from msgspec import Struct
 
+from stoker.protocol.deltas import Delta
 from stoker.protocol.outcomes import Result, Suspicion
 from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary
 
@@ -168,7 +169,7 @@ class Tokens(Wire):
     attempt: int
     offset: int
     """Characters of this attempt that came before `text`."""
-    text: str
+    text: Delta
 
 
 class Trial(Wire):

@@ -240,7 +240,7 @@ class HostCore:
         if attempt == COPY_ATTEMPT and (copied := self.state.steps.get(tokens.key)):
             attempt = copied.attempt  # A copy streams nothing, but withdraws the original's text.
         if (step := self._dispatch.current(tokens.key, attempt)) is not None:
-            piece = Provisional(tokens.key.partition("/")[2], tokens.offset, tokens.text)
+            piece = Provisional.of(tokens.key.partition("/")[2], tokens.offset, tokens.text)
             self._sessions.on_tokens(step.session, piece)
 
     def _on_membership(self, event: ev.MembershipChanged) -> None:
