@@ -14,6 +14,7 @@ from stoker.client import Provisional
 from stoker.cluster.configuration.configfile import write_config
 from stoker.cluster.configuration.credentials import issue_certificates, tls_files
 from stoker.cluster.configuration.layout import free_port
+from stoker.protocol.deltas import Reasoning, ToolDelta
 from tests.api.rig import TENANTS, TOKENS, running_aside
 
 
@@ -81,6 +82,19 @@ def test_calls_that_speak_at_once_are_not_interleaved():
     ]
     shown = "".join(floor.hear(Provisional(*piece), now) for *piece, now in pieces) + floor.clear()
     assert shown == "[a] one two\n[c] eins\n[b] un deux trois\n[b] again\n"
+
+
+def test_reasoning_and_tool_calls_are_shown_apart_from_the_answer():
+    deltas = (
+        Reasoning("h"),
+        Reasoning("m"),
+        "so",
+        ToolDelta(0, "c", "f", "{"),
+        ToolDelta(0, "", "", "}"),
+    )
+    floor = Floor()
+    shown = [floor.hear(Provisional.of("a", n, delta), 0) for n, delta in enumerate(deltas)]
+    assert "".join(shown) == "[a] (thinks) hm\nso\n(calls f) {}"
 
 
 def test_show_says_why(stoker):

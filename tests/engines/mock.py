@@ -10,6 +10,7 @@ from aiohttp.test_utils import TestServer
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines import open_engine
+from stoker.engines.live import coalesce
 from stoker.protocol.outcomes import Status
 
 HELLO = {"role": "user", "content": "hello"}
@@ -125,6 +126,10 @@ async def engine_on(*answers, kind="openai", pages=None, **config):
 
 def ask(engine, options=b"{}", chat="chat", **rest):
     return engine.complete(Completion(chat, [json.dumps(HELLO).encode()], options, **rest))
+
+
+def joined(deltas):
+    return coalesce(deltas, None)
 
 
 def failure(result):

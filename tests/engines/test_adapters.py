@@ -9,8 +9,20 @@ from stoker.control.executors import Completion
 from stoker.engines import open_engine
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
+from stoker.protocol.deltas import Reasoning, ToolDelta
 from stoker.protocol.outcomes import Retry, Status
-from tests.engines.mock import DONE, HELLO, ask, delta, engine_on, failure, never, said, streamed
+from tests.engines.mock import (
+    DONE,
+    HELLO,
+    ask,
+    delta,
+    engine_on,
+    failure,
+    joined,
+    never,
+    said,
+    streamed,
+)
 
 CALL = {"id": "c1", "type": "function", "function": {"name": "f", "arguments": '{"x": 1}'}}
 NEW_VLLM = {"/version": {"version": "0.36.0"}}
@@ -85,7 +97,8 @@ async def test_tool_calls_read_the_same_whole_and_streamed():
     )
     whole = said(None, "tool_calls", tool_calls=[CALL], reasoning_content="hm", annotations=[])
     async with engine_on(whole, pieces) as (engine, _):
-        results = [await ask(engine), await ask(engine, on_text=pytest.fail)]
+        results = [await ask(engine), await ask(engine, on_text=(heard := []).append)]
+    assert joined(heard) == [Reasoning("hm"), ToolDelta(0, "c1", "f", '{"x": 1}')]
     expected = {"role": "assistant", "content": None, "reasoning_content": "hm"}
     for result in results:
         assert json.loads(result.value) == expected | {"tool_calls": [CALL]}
@@ -98,7 +111,19 @@ async def test_streamed_tool_calls_with_one_index_are_told_apart_by_id(index):
     calls = [CALL, CALL | {"id": "c2"}]
     pieces = streamed(*(delta(tool_calls=[call | index]) for call in calls), delta("stop"), DONE)
     async with engine_on(pieces) as (engine, _):
-        assert json.loads((await ask(engine, on_text=pytest.fail)).value)["tool_calls"] == calls
+        result = await ask(engine, on_text=(heard := []).append)
+    assert json.loads(result.value)["tool_calls"] == calls
+    assert [(each.index, each.id) for each in heard] == [(0, "c1"), (1, "c2")]
+
+
+async def test_an_unstreamed_reply_is_told_in_the_order_in_which_it_was_made():
+    whole = said("so", "stop", tool_calls=[CALL], reasoning="hm")
+    whole["choices"][0]["stop_reason"] = "END"
+    whole["usage"]["completion_tokens_details"] = {"reasoning_tokens": 1}
+    async with engine_on(whole, stream="checked") as (engine, _):
+        result = await ask(engine, b'{"stop": ["END"]}', on_text=(heard := []).append)
+    assert heard == [Reasoning("hm", "reasoning"), "so", ToolDelta(0, "c1", "f", '{"x": 1}')]
+    assert (result.stop, result.timing.reasoning_tokens) == ("END", 1)
 
 
 async def test_messages_are_joined_for_a_template_that_needs_roles_to_alternate():

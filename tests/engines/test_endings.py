@@ -130,7 +130,7 @@ async def test_an_older_vllm_behind_a_proxy_is_known_by_its_reply(version, strea
     heard = []
     async with engine_on(disguised(version, older(1, 2))) as (engine, mock):
         result = await ask(engine, TOOLS, on_text=heard.append if stream else None)
-        assert len(json.loads(result.value)["tool_calls"]) == 2 and not heard
+        assert len(json.loads(result.value)["tool_calls"]) == 2 and len(heard) == 2 * stream
         await ask(engine, TOOLS)
         mock.chats.clear()
         assert (await ask(engine, TOOLS, on_text=len)).finish_reason == "tool_calls"

@@ -6,7 +6,8 @@ from random import Random
 import pytest
 from aiohttp import web
 
-from tests.engines.mock import DONE, ask, delta, engine_on, said, streamed
+from stoker.protocol.deltas import Reasoning
+from tests.engines.mock import DONE, ask, delta, engine_on, joined, said, streamed
 
 TOOLS = b'{"tools": [{"function": {"name": "log"}}]}'
 VERSIONS = {"vllm": "0.36.0", "sglang": "1.0.1", "llamacpp": ""}
@@ -129,7 +130,7 @@ async def test_reasoning_is_proved_or_ends_the_stream_before_any_text(kind, pars
     config = {"kind": kind, "pages": pages_of(kind, reasoning_parser=parser), "stream": "checked"}
     async with engine_on(counting("103", thought="hm"), **config) as (engine, mock):
         await ask(engine, on_text=(shown := []).append)
-    assert "".join(shown) == "103" and len(mock.chats) == 2 - proved
+    assert joined(shown) == [Reasoning("hm")] * proved + ["103"] and len(mock.chats) == 2 - proved
 
 
 @pytest.mark.parametrize("kind", VERSIONS)

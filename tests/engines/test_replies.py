@@ -4,8 +4,9 @@ import json
 
 import pytest
 
+from stoker.protocol.deltas import deltas_of
 from stoker.protocol.outcomes import Retry, Status
-from tests.engines.mock import DONE, ask, delta, engine_on, failure, said, streamed
+from tests.engines.mock import DONE, ask, delta, engine_on, failure, joined, said, streamed
 
 
 def ending(word, stream, **more):
@@ -203,12 +204,12 @@ async def test_no_piece_is_lost_to_the_streams_framing():
     assert json.loads((await outcome(answer)).value)["content"] == "abc"
 
 
-async def test_only_text_is_passed_on_and_other_pieces_count_as_progress():
+async def test_pieces_with_nothing_to_show_count_as_progress():
     heard, progress = [], []
     parts = delta(content=[thinking("hm")]), delta(content=[text("hi")]), delta("stop")
     empty = delta(role="assistant", content="", reasoning_content="", tool_calls=[{"index": 0}])
     idle = streamed(b": keep-alive\n\n", empty, delta("stop"))
-    async with engine_on(streamed(*parts), idle, streamed(delta("stop", reasoning="hm"))) as (e, _):
+    async with engine_on(streamed(*parts), idle, streamed(delta("stop", signature="hm"))) as (e, _):
         await ask(e, on_text=heard.append)
         for _ in range(2):
             await ask(e, on_text=pytest.fail, on_progress=lambda: progress.append(True))
@@ -227,7 +228,8 @@ async def test_halves_of_an_emoji_are_joined_or_replaced(pieces, expected):
     async with engine_on(streamed(*chunks, delta("stop", tool_calls=calls), DONE)) as (engine, _):
         message = json.loads((await ask(engine, on_text=heard.append)).value)
     arguments = json.loads(message["tool_calls"][0]["function"]["arguments"])
-    assert {message["content"], message["reasoning"], arguments["x"], "".join(heard)} == {expected}
+    assert {message["content"], message["reasoning"], arguments["x"]} == {expected}
+    assert set(joined(sorted(heard, key=lambda each: str(type(each))))) == {*deltas_of(message)}
 
 
 @pytest.mark.parametrize(

@@ -10,11 +10,13 @@ from random import Random
 
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from stoker.config import InstanceConfig
 from stoker.engines import generic, open_engine
+from stoker.protocol.deltas import ToolDelta, deltas_of
 from stoker.protocol.outcomes import Retry, Status
-from tests.engines.mock import DONE, ask, delta, either, engine_on, failure, said, streamed
+from tests.engines.mock import DONE, ask, delta, either, engine_on, failure, joined, said, streamed
 
 OPTIONS = json.dumps(
     {
@@ -87,6 +89,16 @@ FAULTS = (
 )  # fmt: skip
 
 
+def assert_begins(shown, message):
+    """All of its reasoning and text were shown, and a beginning of its tool calls."""
+    whole, shown = deltas_of(message), joined(shown)
+    assert len(shown) >= len(whole) - len(message.get("tool_calls", ()))
+    for part, final in zip(shown, whole[: len(shown)], strict=True):
+        if isinstance(part, ToolDelta):
+            final = replace(final, arguments=final.arguments[: len(part.arguments)])
+        assert part == final
+
+
 async def test_a_stream_that_is_cut_split_or_repeated_commits_its_reply_or_nothing(monkeypatch):
     monkeypatch.setattr(generic, "UNSTREAMED_S", 0.0)
     ends = set()
@@ -107,7 +119,7 @@ async def test_a_stream_that_is_cut_split_or_repeated_commits_its_reply_or_nothi
             ends.add((result.status, len(mock.chats)))
             if result.status is Status.OK:
                 assert (json.loads(result.value), result.finish_reason) == (message, reason), seed
-                assert "".join(shown) == message["content"], seed
+                assert_begins(shown, message)
             else:
                 assert "cut" in faults and result.retry is Retry.FREE, seed
             assert len(mock.chats) == 1 or set(faults) - {"reset", "summary"}, seed

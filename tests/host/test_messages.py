@@ -6,6 +6,7 @@ import pytest
 
 import stoker
 from stoker.protocol import requests as rq
+from stoker.protocol.deltas import Reasoning, ToolDelta
 from tests.host.rig import Parrot, crash_hosts, reach, simulated, turn
 
 
@@ -34,6 +35,27 @@ async def test_of_two_bodies_sent_at_once_under_one_id_one_is_refused(c):
         isinstance(r, stoker.Conflict) for r in await asyncio.gather(*sends, return_exceptions=True)
     ]
     assert sum(refused) == 1 and (await session.next_event()).value == refused.index(False)
+
+
+@simulated()
+async def test_reasoning_and_tool_calls_reach_a_client_in_order_and_at_once(c, monkeypatch):
+    deltas = [Reasoning("hm", "reasoning"), "so", ToolDelta(0, "c1", "f", "{"), "!"]
+
+    async def streaming(self, completion):
+        for delta in deltas:
+            completion.on_text(delta)
+        await asyncio.sleep(5)
+        return await complete(self, completion)
+
+    complete = Parrot.complete
+    monkeypatch.setattr(Parrot, "complete", streaming)
+    session = await c.user.open("talker")
+    await c.hosts["host-0"].ask(rq.ReadEvents(session.id, None, 9, 0, 0))
+    await session.send("one")
+    await asyncio.sleep(2)
+    page = await c.hosts["host-0"].ask(rq.ReadEvents(session.id, None, 9, 0, 0))
+    assert [piece.delta for piece in page.provisional] == deltas
+    assert [piece.offset for piece in page.provisional] == [0, 2, 4, 6]
 
 
 @simulated()

@@ -171,6 +171,7 @@ class Reply(Struct, eq=False):
     last_token: int | None = None
     _stopped: bool = False
     """The server named the stop string or token that ended it."""
+    _stop: str = ""
     tally: Tally = msgspec.field(default_factory=Tally)
     _rest: bytes = b""
     _done: bool = False
@@ -191,7 +192,6 @@ class Reply(Struct, eq=False):
     _finish_reason: str = ""
     _output_tokens: int = UNCOUNTED
     _total_tokens: int = 0
-    _reasoning_tokens: int = 0
     _timing: Timing = msgspec.field(default_factory=Timing)
 
     def feed_whole(self, body: bytes, framed: bool) -> None:
@@ -332,6 +332,8 @@ class Reply(Struct, eq=False):
             return
         native, stop = choice.native_finish_reason, choice.stop_reason or choice.matched_stop
         self._stopped = type(stop) is int or bool(stop and stops_at(self._completion.options, stop))
+        if self._stopped and type(stop) is str:
+            self._stop = mend(stop)
         if (native or stop) and meaning_of(word) in WHOLE:
             if native and meaning_of(str(native)) not in WHOLE:
                 word = str(native)
@@ -412,7 +414,7 @@ class Reply(Struct, eq=False):
         self._timing.prompt_tokens = (
             self._timing.prompt_tokens or prompt_bytes // BYTES_PER_TOKEN_GUESS
         )
-        return Result(OK, encoded, self._timing, finish_reason=reason)
+        return Result(OK, encoded, self._timing, finish_reason=reason, stop=self._stop)
 
     def _add_calls(self, message: Fields, reason: str, prompt_bytes: int, context: int) -> str:
         """Returns the true reason."""
@@ -422,7 +424,7 @@ class Reply(Struct, eq=False):
         full = 0 < context <= self._timing.prompt_tokens + made
         limit = token_limit(options) or 0
         if made > limit + _OVERSHOOT_TOKENS:  # So this server's limit leaves reasoning out.
-            made -= self._reasoning_tokens
+            made -= self._timing.reasoning_tokens
         if reason in WHOLE and (full or 0 < limit <= made):
             reason = LENGTH
         if calls.any_cut(reason in WHOLE) and reason in WHOLE:
@@ -461,4 +463,4 @@ class Reply(Struct, eq=False):
             if details := usage.prompt_tokens_details:
                 timing.cached_tokens = _most(timing.cached_tokens, details.cached_tokens)
             if details := usage.completion_tokens_details:
-                self._reasoning_tokens = _most(self._reasoning_tokens, details.reasoning_tokens)
+                timing.reasoning_tokens = _most(timing.reasoning_tokens, details.reasoning_tokens)

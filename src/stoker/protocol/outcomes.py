@@ -61,6 +61,8 @@ class Timing(Struct, array_like=True, gc=False):
     """In a controller's result, 0: the request was held back, and never reached its server."""
     warmed_s: float = 0.0
     """The part of `queued_s` in which its instance was computing its prompt, a slice at a time."""
+    reasoning_tokens: int = 0
+    """The part of `output_tokens` that the engine counted as reasoning."""
 
 
 class Suspicion(Struct, array_like=True, gc=False, frozen=True):
@@ -91,6 +93,8 @@ class Result(Struct, array_like=True, gc=False):
     suspicion: Suspicion | None = None
     cache_shared: bool = False
     """The prompt had an optional salt, and the engine is not known to honour salts."""
+    stop: str = ""
+    """The call's stop string that ended the reply, if the engine named one."""
 
     @property
     def size(self) -> int:

@@ -7,11 +7,12 @@ from msgspec import defstruct, structs
 from stoker.protocol.outcomes import Timing
 from stoker.workflow.rules import current_rules
 
-_EARLIER_FIELDS = [(each.name, each.type, each.default) for each in structs.fields(Timing)[:10]]
-_Earlier = defstruct("Timing", _EARLIER_FIELDS, array_like=True, gc=False)
+_FIELDS = [(each.name, each.type, each.default) for each in structs.fields(Timing)]
+_UNTIL_2, _OF_3 = (defstruct("Timing", _FIELDS[:n], array_like=True, gc=False) for n in (10, 11))
 
 
 def shown_timing(timing: Timing) -> Any:
-    if current_rules() >= 3:
+    if (rules := current_rules()) > 3:
         return timing
-    return _Earlier(*structs.astuple(timing)[: len(_EARLIER_FIELDS)])
+    earlier = _OF_3 if rules == 3 else _UNTIL_2
+    return earlier(*structs.astuple(timing)[: len(earlier.__struct_fields__)])
