@@ -34,6 +34,28 @@ nothing behind is now plain. A session that is caught between a cancel and its e
 `stoker upgrade check` uses the hosts' own code to read a shard, to build each agent's start and to word the reasons. One test requires its
 reasons to equal those with which hosts then park the same ledger's sessions.
 
+## Calls that the old loop had already cancelled
+
+0.4.0 cancelled a stopped agent's other calls at once, and today's loop leaves them until its function ends. So an old journal can say that a
+call was cancelled while the code still wants it, and that parked the session for good. The audit's upgrade met it in 2 runs of 6.
+
+The first guess was that this needed background tasks, and so was rare. The audit's agent only had `asyncio.wait(children)` before a `finally`.
+To measure it, 0.4.0 ran 2,000 random agents with background work and a clean-up. Each journal was cut at a random entry and given to today's loop.
+
+| rule, each added to the last | parked for good | finished with fewer calls than on 0.4.0 |
+|---|---|---|
+| Such an entry is a mismatch | 871 | |
+| The journal stands: cancel the call, and the earlier calls that wait for it | 0 | 34 |
+| Cancel the task that awaits it too, so that its own clean-up is not cut short | 0 | 7 |
+
+This applies only under rules 3, to an agent that was cancelled or had failed. Such a session still parks once, to be resumed. After that, 505 of the
+2,000 finished more calls than on 0.4.0, as the new contract allows: their cancels had not reached the journal. The one of the seven that was read
+also had a background task with a `finally` of its own. Cancelling everything at the stop was not built, since it needs 0.4.0's guesses about which
+work a clean-up is tied to.
+
+Of three audit upgrades since, two held. In the third a child had finished just as 0.4.0 cancelled it. The audit's callback saw the cancel before
+the upgrade, and the value in the replay, and the session parked to ask. The audit still reports that as two values.
+
 ## What was run
 
 `python -m tests.formats.upgrade_trial OLD_STOKER` follows the manual on real processes on one busy machine: three etcd members, two hosts and

@@ -96,6 +96,40 @@ def test_a_call_that_rules_3_held_back_in_a_clean_up_waits_to_be_confirmed(backg
         assert {"deploy", "last"} < set(cancelled(background, **options))
 
 
+@pytest.mark.parametrize("confirmed", [False, True])
+@pytest.mark.parametrize(
+    "background", ["echo('build')", "create_task(pipeline())", "echo(echo(echo('build')))"]
+)
+def test_a_call_that_rules_3_cancelled_during_a_clean_up_stays_cancelled(background, confirmed):
+    d = Driver(agent(CLEAN_UP.format(background))[0], rules=3, confirmed=confirmed)
+    d.stop()
+    d.answer(out(d)["build"], status=Status.CANCELLED)
+    assert finish(d) == ["child tidies", "tidy", "last"]
+    assert d.run.ended.status is Status.CANCELLED
+
+
+def test_a_task_whose_call_rules_3_cancelled_finishes_its_own_clean_up():
+    background = """
+async def job():
+    try: await echo('build')
+    finally:
+        for each in 'abcde': await echo(each)
+create_task(job())"""
+    d = Driver(agent(CLEAN_UP.format(background))[0], rules=3)
+    d.stop()
+    d.answer(out(d)["build"], status=Status.CANCELLED)
+    assert set(finish(d)) == {"child tidies", "tidy", "last", *"abcde"}
+
+
+@pytest.mark.parametrize(("began_under", "is_cancelled"), [(3, False), (4, True)])
+def test_any_other_cancel_that_the_code_did_not_make_parks(began_under, is_cancelled):
+    d = Driver(agent(CLEAN_UP.format("echo('build')"))[0], rules=began_under)
+    if is_cancelled:
+        d.stop()
+    with pytest.raises(Parked, match="the code now wants it"):
+        d.answer(out(d)["build"], status=Status.CANCELLED)
+
+
 def test_a_clean_up_s_own_tasks_need_no_confirming():
     assert cancelled("create_task(sleep(1000))", rules=3) == ["child tidies", "tidy", "last"]
 

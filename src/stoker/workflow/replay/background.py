@@ -1,7 +1,8 @@
 """Finds the calls that background work starts while a cancelled agent cleans up.
 
 Rules 3 held such work back, and it now goes on, as in asyncio. A session that began under those
-rules may count on its `deploy` never starting, so it parks until someone confirms the call.
+rules may count on its `deploy` never starting, so it parks until someone confirms the call. What
+those rules had already cancelled stays cancelled.
 """
 
 import asyncio
@@ -34,6 +35,21 @@ class Background:
         if call.index < self._made_before:
             return call.kind not in (Kind.RECEIVE, Kind.EMIT)
         return call.kind is not Kind.RECEIVE and self._goes_on(work.maker)
+
+
+def cancel_with_followers(work: Work, made_before: int, tasks: Iterable[asyncio.Task[Any]]) -> None:
+    """Also what waits for it: calls from before the clean-up, which would start or fail, and tasks,
+    whose own clean-ups would be cut short."""
+    doomed = [work]
+    for each in doomed:
+        for other in (*(each.dependents or ()), *(each.lane or ())):
+            if other.started < 0 and 0 <= other.call.index < made_before and other not in doomed:
+                doomed.append(other)
+    for each in sorted(doomed, key=lambda each: -each.call.index):
+        for task in tasks:
+            if task._fut_waiter is each.future:  # type: ignore[attr-defined]
+                task.cancel()
+        each.future.cancel()
 
 
 def unconfirmed(agent: str, call: Call) -> Unconfirmed:

@@ -41,7 +41,7 @@ _STUCK_CLEAN_UP = (
 class Ending:
     __slots__ = (
         "_callback_error", "_closer", "_forced", "_holes", "_run", "_spared", "_value",
-        "asked_to_stop", "main", "only_calls_left", "restarting", "status",
+        "asked_to_stop", "began_at", "main", "only_calls_left", "restarting", "status",
     )  # fmt: skip
 
     main: NumberedTask
@@ -51,6 +51,8 @@ class Ending:
         self.status: Status | None = None
         """The outcome so far. A return or a restart can still become a failure or a cancel."""
         self.asked_to_stop = False
+        self.began_at = -1
+        """The index that its next call had when it was first cancelled or failed."""
         self.restarting = False
         """It has called `restart`, whatever has become of that, so no receive is served."""
         self.only_calls_left = False
@@ -95,6 +97,7 @@ class Ending:
 
     def stop(self) -> None:
         """The agent has been cancelled."""
+        self._begin()
         if self.status is None and not self.asked_to_stop:
             self.main.cancel()
         elif self.has_returned:
@@ -104,7 +107,12 @@ class Ending:
     def abandon(self) -> None:
         self._overrule(Status.CANCELLED)
 
+    def _begin(self) -> None:
+        if self.began_at < 0:
+            self.began_at = self._run.pending.next_index
+
     def _fail(self, error: BaseException) -> None:
+        self._begin()
         failure, run = describe(error), self._run
         if "." not in run.origin.agent and not run.replaying:  # Its message may hold users' data.
             session = run.origin.session
