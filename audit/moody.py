@@ -4,7 +4,7 @@ from stoker.policy.base import BaseDispatcher, Parts
 
 
 class Moody(BaseDispatcher):
-    def admit(self, tenant, waited_s, now):
+    def admit(self, tenant, root, waited_s, now):
         return self.setting.rng.choice([0.0, 0.1])
 
 

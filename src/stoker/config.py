@@ -1,10 +1,10 @@
 """The shape of a cluster: the one TOML file that every node reads."""
 
 from ipaddress import ip_address
-from typing import Literal
+from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 SANDBOX_POOL = "sandbox"
 STANDIN_ENGINE = "standin"
@@ -90,6 +90,8 @@ class TenantConfig(_Table, kw_only=True):
     token_sha256: str = ""
     operator: bool = False
     private_cache: bool = False
+    weight: Annotated[float, Meta(ge=0.001, le=1000)] = 1.0
+    """Its claim on a full pool, beside other tenants'."""
 
 
 class ClusterConfig(_Table, kw_only=True):

@@ -45,4 +45,6 @@ class NodeContext:
 
     @property
     def setting(self) -> Setting:
-        return Setting(self.node.name, self.rng, self.cluster.speed, self.cluster.policy_options)
+        cluster = self.cluster
+        weights = {name: each.weight for name, each in cluster.tenants.items() if each.weight != 1}
+        return Setting(self.node.name, self.rng, cluster.speed, cluster.policy_options, weights)

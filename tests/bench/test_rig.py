@@ -105,7 +105,7 @@ def test_one_seed_gives_one_result_and_no_answer_is_called_right(play):
 
 
 class Refusing(StickyDispatcher):
-    def admit(self, tenant, waited_s, now):
+    def admit(self, tenant, root, waited_s, now):
         return 0 if waited_s > 20 else 7
 
 

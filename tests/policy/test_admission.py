@@ -126,12 +126,12 @@ def test_a_cancelled_step_leaves_the_gate():
 @pytest.mark.parametrize("door", [1, 0])
 def test_the_door_shuts_in_overload_and_opens_after_it(door):
     host, steps = full_host(door=door)
-    assert (host.dispatcher.admit("tenant", 0.0, host.now) > 0) == door
+    assert (host.dispatcher.admit("tenant", "root", 0.0, host.now) > 0) == door
     for step in steps:
         host.finish(step, 0.5)
         host.dispatcher.turn_ended(step.agent.turn, True, host.now)
     host.tick()
-    assert host.dispatcher.admit("tenant", 0.0, host.now) == 0
+    assert host.dispatcher.admit("tenant", "root", 0.0, host.now) == 0
 
 
 def test_a_handful_of_sessions_is_never_held_or_refused():
@@ -141,7 +141,7 @@ def test_a_handful_of_sessions_is_never_held_or_refused():
             host.dispatcher.on_load(Load(instance.name, 99, 99, strain=9.0), host.now)
         host.now += 5
         host.tick()
-        assert host.dispatcher.admit("tenant", 0.0, host.now) == 0
+        assert host.dispatcher.admit("tenant", "root", 0.0, host.now) == 0
         assert host.call(host.agent()).instance
 
 

@@ -16,7 +16,7 @@ def pass_time(host, seconds, strain=0.0, sessions=0, share=1.0):
 
 def knock(host, count):
     """How many of so many new sessions are let in."""
-    return sum(not host.dispatcher.admit("tenant", 0.0, host.now) for _ in range(count))
+    return sum(not host.dispatcher.admit("tenant", "root", 0.0, host.now) for _ in range(count))
 
 
 def end_turn(host, step):

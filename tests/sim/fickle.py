@@ -11,7 +11,7 @@ class FickleDispatcher(BaseDispatcher):
         self.chance = setting.rng.random
         self.gated, self.turns, self.advising = {}, {}, []
 
-    def admit(self, tenant, waited_s, now):
+    def admit(self, tenant, root, waited_s, now):
         return 0.5 if self.chance() < 0.2 else 0.0
 
     def turn_began(self, turn, now):

@@ -57,7 +57,7 @@ class BaseDispatcher:
     def summary(self, share: float, sessions: int, now: float) -> Summary:
         return Summary(self.setting.node, running_agents=len(self._sent))
 
-    def admit(self, tenant: str, waited_s: float, now: float) -> float:
+    def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
         return 0.0
 
     def turn_began(self, turn: TurnInfo, now: float) -> None:

@@ -82,6 +82,8 @@ class StepInfo:
     what another salt's prompts begin with."""
     args: bytes = b""
     """A tool's encoded arguments, or a model call's options."""
+    home_count: int = 0
+    """How many of its messages the chat had after its last step."""
 
 
 class Advising(NamedTuple):
@@ -105,8 +107,8 @@ class Dispatcher(Protocol):
     def summary(self, share: float, sessions: int, now: float) -> Summary:
         """Called once a tick, with this host's share of the shards and its live sessions."""
 
-    def admit(self, tenant: str, waited_s: float, now: float) -> float:
-        """0 admits a new session. Anything else is the seconds after which to try again."""
+    def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
+        """0 admits a new session of this root agent. Else, the seconds until it may try again."""
 
     def turn_began(self, turn: TurnInfo, now: float) -> None: ...
     def turn_ended(self, turn: TurnInfo, finished: bool, now: float) -> None:

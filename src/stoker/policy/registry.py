@@ -1,5 +1,6 @@
 """Find a policy by its name."""
 
+from inspect import signature
 from pkgutil import resolve_name
 
 from stoker.errors import ConfigError
@@ -23,4 +24,7 @@ def load_policy(name: str) -> Policy:
     parts = ("dispatcher", "scheduler", "planner")
     if isinstance(policy, type) or not all(callable(getattr(policy, p, None)) for p in parts):
         raise ConfigError(f"{name!r} is not a policy: make one with stoker.policy.base.Parts")
+    admit = getattr(getattr(policy, "dispatcher_class", None), "admit", None)
+    if admit and len(signature(admit).parameters) == 4:
+        raise ConfigError(f"{name!r}: make its hook `admit(self, tenant, root, waited_s, now)`")
     return policy

@@ -4,6 +4,7 @@ Durations are in the workload's seconds: real ones times the cluster's `speed`.
 """
 
 from enum import IntEnum
+from math import inf
 
 from msgspec import Struct, field
 
@@ -161,11 +162,12 @@ class Demand(Struct):
     """One host's agents whose turns use one pool. One with several calls counts for each."""
 
     running: float = 0.0
-    wanting: dict[str, float] = {}
-    """By tenant: those that run, are held, or are expected of turns that have just begun."""
-    short_steps: int = 0
-    late_steps: int = 0
-    """Since the last summary."""
+    """With those that are expected of turns that have just begun."""
+    wanting: float = 0.0
+    """With those that are held, too."""
+    tenants: int = 0
+    largest: dict[str, float] = {}
+    """The tenants that have the most of `wanting`."""
     replies: Histogram | None = None
     """Their lengths in tokens. It comes with the tallies."""
 
@@ -183,7 +185,12 @@ class PoolPlan(Struct):
     costs: Costs = PRIOR
     slowness: float = 1.0
     """The mean of `Load.slowness`."""
+    cached: bool = False
+    """Its instances are model servers with caches of a known size."""
     cache_fill: float = 0.0
+    chat_fill: float = 0.0
+    """The share of a cache that the mean working chat takes."""
+    chat_decode_s: float = 0.0
     paced: bool = True
     """Some of its turns are so brief that one long prefill would ruin them."""
     short_reply_tokens: float = 16.0
@@ -192,7 +199,7 @@ class PoolPlan(Struct):
     """Routing weights: how many times as long as usual each slow instance takes."""
     pressure: float = 0.0
     """The load on whatever runs out first. 1 is all that the pool should take."""
-    allowance: Allowance | None = None
+    allowance: Allowance = Allowance(inf, 0.0)
     """For all tenants together, but those in `floods`."""
     floods: dict[str, Allowance] = {}
     """The share of each tenant that alone wants more than the whole pool."""
@@ -223,7 +230,7 @@ class Summary(Struct):
     repairing: bool = False
     """It has just seen a fleet that was coping lose instances."""
     pools: dict[str, Demand] = {}
-    tallies: dict[str, Tally] | None = None
+    tallies: dict[str, Tally] = {}
     """By kind. They come only every few seconds."""
 
 
@@ -244,5 +251,5 @@ class Directive(Struct):
     repairing: bool = False
     """The load is high only while lost contexts are made again, so no host holds turns."""
     pools: dict[str, PoolPlan] = {}
-    tables: dict[str, Table] | None = None
-    """By kind. They come only every few seconds."""
+    tables: dict[str, Table] = {}
+    """By kind. Each directive renews only some."""

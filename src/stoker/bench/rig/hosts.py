@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import dataclass, field
 from math import inf
 
+from stoker.bench.kit import ROOT_AGENT
 from stoker.bench.rig.chats import BlankChat
 from stoker.bench.rig.instances import Instances
 from stoker.bench.rig.steps import RigStep
@@ -63,7 +64,7 @@ class RigHost:
         """Raises `Refused`. A ticket is the time of the first try."""
         came_s = self.now()
         first_s = float(ticket or came_s)
-        while (wait_s := self.policy.admit(tenant, self.now() - first_s, self.now())) > 0:
+        while wait_s := self.policy.admit(tenant, ROOT_AGENT, self.now() - first_s, self.now()):
             if wait_s > MOMENT_S or self.now() - came_s >= WAIT_MAX_S:
                 raise Refused(FULL, wait_s, repr(first_s))
             await asyncio.sleep(MOMENT_S)
@@ -72,7 +73,7 @@ class RigHost:
         """`step.done` is resolved when its result has committed."""
         step.done = self._loop.create_future()
         if step.chat is not None:
-            step.home = step.blank.home
+            step.home, step.home_count = step.blank.home, step.blank.home_count
         if self.policy.step_ready(step, step.ready_s):
             self._route(step)
         else:

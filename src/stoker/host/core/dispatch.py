@@ -169,8 +169,8 @@ class Dispatch:
         step.announced = True
         if step.instance is not None and step.stateful and not _serves(step.session, step.instance):
             step.instance = None  # The binding under which it was adopted has ended since.
-        if step.chat is not None:
-            step.home = self._home(step)
+        if (chat := step.future.call.chat) is not None:
+            step.home, step.home_count = self._home(step), chat.home_count
         go = self._policy.step_ready(step, self._state.now)
         if step.instance is not None:
             self._counters["steps_adopted"] += 1

@@ -23,14 +23,16 @@ class Door:
         self._due_s: OrderedDict[tuple[str, str], float] = OrderedDict()
         """When each session that is in the policy's line was told to come back."""
 
-    def admit(self, session: str, tenant: str, ticket: str, waited_s: float) -> float:
+    def admit(
+        self, session: str, tenant: str, ticket: str, waited_s: float, root: str = ""
+    ) -> float:
         """0, or a moment to wait before asking again. Raises `Refused`."""
         rt, wall = self._rt, self._rt.wall()
         first_try = min(self._first_try(session, tenant, ticket, wall), wall - waited_s)
         if reason := self._quotas.refusal(tenant):
             wait_s = RETRY_AFTER_MAX_S
         else:
-            reason, wait_s = FULL, self._ask_policy(session, tenant, wall - first_try)
+            reason, wait_s = FULL, self._ask_policy(session, tenant, root, wall - first_try)
         if 0 < wait_s <= MOMENT_S and waited_s < WAIT_MAX_S:
             return MOMENT_S
         if wait_s <= 0:
@@ -44,13 +46,13 @@ class Door:
             f"{times}_{self._sign(session, tenant, times)}",
         )
 
-    def _ask_policy(self, session: str, tenant: str, age_s: float) -> float:
+    def _ask_policy(self, session: str, tenant: str, root: str, age_s: float) -> float:
         """The policy counts each refusal as one more in line, so it hears of no early try."""
         key, now = (tenant, session), self._rt.now()
         if (left_s := self._due_s.get(key, now) - now) > 0:
             return left_s
         self._due_s.pop(key, None)
-        wait_s = self._rt.policy.admit(tenant, age_s, now)
+        wait_s = self._rt.policy.admit(tenant, root, age_s, now)
         if wait_s > MOMENT_S:
             self._due_s[key] = now + min(wait_s, RETRY_AFTER_MAX_S / self._rt.config.speed)
             if len(self._due_s) > REFUSALS_MAX:

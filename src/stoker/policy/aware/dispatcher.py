@@ -60,7 +60,7 @@ class AwareDispatcher(StickyDispatcher):
         self._router.review(share, now * self._speed)
         return self._admission.tick(share, sessions, now)
 
-    def admit(self, tenant: str, waited_s: float, now: float) -> float:
+    def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
         speed, pools = self._speed, self._sessions.all_pools(tenant)
         return self._admission.admit(tenant, pools, waited_s * speed, now * speed) / speed
 

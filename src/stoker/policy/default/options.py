@@ -15,6 +15,25 @@ class Options:
     tables: float = 1
     weights: float = 1
     dependencies: float = 1
+    consumers: float = 1
+    directives: float = 1
+    horizon: float = 1400
+    toll: float = 10
+    scarce: float = 0
+    smooth: float = 0
+    backlog: float = 1
+    memory: float = 0.3
+    power: float = 3
+    slots: float = 2.5
+    lane: float = 0.03
+    span: float = 100
+    g_box: float = 1
+    g_slots: float = 0.9
+    g_fill: float = 0.95
+    g_slow: float = 8
+    g_waste: float = 0.17
+    g_busy: float = 0.9
+    g_backlog: float = 4
 
     priority: float = 1
     migration: float = 1

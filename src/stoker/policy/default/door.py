@@ -1,0 +1,186 @@
+"""Admits a new session while the pools that it will use have room, oldest ticket first.
+
+An admitted session can never be refused, so the door also counts those that are about to work:
+the ones that have just opened, and the ones that have just been answered.
+"""
+
+from __future__ import annotations
+
+from bisect import bisect_left, insort
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from heapq import heappop, heappush
+from math import inf, sqrt
+
+from stoker.policy.default.estimates import Average, Mean, Rate
+from stoker.policy.default.gate import Gate, Line
+from stoker.policy.default.tables import remember
+from stoker.policy.interface import TurnInfo
+
+SPARE_DEVIATIONS = 1.2
+"""Short steps are prompt while this many standard deviations of the load fit under the limit."""
+TYPING_S, THINKING_S = 5.0, 10.0
+"""How long a session is expected after it has opened, and after it has been answered."""
+TYPING_WEIGHT = 0.4
+"""Many silent sessions stay so. If all of them do speak, equal steps still take under 3x."""
+MEMORY_S = 15.0
+"""Longer than a pause, so that the means span whole rounds of work and thought."""
+PLACES_UNPLANNED = 8.0
+"""While no instance has reported."""
+PATIENCE_S, MOMENT_S = 0.5, 0.04
+"""With nobody in line, a place may come free at any moment, so the request waits for one."""
+RETRY_MIN_S, RETRY_MAX_S = 1.0, 60.0
+LAPSE_S = 3.0
+"""Room that those in line have not come for in this time goes to anybody."""
+TICKETS_MAX, USERS_MAX = 100_000, 65_536
+
+
+@dataclass(slots=True, eq=False)
+class Entrance:
+    """For the sessions that use the same pools. It keeps only the ages of tickets."""
+
+    opening: deque[float] = field(default_factory=deque)
+    typing: OrderedDict[str, float] = field(default_factory=OrderedDict)
+    tickets: list[float] = field(default_factory=list)
+    due: list[tuple[float, float]] = field(default_factory=list)
+    ahead_until_s: OrderedDict[str, float] = field(default_factory=OrderedDict)
+    """The tenants that have a ticket at the head of the line."""
+    admitted: Rate = field(default_factory=lambda: Rate(MEMORY_S))
+    full_s: float = -inf
+
+
+class Door:
+    def __init__(self, gate: Gate, weights: Mapping[str, float]) -> None:
+        self.patient = Mean(2000)
+        """The share of steps whose turns can bear a wait at the gate."""
+        self._gate = gate
+        self._weights = weights
+        self._share = 1.0
+        self._pools: OrderedDict[tuple[str, str], frozenset[str]] = OrderedDict()
+        self._entrances: defaultdict[tuple[frozenset[str], str], Entrance] = defaultdict(Entrance)
+        self._thinking: OrderedDict[str, float] = OrderedDict()
+        self._usual: dict[Line, Average] = {}
+        self._working, self._active = Average(MEMORY_S), Average(MEMORY_S)
+        self._stayed_silent = Rate(MEMORY_S)
+
+    @property
+    def waiting(self) -> int:
+        return sum(len(entrance.tickets) for entrance in self._entrances.values())
+
+    def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
+        """0, or the seconds after which to try again."""
+        pools, entrance = self._find(tenant, root)
+        self._expire(entrance, now)
+        places = min(self._places(pool, tenant, bool(entrance.tickets)) for pool in pools)
+        if places <= 0 or not entrance.tickets:
+            entrance.full_s = now
+        first = entrance.ahead_until_s.get(tenant, 0) <= now and self._is_modest(tenant, pools)
+        ticket = now - waited_s - first * 1e6
+        ahead = bisect_left(entrance.tickets, ticket)
+        if ahead < places or now > entrance.full_s + LAPSE_S:
+            entrance.opening.append(now)
+            entrance.admitted.add(1)
+            return 0.0
+        if not entrance.tickets and waited_s < PATIENCE_S:
+            return MOMENT_S
+        # Coming back early costs a request. Coming back late leaves the fleet idle.
+        retry_s = ahead / max(entrance.admitted.update(now), 1.0) / 2
+        retry_s = max(RETRY_MIN_S, min(retry_s, RETRY_MAX_S))
+        if len(entrance.tickets) < TICKETS_MAX:
+            insort(entrance.tickets, ticket)
+            heappush(entrance.due, (now + retry_s, ticket))
+        if first:
+            remember(entrance.ahead_until_s, tenant, now + retry_s, USERS_MAX)
+        return retry_s
+
+    def uses(self, turn: TurnInfo, pool: str) -> None:
+        for key in (turn.tenant, turn.root), ("", turn.root):
+            remember(self._pools, key, self._pools.get(key, frozenset()) | {pool}, USERS_MAX)
+
+    def turn_opened(self, turn: TurnInfo) -> None:
+        """It has a step, so from now on the gate counts it."""
+        self._thinking.pop(turn.session, None)
+        for entrance in self._entrances.values():
+            entrance.typing.pop(turn.session, None)
+        if turn.first:
+            self._opened(turn)
+
+    def turn_ended(self, turn: TurnInfo, worked: bool, now: float) -> None:
+        if worked:
+            self._thinking[turn.session] = now
+        elif turn.first:
+            self._opened(turn).typing[turn.session] = now
+
+    def tick(self, share: float, now: float) -> None:
+        self._share, gate = share, self._gate
+        _drop_older(self._thinking, now - THINKING_S)
+        for key, entrance in list(self._entrances.items()):
+            self._expire(entrance, now)
+            if not (entrance.tickets or entrance.typing or entrance.opening):
+                del self._entrances[key]
+        self._stayed_silent.update(now)
+        self._working.update(gate.wanting, now)
+        self._active.update(gate.wanting + len(self._thinking), now)
+        lines = (line for use in gate.pools.values() for line in use.lines())
+        self._usual = {line: self._usual.get(line) or Average(MEMORY_S) for line in lines}
+        for line, usual in self._usual.items():
+            usual.update(line.wanting, now)
+
+    def _find(self, tenant: str, root: str) -> tuple[frozenset[str], Entrance]:
+        """The pools that such sessions have used, or failing that, all."""
+        uses = self._gate.pools
+        pools = self._pools.get((tenant, root)) or self._pools.get(("", root))
+        pools = pools or frozenset(uses or [""])
+        floods = any(tenant in use.floods for use in uses.values())
+        return pools, self._entrances[pools, tenant if floods else ""]
+
+    def _opened(self, turn: TurnInfo) -> Entrance:
+        own = self._find(turn.tenant, turn.root)[1]
+        if entrance := next((e for e in (own, *self._entrances.values()) if e.opening), None):
+            entrance.opening.popleft()
+        return own
+
+    def _places(self, pool: str, tenant: str, contended: bool) -> float:
+        use = self._gate.pools.get(pool)
+        line = use.line(tenant) if use else Line()
+        fleet_limit = line.fleet_limit if line.fleet_limit < inf else PLACES_UNPLANNED
+        limit = fleet_limit * self._share if contended or line.limit == inf else line.limit
+        prompt = ((sqrt(SPARE_DEVIATIONS**2 + 4 * fleet_limit) - SPARE_DEVIATIONS) / 2) ** 2
+        # Long turns are better off at the gate, until they wait there for as long as they run.
+        limit *= prompt / fleet_limit * (1 + self.patient.value)
+
+        active = self._active.value + 0.05  # With nothing seen lately, a session is always at work.
+        usual = self._usual[line].value if line in self._usual else 0.0
+        expected = (self._gate.wanting + len(self._thinking)) * usual / active
+        duty = (self._working.value + 0.05) / (active + self._stayed_silent.value * TYPING_S)
+        opening = typing = 0
+        for (pools, flood), entrance in self._entrances.items():
+            if (pool in pools or "" in pools) and flood in ("", tenant):
+                opening += len(entrance.opening)
+                typing += len(entrance.typing)
+        load = (
+            max(line.wanting + opening, expected + duty * opening) + TYPING_WEIGHT * duty * typing
+        )
+        return max(limit - 0.5, 0.5) - load
+
+    def _is_modest(self, tenant: str, pools: frozenset[str]) -> bool:
+        """It has under half of its share, so another tenant's crowd must not keep it out."""
+        half = self._weights.get(tenant, 1.0) * self._share / 2
+        uses = (use for pool, use in self._gate.pools.items() if pool in pools)
+        return all(use.wanting.get(tenant, 0.0) <= half * use.plan.fair_share for use in uses)
+
+    def _expire(self, entrance: Entrance, now: float) -> None:
+        """A ticket that is due comes back, or has given up."""
+        while entrance.due and entrance.due[0][0] <= now:
+            del entrance.tickets[bisect_left(entrance.tickets, heappop(entrance.due)[1])]
+        while entrance.opening and entrance.opening[0] < now - TYPING_S:
+            entrance.opening.popleft()
+        self._stayed_silent.add(_drop_older(entrance.typing, now - TYPING_S))
+
+
+def _drop_older(since: OrderedDict[str, float], oldest_s: float) -> int:
+    before = len(since)
+    while since and next(iter(since.values())) < oldest_s:
+        since.popitem(last=False)
+    return before - len(since)

@@ -1,0 +1,176 @@
+"""Where a host sends each step. A warm chat stays, and a cold one goes where it costs least."""
+
+from __future__ import annotations
+
+from collections import OrderedDict, defaultdict
+from dataclasses import dataclass
+from math import exp, inf
+
+from xxhash import xxh3_64_intdigest
+
+from stoker.policy.default.options import Options
+from stoker.policy.default.tables import remember
+from stoker.policy.fleet import Fleet, Member
+from stoker.policy.interface import StepInfo
+from stoker.protocol.signals import PoolPlan
+from stoker.protocol.transcript import Transcript
+
+SAMPLE, HOLDERS_MAX, PREFIXES_MAX = 16, 16, 32_768
+ROOMY = 0.6
+"""A sandbox with fewer steps for each slot is as good as any."""
+PROBE_EVERY = 50
+"""A slow sandbox still gets one in so many of its share of tools, to show when it recovers."""
+SETTLING_S = 8.0
+"""About how long a newly bound turn takes to show in its sandbox's load."""
+HOSTS_MAX = 16
+
+
+@dataclass(slots=True)
+class Unreported:
+    """What this host has put on a model server since its last report."""
+
+    decode_s: float = 0.0
+    prefill_s: float = 0.0
+    chats: int = 0
+
+
+class Placement:
+    def __init__(self, fleet: Fleet, options: Options) -> None:
+        self.unreported: defaultdict[str, Unreported] = defaultdict(Unreported)
+        self._fleet = fleet
+        self._options = options
+        self._holders: OrderedDict[int, OrderedDict[str, float]] = OrderedDict()
+        """For each prefix, when this host last sent it to each server."""
+        self._reviewed_s = 0.0
+        self._passed_over = 0
+        self._hosts = 1.0
+
+    def review(self, pool: str, share: float, now: float) -> None:
+        self._hosts = min(1 / share, HOSTS_MAX)
+        if now >= self._reviewed_s + 1.0:
+            fading, self._reviewed_s = exp((self._reviewed_s - now) / SETTLING_S), now
+            for member in self._fleet.pools.get(pool, ()):
+                member.promised *= fading
+                member.usual_steps += (member.steps - member.usual_steps) * (1 - fading)
+
+    def known_count(self, step: StepInfo, transcript: Transcript) -> int:
+        """How many of its messages some server has had."""
+        if step.home_count:
+            return min(step.home_count, len(transcript))
+        return max((n for n, key in _prefixes(step, transcript) if key in self._holders), default=0)
+
+    def chat(
+        self, step: StepInfo, transcript: Transcript, idle_s: float, plan: PoolPlan, now: float
+    ) -> Member | None:
+        best = self._fleet.members.get(step.home or "") if step.home != step.instance else None
+        prefixes = _prefixes(step, transcript)
+        if best is None or not step.home_count or idle_s > best.load.evict_age_s:
+            best = self._cheapest(step, transcript, prefixes, best, plan, now)
+        if best is not None:
+            for _, key in prefixes:
+                holders = self._holders.get(key) or OrderedDict()
+                remember(self._holders, key, holders, PREFIXES_MAX)
+                remember(holders, best.instance.name, now, HOLDERS_MAX)
+        return best
+
+    def tool(self, step: StepInfo, plan: PoolPlan) -> Member | None:
+        if step.instance is None and (member := self._fleet.any(step.pool)):
+            welcome = member.instance.name not in plan.slow
+            if not welcome:
+                self._passed_over += 1
+                welcome = self._passed_over % PROBE_EVERY == 0
+            if welcome and member.steps < ROOMY * member.instance.slots:
+                return member
+        sample = self._fleet.sample(step.pool, step.instance)
+        return min(sample, key=lambda m: _stretch(m, m.steps, plan), default=None)
+
+    def workspace(self, step: StepInfo, agents: int, plan: PoolPlan) -> Member | None:
+        """A binding lasts the turn, and brings the turn's other agents along."""
+        best = min(
+            self._fleet.sample(step.pool, step.instance, 2 * SAMPLE),
+            key=lambda m: _stretch(m, (m.steps + m.usual_steps) / 2 + m.promised, plan),
+            default=None,
+        )
+        if best is not None:
+            # Other hosts see the same loads, and after a failure all bind many sessions at once.
+            best.promised += ROOMY * agents * self._hosts
+        return best
+
+    def _cheapest(
+        self,
+        step: StepInfo,
+        transcript: Transcript,
+        prefixes: list[tuple[int, int]],
+        home: Member | None,
+        plan: PoolPlan,
+        now: float,
+    ) -> Member | None:
+        """The chat's own time over its next few replies, plus what its miss costs the others."""
+        costs, o = plan.costs, self._options
+        k = transcript.sizes[-1] * costs.k_per_byte
+        known_k = transcript.sizes[self.known_count(step, transcript)] * costs.k_per_byte
+        held = self._held_counts(step, prefixes if o.sharing else [], now)
+        if home is not None:
+            held.setdefault(home, 0)
+        toll = o.toll * plan.slowness * (1 + o.scarce * min(plan.cache_fill, 1.0) ** 8)
+        best, least_s, best_miss_s = None, inf, 0.0
+        for member, count in held.items():
+            load, name = member.load, member.instance.name
+            added = self.unreported[name]
+            miss_s = costs.prefill(transcript.sizes[count] * costs.k_per_byte, known_k)
+            if member is home and step.home_count:
+                miss_s /= 2  # It may be there after all.
+            chats = load.contexts + added.chats
+            decode_s = (
+                1 - o.smooth
+            ) * load.decode_s + o.smooth * load.contexts * plan.chat_decode_s
+            token_s = costs.step_s + decode_s + added.decode_s + costs.decode(k)
+            own_s = o.horizon * token_s + miss_s + o.backlog * (load.backlog_s + added.prefill_s)
+            fill = (load.cache_fill + (chats + added.chats) * plan.chat_fill) / 2
+            crowding = o.memory * fill**o.power + o.slots * max(member.busy - 0.75, 0.0) ** 2
+            crowding += o.lane * (1 - costs.stall) / (1.05 - min(load.prefill_busy, 1))
+            cost_s = (plan.slow.get(name, 1.0) + crowding) * own_s + toll * miss_s
+            if cost_s < least_s:
+                best, least_s, best_miss_s = member, cost_s, miss_s
+        if best is not None:
+            added = self.unreported[best.instance.name]
+            added.decode_s += costs.decode(k)
+            added.prefill_s += best_miss_s + costs.prefill(known_k, k)
+            added.chats += 1
+        return best
+
+    def _held_counts(
+        self, step: StepInfo, prefixes: list[tuple[int, int]], now: float
+    ) -> dict[Member, int]:
+        """Some servers at random and those that have a prefix, with the messages that each has."""
+        held = dict.fromkeys(self._fleet.sample(step.pool, step.instance, SAMPLE), 0)
+        for count, key in prefixes:
+            fresh = [
+                member
+                for name, sent_s in self._holders.get(key, _NOBODY).items()
+                if (member := self._fleet.members.get(name))
+                and now - sent_s < member.load.evict_age_s
+                and member.instance.pool == step.pool
+                and name != step.instance
+            ]
+            everywhere = count == 1 and len(fresh) == HOLDERS_MAX
+            held |= dict.fromkeys(held if everywhere else fresh, count)
+        return held
+
+
+_NOBODY: OrderedDict[str, float] = OrderedDict()
+
+
+def _prefixes(step: StepInfo, transcript: Transcript) -> list[tuple[int, int]]:
+    """Counts of messages that other chats may share, with their keys: the first three, and for
+    chats that were forked, the last power of two."""
+    length = len(transcript)
+    counts = [1, 2, 3, 1 << (length - 1).bit_length() - 1] if length > 4 else range(1, length)
+    salt = xxh3_64_intdigest(step.cache_salt.encode()) if step.cache_salt else 0
+    return [(count, transcript.digests[count] ^ salt) for count in counts]
+
+
+def _stretch(member: Member, steps: float, plan: PoolPlan) -> float:
+    """About the factor by which a run on this sandbox is stretched."""
+    busy = (steps + 1) / member.instance.slots
+    return plan.slow.get(member.instance.name, 1.0) * (max(busy, 1.0) + 0.1 * busy)
