@@ -28,10 +28,10 @@ from stoker.bench.workload.tools import Order, Outcome
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.host.core import events
-from stoker.host.core.backlog import Stored
 from stoker.host.runtime import Runtime
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head, Opened
+from stoker.host.storage.stored import Stored
 from stoker.membership import Member
 from stoker.policy.aware.policy import Aware
 from stoker.protocol import steps

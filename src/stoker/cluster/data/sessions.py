@@ -3,13 +3,13 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from stoker.host.core.backlog import Stored
 from stoker.host.core.upgrades import was_at_rest
 from stoker.host.shards.contents import Contents, ranges_of, rebuilding
 from stoker.host.storage.chunks import chunks_of
 from stoker.host.storage.history import History
 from stoker.host.storage.records import ENDINGS
 from stoker.host.storage.slicing import finish
+from stoker.host.storage.stored import Stored
 from stoker.ledger.memory import MemoryLedger
 
 

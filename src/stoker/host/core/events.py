@@ -4,11 +4,11 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from stoker.host.core.backlog import Stored
 from stoker.host.core.state import Session, ShardState
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Item, Opened, Record, Row
+from stoker.host.storage.stored import Stored
 from stoker.membership import Member
 from stoker.protocol.signals import Directive
 from stoker.protocol.steps import Done, Kept, Moved, Need, Released, Report, Returned, Tokens, Trial

@@ -5,7 +5,7 @@ from collections import deque
 
 from stoker.host.core import unread, upgrades
 from stoker.host.core.agents import Agents
-from stoker.host.core.backlog import Heard, Stored
+from stoker.host.core.backlog import Heard
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import STEP_KINDS, Calls
 from stoker.host.core.effects import Defer, Notify, Outbox, notify
@@ -31,6 +31,7 @@ from stoker.host.storage.records import (
     Row,
     Unheeded,
 )
+from stoker.host.storage.stored import Stored
 from stoker.protocol.outcomes import Entry, Failure
 from stoker.protocol.requests import Provisional
 from stoker.protocol.sharding import id_in
@@ -110,7 +111,8 @@ class Sessions:
             logger.error("session %s cannot be read, and is parked", id, exc_info=error)
             self._state.counters["sessions_unreadable"] += 1
         found.failure = f"session {id_in(id)!r} cannot be read from the ledger: {error!r}"
-        found.chunks, shard.unreadable[id], shard.rows[id] = None, found, found.parked_row()
+        found.chunks, found.blobs = None, {}
+        shard.unreadable[id], shard.rows[id] = found, found.parked_row()
         self._outbox.append(Notify(shard.number, id))
 
     def evict(self, session: Session) -> None:

@@ -12,12 +12,13 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from stoker.config import SANDBOX_POOL, ClusterConfig
-from stoker.host.core.backlog import Backlog, Heard, Stored
+from stoker.host.core.backlog import Backlog, Heard
 from stoker.host.core.fleet import Fleet
 from stoker.host.core.timers import Timer, Timers
 from stoker.host.execution.interface import AgentTask
 from stoker.host.storage.history import History
 from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Emitted, LooseEnds, Record, Row
+from stoker.host.storage.stored import Stored
 from stoker.limits import MIB
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion

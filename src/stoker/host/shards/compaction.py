@@ -6,12 +6,12 @@ log keeps as much as the working sessions hold, and only what is still alive aft
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 from itertools import chain, pairwise
 
-from stoker.host.core.backlog import Stored
 from stoker.host.core.state import Session
+from stoker.host.shards.contents import Contents
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage import aside, chunks
@@ -31,6 +31,7 @@ from stoker.host.storage.records import (
     row_key,
 )
 from stoker.host.storage.slicing import Breathe, drive
+from stoker.host.storage.stored import Stored
 from stoker.host.storage.usage import UsageMeter, packed_bytes
 from stoker.ledger.interface import Items, Put, Range, Write
 from stoker.limits import MIB
@@ -134,17 +135,17 @@ class Compactor:
         self._working_bytes = 0
         self._queued_bytes = 0
 
-    def inherit(self, found: Items, weights: Mapping[str, int], copied: dict[str, int]) -> None:
+    def inherit(self, found: Items, contents: Contents) -> None:
         """The log as earlier owners left it, and the weight of each tenant's records in it. They
         must join their sessions' `uncompacted`. The log counts for its compressed size, so a
         takeover is seldom followed by copying it all."""
-        self._copied = copied
+        self._copied = contents.copied
         if found:
             self.trimmed = log_seq(found[0][0]) - 1
             self._inherited_cuts = [log_seq(key) for key, _ in found[TRIM_KEYS::TRIM_KEYS]]
             size = sum(len(value) for _, value in found)
             self._shard.log.grown_bytes += size
-            self.usage.inherit_log(size + KEY_BYTES * len(found), weights)
+            self.usage.inherit_log(size + KEY_BYTES * len(found), contents.weights)
 
     def copy_aside(self, id: str, found: Stored) -> None:
         """Keep the records of a session that cannot be read. Any trim commits after these do."""

@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 from msgspec import Raw
 
-from stoker.host.core.backlog import Stored
 from stoker.host.storage import aside, chunks
 from stoker.host.storage.history import History, weight
 from stoker.host.storage.records import (
@@ -20,6 +19,7 @@ from stoker.host.storage.records import (
     row_prefix,
 )
 from stoker.host.storage.slicing import Sliced
+from stoker.host.storage.stored import Stored
 from stoker.ledger.interface import Items, Range
 from stoker.protocol import stored
 
@@ -118,7 +118,7 @@ class Contents:
             self.active.pop(id, None)
             row = session = None
         if type(record) is Opened:
-            session = self.active[id] = Stored()
+            session = self.active[id] = Stored(chunks=[])
             self.live += 1
         elif session is None and row is not None:
             session = self.active[id] = Stored(self.idle.pop(id))

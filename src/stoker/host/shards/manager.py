@@ -10,7 +10,6 @@ from functools import partial
 from msgspec.structs import replace
 
 from stoker.errors import Unavailable
-from stoker.host.core.backlog import Stored
 from stoker.host.core.events import Close, Deleted, Evict, Loaded, ReadFailed, ReleaseSandbox, Wake
 from stoker.host.core.state import SKEW_S, Session
 from stoker.host.runtime import Runtime
@@ -24,8 +23,10 @@ from stoker.host.shards.space import SpaceMonitor
 from stoker.host.shards.tombstones import generation_of, names_of
 from stoker.host.storage import chunks
 from stoker.host.storage.log import BackgroundWrite, ShardLog
+from stoker.host.storage.reader import SessionReader
 from stoker.host.storage.records import Row, row_key
 from stoker.host.storage.slicing import drive
+from stoker.host.storage.stored import Stored
 from stoker.ledger.interface import Items, Ledger, Range, Write
 from stoker.protocol.sharding import id_in
 
@@ -66,6 +67,7 @@ class ShardManager:
         space: SpaceMonitor,
     ) -> None:
         self.shard = shard
+        shard.reader = SessionReader(ledger, shard.number)
         self._rt = runtime
         self._ledger = ledger
         self._spawn = spawn

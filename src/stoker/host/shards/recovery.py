@@ -5,14 +5,13 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import accumulate
 
-from stoker.errors import StokerError
+from stoker.errors import StokerError, Unavailable
 from stoker.host.core.events import ReadFailed, Recovered, ShardRead
 from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor
 from stoker.host.shards.contents import Contents, ranges_of, rebuilding
 from stoker.host.shards.shard import Shard
-from stoker.host.storage import chunks
 from stoker.host.storage.records import (
     Head,
     head_key,
@@ -75,7 +74,7 @@ class Recovery:
                 f"shard {shard.number} cannot be read from the ledger, so none of its sessions "
                 f"runs: {error!r}"
             ) from error
-        self._compactor.inherit(log, contents.weights, contents.copied)
+        self._compactor.inherit(log, contents)
         self._rt.handle(ShardRead(shard.state, contents.idle, contents.active, contents.live))
         shard.interrupt_polls()
 
@@ -104,9 +103,16 @@ class Recovery:
             await asyncio.sleep(RETRY_S)
 
     async def _read_chunks(self, ids: list[str]) -> None:
-        found = await self._read([chunks.chunks_of(self._shard.number, id) for id in ids])
-        for id, items in zip(ids, found, strict=True):
-            self._shard.backlog.sessions[id].chunks = items
+        async with asyncio.TaskGroup() as group:
+            for id in ids:
+                group.create_task(self._fetch(id))
+        await self._read([])  # A newer owner may have deleted what was not found.
+
+    async def _fetch(self, id: str) -> None:
+        while True:
+            with suppress(Unavailable):
+                return await self._shard.reader.fetch(id, self._shard.backlog.sessions[id])
+            await asyncio.sleep(RETRY_S)
 
     async def _in_slices(self, work: Iterator[int]) -> None:
         """`work` yields the size of each piece that it has done."""

@@ -6,12 +6,16 @@ from collections.abc import Callable
 from stoker.host.core.state import ShardState
 from stoker.host.shards.tombstones import Tombstones, uid_of
 from stoker.host.storage.log import ShardLog
+from stoker.host.storage.reader import SessionReader
 
 BARRIER = ""
 """The key of the watchers that wait for a commit. No news of a session wakes them."""
 
 
 class Shard:
+    reader: SessionReader
+    """Set by its manager."""
+
     def __init__(self, log: ShardLog) -> None:
         self.number = log.shard
         self.epoch = log.head.epoch

@@ -24,6 +24,7 @@ from stoker.host.storage.records import (
     Rebound,
     Record,
     Restarted,
+    Spilled,
     Suspected,
     Ticked,
     Unheeded,
@@ -53,7 +54,7 @@ def weight(record: Record) -> int:
         return RECORD_BYTES + len(record.args)
     if isinstance(record, Posted | Emitted | Finished):
         return RECORD_BYTES + len(record.value)
-    return RECORD_BYTES
+    return record.weight if type(record) is Spilled else RECORD_BYTES
 
 
 def message_digest(value: bytes) -> int:
@@ -203,6 +204,8 @@ class History(Struct):
                 self.adopted = record
             case Left(agent, loose_ends):
                 self.leaving[agent] = loose_ends
+            case Spilled():
+                raise AssertionError("a large record must be read before it is applied")
         return None
 
     def drop_state(self, entry: Entry) -> None:

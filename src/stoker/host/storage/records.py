@@ -1,13 +1,18 @@
 """What a host stores, and under which keys.
 
 head/SHARD                       epoch, owner and sequence; guards every write to the shard
-log/SHARD/SEQ                    the records of one commit, or a piece of a large one
-row/SHARD/SESSION                a session's summary, and which chunks hold it
-chunk/SHARD/SESSION/SEQ.PART     compressed: a whole `History`, or the records since
+log/SHARD/SEQ                    the records of one commit
+row/SHARD/SESSION                a session's summary, and which chunks and blobs hold it
+chunk/SHARD/SESSION/SEQ.PART     a very small `History`. Before format 4, every chunk
 aside/SHARD/SESSION/SEQ.PART     a copy of the log's records of a session that cannot be read
 usage/SHARD                      the bytes that each tenant holds in the shard
+
+A chunk is compressed, and holds a whole `History` or the records since. Chunks and large records
+are blobs.
 """
 
+from collections.abc import Iterable
+from itertools import chain
 from typing import ClassVar, Literal, get_args
 
 from msgspec import Struct
@@ -162,12 +167,36 @@ class Left(_Record, tag=14):
     loose_ends: LooseEnds
 
 
+class Spilled(_Record, tag=15):
+    """Stands for a large record, in the log and in chunks. The core never applies one."""
+
+    outline: Entry | Opened | Posted | Emitted | Restarted | Finished
+    """The record without its values."""
+    weight: int
+    blobs: tuple[str, ...] = ()
+    """The parts of a chunk that holds only that record. Empty until they are all durable."""
+
+
+class Dropped(_Record, tag=16):
+    """A client has no more use for the events up to this number."""
+
+    through: int
+
+
 Record = (
     Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound | Halted | Purged
-    | Suspected | Ticked | Unheeded | Adopted | Left
+    | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""
+
+
+def outline(record: Record) -> Record:
+    return record.outline if type(record) is Spilled else record
+
+
+def spilled_in(records: Iterable[object]) -> tuple[str, ...]:
+    return tuple(name for each in records if type(each) is Spilled for name in each.blobs)
 
 
 class Head(Struct, array_like=True, frozen=True):
@@ -187,13 +216,15 @@ class Head(Struct, array_like=True, frozen=True):
 
 
 class Piece(Struct, array_like=True):
-    """A value in the log. Joined from a `first` to a `last`, pieces are a compressed list
-    of `Item`. A piece that is both may come between those of a longer list."""
+    """A value in the log: a compressed list of `Item`. Before format 4 a list could be cut into
+    pieces from a `first` to a `last`, with whole lists between them."""
 
-    stored_format: ClassVar[int] = 2
+    stored_format: ClassVar[int] = 4
     first: bool
     last: bool
     data: bytes
+    blobs: tuple[str, ...] = ()
+    """Those that its records name."""
 
 
 class Row(Struct, array_like=True, gc=False):
@@ -214,11 +245,12 @@ class Row(Struct, array_like=True, gc=False):
     through: int
     """The log's records up to this sequence number are in the chunks."""
     chunks: tuple[tuple[int, int], ...]
-    """The sequence number and count of parts of each chunk. The first is a whole history."""
+    """The sequence number and count of parts of each chunk that is in the ledger itself. The
+    first is a whole history."""
     stored_bytes: int
     """The chunks' size before compression."""
     packed_bytes: int | None = None
-    """And after. None in format 1."""
+    """That of `chunks`, after compression. None in format 1."""
     since_s: float = 0.0
     """The shard's uptime when the row was made. The session has not changed since."""
     generation: str = ""
@@ -229,6 +261,16 @@ class Row(Struct, array_like=True, gc=False):
     """By the agents that have not ended."""
     loose_ends: LooseEnds | None = None
     """Those, with what ended agents have left and the messages that no agent has been given."""
+    base: tuple[str, ...] = ()
+    """In place of `chunks`: the parts of a whole history."""
+    tails: tuple[tuple[str, ...], ...] = ()
+    """The parts of each later chunk of records. With no history, the first begins with `Opened`."""
+    spilled: tuple[str, ...] = ()
+    """The blobs that those records name."""
+    blob_bytes: int = 0
+
+    def blob_names(self) -> list[str]:
+        return list(chain(self.base, *self.tails, self.spilled))
 
     def __post_init__(self) -> None:
         if self.holds_unread:

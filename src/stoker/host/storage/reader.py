@@ -1,0 +1,43 @@
+"""Fetching what a session's row and records name, from the ledger and its blob store."""
+
+from msgspec import DecodeError
+
+from stoker.blobs.interface import BlobMissing
+from stoker.errors import ConfigError
+from stoker.host.storage.chunks import chunks_of
+from stoker.host.storage.records import Piece, Row
+from stoker.host.storage.stored import Stored
+from stoker.ledger.interface import Items, Ledger
+from stoker.protocol import stored
+
+
+class SessionReader:
+    def __init__(self, ledger: Ledger, shard: int) -> None:
+        self._ledger = ledger
+        self._shard = shard
+
+    async def fetch(self, id: str, found: Stored) -> None:
+        """Raises `Unavailable` if it should be tried again. If every member answers and none has a
+        blob, rebuilding the session raises: the blob is lost, or a newer owner has deleted it."""
+        chunks: Items = []
+        if found.row is not None and found.row.chunks:
+            (chunks,) = await self._ledger.read([chunks_of(self._shard, id)])
+        found.lacks = ""
+        if names := found.blob_names():
+            try:
+                found.blobs = dict(zip(names, await self._ledger.blobs.get(names), strict=True))
+            except BlobMissing as error:
+                found.lacks = str(error)
+        found.chunks = chunks
+
+
+def blobs_named(key: bytes, value: bytes) -> list[str]:
+    """The blobs that an item of the ledger names. One that cannot be decoded names none."""
+    try:
+        if key.startswith(b"row/"):
+            return stored.decode(value, Row).blob_names()
+        if key.startswith((b"log/", b"aside/")):
+            return list(stored.decode(value, Piece).blobs)
+    except (DecodeError, ConfigError, IndexError, UnicodeDecodeError):
+        pass
+    return []
