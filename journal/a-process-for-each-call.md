@@ -40,6 +40,8 @@ These options were weighed by reading. Only the last was built.
 
 What it costs: beside a library's thread, private state of libraries outlives a call, as in a rehearsal or a shared worker. The rest of the import also runs for each new object, and after a failed call, as in 0.4.0.
 
+**That choice was later replaced**, because a lost worker could then change an answer. Now a library's thread counts as copyable only if a trial fork has it again, and any other is refused like the rest. So on Linux every call of a plain class has a new fork. `sentry_sdk.init` starts no thread, and OpenTelemetry's batch processor starts its own again in a fork, so both still work. Giving each call a worker that runs the rest of the import would also have been sound, but brings back the 1, 1, 1. The forker is copied without Python's hooks, so by reading, that copy can hang if the thread was just asking for the GIL. It must therefore answer within 2 s, or is made again.
+
 Tools have the same kind of fault, once for each worker. They were never promised one process, and the import runs again on every node anyway, so the manual and the forker's message now say that it must not reset data.
 
 A `logging` file with mode `"w"` counted as a hazard, so each new worker truncated it. Forks write on from one common position, so it is now copied.

@@ -17,7 +17,13 @@ The clock could be relayed. The mock cannot: it stands for the outside world, wh
 
 **Refusing a changed cookie** was not built either. A load balancer's cookie would then fail a call that never logs in, after its request had taken effect.
 
-**What we took** is narrower. httpx, requests and their SDKs keep cookies in Python's `CookieJar`, so a rehearsal puts the import's jars back. It waits until no method is running, or one call's end would log another out. A lost login now shows in its test. The warning there, and the node's log, name the client and say to use `snapshot` and `restore`. Other private state still lasts in a rehearsal, which `tests/known/test_objects.py` records.
+**What we took** is narrower. httpx, requests and their SDKs keep cookies in Python's `CookieJar`, so a rehearsal puts the import's jars back. It waits until no method is running, or one call's end would log another out. A lost login now shows in its test. The warning there, and the node's log, name the client and say to use `snapshot` and `restore`.
+
+## Other private state
+
+A token in an SDK's client, or an entry in a library's cache object, still lasted. Two fixes were weighed again and not built. A fork of the test's process also inherits the connections, thread pools and locks that its tools have used, so it can hang where a cluster does not. Putting objects back would silently empty a fake of a service, and corrupt an object that a thread is using.
+
+So a rehearsal now compares all that is inside the libraries' objects in the app's globals, and fails the test at a change. Nothing tells a login from a cache or a fake, so the test names those in `may_remember`. The first version refused six ordinary programs of `tests/workflow/test_objects.py`, for httpx's flag that it has been opened, a log's queue, a database's cursors and a flag's cached inverse. Those are now left out. What a library keeps in its own modules is not compared, since nearly every call changes some of it (`open-objects.md`).
 
 ## A detached program was not seen
 

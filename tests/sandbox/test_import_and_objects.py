@@ -45,7 +45,10 @@ def _serve():
 def ask():
     _asked.put(answered := threading.Event())
     assert answered.wait(30)
-threading.Thread(target=_serve, daemon=True).start()
+def start():
+    _asked.__init__()
+    threading.Thread(target=_serve, name="courier", daemon=True).start()
+start()
 """
 
 
@@ -71,6 +74,7 @@ UNCOPYABLE = {
         def wait(): threading.Event().wait()
         threading.Thread(target=wait, daemon=True).start()
         """,
+    "the thread courier": "import threaded",
     "imported.py": "import threaded; FILE = open(__file__)",
 }
 
@@ -126,13 +130,22 @@ async def test_a_log_file_has_the_lines_of_every_call(mode, tmp_path):
     assert (tmp_path / "log").read_text() == "WARNING:root:called\n" * 3
 
 
-async def test_beside_a_librarys_thread_an_object_keeps_its_worker_and_is_checked(tmp_path):
-    async with sandboxes(app=write_app(tmp_path, "import threaded", "threaded.ask()")) as rig:
+async def test_a_thread_that_its_library_starts_again_in_a_fork_is_copied(tmp_path):
+    at_import = "import threaded; os.register_at_fork(after_in_child=threaded.start)"
+    in_call = "threaded.ask(); assert not hasattr(threaded, '_seen'); threaded._seen = True"
+    async with sandboxes(app=write_app(tmp_path, at_import, in_call)) as rig:
         rig.bind()
-        assert await counts_and_processes(rig, "Plain.add") == ((1, 2, 3), 1)
-        first = await rig.call("Plain.add", target=on(1, object_id="p"))
-        leak = await rig.call("Plain.leak", target=on(2, first, object_id="p"))
-        assert "SEEN" in failure(leak).message
+        assert await counts_and_processes(rig, "Plain.add") == ((1, 2, 3), 3)
+        assert value(await rig.call("add"))[0] == 4
+
+
+async def test_each_worker_opens_its_own_copy_of_what_the_import_leaves_open(tmp_path):
+    at_import = UNCOPYABLE["a.db"] + "; OPENER = os.getpid()"
+    in_call = "DB.execute('select 1'); return OPENER, os.getpid()"
+    async with sandboxes(app=write_app(tmp_path, at_import, in_call)) as rig:
+        rig.bind()
+        answers = value(await rig.call("add")), value(await settled(rig, "Shared.add", {}))
+    assert all(opener == worker for opener, worker in answers) and answers[0] != answers[1]
 
 
 @pytest.mark.parametrize(

@@ -56,9 +56,9 @@ async def ask(rig, way, tenant, text="0", name=""):
     return value(await rig.call(way, {"text": text}, target=target, tenant=tenant, session=session))
 
 
-async def ask_all(rig, tenants, text):
+async def ask_all(rig, tenants, text, ways=WAYS):
     """What each tenant is told, in all ways at once."""
-    asked = [(tenant, way) for tenant in tenants for way in WAYS]
+    asked = [(tenant, way) for tenant in tenants for way in ways]
     said = await asyncio.gather(*(ask(rig, way, tenant, text) for tenant, way in asked))
     return {(tenant, answer) for (tenant, _), (_, answer) in zip(asked, said, strict=True)}
 
@@ -154,7 +154,8 @@ async def test_what_each_worker_makes_for_itself_is_not_refused(tmp_path):
     thread = "import threading; threading.Thread(target=time.sleep, args=[600]).start()"
     app = app_in(tmp_path, f"{thread}; DRAWN = uuid.uuid4()")
     async with sandboxes(app=app, tenants="ab") as rig:
-        assert len({drawn for _, drawn in await ask_all(rig, "ab", "DRAWN")}) == 2 * len(WAYS)
+        ways = [way for way in WAYS if way != "Own.ask"]  # A plain class needs a copy.
+        assert len({drawn for _, drawn in await ask_all(rig, "ab", "DRAWN", ways)}) == 2 * len(ways)
 
 
 CLUSTER = """

@@ -2,12 +2,15 @@
 
 import asyncio
 import functools
+import threading
+from contextlib import nullcontext
 from unittest import mock
 
 import httpx
 import pytest
 
 import stoker
+from stoker.workflow.calls import Parked
 
 app = stoker.App("objects")
 SEEN, API, CLIENT = [], None, None
@@ -142,3 +145,15 @@ async def visits() -> list[str]:
 def test_a_login_lasts_for_its_call_and_its_loss_is_named(rehearse):
     with pytest.warns(UserWarning, match=r"cookies of `.*PORTAL`.*`snapshot` and `restore`"):
         assert rehearse(app, visits).result == ["user=ann", "user=ann", ""]
+
+
+@pytest.mark.parametrize("get", ["set", "is_set"])
+def test_a_call_that_leaves_private_state_in_a_library_fails_the_test(rehearse, monkeypatch, get):
+    flag = threading.Event()
+    flag.get = lambda: int(bool(getattr(flag, get)()))
+    monkeypatch.setitem(globals(), "API", flag)
+    given, title = {"names": ["fetch"]}, f"{__name__}.API"
+    with pytest.raises(Parked, match=title) if get == "set" else nullcontext():
+        assert rehearse(app, together, given).result == ["0"]
+    flag.clear()
+    assert rehearse(app, together, given, may_remember=[title]).result == ["0"]

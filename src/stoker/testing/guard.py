@@ -10,6 +10,8 @@ from types import CellType, ModuleType
 from typing import Any, Self
 
 from stoker.testing.clock import living_children
+from stoker.testing.private import PrivateState, complaint
+from stoker.workflow.calls import Parked
 from stoker.workflow.objects import imports
 from stoker.workflow.objects.generators import Reader
 from stoker.workflow.objects.graph.layouts import ABSENT, layout_of
@@ -88,6 +90,15 @@ class RehearsedGuard(Guard):
         self._is_alone = is_alone
         self._before_the_step: set[Any] = set()
         self._own: set[Any] = set()
+        self._private: Callable[[], list[str]] = list
+
+    def watch_private_state(self, may_remember: Collection[str]) -> None:
+        self._private = PrivateState(self._imported, may_remember).changed
+
+    def check(self, cls: type, instance: Any) -> None:
+        super().check(cls, instance)
+        for title in filter(self._answers_for, self._private()):
+            raise Parked(complaint(cls, title))  # It fails the test, and no agent can catch it.
 
     def __enter__(self) -> Self:
         guard_with(self)
@@ -114,7 +125,8 @@ class RehearsedGuard(Guard):
         return self._seeded_by_the_app
 
     def _findings(self) -> set[Any]:
-        return {*self._imported.changed(), *self._settings.changed(), *self._running()}
+        changed = *self._imported.changed(), *self._private(), *self._settings.changed()
+        return {*changed, *self._running()}
 
     def _begin_step(self) -> None:
         self._before_the_step = self._findings()

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any, Literal, Self
 
 import msgspec
@@ -25,7 +25,8 @@ class Rehearsal:
 
     `models` has a script for each pool. `tools` replaces tools, or methods named `Class.method`;
     the others really run. With `crash`, each agent is thrown away after every step and replayed,
-    and one that is not deterministic fails the test.
+    and one that is not deterministic fails the test. So does a call of a plain class that changes
+    the private state of a library's object, unless `may_remember` names its global.
     """
 
     def __init__(
@@ -38,6 +39,7 @@ class Rehearsal:
         tools: Mapping[str, Callable[..., Any]] | None = None,
         crash: bool = True,
         tenant: str = "default",
+        may_remember: Collection[str] = (),
     ) -> None:
         if asyncio._get_running_loop() is not None:
             raise RuntimeError("a rehearsal has its own event loop, so use a plain `def` test")
@@ -48,7 +50,7 @@ class Rehearsal:
         self._runner = Runner()
         self._models = ScriptedModels(models or {})
         self._inbox: list[bytes] = []
-        self._stage = Stage(self._runner.loop, app, self._models, tools or {}, crash)
+        self._stage = Stage(self._runner.loop, app, self._models, tools or {}, crash, may_remember)
         start = Start("rehearsal", "rehearsal", tenant, "0", name, data, EPOCH)
         self._root = Player(self._stage, start, lambda _: None)
         with self._runner.entered():

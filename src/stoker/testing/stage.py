@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import inspect
 import warnings
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from copy import copy
 from dataclasses import replace
 from functools import cached_property, wraps
@@ -192,6 +192,7 @@ class Stage:
         models: ScriptedModels,
         tools: Mapping[str, Callable[..., Any]],
         crash: bool,
+        may_remember: Collection[str],
     ) -> None:
         self.app, self.crash = app, crash
         self.events: list[Any] = []
@@ -201,7 +202,7 @@ class Stage:
         self.queued = 0
         self._loop, self._models, self._entries = loop, models, 0
         self._stubs, self._company = set(tools), Company()
-        self._isolation = Isolation()
+        self._isolation, self._may_remember = Isolation(), may_remember
         self._kept: dict[str | None, Any] = {}
         forget_classes()
         if unknown := sorted(tools.keys() - app.routines.keys()):
@@ -272,6 +273,8 @@ class Stage:
             imported = routine.lifecycle().imported
             guard = RehearsedGuard(imported, is_alone, routine.seeded)  # It lists a test's patches.
             jars = () if routine.shared else [jar for jar, _ in imported.jars.values()]
+            if not routine.shared:
+                guard.watch_private_state(self._may_remember)
             with guard, self._isolation.of_a_call(jars):
                 result = await guard.follow(self._call_method(routine, call, step))
                 advice.extend(() if routine.shared else guard.empty_caches())

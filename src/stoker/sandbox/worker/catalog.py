@@ -13,7 +13,7 @@ class Import(NamedTuple):
     repeated: bool
     """Each worker runs some of it by itself, so a worker for each call would run it for each."""
     held: str
-    """What it leaves that no fork can copy, if that is more than a library's thread."""
+    """What it leaves that no fork can copy. Off Linux that is not known."""
 
 
 def catalog(app: App, imported: Import) -> Catalog:

@@ -13,6 +13,7 @@ import importlib
 import json
 import logging
 import os
+import select
 import selectors
 import signal
 import socket
@@ -39,6 +40,7 @@ from stoker.workflow.sources import Sources
 NICENESS = 5
 """Of workers that run one call at a time. Dozens may be busy at once, and every other session's
 step needs the nodes on their machine. See journal/brief-steps.md."""
+HUNG_S = 2.0
 
 
 class _Forker:
@@ -60,7 +62,7 @@ class _Forker:
         self._draws.start()
         return Hazards(self._package)
 
-    def start_again(self, place: str, hazard: str, held: str) -> NoReturn:
+    def start_again(self, place: str, hazard: str) -> NoReturn:
         part = "all of that import" if place == START else f"what comes after `{place}`"
         print(
             f"stoker: importing the app leaves {hazard}, which workers cannot share, so each "
@@ -80,7 +82,7 @@ class _Forker:
         with contextlib.suppress(FileNotFoundError):
             os.chdir(self._sources.folder)
         *command, earlier_place, earlier_held = self._command
-        held = held if earlier_place == END else earlier_held  # Only a whole import shows it.
+        held = hazard if earlier_place == END else earlier_held  # Only a whole import shows it.
         os.execve(sys.executable, [*command, place, held], self._environment)
 
     def fork(self) -> None:
@@ -168,13 +170,26 @@ def _stand_by() -> None:
     load the app once its environment has been deleted."""
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     on_child = signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    while child := fork_reaper():
+    while child := _fork_beside_threads():
         while (ended := os.wait())[0] != child:
             pass
         if os.waitstatus_to_exitcode(ended[1]) != -signal.SIGKILL:
             os._exit(os.WEXITSTATUS(ended[1]))
     signal.signal(signal.SIGCHLD, on_child or signal.SIG_DFL)
     adopt_orphans()
+
+
+def _fork_beside_threads() -> int:
+    """The copy hangs at once if a library's thread was asking for the GIL. It is then killed."""
+    alive, report = os.pipe()
+    if not (child := fork_reaper()):
+        time.sleep(0)
+        os.write(report, b".")
+    elif not select.select([alive], [], [], HUNG_S)[0]:
+        os.kill(child, signal.SIGKILL)
+    os.close(alive)
+    os.close(report)
+    return child
 
 
 def _lead_a_group(shared: bool, fate: int) -> None:

@@ -27,21 +27,21 @@ class Hazards:
         self._package = package
         self._descriptors = set(descriptors())
         self._lasting_threads: set[str] = set()
+        self._restarts: dict[threading.Thread, bool] = {}
 
     def find(self) -> str | None:
         """Names one thing that a fork would lose or share."""
-        return _first(self._all())
-
-    def find_state(self) -> str | None:
-        """As `find`, but for libraries' threads, which are their private affair."""
-        return _first(self._with_state())
+        try:
+            return next(self._all(), None)
+        except OSError as error:
+            return f"something that cannot be examined ({error})"
 
     def find_after_collecting(self) -> str | None:
         """A file may be open only because it is garbage."""
         gc.collect()
         return self.find()
 
-    def _with_state(self) -> Iterator[str]:
+    def _all(self) -> Iterator[str]:
         yield from leftovers.threads(self._package).values()
         for descriptor in descriptors():
             if descriptor not in self._descriptors and not _can_be_shared(descriptor):
@@ -53,11 +53,10 @@ class Hazards:
                     yield f"the process {child.name()}"
         if b" rw-s " in Path("/proc/self/maps").read_bytes():
             yield "shared memory, such as a lock of multiprocessing"
-
-    def _all(self) -> Iterator[str]:
-        yield from self._with_state()
         for thread in threading.enumerate():
-            if thread is not threading.main_thread():
+            if thread not in self._restarts:
+                self._restarts[thread] = _is_in_a_fork(thread)
+            if not self._restarts[thread]:
                 yield f"the thread {thread.name}"
         if (threads := _native_threads()) and not threads & self._lasting_threads:
             # OpenBLAS, which numpy loads, ends its threads before a fork and starts them on use.
@@ -69,11 +68,20 @@ class Hazards:
             yield "a library's own thread"
 
 
-def _first(hazards: Iterator[str]) -> str | None:
-    try:
-        return next(hazards, None)
-    except OSError as error:
-        return f"something that cannot be examined ({error})"
+def _is_in_a_fork(thread: threading.Thread) -> bool:
+    """A library that is made for forking servers starts its threads again in each fork."""
+    if thread is threading.main_thread():
+        return True
+    code = _code_of(thread)
+    count = list(map(_code_of, threading.enumerate())).count(code)
+    if (pid := posix.fork()) == 0:
+        os._exit(list(map(_code_of, threading.enumerate())).count(code) < count)
+    return os.waitpid(pid, 0)[1] == 0
+
+
+def _code_of(thread: threading.Thread) -> object:
+    target = vars(thread).get("_target") or thread.run
+    return getattr(target, "__code__", target)
 
 
 def descriptors() -> list[int]:
@@ -120,10 +128,10 @@ def _logging_files() -> Iterator[int]:
 
 
 def _native_threads() -> set[str]:
-    found = set()
+    found, pythons = set(), {str(thread.native_id) for thread in threading.enumerate()}
     for thread in Path("/proc/self/task").iterdir():
         with suppress(OSError):
             name = (thread / "comm").read_text().strip()
-            if thread.name != str(os.getpid()) and name not in _FORK_SAFE_THREADS:
+            if thread.name not in pythons and name not in _FORK_SAFE_THREADS:
                 found.add(thread.name)
     return found

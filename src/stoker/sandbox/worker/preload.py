@@ -30,7 +30,7 @@ class Forker(Protocol):
     def fork(self) -> None:
         """It returns only in a new worker."""
 
-    def start_again(self, place: str, hazard: str, held: str) -> NoReturn: ...
+    def start_again(self, place: str, hazard: str) -> NoReturn: ...
 
 
 class Preloader:
@@ -70,7 +70,7 @@ class Preloader:
 
     def _insist_on_safety(self) -> None:
         if self._hazards.find() and (hazard := self._hazards.find_after_collecting()):
-            self._forker.start_again(self._last_safe, hazard, self._hazards.find_state() or "")
+            self._forker.start_again(self._last_safe, hazard)
 
 
 def _warm_up(app: App) -> None:

@@ -68,6 +68,8 @@ class Imported:
         self.modules: dict[str, ModuleType] = {}
         self.caches: list[Any] = []
         self.files: list[io.IOBase] = []
+        self.opaque: list[tuple[Any, str]] = []
+        """Libraries' other objects, each with its variable."""
         self.jars: dict[int, tuple[Any, str]] = {}
         """By id: each client's cookie jar, and its variable."""
         loggers = logging.root, *logging.root.manager.loggerDict.values()
@@ -101,7 +103,11 @@ class Imported:
             if is_a_handle(type(value), self.package):
                 for jar in resources.cookie_jars(value):
                     self.jars.setdefault(id(jar), (jar, title))
-            if (read := surface_of(value, self.named)) and not self._is_a_log_queue(value):
+            if self._is_a_log_queue(value):
+                continue
+            if type(value) is not _lru_cache_wrapper:
+                self.opaque.append((value, title))
+            if read := surface_of(value, self.named):
                 self._surfaces.append((title, read, read()))
         self._values = [holder.value for holder in self._holders]
         self._dicts = [each for each in self._values if issubclass(type(each), dict)]
@@ -133,7 +139,7 @@ class Imported:
         return own
 
     def _enter_variables(self, owner: Any, space: dict[str, Any], module: str, path: str) -> None:
-        self._holders.append(Holder(space, f"{module}.{path}", _parts(space), owner))
+        self._holders.append(Holder(space, f"{module}.{path}", parts_of(space), owner))
         for name, value in space.items():
             if type(value) is FunctionType or not self._is_a_note(owner, name, value):
                 self._waiting.append((value, f"{module}.{path}{name}"))
@@ -177,7 +183,7 @@ class Imported:
         is_open = cls is CellType or issubclass(cls, dict | list | set | tuple)
         if is_open or (is_transparent(cls, self.package) and not (layout and layout.flat)):
             if cls not in (tuple, frozenset):
-                self._holders.append(Holder(value, title, _parts(value)))
+                self._holders.append(Holder(value, title, parts_of(value)))
         elif cls not in _LEAD_ON:
             self._follow([dict.get(space or {}, "__wrapped__")], title)
             if cls is _lru_cache_wrapper:
@@ -210,8 +216,8 @@ class Imported:
         return found
 
     def _changes(self, holder: Holder) -> Iterator[str]:
-        now = _parts(holder.value)
-        if len(now) == len(holder.first) and all(map(_is_same, now, holder.first)):
+        now = parts_of(holder.value)
+        if are_same(holder.first, now):
             return
         if holder.owner is None:
             yield holder.title
@@ -237,13 +243,17 @@ def names_in(code: CodeType) -> list[str]:
     return [*code.co_names, *chain.from_iterable(inner)]
 
 
-def _parts(value: Any) -> list[Any]:
+def parts_of(value: Any) -> list[Any]:
     cls = type(value)
     if issubclass(cls, set):
         return sorted(set.__iter__(value), key=id)
     if issubclass(cls, dict | list | deque) and (layout := layout_of(cls)):
         return list(layout.items(value))
     return gc.get_referents(value)
+
+
+def are_same(first: list[Any], now: list[Any]) -> bool:
+    return len(first) == len(now) and all(map(_is_same, first, now))
 
 
 def _is_same(one: Any, other: Any) -> bool:
