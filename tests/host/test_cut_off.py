@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from stoker.errors import Conflict, Unavailable
-from stoker.host.shards.heartbeat import CONFIRMED_S
+from stoker.host.cluster.heartbeat import CONFIRMED_S
 from stoker.protocol import requests as rq
 from stoker.sim.ledger import LEDGER
 from tests.host.rig import simulated, turn

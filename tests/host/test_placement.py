@@ -3,7 +3,9 @@ from collections import Counter
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stoker.host.shards.placement import Candidate, outreached, plan
+from stoker.host.cluster.fitness import outreached
+from stoker.host.cluster.peers import Candidate
+from stoker.host.shards.placement import plan
 
 HOSTS = list("abcdef")
 

@@ -8,8 +8,8 @@ from math import nan
 
 import pytest
 
+from stoker.host.cluster.clocks import ClusterClock, Reading, Uptime
 from stoker.host.core.state import Session, ShardState, Tree
-from stoker.host.shards.clocks import ClusterClock, Reading, Uptime
 from stoker.host.shards.expiry import is_idle
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Opened, Posted, Row

@@ -79,10 +79,12 @@ class EventPage(Struct, gc=False):
 
 
 class SessionPage(Struct):
-    """`complete` is false if some hosts did not answer."""
+    """`complete` is false if some shards' sessions are missing."""
 
     sessions: list[Status]
     complete: bool
+    unreadable_shards: list[int] = []
+    """The damaged ones, if they are all that is missing. Asking again will not help then."""
 
 
 class Timeline(Struct):
@@ -188,7 +190,9 @@ def present(reply: requests.Reply) -> Body:
         case requests.Events():
             return EventPage(present_events(reply), present_status(reply.status))
         case requests.SessionList():
-            return SessionPage([present_status(each) for each in reply.sessions], reply.complete)
+            sessions = [present_status(each) for each in reply.sessions]
+            unreadable = reply.unreadable if reply.complete else []
+            return SessionPage(sessions, reply.complete and not unreadable, unreadable)
         case requests.Timeline():
             return Timeline(present_status(reply.status), account_for(reply))
         case _:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import codecs
 import secrets
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any, BinaryIO, get_args
 
@@ -204,7 +204,17 @@ def list_sessions(
     client: Client, as_json: bool, state: State | None, slowest: bool, limit: int
 ) -> None:
     """List sessions."""
-    found = client.list(state=state, order="slowest" if slowest else "id", limit=limit or None)
+    from stoker.client import PartialListing
+
+    try:
+        found = client.list(state=state, order="slowest" if slowest else "id", limit=limit or None)
+    except PartialListing as error:
+        _echo_sessions(error.sessions, as_json, limit)
+        raise
+    _echo_sessions(found, as_json, limit)
+
+
+def _echo_sessions(found: Sequence[Status], as_json: bool, limit: int) -> None:
     if as_json:
         echo_json(found)
         return

@@ -3,7 +3,7 @@
 from stoker.api.bodies import Status
 from stoker.client.asynchronous import AsyncClient, AsyncSession, Event
 from stoker.client.blocking import Client, Session
-from stoker.client.errors import SessionEnded, SessionFailed
+from stoker.client.errors import PartialListing, SessionEnded, SessionFailed
 from stoker.protocol.requests import Provisional
 
 __all__ = [
@@ -11,6 +11,7 @@ __all__ = [
     "AsyncSession",
     "Client",
     "Event",
+    "PartialListing",
     "Provisional",
     "Session",
     "SessionEnded",

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
 from stoker.api.checks import PAGE_SESSIONS_MAX, check_name, check_session_key
-from stoker.client.errors import ClientClosed, InDoubt, SessionFailed, why_stopped
+from stoker.client.errors import ClientClosed, InDoubt, PartialListing, SessionFailed, why_stopped
 from stoker.client.failover import Doubt, Failover
 from stoker.client.links import DirectLink, HttpLink, Link, session_of
 from stoker.errors import (
@@ -180,17 +180,22 @@ class AsyncClient:
     ) -> Sequence[Status]:
         """Up to `limit` sessions: all by default, though of the slowest 5,000 at most.
 
-        Raises `Unavailable` rather than leave some out.
+        Raises `Unavailable` rather than leave some out. If a damaged shard is the cause, the error
+        is a `PartialListing`, which holds the rest.
         """
         found: list[Status] = []
+        unreadable: set[int] = set()
         while limit is None or len(found) < limit:
             size = min(limit - len(found), PAGE_SESSIONS_MAX) if limit else PAGE_SESSIONS_MAX
             after = found[-1].id if found else ""
             request = requests.ListSessions(self._tenant_or(tenant), state, order, after, size)
             page = await self._ask(request, SessionPage)
             found += page.sessions
+            unreadable.update(page.unreadable_shards)
             if order != "id" or len(page.sessions) < size:
                 break
+        if unreadable:
+            raise PartialListing(found, sorted(unreadable))
         return found
 
     async def overview(self) -> Overview:
@@ -227,7 +232,7 @@ class AsyncClient:
                 # A retry does not wait, so that it ends the outage at once if the cluster is back.
                 request = replace(request, wait_s=0.0)
             body = await link.ask(sent)
-            if isinstance(body, SessionPage) and not body.complete:
+            if isinstance(body, SessionPage) and not (body.complete or body.unreadable_shards):
                 raise Unavailable("some hosts did not list their sessions")
             assert isinstance(body, kind)
             return body

@@ -13,6 +13,18 @@ class InDoubt(Unavailable):
     """One try was refused, which is the `__cause__`. Another got no answer, and may yet land."""
 
 
+class PartialListing(Unavailable):
+    """The ledger's data of `shards` is damaged. `sessions` is the listing of all the others."""
+
+    def __init__(self, sessions: list[Status], shards: list[int]) -> None:
+        super().__init__(
+            f"the sessions of shard {' and '.join(map(str, shards))} are missing from this "
+            "listing, since the ledger's data cannot be read. Restore a backup to mend that"
+        )
+        self.sessions = sessions
+        self.shards = shards
+
+
 class ClientClosed(StokerError, RuntimeError):
     """The client was closed before or during the call."""
 

@@ -5,8 +5,6 @@ import secrets
 from collections.abc import Callable, Container, Coroutine
 from contextlib import suppress
 from functools import partial
-from math import inf
-from statistics import quantiles
 from typing import cast
 
 from msgspec.structs import replace
@@ -14,6 +12,9 @@ from msgspec.structs import replace
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
+from stoker.host.cluster.heartbeat import BEAT_S
+from stoker.host.cluster.peers import Peers
+from stoker.host.cluster.presence import Presence
 from stoker.host.core import events
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.runtime import Runtime
@@ -21,12 +22,11 @@ from stoker.host.serving.door import Door
 from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.router import RequestRouter
 from stoker.host.serving.service import Service
-from stoker.host.serving.views import loose_end_counts, session_counts, timeline_with
-from stoker.host.shards.adoption import RETURNING_S
-from stoker.host.shards.heartbeat import BEAT_S
+from stoker.host.serving.views import timeline_with
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.space import SpaceMonitor
+from stoker.host.stats import host_stats
 from stoker.host.storage.privacy import record_private
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
@@ -38,8 +38,6 @@ from stoker.protocol.signals import Summary
 from stoker.workflow.calls import Program
 
 TICK_MAX_S = 0.1
-LOST_S = 120.0
-"""A host that is silent for this long is taken to have lost its clients."""
 _FROM_CONTROLLERS = frozenset(
     (steps.Done, steps.Kept, steps.Need, steps.Returned, steps.Moved, steps.Tokens, steps.Trial,
      steps.Released)
@@ -72,12 +70,8 @@ class Host:
         self._publisher = ""
         self._published_s = 0.0
         self._poke_due = False
-        self._informed_s = inf
-        """By when it will have heard every node that runs."""
-        self._heard_s: dict[str, float] = {}
-        """When each member's incarnation was last known to be alive."""
-        self._absent_s: dict[str, float] = {}
-        """How long this host has heard the ledger and not another host, by name and incarnation."""
+        self._presence = Presence(ctx, self._membership, program)
+        self.lost_hosts = self._presence.lost_hosts
 
         ours = builtin.versions() if builtin else {}
         self._rt = rt = Runtime(ctx, program.versions() | ours, workers)
@@ -88,19 +82,19 @@ class Host:
         self._owned_shards = OwnedShards(
             ctx, rt, self._spawn, self._draining, self._poke_hosts, self._space
         )
-        self._ownership = Ownership(
-            ctx, self._owned_shards, self._forwarder.on_moved, tuple(program.versions())
-        )
-        rt.wall, rt.serving = self._ownership.wall, self._ownership.confirms
-        self._ownership.prepared = lambda: (
-            self._is_informed() and rt.executor.ready and self._space.is_informed()
+        self._peers = peers = Peers(ctx, self._owned_shards, tuple(program.versions()))
+        self._ownership = Ownership(ctx, peers, self._owned_shards, self._forwarder.on_moved)
+        rt.wall, rt.serving = peers.wall, peers.confirms
+        peers.prepared = lambda: (
+            self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
         )
         self._router = RequestRouter(
             ctx,
             rt,
-            service=Service(rt, self._door, self._program_for, self._ownership),
+            service=Service(rt, self._door, self._program_for, peers),
             owned_shards=self._owned_shards,
             ownership=self._ownership,
+            peers=peers,
             membership=self._membership,
             forwarder=self._forwarder,
             cluster_stats=self._cluster_stats,
@@ -112,7 +106,7 @@ class Host:
                 self._running = True
                 await self._ctx.endpoint.listen(self._receive)
                 await self._prepare()
-                self._informed_s = self._rt.now() + SILENCE_S
+                self._presence.on_listening()
                 self._spawn(self._rt.executor.run())
                 for committer in self._owned_shards.committers:
                     self._spawn(committer.run())
@@ -121,7 +115,7 @@ class Host:
                 self._spawn(self._membership.keep(self._member))
                 self._spawn(self._space.run())
                 self._spawn(self._router.watch_hosts())
-                for heartbeat in self._ownership.heartbeats:
+                for heartbeat in self._peers.heartbeats:
                     self._spawn(self._ownership.run(heartbeat))
                 try:
                     await self._tick()
@@ -142,8 +136,7 @@ class Host:
 
     @property
     def ready(self) -> bool:
-        ownership = self._ownership
-        return ownership.all_owned and ownership.prepared() and not ownership.cut_off
+        return self._ownership.all_owned and self._peers.prepared() and not self._peers.cut_off
 
     @property
     def shards(self) -> Container[int]:
@@ -156,28 +149,16 @@ class Host:
         resident = sum(len(shard.sessions) for shard in self._rt.shards.values())
         return resident + len(self._rt.state.steps)
 
-    def lost_hosts(self) -> set[str]:
-        """Each is a name, a slash and an incarnation."""
-        return {host for host, absent_s in self._absent_s.items() if absent_s >= LOST_S}
-
     def stats(self) -> rq.HostStats:
-        rt = self._rt
-        latencies = [s * 1000 for c in self._owned_shards.committers for s in c.latencies_s]
-        cuts = quantiles(latencies, n=100, method="inclusive") if len(latencies) > 1 else [0.0] * 99
-        agents = sum(len(s.tree.live) - 1 for s in rt.state.working.values() if s.tree)
-        return rq.HostStats(
-            self._ctx.node.name, len(rt.shards), session_counts(rt),
-            len(rt.state.steps) + agents, dict(rt.counters), cuts[49], cuts[98],
-            all(each.confirmed for each in self._ownership.heartbeats), self._summary,
-            [*self._ctx.warnings.values(), *rt.fleet.warnings(rt.now())], *loose_end_counts(rt),
-        )  # fmt: skip
+        committers, reachable = self._owned_shards.committers, self._peers.all_confirmed
+        return host_stats(self._ctx.node.name, self._rt, committers, reachable, self._summary)
 
     def observe_turns(self, observer: Callable[[Callable[[], rq.Timeline]], None]) -> None:
         rt = self._rt
         rt.on_turn_finished = lambda *turn: observer(partial(timeline_with, rt, *turn))
 
     def _cluster_stats(self) -> rq.ClusterStats:
-        program, config = self._newest_common_program(), self._ctx.cluster
+        program, config = self._presence.newest_common_program(), self._ctx.cluster
         acting = self._published is not None and self._rt.now() - self._published_s < SILENCE_S
         names = (m.name for m in self._membership.members.values() if m.address == self._publisher)
         return rq.ClusterStats(
@@ -200,7 +181,7 @@ class Host:
         match message:
             case steps.Report():
                 self._rt.handle(events.Reported(address, self._usable(message)))
-                self._heard_s[message.incarnation] = self._rt.now()
+                self._presence.on_heard([message.incarnation], self._rt.now())
             case steps.Holding():
                 self._owned_shards.reconciler.on_holding(address, message)
             case steps.Publish():
@@ -218,7 +199,7 @@ class Host:
 
     def _usable(self, report: steps.Report) -> steps.Report:
         """Sandboxes that miss a ledger which this host reaches cannot serve all of its sessions."""
-        if not any(self._ownership.heartbeats[each].confirmed for each in report.missed_ledgers):
+        if not any(self._peers.heartbeats[each].confirmed for each in report.missed_ledgers):
             return report
         servers = self._rt.fleet.servers.items()
         sandboxes = {name for name, server in servers if server.instance.pool == SANDBOX_POOL}
@@ -233,9 +214,8 @@ class Host:
     def _poke_hosts(self) -> None:
         def poke() -> None:
             self._poke_due = False
-            for beat in self._ownership.hosts.values():
-                if beat.incarnation != self._ctx.incarnation:
-                    self._rt.send(beat.address, rq.Poke())
+            for beat in self._peers.others():
+                self._rt.send(beat.address, rq.Poke())
 
         if not self._poke_due:
             self._poke_due = True
@@ -267,38 +247,12 @@ class Host:
         if self._running:
             membership, rt = self._membership, self._rt
             rt.handle(events.MembershipChanged(membership.members, membership.draining))
-            incarnations = {member.incarnation for member in membership.members.values()}
-            self._heard_s = {name: s for name, s in self._heard_s.items() if name in incarnations}
+            self._presence.on_membership()
 
     def _program_for(self, agent: str) -> Program:
         if self._builtin is not None and agent in self._builtin.agent_names():
             return self._builtin
-        return self._newest_common_program()
-
-    def _newest_common_program(self) -> Program:
-        """During a rolling deploy, new sessions wait for the last node to have the code. A node
-        that has only just gone silent may come back as it was, so it still counts. One that this
-        host has never heard does not: its entry may be that of a process that is long gone."""
-        since_s = self._rt.now() - RETURNING_S
-        heard = self._heard_s | {self._ctx.incarnation: self._rt.now()}
-        members = [member for member in self._membership.members.values() if member.versions]
-        live = [m for m in members if heard.get(m.incarnation, since_s) > since_s]
-        programs = self._program.versions()
-        newest = {self._program.version, *(member.versions[0] for member in live)}
-        # A version that is only ever in `previous` is retired, wherever that list has it.
-        for version in sorted(programs, key=lambda version: version not in newest):
-            if all(version in member.versions for member in live):
-                return programs[version]
-        return self._program
-
-    def _is_informed(self) -> bool:
-        """Whether it knows which of the nodes that enrolled without its version still run."""
-        newest, own = self._program.version, self._ctx.node.name
-        return self._rt.now() > self._informed_s or all(
-            member.incarnation in self._heard_s
-            for member in self._membership.members.values()
-            if member.versions and newest not in member.versions and member.name != own
-        )
+        return self._presence.newest_common_program()
 
     def _draining(self) -> bool:
         return self._ctx.node.name in self._membership.draining
@@ -312,29 +266,18 @@ class Host:
             slept_s = rt.now()
             await asyncio.sleep(period_s)
             now = rt.now()
-            stalled = now - slept_s > SILENCE_S / 2 or self._ownership.overdue
-            self._heard_s.update(dict.fromkeys(self._ownership.beating(), now))
+            stalled = now - slept_s > SILENCE_S / 2 or self._peers.overdue
+            self._presence.on_heard(self._peers.beating(), now)
             for shard in rt.shards.values():
-                if not self._ownership.confirms(shard.number):
+                if not self._peers.confirms(shard.number):
                     shard.interrupt()
             self._claim_in_transit()
             rt.handle(events.Tick(stalled))
             if now - summarised_s > self._ctx.tick_s - period_s / 2:
                 summarised_s = now
                 self._summarise(now)
-                self._count_absences(now)
-
-    def _count_absences(self, now: float) -> None:
-        """Time in which this host was paused or cut off shows nothing of the others."""
-        ctx, sure = self._ctx, all(each.confirmed for each in self._ownership.heartbeats)
-        absent = (
-            f"{member.name}/{member.incarnation}"
-            for member in self._membership.members.values()
-            if member.role == "host"
-            and member.name != ctx.node.name
-            and self._heard_s.get(member.incarnation) != now
-        )
-        self._absent_s = {host: self._absent_s.get(host, 0) + sure * ctx.tick_s for host in absent}
+                # Time in which this host was paused or cut off shows nothing of the others.
+                self._presence.count_absences(now, self._peers.all_confirmed * self._ctx.tick_s)
 
     def _claim_in_transit(self) -> None:
         """A node cannot list a step that has yet to reach it, so the link does."""

@@ -246,6 +246,8 @@ class SessionList(Struct, tag=True, tag_field="type"):
     """False: some shards did not answer."""
     shards: list[int] = []
     """Between hosts: those that this part of the answer covers."""
+    unreadable: list[int] = []
+    """The shards that answered that they are damaged. None of their sessions is listed."""
 
 
 class HostStats(Struct):

@@ -7,6 +7,9 @@ const PAGE = 100;
 const STATES = ["", "working", "waiting", "parked", "done", "failed", "cancelled", "closed"];
 const HEADINGS = ["Session", "State", "Tenant", "Agent", ">Turns", ">Pending", ">Turn", ">Opened"];
 
+const whyMissing = ({ unreadable_shards: shards = [] }) =>
+  shards.length ? `Shard ${shards.join(" and ")} cannot be read` : "Some hosts did not answer";
+
 export function sessionsView(options) {
   const chosen = { state: "", order: "slowest", after: "" };
   for (const name in chosen) chosen[name] = options.get(name) ?? chosen[name];
@@ -24,7 +27,7 @@ export function sessionsView(options) {
     },
     render: () => [
       h("div.title", h("h1", "Sessions")),
-      !page.complete && h("p.warning", "Some hosts did not answer, so sessions are missing here."),
+      !page.complete && h("p.warning", `${whyMissing(page)}, so sessions are missing here.`),
       card(
         tabs(STATES.map((state) => choice(state || "all", "state", state))),
         tabs([choice("slowest first", "order", "slowest"), choice("by id", "order", "id")]),

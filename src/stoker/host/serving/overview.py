@@ -67,4 +67,6 @@ def merge_lists(
     count = query.limit
     if query.order == "id":
         count = bisect_right(found, min(ends), key=lambda status: status.id) if ends else len(found)
-    return rq.SessionList(found[:count], _is_complete(parts, shards)), bool(ends)
+    merged = rq.SessionList(found[:count], _is_complete(parts, shards))
+    merged.unreadable = sorted({shard for part in parts for shard in part.unreadable})
+    return merged, bool(ends)

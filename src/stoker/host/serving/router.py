@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, Conflict, NotFound, Stale, StokerError, Unavailable
+from stoker.host.cluster.peers import Peers
 from stoker.host.runtime import Runtime
 from stoker.host.serving import overview
 from stoker.host.serving.forwarding import CHASE_S, Forwarder
 from stoker.host.serving.service import Service, ShardMoved
-from stoker.host.shards.heartbeat import Heartbeat
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
 from stoker.limits import NAME_CHARS_MAX
@@ -42,6 +42,7 @@ class RequestRouter:
         service: Service,
         owned_shards: OwnedShards,
         ownership: Ownership,
+        peers: Peers,
         membership: Membership,
         forwarder: Forwarder,
         cluster_stats: Callable[[], rq.ClusterStats],
@@ -51,6 +52,7 @@ class RequestRouter:
         self._service = service
         self._owned_shards = owned_shards
         self._ownership = ownership
+        self._peers = peers
         self._membership = membership
         self._forwarder = forwarder
         self._cluster_stats = cluster_stats
@@ -127,7 +129,7 @@ class RequestRouter:
                 return rq.Drained(shards + overview.still_held(self._rt, request.name), served)
         shard = shard_of(request.session, self._ctx.cluster.shards)
         manager = self._owned_shards.managers.get(shard)
-        if manager is None or not self._ownership.confirms(shard):
+        if manager is None or not self._peers.confirms(shard):
             raise ShardMoved("this host does not serve the session's shard now")
         reply = await self._service.serve(manager, request)
         self._require_ledger(shard)
@@ -137,20 +139,16 @@ class RequestRouter:
 
     async def watch_hosts(self) -> None:
         """Chase forwarded requests, and learn whether most hosts are out of this one's reach."""
-        ownership, now = self._ownership, self._rt.now
+        now = self._rt.now
         while True:
             slept_s = now()
             await asyncio.sleep(CHASE_S)
-            beats = {beat.address: beat.count for beat in self._others()}
+            beats = {beat.address: beat.count for beat in self._peers.others()}
             unreached = self._forwarder.chase(beats, stalled=now() - slept_s > 2 * CHASE_S)
-            ownership.cut_off = unreached > len(beats) - unreached + 1
-
-    def _others(self) -> list[Heartbeat]:
-        me = self._ctx.incarnation
-        return [beat for name, beat in self._ownership.hosts.items() if name != me]
+            self._peers.cut_off = unreached > len(beats) - unreached + 1
 
     def _require_ledger(self, shard: int) -> None:
-        if not (heartbeat := self._ownership.heartbeat_of(shard)).confirmed:
+        if not (heartbeat := self._peers.heartbeat_of(shard)).confirmed:
             raise Unavailable(heartbeat.trouble)
 
     async def _list(self, query: rq.ListSessions) -> rq.SessionList:
@@ -163,6 +161,7 @@ class RequestRouter:
             found, more = overview.merge_lists(part, *await self._gather(part))
             whole.sessions += found.sessions[:wanted]
             whole.complete &= found.complete
+            whole.unreadable = sorted({*whole.unreadable, *found.unreadable})
             after = found.sessions[-1].id if more else ""
         return whole
 
@@ -172,7 +171,7 @@ class RequestRouter:
             await self._set_draining(request)
         answers = await asyncio.gather(
             self.answer(request, own=True),
-            *(self._ask_host(beat.address, request) for beat in self._others()),
+            *(self._ask_host(beat.address, request) for beat in self._peers.others()),
         )
         replies = [answer for answer in answers if answer is not None]
         return replies, self._ctx.cluster.shards if all(answers) else None
@@ -191,7 +190,7 @@ class RequestRouter:
             raise NotFound(f"there is no node named {name!r}, or it has been forgotten already")
         node = nodes.get(member.address)
         heard = node is not None and (node.heard or node.reports(self._rt.now()))
-        if heard or member.incarnation in self._ownership.hosts:
+        if heard or member.incarnation in self._peers.hosts:
             raise Conflict(f"{name} is still running: drain it and stop it first")
         await membership.forget(name)
         return rq.Drained(0)

@@ -18,6 +18,7 @@ from stoker.errors import (
     TooLarge,
     Unavailable,
 )
+from stoker.host.cluster.peers import Peers
 from stoker.host.core import events
 from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
@@ -32,7 +33,6 @@ from stoker.host.serving.views import (
     timeline_of,
 )
 from stoker.host.shards.manager import ShardManager
-from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.recovery import Unreadable
 from stoker.host.shards.shard import BARRIER, Shard
 from stoker.host.shards.tombstones import names_of, uid_of
@@ -70,11 +70,11 @@ class Service:
         runtime: Runtime,
         door: Door,
         program_for: Callable[[str], Program],
-        ownership: Ownership,
+        peers: Peers,
     ) -> None:
         self._rt = runtime
         self._door = door
-        self._ownership = ownership
+        self._peers = peers
         self._program_for = program_for
 
     async def serve(self, manager: ShardManager, request: rq.SessionRequest) -> rq.Reply:
@@ -92,7 +92,7 @@ class Service:
 
     def served(self) -> list[Shard]:
         shards = self._rt.shards.values()
-        return [s for s in shards if self._ownership.confirms(s.number) and not s.recovering]
+        return [s for s in shards if self._peers.confirms(s.number) and not s.recovering]
 
     async def list_sessions(self, query: rq.ListSessions) -> rq.SessionList:
         """Of the shards that prove to be ours, which the reply names."""
@@ -109,7 +109,8 @@ class Service:
             if looked_at > LIST_SLICE:
                 looked_at = 0
                 await asyncio.sleep(0)
-        return rq.SessionList(listing.page, shards=covered)
+        unreadable = [shard.number for shard in self._rt.shards.values() if shard.damage]
+        return rq.SessionList(listing.page, shards=covered + unreadable, unreadable=unreadable)
 
     async def _serve(self, manager: ShardManager, request: rq.SessionRequest) -> rq.Reply:
         if isinstance(request, rq.Open):
@@ -155,7 +156,7 @@ class Service:
     async def _await_news(self, shard: Shard, id: str, wait_s: float) -> None:
         await shard.wait(id, wait_s)
         _require_owned(shard)
-        if not self._ownership.confirms(shard.number):
+        if not self._peers.confirms(shard.number):
             raise ShardMoved("this host cannot confirm that it owns the shard")
 
     async def _barrier(self, shard: Shard, id: str) -> None:
@@ -164,7 +165,7 @@ class Service:
         in_time = await shard.wait(id, COMMIT_WAIT_S, commit=True)
         _require_owned(shard)
         if not in_time:
-            heartbeat = self._ownership.heartbeat_of(shard.number)
+            heartbeat = self._peers.heartbeat_of(shard.number)
             if heartbeat.confirmed and id in shard.log.queues.backlog:
                 raise Unavailable(f"session {id!r} has large values that are still being written")
             raise Unavailable(heartbeat.trouble)

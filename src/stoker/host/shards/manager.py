@@ -10,10 +10,10 @@ from functools import partial
 from msgspec.structs import replace
 
 from stoker.errors import Unavailable
+from stoker.host.cluster.clocks import Uptime
 from stoker.host.core.events import Close, Deleted, Evict, Loaded, ReadFailed, ReleaseSandbox, Wake
 from stoker.host.core.state import SKEW_S, Session
 from stoker.host.runtime import Runtime
-from stoker.host.shards.clocks import Uptime
 from stoker.host.shards.compaction import Compactor, commit_background_writes
 from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.expiry import has_expired, is_idle, seems_idle

@@ -5,39 +5,13 @@ from collections.abc import Mapping, Sequence
 from math import ceil
 from typing import NamedTuple
 
+from stoker.host.cluster.peers import Candidate
 from stoker.ledger.interface import ledger_of
-
-
-class Candidate(NamedTuple):
-    """A live host."""
-
-    fit: bool
-    """Whether it should own shards."""
-    home: int
-    """The ledger cluster whose shards it prefers: one large commit is cheaper than many small."""
 
 
 class Moves(NamedTuple):
     take: list[int]
     give: list[int]
-
-
-def lacks(one: Mapping[str, int], other: Mapping[str, int]) -> bool:
-    """From how many instances of each pool two hosts reach: whether one has under half of some."""
-    return any(2 * one.get(pool, 0) < count for pool, count in other.items())
-
-
-def outreached(mine: Mapping[str, int], theirs: Mapping[str, int]) -> bool:
-    """Whether another host would serve these sessions better. Never true both ways, and a pool
-    that is down for all counts for nothing. Reaching one more pool outweighs any numbers."""
-    if mine.keys() < theirs.keys():
-        return True
-    return mine != theirs and lacks(mine, theirs) and not lacks(theirs, mine)
-
-
-def relieves(mine: Mapping[str, int], theirs: Mapping[str, int], starved: Sequence[str]) -> bool:
-    """Whether another host reaches every pool that this does, and more of one that refuses it."""
-    return mine.keys() <= theirs.keys() and any(theirs.get(p, 0) > mine.get(p, 0) for p in starved)
 
 
 def plan(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int, me: str) -> Moves:

@@ -8,7 +8,7 @@ with the adopted version has been fit for `RETURNING_S`, that is taken for a rol
 
 from collections.abc import Collection, Sequence
 
-from stoker.host.shards.heartbeat import Adoption, Watch
+from stoker.host.cluster.heartbeat import Adoption, Watch
 
 RETURNING_S = 60.0
 """How long a node that has gone silent may still come back as it was."""

@@ -1,0 +1,1 @@
+"""What a host knows of the others: who is alive and fit, the time, and the version of the app."""

@@ -1,0 +1,79 @@
+"""Which of the enrolled nodes still run, and so which version of the app a new session gets."""
+
+import asyncio
+from collections.abc import Iterable
+from math import inf
+
+from stoker.context import NodeContext
+from stoker.host.cluster.adoption import RETURNING_S
+from stoker.limits import SILENCE_S
+from stoker.membership import Membership
+from stoker.workflow.calls import Program
+
+LOST_S = 120.0
+"""A host that is silent for this long is taken to have lost its clients."""
+
+
+class Presence:
+    def __init__(self, ctx: NodeContext, membership: Membership, program: Program) -> None:
+        self._ctx = ctx
+        self._membership = membership
+        self._program = program
+        self._now = asyncio.get_running_loop().time
+        self._informed_s = inf
+        """By when it will have heard every node that runs."""
+        self._heard_s: dict[str, float] = {}
+        """When each member's incarnation was last known to be alive."""
+        self._absent_s: dict[str, float] = {}
+        """How long this host has heard the ledger and not another host, by name and incarnation."""
+
+    def on_listening(self) -> None:
+        self._informed_s = self._now() + SILENCE_S
+
+    def on_heard(self, incarnations: Iterable[str], now: float) -> None:
+        for incarnation in incarnations:
+            self._heard_s[incarnation] = now
+
+    def on_membership(self) -> None:
+        incarnations = {member.incarnation for member in self._membership.members.values()}
+        self._heard_s = {name: s for name, s in self._heard_s.items() if name in incarnations}
+
+    def count_absences(self, now: float, passed_s: float) -> None:
+        """Of the hosts that were not heard at `now`."""
+        absent = (
+            f"{member.name}/{member.incarnation}"
+            for member in self._membership.members.values()
+            if member.role == "host"
+            and member.name != self._ctx.node.name
+            and self._heard_s.get(member.incarnation) != now
+        )
+        self._absent_s = {host: self._absent_s.get(host, 0) + passed_s for host in absent}
+
+    def lost_hosts(self) -> set[str]:
+        """Each is a name, a slash and an incarnation."""
+        return {host for host, absent_s in self._absent_s.items() if absent_s >= LOST_S}
+
+    def newest_common_program(self) -> Program:
+        """During a rolling deploy, new sessions wait for the last node to have the code. A node
+        that has only just gone silent may come back as it was, so it still counts. One that this
+        host has never heard does not: its entry may be that of a process that is long gone."""
+        since_s = self._now() - RETURNING_S
+        heard = self._heard_s | {self._ctx.incarnation: self._now()}
+        members = [member for member in self._membership.members.values() if member.versions]
+        live = [m for m in members if heard.get(m.incarnation, since_s) > since_s]
+        programs = self._program.versions()
+        newest = {self._program.version, *(member.versions[0] for member in live)}
+        # A version that is only ever in `previous` is retired, wherever that list has it.
+        for version in sorted(programs, key=lambda version: version not in newest):
+            if all(version in member.versions for member in live):
+                return programs[version]
+        return self._program
+
+    def is_informed(self) -> bool:
+        """Whether it knows which of the nodes that enrolled without its version still run."""
+        newest, own = self._program.version, self._ctx.node.name
+        return self._now() > self._informed_s or all(
+            member.incarnation in self._heard_s
+            for member in self._membership.members.values()
+            if member.versions and newest not in member.versions and member.name != own
+        )

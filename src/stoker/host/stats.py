@@ -1,0 +1,23 @@
+"""One host's gauges and counters, for `stoker status` and the metrics."""
+
+from collections.abc import Iterable
+from statistics import quantiles
+
+from stoker.host.runtime import Runtime
+from stoker.host.serving.views import loose_end_counts, session_counts
+from stoker.host.storage.committer import Committer
+from stoker.protocol.requests import HostStats
+from stoker.protocol.signals import Summary
+
+
+def host_stats(
+    name: str, rt: Runtime, committers: Iterable[Committer], reachable: bool, summary: Summary
+) -> HostStats:
+    latencies = [s * 1000 for committer in committers for s in committer.latencies_s]
+    cuts = quantiles(latencies, n=100, method="inclusive") if len(latencies) > 1 else [0.0] * 99
+    agents = sum(len(s.tree.live) - 1 for s in rt.state.working.values() if s.tree)
+    return HostStats(
+        name, len(rt.shards), session_counts(rt), len(rt.state.steps) + agents, dict(rt.counters),
+        cuts[49], cuts[98], reachable, summary,
+        [*rt.warnings.values(), *rt.fleet.warnings(rt.now())], *loose_end_counts(rt),
+    )  # fmt: skip
