@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from stoker.blobs.interface import MemberState
 from stoker.cluster.members import _state
 from stoker.config import LedgerConfig, LedgerMember
 from stoker.ledger.supervisor.folder import Folder
@@ -21,11 +22,17 @@ def supervisor_in(folder):
 def test_a_member_is_running_only_once_its_etcd_has_answered_and_its_data_is_checked(tmp_path):
     supervisor = supervisor_in(tmp_path)
     supervisor._run = run = SimpleNamespace(log=None, served=False, checked=False, links=Links(1))
-    assert _state(supervisor._report()) == "no log; starting"
+    assert _state(supervisor._report(), None) == "no log; starting"
     run.served = True
-    assert _state(supervisor._report()) == "no log; starting"
+    assert _state(supervisor._report(), None) == "no log; starting"
     run.checked = True
-    assert _state(supervisor._report()) == "no log; running"
+    for rounds, lacking, state in [
+        (0, 0, "catching up"),
+        (1, 1200, "catching up, with 1,200 blobs to copy"),
+        (1, 0, "running"),
+    ]:
+        blobs = MemberState("", 0, 0, 0, rounds, lacking, [], 0, 0)
+        assert _state(supervisor._report(), blobs) == f"no log; {state}"
 
 
 @pytest.mark.parametrize(

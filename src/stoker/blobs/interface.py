@@ -3,15 +3,41 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol
 
+from msgspec import Struct
+
 from stoker.errors import Unavailable
 
 Names = list[str]
+
+KEEP_S = 120.0
+"""How long a deleted blob stays readable, and how long a pin lasts."""
 
 
 class BlobSpace(NamedTuple):
     used_bytes: int
     quota_bytes: int
     """What is used, and what more a majority of the members has room for."""
+
+
+class MemberState(Struct, frozen=True):
+    """What one member's blob server says of itself. Its counts are since its start."""
+
+    incarnation: str
+    blobs: int
+    used_bytes: int
+    quota_bytes: int
+    rounds: int
+    """How often it has compared its blobs with the other members', and copied what it could."""
+    lacking: int
+    """Blobs that it has seen on another member, and has yet to copy."""
+    unheard: list[str]
+    """The members that did not answer in its last round."""
+    copied: int
+    damaged: int
+
+    @property
+    def caught_up(self) -> bool:
+        return self.rounds > 0 and not self.lacking
 
 
 class BlobsUnavailable(Unavailable):
@@ -36,8 +62,8 @@ class Blobs(Protocol):
         """The bytes of each, checked against its name."""
 
     async def list(self, prefixes: Sequence[str]) -> Names:
-        """Sorted: every confirmed blob that starts with a prefix (`SHARD/` or longer) and was not
-        deleted. Deleted and unconfirmed ones may be among them."""
+        """Sorted: the blobs that start with a prefix (`SHARD/` or longer). It is for finding
+        garbage: it may have deleted ones, and lack some while a member catches up."""
 
     async def delete(self, names: Sequence[str]) -> None:
         """For blobs that no commit names or can come to name. An absent one is no error.
@@ -47,9 +73,9 @@ class Blobs(Protocol):
         """
 
     async def pin(self) -> None:
-        """Keep deleted blobs readable for `PIN_S` more. A backup repeats this while it runs."""
+        """Keep deleted blobs readable for `KEEP_S` more. A backup repeats this while it runs."""
 
     async def space(self) -> BlobSpace: ...
 
-
-PIN_S = 600.0
+    async def members(self) -> dict[str, MemberState | None]:
+        """For an operator, by name. None for one that does not answer. Empty with one copy."""

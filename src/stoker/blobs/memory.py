@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
-from stoker.blobs.interface import BlobMissing, BlobsFull, BlobSpace, Names
+from stoker.blobs.interface import BlobMissing, BlobsFull, BlobSpace, MemberState, Names
 from stoker.blobs.names import is_whole, shard_of_prefix
 
 
@@ -50,3 +50,6 @@ class MemoryBlobs:
 
     async def space(self) -> BlobSpace:
         return BlobSpace(self.used_bytes, self.quota_bytes)
+
+    async def members(self) -> dict[str, MemberState | None]:
+        return {}

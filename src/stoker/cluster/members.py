@@ -1,11 +1,14 @@
 """What an operator does to the ledger's members. Each function returns the text to show."""
 
+import asyncio
 import socket
 from contextlib import aclosing, suppress
 from pathlib import Path
 
+from stoker.blobs.interface import MemberState
 from stoker.config import ClusterConfig, LedgerConfig, LedgerMember, split_address
 from stoker.errors import ConfigError
+from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.retry import patiently
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Report, Start
@@ -28,24 +31,39 @@ def find_member(config: ClusterConfig, name: str) -> tuple[LedgerConfig, LedgerM
 async def describe(config: ClusterConfig) -> str:
     lines = []
     for ledger in config.ledgers:
-        gathered = await reports.gather(ledger, config.tls)
-        lines += [f"{name}: {_state(report)}" for name, report in gathered.items()]
+        client = EtcdLedger(ledger, config.tls)
+        try:
+            asked = reports.gather(ledger, config.tls), client.blobs.members()
+            gathered, blobs = await asyncio.gather(*asked)
+        finally:
+            await client.close()
+        lines += [f"{name}: {_state(report, blobs[name])}" for name, report in gathered.items()]
     return "\n".join(lines)
 
 
-def _state(report: Report | None) -> str:
+def _state(report: Report | None, blobs: MemberState | None) -> str:
     if report is None:
         return "its supervisor does not answer"
     log = f"log at term {report.log.term}, index {report.log.index}" if report.log else "no log"
     if report.starting:
         return f"{log}; starting"
     if report.running:
-        return f"{log}; {'catching up' if report.unfit else 'running'}"
+        return f"{log}; {'catching up' if report.unfit else _blob_state(blobs)}"
     return f"{log}; waiting: {report.waiting or 'it has just started'}"
+
+
+def _blob_state(blobs: MemberState | None) -> str:
+    if blobs is None:
+        return "its blob server does not answer"
+    if blobs.lacking:
+        return f"catching up, with {blobs.lacking:,} blobs to copy"
+    return "running" if blobs.caught_up else "catching up"
 
 
 async def replace(config: ClusterConfig, name: str) -> str:
     async with aclosing(RaftMembership(*find_member(config, name), config.tls)) as membership:
+        if await patiently(membership.replaces_one):
+            await membership.ledger.blobs.await_copies()
         evicted = await patiently(membership.evict_strangers)
     done = f"Removed the member at {evicted[0]}." if evicted else "There is no member to remove."
     return f"{done} Once {name} is started, it catches up and then votes."

@@ -6,7 +6,6 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
-from stoker.blobs.interface import Blobs
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.ledger.channel import ABSENT_KEY, Channel, EtcdError
 from stoker.ledger.checksums import Damaged, seal, unseal
@@ -25,6 +24,7 @@ from stoker.ledger.interface import (
     Write,
     check_txn,
 )
+from stoker.ledger.member_blobs import MemberBlobs
 from stoker.ledger.second_opinion import is_alone_behind
 from stoker.ledger.supervisor import reports
 from stoker.ledger.vetting import Vetting
@@ -59,8 +59,6 @@ class EtcdLedger:
     do the checking, pass `unchecked`, and carry on whatever a member shows.
     """
 
-    blobs: Blobs
-
     def __init__(
         self, config: LedgerConfig, tls: TlsConfig | None = None, *, unchecked: bool = False
     ) -> None:
@@ -79,6 +77,7 @@ class EtcdLedger:
             )
             for member in config.members
         ]
+        self.blobs = MemberBlobs(config, tls, self._settle)
         self._alert: asyncio.Task[None] | None = None
         self._endpoint_selector = EndpointSelector(len(self.channels))
         self._survey: asyncio.Task[None] | None = None
@@ -105,6 +104,15 @@ class EtcdLedger:
         self._vetting.identity, self._vetting.on_verdict = identity, on_verdict
         for channel in self.channels:
             channel.vet_again()
+
+    async def _settle(self, name: str) -> None:
+        """Return once this member holds every commit that this process has seen. A connection to
+        an etcd with another history is refused, as for any call."""
+        position, seen = [each.name for each in self._config.members].index(name), self.revision
+        header = await self.channels[position].commit_nothing(_ASKING_S)
+        await self._refuse_if_rewound()
+        if header.revision < seen:
+            raise EtcdError(self.channels[position].address, _STRAYED)
 
     async def _objection(self, member: LedgerMember, read: Read) -> str:
         if not await reports.is_checked(member, self._tls, _ASKING_S):
@@ -350,6 +358,7 @@ class EtcdLedger:
         return Health(members, self._quota_bytes)
 
     async def close(self) -> None:
+        await self.blobs.close()
         await self._await_inquiry()
         for task in filter(None, (self._survey, self._alert)):
             # It is brief, and uvloop logs an error if it is cancelled as a TLS handshake ends.

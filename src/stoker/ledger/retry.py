@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from stoker.ledger.interface import LedgerUnavailable
+from stoker.errors import Unavailable
 
 T = TypeVar("T")
 
@@ -18,7 +18,7 @@ async def patiently(call: Callable[[], Awaitable[T]], timeout_s: float = 15.0) -
     while True:
         try:
             return await call()
-        except LedgerUnavailable:
+        except Unavailable:
             if clock() >= deadline:
                 raise
         await asyncio.sleep(_RETRY_S)

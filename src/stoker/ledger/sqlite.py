@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from stoker.blobs.interface import Blobs
+from stoker.blobs.local import FolderBlobs
 from stoker.errors import ConfigError
 from stoker.ledger.checksums import is_bare, seal, unseal
 from stoker.ledger.interface import (
@@ -42,14 +42,13 @@ _SEALED_AT_ONCE = 16
 class SqliteLedger:
     """Every commit is synced. One thread does the work, so calls apply in the order made."""
 
-    blobs: Blobs
-
     def __init__(self, path: str | Path) -> None:
         self._path = Path(path)
         try:
             self._path.parent.mkdir(parents=True, exist_ok=True)
             self._db = sqlite3.connect(self._path, timeout=1.0, check_same_thread=False)
             self._db.executescript(_SETUP)
+            self.blobs = FolderBlobs(self._path.with_suffix(".blobs"))
         except (OSError, sqlite3.Error) as error:
             busy = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY
             cause = "another process is using it" if busy else error

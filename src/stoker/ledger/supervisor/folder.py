@@ -1,4 +1,4 @@
-"""One member's folder: etcd's data, and marks that must outlive the supervisor."""
+"""One member's folder: etcd's data, its blobs, and marks that must outlive the supervisor."""
 
 import contextlib
 import errno
@@ -53,6 +53,7 @@ class Folder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.data = path / "etcd"
+        self.blobs = path / "blobs"
         self.learner_mark = path / "learner"
         """There from before the member gives up its seat until it is promoted."""
         self._override = path / "force-start"

@@ -185,9 +185,11 @@ class RaftMembership:
                 await self._change(channel, "Add", request)
                 return await self.peers()
 
-    async def evict_strangers(self) -> list[str]:
-        """Remove the member that this one replaces, and return its URL if there was one."""
-        channel, listing = await self._members()
+    async def replaces_one(self) -> bool:
+        """Whether `evict_strangers` would remove a member. Raises if it would refuse."""
+        return bool(await self._replaced((await self._members())[1]))
+
+    async def _replaced(self, listing: pb.MemberListResponse) -> list[pb.Member]:
         strangers = self._strangers(listing)
         if len(strangers) > (0 if _at(self._peer_url, listing) else 1):
             found = ", ".join(f"{each.name} at {each.peer_urls[0]}" for each in strangers)
@@ -195,10 +197,17 @@ class RaftMembership:
                 f"the file leaves out {found}. Change one member at a time, and name the new one"
             )
         for each in strangers:
+            if not each.is_learner:
+                await self.check_spare(each.id)
+        return strangers
+
+    async def evict_strangers(self) -> list[str]:
+        """Remove the member that this one replaces, and return its URL if there was one."""
+        channel, listing = await self._members()
+        for each in (strangers := await self._replaced(listing)):
             if each.is_learner:
                 await self._change(channel, "Remove", pb.MemberRequest(id=each.id))
                 continue
-            await self.check_spare(each.id)
             await self._remove_vacated(channel, listing)
             await self._move(channel, each, self._vacated_url)
             with contextlib.suppress(LedgerUnavailable):  # The new member does it otherwise.

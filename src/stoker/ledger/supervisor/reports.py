@@ -1,8 +1,9 @@
-"""How supervisors tell each other and their clients of their members. No data passes this port."""
+"""How supervisors tell each other and their clients of their members."""
 
 import asyncio
 import contextlib
 import errno
+import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
 from urllib.parse import quote
@@ -11,10 +12,11 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from stoker.config import LedgerConfig, LedgerMember, TlsConfig, split_address
+from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.errors import ConfigError
 from stoker.ledger.supervisor.admission import Report
 from stoker.ledger.supervisor.member import url
+from stoker.ledger.supervisor.port import sharing
 from stoker.ledger.tls import member_context
 from stoker.ledger.vetting import same_ledger
 from stoker.net.tls import server_context
@@ -35,6 +37,7 @@ async def serving(
     report: Callable[[], Report | None],
     check_soon: Callable[[], None],
     tokens: Callable[[], dict[str, bytes] | None],
+    serve_blobs: Callable[[socket.socket], None] = lambda accepted: None,
 ) -> AsyncIterator[None]:
     """`tokens` gives the place for other members' tokens, or None while it can be no witness."""
 
@@ -65,17 +68,16 @@ async def serving(
     app.router.add_delete(_TOKENS_PATH + "{name:.*}", hand_back)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
-    try:
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(runner.cleanup)
+        assert runner.server is not None
         context = server_context(tls) if tls else None
+        port = sharing(member.supervisor, context, runner.server, serve_blobs)
         try:
-            await web.TCPSite(
-                runner, *split_address(member.supervisor), ssl_context=context
-            ).start()
+            await stack.enter_async_context(port)
         except OSError as error:
             raise ConfigError(f"{member.name} cannot listen: {error.strerror}") from None
         yield
-    finally:
-        await runner.cleanup()
 
 
 async def gather(

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 import shutil
+import socket
 from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
@@ -89,7 +90,7 @@ class Supervisor:
         self._vet_etcd()
         coarsen_timers()
         self._folder.prepare()
-        answers = self._report, self._check_soon, self._tokens
+        answers = self._report, self._check_soon, self._tokens, self._serve_blobs
         async with reports.serving(self._member, self._tls, *answers):
             running = asyncio.create_task(self._keep_running())
             try:
@@ -151,6 +152,10 @@ class Supervisor:
     def _check_soon(self) -> None:
         if self._run:
             self._run.check_soon()
+
+    def _serve_blobs(self, accepted: socket.socket) -> None:
+        if self._run:
+            self._run.blob_server.hand_over(accepted)
 
     def _tokens(self) -> dict[str, bytes] | None:
         """Until a member has caught up since its start, its own disk may be an old one."""

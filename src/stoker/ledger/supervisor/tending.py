@@ -15,6 +15,7 @@ from stoker.ledger.history import mark_term
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Log, Report, Wait, starters
+from stoker.ledger.supervisor.blob_process import BlobProcess, BlobSpec
 from stoker.ledger.supervisor.comparison import Verdict, examine
 from stoker.ledger.supervisor.folder import Folder, OpenLog
 from stoker.ledger.supervisor.leadership import Leadership
@@ -71,6 +72,8 @@ class Run:
         self._check_wanted = asyncio.Event()
         self._over = asyncio.Event()
         self.log = disk
+        spec = BlobSpec(self._ledger, self._member.name, str(self._folder.blobs), self._tls)
+        self.blob_server = BlobProcess(spec)
         self.links = Links(len(self._ledger.members))
         self.checked = False
         """Its data is known to be right, so clients may use it."""
@@ -109,6 +112,7 @@ class Run:
         jobs: list[Callable[[], Awaitable[None]]] = [
             partial(self._await_exit, etcd),
             partial(self._tend, version, maintenance),
+            self.blob_server.run,
             self._keep_checking,
             self._keep_abreast,
             self._time_commits,

@@ -1,0 +1,48 @@
+"""One call to one member: how much it may carry, and how long it may take."""
+
+import asyncio
+from collections.abc import Iterable, Iterator
+
+from stoker.blobs.interface import BlobsFull, BlobsUnavailable
+from stoker.blobs.messages import Answer, Get, Member, Request
+from stoker.blobs.names import is_whole, parse_name
+
+BATCH_BYTES = 4 << 20
+BATCH_BLOBS = 64
+_DEADLINE_S = 5.0
+_SLOWEST_BYTES_PER_S = 2e6
+_SLOWEST_SYNC_S = 0.2
+
+
+def batches(names: Iterable[str]) -> Iterator[list[str]]:
+    """A blob that is larger than a batch goes alone."""
+    batch: list[str] = []
+    total = 0
+    for name in names:
+        size = parse_name(name).size
+        if batch and (total + size > BATCH_BYTES or len(batch) == BATCH_BLOBS):
+            yield batch
+            batch, total = [], 0
+        batch.append(name)
+        total += size
+    if batch:
+        yield batch
+
+
+def bytes_moved(request: Request) -> int:
+    names = request.names if isinstance(request, Get) else request.blobs
+    return sum(parse_name(name).size for name in names)
+
+
+async def ask(member: Member, request: Request) -> Answer:
+    """The answer holds only whole blobs. Raises `BlobsUnavailable`."""
+    work_s = bytes_moved(request) / _SLOWEST_BYTES_PER_S + len(request.blobs) * _SLOWEST_SYNC_S
+    try:
+        async with asyncio.timeout(_DEADLINE_S + work_s):
+            answer = await member.call(request)
+    except TimeoutError:
+        raise BlobsUnavailable(f"{member.name} did not answer in time") from None
+    if answer.error:
+        raise (BlobsFull if answer.full else BlobsUnavailable)(f"{member.name}: {answer.error}")
+    answer.blobs = {name: data for name, data in answer.blobs.items() if is_whole(name, data)}
+    return answer

@@ -1,0 +1,73 @@
+"""The few things that the store asks of a file system. The simulator has its own."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Protocol
+
+_SPARE_INODES = 1000
+
+
+class Files(Protocol):
+    """Paths are relative, and the root is the empty one. Calls block, and raise `OSError`."""
+
+    def scan(self) -> Iterator[str]:
+        """Every `FOLDER/FILE`."""
+
+    def make_folder(self, path: str) -> None: ...
+
+    def write(self, path: str, data: bytes) -> None: ...
+
+    def sync(self, path: str) -> None:
+        """Make a file's bytes, or a folder's names, outlast a power cut."""
+
+    def rename(self, path: str, to: str) -> None: ...
+
+    def read(self, path: str) -> bytes: ...
+
+    def remove(self, path: str) -> None: ...
+
+    def free_bytes(self) -> int: ...
+
+
+class DiskFiles:
+    """Only their owner can read them."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+
+    def scan(self) -> Iterator[str]:
+        for folder in self._root.glob("[0-9]*/"):
+            yield from (f"{folder.name}/{name}" for name in os.listdir(folder))
+
+    def make_folder(self, path: str) -> None:
+        self._root.mkdir(0o700, exist_ok=True)
+        self.sync("..")
+        (self._root / path).mkdir(0o700, exist_ok=True)
+
+    def write(self, path: str, data: bytes) -> None:
+        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+        with open(os.open(f"{self._root}/{path}", flags, 0o600), "wb") as file:
+            file.write(data)
+
+    def sync(self, path: str) -> None:
+        descriptor = os.open(f"{self._root}/{path}", os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+    def rename(self, path: str, to: str) -> None:
+        os.replace(f"{self._root}/{path}", f"{self._root}/{to}")
+
+    def read(self, path: str) -> bytes:
+        with open(f"{self._root}/{path}", "rb", buffering=0) as file:
+            return file.readall()
+
+    def remove(self, path: str) -> None:
+        os.unlink(f"{self._root}/{path}")
+
+    def free_bytes(self) -> int:
+        disk = os.statvfs(self._root if self._root.exists() else self._root.parent)
+        has_inodes = not disk.f_files or disk.f_favail > _SPARE_INODES
+        return disk.f_bavail * disk.f_frsize if has_inodes else 0

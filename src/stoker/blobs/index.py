@@ -1,0 +1,63 @@
+"""The names of one member's blobs, kept so that two members can cheaply find where they differ."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import chain
+
+import xxhash
+
+from stoker.blobs.names import parse_name
+
+BUCKETS = 1024
+_PAGE_NAMES = 20_000
+
+
+class Index:
+    def __init__(self) -> None:
+        self.digests = [0] * BUCKETS
+        """Of each bucket: the exclusive or of its names' hashes."""
+        self.size_bytes = 0
+        self._buckets: defaultdict[int, dict[str, None]] = defaultdict(dict)
+        self._shards: defaultdict[int, dict[str, None]] = defaultdict(dict)
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._buckets.get(_hash(name) % BUCKETS, ())
+
+    def __iter__(self) -> Iterator[str]:
+        return chain.from_iterable(self._shards.values())
+
+    def __len__(self) -> int:
+        return sum(map(len, self._shards.values()))
+
+    def add(self, name: str) -> None:
+        if name not in self:
+            for group in self._count(name, 1):
+                group[name] = None
+
+    def discard(self, name: str) -> None:
+        if name in self:
+            for group in self._count(name, -1):
+                del group[name]
+
+    def _count(self, name: str, sign: int) -> tuple[dict[str, None], ...]:
+        parsed, hashed = parse_name(name), _hash(name)
+        self.digests[hashed % BUCKETS] ^= hashed
+        self.size_bytes += sign * parsed.size
+        return self._buckets[hashed % BUCKETS], self._shards[parsed.shard]
+
+    def in_shard(self, shard: int) -> list[str]:
+        return list(self._shards.get(shard, ()))
+
+    def differences(self, digests: Sequence[int], start: int) -> tuple[list[str], int]:
+        """A page of the names in the buckets that differ, and the bucket to go on from."""
+        names: list[str] = []
+        for bucket in range(start, BUCKETS):
+            if len(names) >= _PAGE_NAMES:
+                return names, bucket
+            if digests[bucket] != self.digests[bucket]:
+                names += self._buckets.get(bucket, ())
+        return names, BUCKETS
+
+
+def _hash(name: str) -> int:
+    return xxhash.xxh3_64_intdigest(name.encode())

@@ -1,0 +1,234 @@
+"""Blobs on the disks of a ledger's members, as a client sees them.
+
+A write goes to every member, and counts once a majority has synced it. A read needs one whole copy.
+
+A forced start or a restore can take the ledger back to a time when it named a blob that has since
+been deleted. So a member deletes a blob only once *its own copy of the ledger* holds the commit
+that freed it. Whichever member's log the ledger goes back to, that member has deleted nothing that
+the log names. A server ends with its member's etcd, and refuses what was meant for an earlier one.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from functools import partial
+
+from stoker.blobs.calls import ask, batches, bytes_moved
+from stoker.blobs.interface import (
+    BlobMissing,
+    BlobsFull,
+    BlobSpace,
+    BlobsUnavailable,
+    MemberState,
+    Names,
+)
+from stoker.blobs.messages import Answer, Delete, Describe, Get, List, Member, Pin, Put
+from stoker.blobs.names import shard_of_prefix
+from stoker.errors import Unavailable
+
+LAG_BYTES_MAX = 64 << 20
+"""Of calls that go on to a slow member after a majority has answered. It copies the rest later."""
+_CALL_BYTES = 64 << 10
+"""What a call counts for beside its blobs."""
+_BATCHES_AT_ONCE = 4
+_DELETES_AT_ONCE = 10_000
+_HEDGE_S = 0.05
+_HEDGE_BYTES_PER_S = 50e6
+_GRACE_S = 0.25
+"""How long a survey waits for the rest, once a majority has answered."""
+
+_Call = Callable[[Member], Awaitable[Answer]]
+_Attempt = asyncio.Task[Answer | Unavailable]
+
+
+class QuorumBlobs:
+    """`settle(name)` returns once that member's ledger holds every commit that this process has
+    seen, and raises `Unavailable` otherwise. Reads start with the first of `members`."""
+
+    def __init__(
+        self, members: Sequence[Member], settle: Callable[[str], Awaitable[object]]
+    ) -> None:
+        self._members = list(members)
+        self._majority = len(members) // 2 + 1
+        self._settle = settle
+        self._attempts: dict[_Attempt, None] = {}
+        self._lag_bytes: Counter[str] = Counter()
+
+    async def put(self, blobs: Mapping[str, bytes]) -> None:
+        async def write(names: Names) -> None:
+            request = Put(blobs={name: blobs[name] for name in names})
+            await self._from_majority(partial(ask, request=request), bytes_moved(request))
+
+        await _in_batches(blobs, write)
+
+    async def get(self, names: Sequence[str]) -> list[bytes]:
+        found: dict[str, bytes] = {}
+        await _in_batches(dict.fromkeys(names), partial(self._read, found))
+        return [found[name] for name in names]
+
+    async def _read(self, found: dict[str, bytes], wanted: Names) -> None:
+        """The next member is asked as soon as one fails, lacks a blob or is late."""
+        unasked, failures = self._members[::-1], []
+        asked: dict[_Attempt, Member] = {}
+        try:
+            while unasked or asked:
+                request = Get(wanted)
+                if unasked:
+                    member = unasked.pop()
+                    asked[self._attempt(partial(ask, request=request), member)] = member
+                wait_s = _HEDGE_S + bytes_moved(request) / _HEDGE_BYTES_PER_S if unasked else None
+                await asyncio.wait(asked, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in [each for each in asked if each.done()]:
+                    member, outcome = asked.pop(attempt), attempt.result()
+                    if isinstance(outcome, Unavailable):
+                        failures.append(str(outcome))
+                        continue
+                    found.update(outcome.blobs)
+                    if not (wanted := [name for name in wanted if name not in found]):
+                        self._members.remove(member)
+                        return self._members.insert(0, member)
+        finally:
+            for attempt in asked:
+                attempt.cancel()
+        if failures:
+            raise BlobsUnavailable(f"cannot read the blob {wanted[0]}: {'; '.join(failures)}")
+        raise BlobMissing(f"no member of the ledger has a whole copy of the blob {wanted[0]}")
+
+    async def delete(self, names: Sequence[str]) -> None:
+        async def delete_at(some: Names, member: Member) -> Answer:
+            state = (await ask(member, Describe())).state
+            assert state is not None
+            await self._settle(member.name)
+            return await ask(member, Delete(some, state.incarnation))
+
+        for start in range(0, len(names), _DELETES_AT_ONCE):
+            await self._from_majority(
+                partial(delete_at, [*names[start : start + _DELETES_AT_ONCE]])
+            )
+
+    async def pin(self) -> None:
+        await self._from_majority(partial(ask, request=Pin()))
+
+    async def space(self) -> BlobSpace:
+        answers = await self._from_majority(partial(ask, request=Describe()), grace_s=_GRACE_S)
+        states = [answer.state for answer in answers if answer.state]
+        rooms = sorted((state.quota_bytes - state.used_bytes for state in states), reverse=True)
+        used_bytes = sorted(state.used_bytes for state in states)[len(states) // 2]
+        return BlobSpace(used_bytes, used_bytes + max(0, rooms[self._majority - 1]))
+
+    async def members(self, hurry: bool = False) -> dict[str, MemberState | None]:
+        attempts = self._attempt_all(partial(ask, request=Describe(hurry)))
+        await asyncio.wait(attempts, timeout=4 * _GRACE_S)
+        states: dict[str, MemberState | None] = dict.fromkeys(sorted(attempts.values()))
+        for attempt, name in attempts.items():
+            for answer in _answers([attempt]):
+                states[name] = answer.state
+        return states
+
+    async def await_copies(self) -> None:
+        """Return once a majority has copied all that the members have now. A member that is about
+        to be replaced is no longer in this list, but the others still copy from it."""
+        before = await self.members()
+        while True:
+            states = await self.members(hurry=True)
+            up = {name: state for name, state in states.items() if state}
+            for name, state in up.items():
+                if not (first := before[name]) or first.incarnation != state.incarnation:
+                    before[name] = state
+            if all(
+                up[name].rounds >= first.rounds + 2  # The first may have begun too early.
+                for name, first in before.items()
+                if first and name in up
+            ):
+                break
+            await asyncio.sleep(_GRACE_S)
+        whole = [n for n, it in up.items() if it.caught_up and up.keys().isdisjoint(it.unheard)]
+        if len(whole) < self._majority:
+            raise BlobsUnavailable(
+                f"{', '.join(name for name in states if name not in whole)} cannot copy the blobs, "
+                "which would leave some on no majority. See `stoker ledger members`"
+            )
+
+    async def _from_majority(
+        self, call: _Call, size: int = 0, grace_s: float = 0.0
+    ) -> Sequence[Answer]:
+        attempts = self._attempt_all(call)
+        try:
+            while (answered := len(_answers(attempts))) < self._majority:
+                pending = [each for each in attempts if not each.done()]
+                if answered + len(pending) < self._majority:
+                    raise _no_majority(attempts)
+                await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            if grace_s:
+                await asyncio.wait(attempts, timeout=grace_s)
+            return _answers(attempts)
+        finally:
+            for attempt, name in attempts.items():
+                if not attempt.done():
+                    self._let_lag(attempt, name, size + _CALL_BYTES)
+
+    def _let_lag(self, attempt: _Attempt, member: str, size: int) -> None:
+        if self._lag_bytes[member] >= LAG_BYTES_MAX:
+            attempt.cancel()
+        else:
+            self._lag_bytes[member] += size
+            attempt.add_done_callback(lambda _: self._lag_bytes.subtract({member: size}))
+
+    def _attempt_all(self, call: _Call) -> dict[_Attempt, str]:
+        return {self._attempt(call, member): member.name for member in self._members}
+
+    def _attempt(self, call: _Call, member: Member) -> _Attempt:
+        async def outcome() -> Answer | Unavailable:
+            try:
+                return await call(member)
+            except Unavailable as error:
+                kind = BlobsFull if isinstance(error, BlobsFull) else BlobsUnavailable
+                return kind(str(error))  # Its traceback would keep the blobs in memory.
+
+        self._attempts[attempt := asyncio.create_task(outcome())] = None
+        attempt.add_done_callback(self._attempts.pop)
+        return attempt
+
+    async def close(self) -> None:
+        """Third copies get a moment to arrive."""
+        if self._attempts:
+            await asyncio.wait(self._attempts, timeout=_GRACE_S)
+        for attempt in self._attempts:
+            attempt.cancel()
+        await asyncio.gather(*self._attempts, return_exceptions=True)
+
+    async def list(self, prefixes: Sequence[str]) -> Names:
+        for prefix in prefixes:
+            shard_of_prefix(prefix)
+        call = partial(ask, request=List([*prefixes]))
+        answers = await self._from_majority(call, grace_s=_GRACE_S)
+        return sorted({name for answer in answers for name in answer.names})
+
+
+def _answers(attempts: Iterable[_Attempt]) -> list[Answer]:
+    outcomes = (each.result() for each in attempts if each.done())
+    return [each for each in outcomes if isinstance(each, Answer)]
+
+
+def _no_majority(attempts: Iterable[_Attempt]) -> BlobsUnavailable:
+    outcomes = (each.result() for each in attempts if each.done())
+    errors = [each for each in outcomes if isinstance(each, Unavailable)]
+    kind = BlobsFull if any(isinstance(each, BlobsFull) for each in errors) else BlobsUnavailable
+    return kind(f"no majority of the blob store confirmed: {'; '.join(map(str, errors))}")
+
+
+async def _in_batches(names: Iterable[str], handle: Callable[[Names], Awaitable[None]]) -> None:
+    waiting = list(batches(names))[::-1]
+    if len(waiting) == 1:
+        return await handle(waiting[0])
+
+    async def work() -> None:
+        while waiting:
+            await handle(waiting.pop())
+
+    workers = [asyncio.create_task(work()) for _ in waiting[:_BATCHES_AT_ONCE]]
+    try:
+        await asyncio.gather(*workers)
+    finally:
+        for worker in workers:
+            worker.cancel()

@@ -1,0 +1,206 @@
+"""One member's blob server: it answers requests, copies what it lacks, and checks what it has.
+
+It needs no admission after an empty or old disk, since a missing copy is never taken for an answer.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Protocol, TypeVar
+
+from stoker.blobs.calls import ask, batches, bytes_moved
+from stoker.blobs.index import BUCKETS
+from stoker.blobs.interface import KEEP_S, BlobsUnavailable, MemberState
+from stoker.blobs.messages import (
+    Answer,
+    Compare,
+    Delete,
+    Describe,
+    Get,
+    List,
+    Member,
+    Pin,
+    Put,
+    Request,
+)
+from stoker.blobs.names import BLOB_BYTES_MAX
+from stoker.blobs.store import NO_ROOM, Store
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+COMPARE_EVERY_S = 10.0
+_COMPARING_SHARE = 0.02
+"""Of its time, at most. Listings are long while a member holds much that the others deleted."""
+_RETRY_S = 0.5
+_ARRIVAL_S = 0.5
+"""What another member has only just been sent is probably on its way here too."""
+_ERASE_EVERY_S = 5.0
+_REMEMBER_S = 1200.0
+"""Long enough for a shard's owner to repeat a deletion that some member missed."""
+SCRUB_EVERY_S = 86_400.0
+_SCRUB_BYTES_PER_S = 8e6
+_SCRUB_BLOBS_PER_S = 200
+
+
+class Offload(Protocol):
+    def __call__(self, work: Callable[[], T], /) -> Awaitable[T]: ...
+
+
+class BlobServer:
+    def __init__(
+        self,
+        store: Store,
+        peers: Sequence[Member],
+        incarnation: str,
+        offload: Offload = asyncio.to_thread,
+    ) -> None:
+        self._store = store
+        self._peers = peers
+        self._incarnation = incarnation
+        self._offload = offload
+        self._clock = asyncio.get_running_loop().time
+        self._pinned_until = 0.0
+        self._compare_soon = asyncio.Event()
+        self._scrub_soon = asyncio.Event()
+        self._rounds = self._copied = 0
+        self._lacking: set[str] = set()
+        self._unheard = [peer.name for peer in peers]
+        self._listing_s = 0.0
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for job in (self._keep_catching_up, self._keep_scrubbing, self._keep_erasing):
+                tasks.create_task(job())
+
+    async def answer(self, request: Request) -> Answer:
+        try:
+            return await self._answer(request)
+        except ValueError as error:
+            return Answer(error=str(error))
+        except OSError as error:
+            return Answer(error=error.strerror or repr(error), full=error.errno in NO_ROOM)
+
+    async def _answer(self, request: Request) -> Answer:
+        store, offload = self._store, self._offload
+        match request:
+            case Put():
+                await offload(partial(store.write, request.blobs))
+            case Get():
+                if bytes_moved(request) > BLOB_BYTES_MAX:
+                    raise ValueError(f"a read is limited to {BLOB_BYTES_MAX} bytes")
+                return Answer(blobs=await self._read(request.names))
+            case List():
+                return Answer(names=await offload(partial(store.starting_with, request.prefixes)))
+            case Delete():
+                if request.incarnation != self._incarnation:
+                    raise ValueError("it has restarted since the deletion was prepared")
+                await offload(partial(store.delete, request.names, self._clock()))
+            case Pin():
+                self._pinned_until = self._clock() + KEEP_S
+            case Describe():
+                if request.hurry:
+                    self._compare_soon.set()
+                return Answer(state=await offload(self._state))
+            case Compare():
+                compare = partial(store.differences, request.digests, request.start)
+                return Answer(*await offload(compare))
+        return Answer()
+
+    def _state(self) -> MemberState:
+        return MemberState(
+            self._incarnation,
+            len(self._store),
+            *self._store.space(),
+            rounds=self._rounds,
+            lacking=len(self._lacking),
+            unheard=self._unheard,
+            copied=self._copied,
+            damaged=self._store.damage_found,
+        )
+
+    async def _read(self, names: list[str]) -> dict[str, bytes]:
+        """Damage seldom comes alone, so it has everything checked."""
+        before = self._store.damage_found
+        found = await self._offload(partial(self._store.read, names))
+        if self._store.damage_found > before:
+            self._compare_soon.set()
+            self._scrub_soon.set()
+        return found
+
+    async def _keep_catching_up(self) -> None:
+        gap_s = _RETRY_S  # Members start at about the same time, so the first rounds may miss some.
+        while True:
+            self._compare_soon.clear()
+            await self._catch_up()
+            settled = not (self._unheard or self._lacking)
+            gap_s = COMPARE_EVERY_S if settled else min(2 * gap_s, COMPARE_EVERY_S)
+            await asyncio.sleep(_RETRY_S)
+            await _wait(
+                self._compare_soon, max(gap_s - _RETRY_S, self._listing_s / _COMPARING_SHARE)
+            )
+
+    async def _catch_up(self) -> None:
+        """One round: copy whatever any other member has, and this one has not deleted."""
+        unheard, left, self._listing_s = [], [], 0.0
+        for peer in self._peers:
+            wanted: list[str] = []
+            try:
+                if wanted := await self._compare(peer):
+                    await asyncio.sleep(_ARRIVAL_S)
+                    await self._copy(peer, wanted)
+            except BlobsUnavailable:
+                unheard.append(peer.name)
+            except OSError as error:
+                log.warning("cannot copy blobs from %s: %s", peer.name, error.strerror)
+            left += wanted
+        self._lacking = set(await self._offload(partial(self._store.lacking, left)))
+        self._unheard = unheard
+        self._rounds += 1
+
+    async def _compare(self, peer: Member) -> list[str]:
+        wanted, bucket, began = [], 0, self._clock()
+        while bucket < BUCKETS:
+            answer = await ask(peer, Compare(self._store.digests(), bucket))
+            bucket = answer.next_bucket
+            if answer.names:
+                wanted += await self._offload(partial(self._store.lacking, answer.names))
+            if bucket < BUCKETS:
+                self._listing_s = max(self._listing_s, self._clock() - began)
+        return wanted
+
+    async def _copy(self, peer: Member, wanted: list[str]) -> None:
+        wanted = sorted(await self._offload(partial(self._store.lacking, wanted)))
+        self._lacking.update(wanted)
+        for batch in batches(wanted):
+            found = (await ask(peer, Get(self._store.lacking(batch)))).blobs
+            await self._offload(partial(self._store.write, found))
+            self._copied += len(found)
+            self._lacking.difference_update(found)
+
+    async def _keep_scrubbing(self) -> None:
+        """At the start too, since the disk may have been through anything."""
+        while True:
+            self._scrub_soon.clear()
+            for batch in batches(await self._offload(self._store.names)):
+                sizes = list(map(len, (await self.answer(Get(batch))).blobs.values()))
+                await asyncio.sleep(
+                    sum(sizes) / _SCRUB_BYTES_PER_S + len(sizes) / _SCRUB_BLOBS_PER_S
+                )
+            await _wait(self._scrub_soon, SCRUB_EVERY_S)
+
+    async def _keep_erasing(self) -> None:
+        while True:
+            await asyncio.sleep(_ERASE_EVERY_S)
+            if (now := self._clock()) >= self._pinned_until:
+                await self._offload(partial(self._store.erase, now - KEEP_S))
+                await self._offload(partial(self._store.forget_erased, now - _REMEMBER_S))
+
+
+async def _wait(event: asyncio.Event, timeout_s: float) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()

@@ -1,0 +1,188 @@
+"""One member's copies: a file for each blob, in a folder for each shard."""
+
+import errno
+import logging
+import threading
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from itertools import count, takewhile
+
+from stoker.blobs.files import Files
+from stoker.blobs.index import Index
+from stoker.blobs.interface import BlobSpace
+from stoker.blobs.names import is_whole, parse_name, shard_of_prefix
+from stoker.system.shortages import is_shortage
+
+log = logging.getLogger(__name__)
+
+NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
+_DRAFT = ".partial"
+
+
+class Store:
+    """Calls block, and may come from several threads.
+
+    A deletion is only noted in memory, and the file stays readable until `erase`. So a restart
+    takes recent deletions back, which is always safe: the shard's owner deletes them again.
+    """
+
+    def __init__(self, files: Files, reserve_bytes: int) -> None:
+        self._files = files
+        self._reserve_bytes = reserve_bytes
+        self._lock = threading.Lock()
+        self._held = Index()
+        self._damaged: set[str] = set()
+        """Their files stay until they are replaced or deleted, in case they are the last ones."""
+        self._deleted: dict[str, float] = {}
+        """When each was deleted, oldest first. Their files are still there."""
+        self._erased: dict[str, float] = {}
+        """The same without a file. They are not copied back from a member that still has them."""
+        self._deleted_bytes = self._arriving_bytes = 0
+        self._folders: set[str] = set()
+        self._drafts = count()
+        self.damage_found = 0
+        for path in files.scan():
+            with suppress(ValueError, OSError):
+                files.remove(path) if path.endswith(_DRAFT) else self._held.add(path)
+
+    def write(self, blobs: Mapping[str, bytes]) -> None:
+        """Returns once they would outlast a power cut. Raises `OSError` or `ValueError`."""
+        for name, data in blobs.items():
+            if parse_name(name).size != len(data) or not is_whole(name, data):
+                raise ValueError(f"{name} is not the name of these bytes")
+        size = sum(map(len, blobs.values()))
+        with self._lock:
+            self._arriving_bytes += size
+        try:
+            self._make_room()
+            self._write_durably(blobs)
+        finally:
+            with self._lock:
+                self._arriving_bytes -= size
+
+    def _make_room(self) -> None:
+        """Deleted files go early, even under a backup, which then starts again."""
+        while self._stored_bytes + self._arriving_bytes > self.space().quota_bytes:
+            with self._lock:
+                oldest = next(iter(self._deleted.values()), None)
+            if oldest is None:
+                raise OSError(errno.ENOSPC, "the rest of the disk is kept for the ledger")
+            self.erase(oldest)
+
+    def _write_durably(self, blobs: Mapping[str, bytes]) -> None:
+        """Each phase covers all the files, so that they share the file system's commits."""
+        files, folders = self._files, sorted({name.partition("/")[0] for name in blobs})
+        drafts = {name: f"{name}.{next(self._drafts)}{_DRAFT}" for name in blobs}
+        try:
+            if new := [folder for folder in folders if folder not in self._folders]:
+                for folder in new:
+                    files.make_folder(folder)
+                files.sync("")
+                self._folders.update(new)
+            for name, draft in drafts.items():
+                files.write(draft, blobs[name])
+            for draft in drafts.values():
+                files.sync(draft)
+            for name, draft in drafts.items():
+                with self._lock:
+                    files.rename(draft, name)
+                    self._forget(name)
+                    self._held.add(name)
+            for folder in folders:
+                files.sync(folder)
+        except OSError:
+            self._folders.difference_update(folders)  # They may have been removed.
+            for draft in drafts.values():
+                with suppress(OSError):
+                    files.remove(draft)
+            raise
+
+    def _forget(self, name: str) -> None:
+        self._held.discard(name)
+        self._damaged.discard(name)
+        self._erased.pop(name, None)
+        if self._deleted.pop(name, None) is not None:
+            self._deleted_bytes -= parse_name(name).size
+
+    def read(self, names: Iterable[str]) -> dict[str, bytes]:
+        """Those of which it has a whole copy."""
+        return {name: data for name in names if (data := self._read(name)) is not None}
+
+    def _read(self, name: str) -> bytes | None:
+        parse_name(name)
+        expected = name in self._held
+        try:
+            if is_whole(name, data := self._files.read(name)):
+                return data
+        except OSError as error:
+            if is_shortage(error):
+                raise
+        with self._lock:
+            if expected and name in self._held:
+                log.warning("this copy of the blob %s is damaged or gone", name)
+                self._held.discard(name)
+                self._damaged.add(name)
+                self.damage_found += 1
+        return None
+
+    def starting_with(self, prefixes: Sequence[str]) -> list[str]:
+        shards, starts = set(map(shard_of_prefix, prefixes)), tuple(prefixes)
+        with self._lock:
+            groups = [sorted(self._damaged), *map(self._held.in_shard, shards)]
+        return [name for names in groups for name in names if name.startswith(starts)]
+
+    def delete(self, names: Iterable[str], now: float) -> None:
+        for name in names:
+            with self._lock:
+                if name in self._held or name in self._damaged:
+                    self._forget(name)
+                    self._deleted[name] = now
+                    self._deleted_bytes += parse_name(name).size
+
+    def erase(self, deleted_by: float) -> None:
+        """Remove the files of what was deleted at or before this time."""
+        for name in self._oldest(self._deleted, deleted_by):
+            with self._lock:
+                if (deleted_at := self._deleted.get(name)) is not None:
+                    self._forget(name)
+                    self._erased[name] = deleted_at
+                    with suppress(OSError):
+                        self._files.remove(name)
+
+    def forget_erased(self, deleted_by: float) -> None:
+        for name in self._oldest(self._erased, deleted_by):
+            with self._lock:
+                self._erased.pop(name, None)
+
+    def _oldest(self, times: dict[str, float], until: float) -> list[str]:
+        with self._lock:
+            return list(takewhile(lambda name: times[name] <= until, times))
+
+    @property
+    def _stored_bytes(self) -> int:
+        return self._held.size_bytes + self._deleted_bytes
+
+    def space(self) -> BlobSpace:
+        """Blobs leave the reserve free, or on a small disk as much as they take."""
+        room = self._files.free_bytes() + self._stored_bytes
+        return BlobSpace(self._held.size_bytes, max(room - self._reserve_bytes, room // 2))
+
+    def __len__(self) -> int:
+        with self._lock:
+            return len(self._held)
+
+    def names(self) -> list[str]:
+        with self._lock:
+            return list(self._held)
+
+    def digests(self) -> list[int]:
+        return list(self._held.digests)
+
+    def differences(self, digests: Sequence[int], start: int) -> tuple[list[str], int]:
+        with self._lock:
+            return self._held.differences(digests, start)
+
+    def lacking(self, names: Iterable[str]) -> list[str]:
+        """Those of another member's names that it should copy."""
+        known = self._held, self._deleted, self._erased
+        return [name for name in names if not any(name in each for each in known)]

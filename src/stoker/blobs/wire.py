@@ -1,0 +1,163 @@
+"""Requests and answers over TCP, one at a time on each connection.
+
+A client sends `MARK`, which tells the supervisor's port to hand the connection to its blob server.
+Then comes TLS, if the cluster has it, and the server's greeting: the peer addresses of its ledger.
+A message is a length, that much MessagePack, and then the bytes of the blobs that it names.
+"""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from stoker.blobs.calls import bytes_moved
+from stoker.blobs.interface import BlobsUnavailable
+from stoker.blobs.messages import Answer, Message, Put, Request
+from stoker.blobs.names import BLOB_BYTES_MAX, parse_name
+from stoker.config import split_address
+
+M = TypeVar("M", bound=Message)
+
+MARK = b"\xb1"
+"""Neither TLS nor HTTP begins with it."""
+_HEADER_BYTES_MAX = 256 << 20
+_PIECE_BYTES = 256 << 10
+"""The event loop gets a turn after each."""
+_LARGE_BYTES = 1 << 20
+_SMALL_CALLS_AT_ONCE, _LARGE_CALLS_AT_ONCE = 16, 4
+_BROKEN = (OSError, EOFError, ValueError, msgspec.DecodeError)
+_REQUEST: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
+_ANSWER = msgspec.msgpack.Decoder(Answer)
+
+
+class _Connection:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader, self._writer = reader, writer
+
+    def send_header(self, value: object) -> None:
+        header = msgspec.msgpack.encode(value)
+        self._write(len(header).to_bytes(4) + header)
+
+    def _write(self, data: bytes | memoryview) -> None:
+        if self._writer.is_closing():
+            raise ConnectionResetError("the connection was closed")
+        self._writer.write(data)
+
+    async def send(self, message: Message) -> None:
+        self.send_header(replace(message, blobs=dict.fromkeys(message.blobs, b"")))
+        for data in message.blobs.values():
+            for start in range(0, len(data), _PIECE_BYTES):
+                self._write(memoryview(data)[start : start + _PIECE_BYTES])
+                await self._writer.drain()
+                await asyncio.sleep(0)
+
+    async def receive_header(self) -> bytes:
+        if (size := int.from_bytes(await self._reader.readexactly(4))) > _HEADER_BYTES_MAX:
+            raise ValueError("it is not a blob server of this release")
+        return await self._reader.readexactly(size)
+
+    async def receive(self, decoder: msgspec.msgpack.Decoder[M]) -> M:
+        message = decoder.decode(await self.receive_header())
+        sizes = {name: parse_name(name).size for name in message.blobs}
+        if sum(sizes.values()) > BLOB_BYTES_MAX:
+            raise ValueError("the message is too large")
+        for name, size in sizes.items():
+            message.blobs[name] = await self._reader.readexactly(size)
+        return message
+
+    def close(self) -> None:
+        self._writer.transport.abort()
+
+
+async def serve_connection(
+    accepted: socket.socket,
+    tls: ssl.SSLContext | None,
+    greeting: Sequence[str],
+    answer: Callable[[Request], Awaitable[Answer]],
+) -> None:
+    """Until the client leaves or sends nonsense. `MARK` has been read."""
+    loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(_PIECE_BYTES)
+    with suppress(*_BROKEN):
+        accepted.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        protocol = asyncio.StreamReaderProtocol(reader)
+        transport, _ = await loop.connect_accepted_socket(lambda: protocol, accepted, ssl=tls)
+        connection = _Connection(reader, asyncio.StreamWriter(transport, protocol, reader, loop))
+        try:
+            connection.send_header(greeting)
+            while True:
+                await connection.send(await answer(await connection.receive(_REQUEST)))
+        finally:
+            connection.close()
+
+
+class RemoteMember:
+    """Reads never wait behind writes, nor small calls behind large ones.
+
+    `belongs` says whether a greeting is that of this ledger.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        address: str,
+        tls: Callable[[], ssl.SSLContext] | None,
+        belongs: Callable[[list[str]], bool],
+    ) -> None:
+        self.name = name
+        self._address = address
+        self._tls = tls
+        self._belongs = belongs
+        self._idle: list[_Connection] = []
+        self._slots = {
+            (writes, large): asyncio.Semaphore(at_once)
+            for writes in (False, True)
+            for large, at_once in ((False, _SMALL_CALLS_AT_ONCE), (True, _LARGE_CALLS_AT_ONCE))
+        }
+
+    async def call(self, request: Request) -> Answer:
+        async with self._slots[isinstance(request, Put), bytes_moved(request) > _LARGE_BYTES]:
+            if self._idle:
+                with suppress(*_BROKEN):  # The server may have restarted since.
+                    return await self._exchange(self._idle.pop(), request)
+                self.close()
+            try:
+                return await self._exchange(await self._connect(), request)
+            except _BROKEN as error:
+                cause = "its blob server is not running" if isinstance(error, EOFError) else error
+                raise BlobsUnavailable(f"{self.name} at {self._address}: {cause}") from None
+
+    async def _exchange(self, connection: _Connection, request: Request) -> Answer:
+        try:
+            await connection.send(request)
+            answer = await connection.receive(_ANSWER)
+        except BaseException:
+            connection.close()
+            raise
+        self._idle.append(connection)
+        return answer
+
+    async def _connect(self) -> _Connection:
+        host, port = split_address(self._address)
+        reader, writer = await asyncio.open_connection(host, port, limit=_PIECE_BYTES)
+        connection = _Connection(reader, writer)
+        try:
+            writer.write(MARK)
+            if self._tls:
+                await writer.start_tls(self._tls(), server_hostname=host)
+            peers = msgspec.msgpack.decode(await connection.receive_header(), type=list[str])
+            if not self._belongs(peers):
+                raise ValueError("it belongs to another cluster")
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def close(self) -> None:
+        """The idle connections. It can be used again."""
+        while self._idle:
+            self._idle.pop().close()

@@ -1,0 +1,62 @@
+"""Shares the supervisor's port with its blob server, so that blobs need no address of their own."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+from collections.abc import AsyncIterator, Callable
+from typing import cast
+
+from stoker.blobs.wire import MARK
+from stoker.config import split_address
+
+_FIRST_BYTE_S = 60.0
+
+
+@contextlib.asynccontextmanager
+async def sharing(
+    address: str,
+    tls: ssl.SSLContext | None,
+    http: Callable[[], asyncio.BaseProtocol],
+    hand_over: Callable[[socket.socket], None],
+) -> AsyncIterator[None]:
+    """Listen, and sort the connections by their first byte. Raises `OSError` if it cannot."""
+    loop, sorting = asyncio.get_running_loop(), set[asyncio.Task[None]]()
+
+    async def sort(accepted: socket.socket) -> None:
+        with accepted, contextlib.suppress(OSError):
+            async with asyncio.timeout(_FIRST_BYTE_S):
+                await readable(accepted)
+            if accepted.recv(1, socket.MSG_PEEK) == MARK:
+                accepted.recv(1)
+                hand_over(accepted)
+            else:
+                await loop.connect_accepted_socket(http, accepted.dup(), ssl=tls)
+
+    class Unread(asyncio.Protocol):
+        """Takes the socket from its transport, before that has read from it."""
+
+        def connection_made(self, transport: asyncio.BaseTransport) -> None:
+            with contextlib.suppress(OSError):
+                accepted = transport.get_extra_info("socket").dup()
+                sorting.add(task := loop.create_task(sort(accepted)))
+                task.add_done_callback(sorting.discard)
+            cast(asyncio.Transport, transport).abort()
+
+    listener = await loop.create_server(Unread, *split_address(address), backlog=1024)
+    try:
+        yield
+    finally:
+        listener.close()
+        for task in sorting:
+            task.cancel()
+        await asyncio.gather(*sorting, return_exceptions=True)
+
+
+async def readable(source: socket.socket) -> None:
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(source.fileno(), ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(source.fileno())

@@ -1,0 +1,164 @@
+"""The blob store on real members."""
+
+import asyncio
+import os
+import re
+import shutil
+import signal
+from functools import partial
+from random import Random
+
+import psutil
+import pytest
+
+from stoker.blobs.interface import BlobMissing, BlobsUnavailable
+from stoker.blobs.names import name_blob
+from stoker.cluster import members
+from stoker.cluster.configuration import credentials
+from stoker.cluster.configuration.layout import free_port
+from stoker.ledger.retry import patiently
+
+A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
+
+
+def some_blobs(label, sizes=(0, 100, 50_000, 5 << 20)):
+    datas = map(Random(label).randbytes, sizes)
+    return {name_blob(n % 3, f"{label}.{n}", data): data for n, data in enumerate(datas)}
+
+
+async def store(cluster, label):
+    await cluster.client.blobs.put(blobs := some_blobs(label))
+    return blobs
+
+
+def on_disk(cluster, name):
+    folder = cluster.data / name / "blobs"
+    files = [path for path in folder.glob("*/*") if path.suffix != ".partial"]
+    return {str(path.relative_to(folder)): path.read_bytes() for path in files}
+
+
+async def is_running(cluster, name):
+    return re.search(f"{name}: .*; running", await members.describe(cluster.config))
+
+
+def blob_server(cluster, name):
+    processes = map(psutil.Process, cluster.pids(name))
+    return next(each for each in processes if "blob_process" in " ".join(each.cmdline()))
+
+
+async def test_blobs_need_a_majority_to_be_written_and_one_whole_copy_to_be_read(
+    make_members, until
+):
+    trio = make_members(3, credentials.secure)
+    await trio.bring_up()
+    client, blobs = trio.client.blobs, await store(trio, "first")
+    blob_server(trio, A).suspend()
+    blobs |= await store(trio, "paused")
+    assert await client.get([*blobs]) == [*blobs.values()]
+    assert await client.list(["0/", "1/", "2/"]) == sorted(blobs)
+    blob_server(trio, A).kill()  # Its supervisor starts another.
+    await until(lambda: on_disk(trio, A) == blobs)
+    with pytest.raises(BlobMissing):
+        await client.get([*some_blobs("never")])
+    await patiently(partial(client.delete, [*some_blobs("first")]))
+    await until(lambda: is_listed(client, sorted(some_blobs("paused"))))
+    trio.crash(B, C)
+    assert await client.get([*blobs]) == [*blobs.values()]
+    with pytest.raises(BlobsUnavailable, match="no majority"):
+        await store(trio, "alone")
+    with pytest.raises(BlobsUnavailable, match="cannot read"):
+        await client.get([*some_blobs("never")])
+
+
+async def is_listed(client, names):
+    return await client.list(["0/", "1/", "2/"]) == names
+
+
+async def test_a_member_with_an_old_empty_or_damaged_disk_catches_up(trio, until):
+    blobs = await store(trio, "early")
+    await until(trio.stamped)
+    trio.crash(C)
+    trio.save_disk(C)
+    blobs |= await store(trio, "missed")
+    for harm in (trio.roll_back, trio.wipe):
+        harm(C)
+        await trio.bring_up(C)
+        await until(partial(is_running, trio, C))
+        assert on_disk(trio, C) == blobs
+        trio.crash(C)
+    for name, data in blobs.items():
+        (trio.data / C / "blobs" / name).write_bytes(data[:-1] + b"?")
+    await trio.bring_up(C)
+    await until(lambda: on_disk(trio, C) == blobs)
+    for name in (A, B):  # Under servers that run.
+        shutil.rmtree(trio.data / name / "blobs")
+    blob_server(trio, C).suspend()  # So that both are asked.
+    reading = asyncio.create_task(trio.client.blobs.get([*blobs]))
+    await until(partial(have_found_damage, trio, A, B))
+    blob_server(trio, C).resume()
+    assert await reading == [*blobs.values()]
+    await until(lambda: on_disk(trio, A) == on_disk(trio, B) == blobs)
+
+
+async def have_found_damage(cluster, *names):
+    states = await cluster.client.blobs.members()
+    return all(states[name] and states[name].damaged for name in names)
+
+
+async def test_every_member_can_be_replaced_in_turn(trio, until):
+    blobs = {}
+    for member in trio.config.ledgers[0].members:
+        others = [name for name in trio.members if name != member.name]
+        await until(trio.stamped)
+        await trio.client.blobs.await_copies()
+        # As if its other copy had been on a disk that is lost.
+        await trio.stop(member.name)
+        for name, data in (rare := some_blobs(f"only-on-{member.name}")).items():
+            (path := trio.data / member.name / "blobs" / name).parent.mkdir(0o700, True, True)
+            path.write_bytes(data)
+        await trio.bring_up(member.name)
+        blobs |= rare | await store(trio, member.name)
+        for kind in ("client", "peer", "supervisor"):
+            setattr(member, kind, f"127.0.0.1:{free_port()}")
+        assert "Removed" in await members.replace(trio.config, member.name)
+        assert all(on_disk(trio, name) == blobs for name in others)
+        trio.crash(member.name)
+        trio.wipe(member.name)
+        for name in (member.name, *others):
+            await trio.stop(name)
+            await trio.bring_up(name)
+            await until(partial(is_running, trio, name))
+        await trio.renew_client()
+    assert all(on_disk(trio, name) == blobs for name in trio.members)
+
+
+async def test_a_forced_start_finds_the_blobs_that_its_log_names(trio, until):
+    blobs = await store(trio, "named")
+    await until(lambda: on_disk(trio, C) == blobs)
+    await until(trio.stamped)
+    await trio.copy_of(C)
+    os.kill(trio.pids(C)[1], signal.SIGSTOP)  # Its etcd misses the commits that free the blobs.
+    await trio.write(200)
+    await patiently(partial(trio.client.blobs.delete, [*blobs]))
+    assert (await trio.client.blobs.members())[C].blobs == len(blobs)
+    trio.crash(A, B, C)
+    trio.wipe(A)
+    trio.wipe(B)
+    members.force_start(trio.config, C, alone=True)
+    await trio.bring_up(C)
+    await trio.bring_up()
+    await until(lambda: on_disk(trio, A) == on_disk(trio, B) == blobs)
+    with pytest.raises(BlobsUnavailable):  # As from a host that slept through all this.
+        await trio.client.blobs.delete([*blobs])
+    assert {each.blobs for each in (await trio.client.blobs.members()).values()} == {len(blobs)}
+
+
+async def test_another_clusters_server_is_no_copy(make_members):
+    ours, theirs = make_members(), make_members(1)
+    await asyncio.gather(ours.bring_up(), theirs.bring_up())
+    ours.crash(B, C)
+    ours.config.ledgers[0].members[1].supervisor = theirs.config.ledgers[0].members[0].supervisor
+    await ours.renew_client()
+    with pytest.raises(BlobsUnavailable, match="another cluster"):
+        await store(ours, "astray")
+    assert not on_disk(theirs, A)
