@@ -16,7 +16,7 @@ async def test_a_supervisor_outlasts_a_shortage_of_files(trio, until, etcd_dies)
     name = trio.members[1]
     await trio.write(5)
     supervisor = psutil.Process(trio.children[name].pid)
-    (etcd,) = supervisor.children()
+    etcd, _ = supervisor.children()
     log = trio.data / "logs" / f"{name}.log"
     limits = supervisor.rlimit(resource.RLIMIT_NOFILE)
     supervisor.rlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
