@@ -27,7 +27,7 @@ async def test_a_supervisor_outlasts_a_shortage_of_files(trio, until, etcd_dies)
     supervisor.rlimit(resource.RLIMIT_NOFILE, limits)
     await assert_whole(trio, name)
     assert supervisor.status() != psutil.STATUS_ZOMBIE
-    assert (supervisor.children() == [etcd]) != etcd_dies
+    assert (etcd in supervisor.children()) != etcd_dies
 
 
 def test_a_stamp_that_cannot_be_opened_is_not_taken_for_a_blank_one(tmp_path, monkeypatch):
