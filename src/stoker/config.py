@@ -34,6 +34,9 @@ class InstanceConfig(_Table, kw_only=True):
     api_key_env: str = ""
     cache_tokens: int = 0
     """The size of the prefix cache. 0: ask the engine."""
+    rank: int | None = None
+    """The data-parallel rank that this instance is, of a vLLM or SGLang that has several. Without
+    it, the instance is all of them, and each chat is kept on one by a hash of its name."""
     timeout_s: float = 0.0
     """The `timeout` of calls that have none. 0: a silent request is given three hours."""
     stream: Literal["checked", "trusted"] = "checked"

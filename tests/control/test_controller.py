@@ -223,13 +223,13 @@ def test_warming_keeps_the_chats_salt_and_tools_and_asks_for_one_token(rig):
     rig.run("a", "step", prompt([], message, options=options, cache_salt="ab"))
     rig.schedulers["a"].pending_orders = [
         Rank("chat", 1.0),
-        Warm("chat", Transcript([message]), last_message_chars=4),
+        Warm("chat", Transcript([message])),
         Warm("unknown", Transcript([message])),
     ]
     sent = prompt([], message, cache_salt="ab")
     rig.deliver((HOST, "a", Advise("a", "chat", Advice(), sent)))
     retain, warm, unknown = rig.others
     assert retain == Retain("a", [Rank("chat", 1.0)]) and isinstance(warm, StartWarm)
-    assert json.loads(warm.prompt.messages[0])["content"] == "0123"
+    assert warm.prompt.messages == [message]
     assert json.loads(warm.prompt.options) == {"tools": [1], "max_tokens": 1}
     assert warm.prompt.cache_salt == "ab" and unknown.prompt is None

@@ -181,8 +181,7 @@ class Server:
                 case Evict():
                     self.engine.release(order.chat)
                 case Warm():
-                    *head, last = order.transcript.messages
-                    text = _text(head) + _text([last])[: order.last_message_chars]
+                    text = _text(order.transcript.messages)[: order.cut and 4 * order.cut.tokens]
                     self.warms += 1
                     self._submit(order, text, 1, order.engine_priority)
         for job, peer in self.scheduler.offers(self.peers, self.now):

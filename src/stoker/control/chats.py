@@ -1,6 +1,7 @@
 """The chats that a model server's controller remembers, so that hosts send only what is new."""
 
 from collections import OrderedDict
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -31,6 +32,21 @@ class _Chat:
     warmable: bool = True
 
 
+def cut_text(messages: Sequence[bytes], size: int) -> list[bytes]:
+    """About the first `size` bytes of a prompt. Only plain content is cut within its message."""
+    kept: list[bytes] = []
+    for message in messages:
+        if size < len(message):
+            last = msgspec.json.decode(message)
+            if isinstance(last.get("content"), str):
+                last["content"] = last["content"].encode()[:size].decode(errors="ignore")
+                return [*kept, msgspec.json.encode(last)]
+        kept.append(message)
+        if (size := size - len(message)) <= 0:
+            break
+    return kept
+
+
 class Chats:
     """Bounded by bytes, least recently used out first. Forgetting a chat costs one resend.
 
@@ -40,7 +56,8 @@ class Chats:
 
     def __init__(self, instance: Instance) -> None:
         self._chats: OrderedDict[str, _Chat] = OrderedDict()
-        self._bytes_max = max(_BYTES_MIN, _BYTES_PER_CACHE_TOKEN * instance.cache_tokens)
+        tokens = max(instance.cache_tokens, instance.host_cache_tokens)
+        self._bytes_max = max(_BYTES_MIN, _BYTES_PER_CACHE_TOKEN * tokens)
         self.bytes = 0
 
     def get(self, name: str) -> Transcript | None:
@@ -86,19 +103,15 @@ class Chats:
             self.forget(name)
 
     def warming_prompt(self, order: Warm) -> Prompt | None:
-        """The request that fills the cache as the chat's next step will read it.
+        """The request that fills the cache as the chat's next step will read it, before any cut.
 
         None if the chat is forgotten: without its salt, a private prefix would be cached for all.
         """
         chat = self._chats.get(order.chat)
         if chat is None or not chat.warmable:
             return None
+        self._chats.move_to_end(order.chat)
         messages = order.transcript.messages[:]
-        if order.last_message_chars is not None:
-            last = msgspec.json.decode(messages[-1])
-            if isinstance(last.get("content"), str):
-                last["content"] = last["content"][: order.last_message_chars]
-                messages[-1] = msgspec.json.encode(last)
         options = msgspec.json.decode(chat.options)
         for option in _REPLY_OPTIONS:
             options.pop(option, None)

@@ -24,11 +24,13 @@ from stoker.control.blame import (
     verdict,
     wait_s,
 )
+from stoker.control.chats import cut_text
 from stoker.control.controller import Controller
 from stoker.control.effects import Start, StartWarm
-from stoker.control.executors import Completion, Engine, RemoteEngine
+from stoker.control.executors import Completion, Engine, RemoteEngine, TokenEngine
 from stoker.control.stalls import HUNG_S, OVERDUE_S, STUCK_S, Silence, StallDetector
 from stoker.control.switchboard import Switchboard
+from stoker.policy.interface import Warm
 from stoker.protocol.deltas import Delta
 from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
@@ -105,6 +107,7 @@ class EngineDriver:
     ) -> None:
         self.engine = engine
         self._remote = engine if isinstance(engine, RemoteEngine) else None
+        self._by_tokens = engine if isinstance(engine, TokenEngine) else None
         self._name = name
         self._board = board
         self._tasks = tasks
@@ -295,13 +298,21 @@ class EngineDriver:
                 prompt.chat, prompt.messages, prompt.options, start.order.engine_priority,
                 prompt.cache_salt, WARM_TIMEOUT_S, None, prompt.salt_optional, warming=True,
             )  # fmt: skip
-            result = await self.engine.complete(completion)
+            result = await self._complete_cut(completion, start.order)
         now = self._now()
         if result.status is OK:
             self._stalls.on_sign(now)
         result.timing.service_s = now - began_s
         controller.on_warmed(start.order, result, now)
         self._flush()
+
+    async def _complete_cut(self, completion: Completion, order: Warm) -> Result:
+        if cut := order.cut:
+            engine, digest = self._by_tokens, order.transcript.digests[len(completion.messages)]
+            if engine and (result := await engine.prefill(completion, digest, cut.tokens)):
+                return result
+            completion = replace(completion, messages=cut_text(completion.messages, cut.size))
+        return await self.engine.complete(completion)
 
     # Health
 

@@ -51,6 +51,14 @@ class Engine(Protocol):
 
 
 @runtime_checkable
+class TokenEngine(Protocol):
+    """What an engine adds that takes prompts as token ids."""
+
+    async def prefill(self, completion: Completion, digest: int, tokens: int) -> Result | None:
+        """Compute the first `tokens` of the prompt that `digest` names. None: send it as text."""
+
+
+@runtime_checkable
 class RemoteEngine(Protocol):
     """What an engine in another process adds, since it can hang or turn requests away."""
 

@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
@@ -65,6 +66,9 @@ class Cache(NamedTuple):
     tokens: int = 0
     block_tokens: int = 0
     hints: bool = False
+    host_tokens: int = 0
+    ranks: int = 1
+    """Each data-parallel rank has a cache of these sizes."""
 
 
 class Activity(NamedTuple):
@@ -177,10 +181,11 @@ class OpenAIEngine:
             self._trouble = f"cannot serve, and gets no work ({self.explain(error)})."
             return None
         self._trouble, self.unresponsive = "", False
-        tokens = config.cache_tokens or cache.tokens
+        ranks = cache.ranks if config.rank is None else 1
         return Instance(
-            config.name, config.pool, config.slots, tokens, cache.block_tokens, cache.hints
-        )
+            config.name, config.pool, config.slots, config.cache_tokens or ranks * cache.tokens,
+            cache.block_tokens, cache.hints, ranks * cache.host_tokens, self.context_tokens,
+        )  # fmt: skip
 
     def complete(self, completion: Completion) -> asyncio.Future[Result]:
         call = Call()
@@ -324,7 +329,7 @@ class OpenAIEngine:
         ours = msgspec.json.encode(fields)[1:-1]
         opening = b'{%b%b,"messages":[' % (options + b"," if options else b"", ours)
         prompt, path = b",".join(completion.messages), b"%bchat/completions" % root.encode()
-        self._http.send(exchange, path, (opening, prompt, b"]}"), now)
+        self._http.send(exchange, path, (opening, prompt, b"]}"), now, self._headers(completion))
         return len(prompt)
 
     def explain(self, error: Exception) -> str:
@@ -536,6 +541,16 @@ class OpenAIEngine:
     def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
         """The request's fields that only this kind of engine knows."""
         return {}
+
+    def _headers(self, completion: Completion) -> bytes:
+        """The same for its lines of headers."""
+        return b""
+
+    def _rank(self, completion: Completion) -> int | None:
+        """Left to itself, a server would give a chat's requests to its ranks in turn."""
+        if self._config.rank is None and self._cache and self._cache.ranks > 1:
+            return xxh3_64_intdigest(completion.chat.encode()) % self._cache.ranks
+        return self._config.rank
 
     async def _chat(self, **fields: object) -> bytes:
         """A request of Stoker's own, for one token."""

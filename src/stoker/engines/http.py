@@ -226,10 +226,14 @@ class HttpClient:
         self._headers = "\r\n".join(headers).encode()
         self._idle: deque[_Connection] = deque()
 
-    def send(self, exchange: Exchange, path: bytes, body: Sequence[bytes], now: float) -> None:
-        """A GET, or with a body a POST. Nothing keeps the body once it is written."""
-        head = b"%b %b/%b HTTP/1.1\r\n%b\r\nContent-Length: %d\r\n\r\n" % (
-            b"POST" if body else b"GET", self._prefix, path, self._headers, sum(map(len, body)),
+    def send(
+        self, exchange: Exchange, path: bytes, body: Sequence[bytes], now: float, lines: bytes = b""
+    ) -> None:
+        """A GET, or with a body a POST, with further `lines` of headers. Nothing keeps the body
+        once it is written."""
+        head = b"%b %b/%b HTTP/1.1\r\n%b%b\r\nContent-Length: %d\r\n\r\n" % (
+            b"POST" if body else b"GET", self._prefix, path, lines, self._headers,
+            sum(map(len, body)),
         )  # fmt: skip
         idle = self._idle
         while idle and now - idle[0].idle_since_s > self._keepalive_s:
@@ -239,11 +243,13 @@ class HttpClient:
                 return connection.send(exchange, [head, *body])
         exchange.connecting = asyncio.create_task(self._connect(exchange, [head, *body]))
 
-    async def request(self, path: bytes, body: Sequence[bytes] = ()) -> Response:
+    async def request(
+        self, path: bytes, body: Sequence[bytes] = (), lines: bytes = b""
+    ) -> Response:
         """Raises `OSError`, `ReplyTooLarge`, or `EngineError` for a body that it cannot inflate."""
         outcomes: asyncio.Queue[Response | Exception] = asyncio.Queue(1)
         exchange = Exchange(outcomes.put_nowait, None)
-        self.send(exchange, path, body, asyncio.get_running_loop().time())
+        self.send(exchange, path, body, asyncio.get_running_loop().time(), lines)
         try:
             outcome = await outcomes.get()
         finally:

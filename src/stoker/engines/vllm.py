@@ -1,5 +1,10 @@
-"""vLLM: priority, a cache salt, and the cache's size from its metrics."""
+"""vLLM: priority, a cache salt, prompts of token ids, and the caches' sizes from its metrics."""
 
+import asyncio
+from collections import OrderedDict
+from math import inf
+
+import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.config import InstanceConfig
@@ -7,9 +12,16 @@ from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
 from stoker.engines.failures import ENGINE_DOWN, SERVER_ERROR, EngineError
 from stoker.engines.generic import HEALTH, Activity, Cache, OpenAIEngine, int32
+from stoker.engines.http import ReplyTooLarge
 from stoker.engines.releases import VLLM_SALTS_SINCE
+from stoker.engines.token_ids import TokenIds, counts_of, is_text, tokenize_request
+from stoker.protocol.outcomes import Result, failed
 
-_CACHE_INFO = "vllm:cache_config_info"
+AS_TEXT_S = 60.0
+"""After a request of token ids has failed, prompts are warmed as text for this long."""
+TOKENIZED_MAX = 8
+"""The prompts whose ids are kept. Seldom are more being sliced at once."""
+_CACHE_INFO, _OFFLOAD_INFO = "vllm:cache_config_info", "vllm:kv_offload_config_info"
 _PROGRESS = (
     "vllm:generation_tokens_total",
     "vllm:kv_cache_usage_perc",
@@ -30,6 +42,45 @@ class VllmEngine(OpenAIEngine):
     def __init__(self, config: InstanceConfig) -> None:
         super().__init__(config)
         self.endings.note_vllm("" if self.has_releases else None)
+        self._tokenized: OrderedDict[tuple[int, bytes, str], TokenIds] = OrderedDict()
+        self._ids_from_s = -inf
+
+    async def prefill(self, completion: Completion, digest: int, tokens: int) -> Result | None:
+        """Whatever is in doubt goes as text, which checks salts and judges failures."""
+        now, salt = asyncio.get_running_loop().time(), completion.cache_salt
+        if now < self._ids_from_s or self._left_alone() or (salt and not self.salts(self.quirks)):
+            return None
+        try:
+            async with asyncio.timeout(completion.timeout_s):
+                if (ids := await self._tokenize(completion, digest)) is None:
+                    return None
+                if salt and not completion.salt_optional:
+                    await self.check_salts(private=True)
+                fields = self._dialect(completion, self.quirks, stream=False)
+                fields |= {"model": self._model.name, "max_tokens": 1, "prompt": ids.first(tokens)}
+                body = msgspec.json.encode(fields | ({"cache_salt": salt} if salt else {}))
+                path = f"{self._root}completions"
+                reply = await self._http.request(path.encode(), [body], self._headers(completion))
+            if reply.status != 200:
+                raise self._refusal(path, reply)
+            return counts_of(reply.body or b"")
+        except TimeoutError:
+            return failed("Timeout", "a slice got no reply")
+        except (EngineError, ReplyTooLarge, OSError, msgspec.DecodeError):
+            self._ids_from_s = now + AS_TEXT_S
+            return None
+
+    async def _tokenize(self, completion: Completion, digest: int) -> TokenIds | None:
+        key = digest, completion.options, completion.cache_salt
+        if (ids := self._tokenized.pop(key, None)) is None:
+            if not is_text(completion.messages):
+                return None
+            request = tokenize_request(completion.messages, completion.options)
+            ids = TokenIds(await self._call("tokenize", {"model": self._model.name, **request}))
+        self._tokenized[key] = ids
+        if len(self._tokenized) > TOKENIZED_MAX:
+            self._tokenized.popitem(last=False)
+        return ids
 
     async def _check_health(self) -> bool:
         return (await self._check(HEALTH)).status == 200 or await self._read_models()
@@ -59,13 +110,20 @@ class VllmEngine(OpenAIEngine):
         if self._version and HEALTH not in self._passed:
             await self._check_alive()
         try:
-            lines = await self._metrics(_CACHE_INFO)
-            labels = next(iter(text_string_to_metric_families(lines[0]))).samples[0].labels
-            block_tokens = int(labels["block_size"])
+            lines = await self._metrics(_CACHE_INFO, _OFFLOAD_INFO)
+            families = text_string_to_metric_families("\n".join(lines))
+            samples = [sample for family in families for sample in family.samples]
+            ranks = [sample.labels for sample in samples if sample.name == _CACHE_INFO]
+            block_tokens = int(ranks[0]["block_size"])
             # Counting blocks is far off for hybrid models, so newer versions state the size.
-            if (tokens := labels.get("kv_cache_size_tokens", "")).isdigit():
-                return Cache(int(tokens), block_tokens)
-            return Cache(int(labels["num_gpu_blocks"]) * block_tokens, block_tokens)
+            stated = ranks[0].get("kv_cache_size_tokens", "")
+            tokens = int(
+                stated if stated.isdigit() else int(ranks[0]["num_gpu_blocks"]) * block_tokens
+            )
+            tiers = (sample.labels.get("cpu_kv_cache_size_tokens", "") for sample in samples)
+            host_tokens = max((int(size) for size in tiers if size.isdigit()), default=0)
+            count = len({labels.get("engine") for labels in ranks})
+            return Cache(tokens, block_tokens, host_tokens=host_tokens, ranks=count)
         except (EngineError, LookupError, ValueError):
             return self._cache or Cache()
 
@@ -80,6 +138,10 @@ class VllmEngine(OpenAIEngine):
         version = await self._read_vllm_version()
         self._note_version(version, VLLM_SALTS_SINCE)
         self.endings.note_vllm(version)
+
+    def _headers(self, completion: Completion) -> bytes:
+        rank = self._rank(completion)
+        return b"" if rank is None else b"X-data-parallel-rank: %d\r\n" % rank
 
     def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
         fields: Fields = {}

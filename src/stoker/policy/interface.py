@@ -12,7 +12,7 @@ from random import Random
 from typing import Any, NamedTuple, Protocol
 
 from stoker.protocol.outcomes import Result
-from stoker.protocol.signals import Advice, Directive, Hint, Instance, Load, Summary
+from stoker.protocol.signals import Advice, Directive, Hint, Instance, Length, Load, Summary
 from stoker.protocol.transcript import Transcript
 
 
@@ -84,6 +84,8 @@ class StepInfo:
     """A tool's encoded arguments, or a model call's options."""
     home_count: int = 0
     """How many of its messages the chat had after its last step."""
+    length: Length = Length.UNKNOWN
+    """As its tool or its call has declared."""
 
 
 class Advising(NamedTuple):
@@ -174,14 +176,21 @@ class Evict(NamedTuple):
     chat: str
 
 
+class Cut(NamedTuple):
+    """Where a prompt ends early: in tokens for an engine that takes token ids, and otherwise in
+    the bytes that `Transcript.sizes` counts."""
+
+    tokens: int
+    size: int
+
+
 class Warm(NamedTuple):
-    """Send this prefix with a one-token reply. It takes a slot until `Scheduler.warmed`."""
+    """Send this prompt with a one-token reply. It takes a slot until `Scheduler.warmed`."""
 
     chat: str
     transcript: Transcript
     engine_priority: int = 0
-    last_message_chars: int | None = None
-    """Cut the last message's content, to warm a huge message in slices."""
+    cut: Cut | None = None
 
 
 CacheOrder = Rank | Evict | Warm

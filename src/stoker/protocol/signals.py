@@ -26,6 +26,18 @@ class Instance(Struct, frozen=True):
     block_tokens: int = 0
     hints: bool = False
     """Whether the engine obeys ranks."""
+    host_cache_tokens: int = 0
+    """The size of its second tier of cache, in the host's memory."""
+    context_tokens: int = 0
+    """The most that a prompt and its reply may have together. 0: unknown."""
+
+
+class Length(IntEnum):
+    """What a call has declared, or else what its session's last calls of that name were."""
+
+    UNKNOWN = 0
+    SHORT = 1
+    LONG = 2
 
 
 class Record(IntEnum):
@@ -66,6 +78,7 @@ class Hint(Struct, array_like=True, gc=False):
     """The prefill of the part of its prompt that no server has had."""
     width: int = 1
     """Its turn's outstanding steps, itself included. At 1 the whole turn waits for it."""
+    length: Length = Length.UNKNOWN
 
 
 class Advice(Struct, array_like=True, gc=False):

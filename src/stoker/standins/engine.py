@@ -3,7 +3,7 @@
 import asyncio
 from array import array
 from bisect import bisect_right
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing
 from functools import lru_cache
@@ -27,6 +27,9 @@ from stoker.standins.tiers import Tier
 _CHAT_BYTES_PER_CACHE_BYTE = 4
 _CHAT_OVERHEAD_BYTES = 1024
 _OK = Status.OK
+_ONE_TOKEN = Options(max_tokens=1)
+_TOKENIZED_MAX = 8
+"""As in the adapter for vLLM."""
 
 _decode_message = msgspec.json.Decoder(Message).decode
 _decode_options = lru_cache(maxsize=64)(msgspec.json.Decoder(Options).decode)
@@ -98,6 +101,20 @@ class IdleChats:
         return chat
 
 
+class Tokenizer:
+    """What `/tokenize` costs an adapter, which keeps the ids of its last few prompts."""
+
+    def __init__(self, spec: ModelSpec) -> None:
+        self._spec = spec
+        self._digests: deque[int] = deque(maxlen=_TOKENIZED_MAX)
+
+    def delay_s(self, digest: int, tokens: int) -> float:
+        if known := digest in self._digests:
+            self._digests.remove(digest)
+        self._digests.append(digest)
+        return 0.0 if known else self._spec.delay_ms(tokens) * self._spec.time_factor / 1000
+
+
 class _Call(asyncio.Future[Result]):
     """A request that is not streamed needs no task. Cancelling it aborts the request."""
 
@@ -147,6 +164,7 @@ class StandinEngine:
         self._loop = asyncio.get_running_loop()
         self._runner = Runner(config.name, spec, self._loop.time, wall, record, shared)
         self._chats = chats or IdleChats([spec])
+        self._tokenizer = Tokenizer(spec)
 
     async def describe(self) -> Instance:
         config, spec = self._config, self._spec
@@ -158,6 +176,8 @@ class StandinEngine:
             cache_tokens,
             spec.block_tokens,
             spec.takes_hints,
+            spec.host_blocks * spec.block_tokens,
+            spec.cache_tokens,
         )
 
     def complete(self, completion: Completion) -> Awaitable[Result]:
@@ -174,6 +194,29 @@ class StandinEngine:
         call = _Call(loop=self._loop)
         call.start(self, chat, generation, completion.timeout_s)
         return call
+
+    async def prefill(self, completion: Completion, digest: int, tokens: int) -> Result | None:
+        spec = self._spec
+        if not spec.takes_ids:
+            return None
+        try:
+            text = b"".join(_decode_message(message).encoded() for message in completion.messages)
+        except msgspec.DecodeError:
+            return None
+        await asyncio.sleep(self._tokenizer.delay_s(digest, spec.tokens_in(len(text))))
+        prompt = Prompt(completion.cache_salt, spec.block_bytes)
+        prompt.add(text[: tokens * spec.bytes_per_token])
+        generation = Generation(prompt, b"", _ONE_TOKEN, spec, completion.priority, completion.chat)
+        generation.as_ids, finished = True, asyncio.Event()
+        if self._runner.refusal(generation):
+            return None
+        self._runner.watch(generation, FINISHED, finished.set)
+        self._runner.submit(generation)
+        try:
+            await finished.wait()
+        finally:
+            self._runner.leave(generation)
+        return Result(_OK, b"", _counts(generation))
 
     def order(self, orders: Sequence[Rank | Evict]) -> None:
         for order in orders:
@@ -211,12 +254,15 @@ class StandinEngine:
         value = _encode({"role": "assistant", "content": generation.reply})
         chat.end_with(value)
         self._chats.keep(chat)
-        timing = Timing(
-            prompt_tokens=generation.prompt_tokens,
-            cached_tokens=generation.cached_tokens,
-            output_tokens=generation.reply_tokens,
-        )
-        return Result(_OK, value, timing, finish_reason=generation.finish_reason)
+        return Result(_OK, value, _counts(generation), finish_reason=generation.finish_reason)
+
+
+def _counts(generation: Generation) -> Timing:
+    return Timing(
+        prompt_tokens=generation.prompt_tokens,
+        cached_tokens=generation.cached_tokens,
+        output_tokens=generation.reply_tokens,
+    )
 
 
 async def _refuse(kind: str, message: str) -> Result:

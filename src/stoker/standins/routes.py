@@ -16,13 +16,13 @@ from stoker.standins.core import Phase
 from stoker.standins.generation import Generation, Message, Options, Prompt
 from stoker.standins.http import TEXT, Connection
 from stoker.standins.runner import Runner
+from stoker.standins.spec import ID_BYTES
 
 log = logging.getLogger(__name__)
 
 MODEL = "standin"
 VLLM_VERSION = "0.36.0"
 """The release whose scheduler a batched server follows."""
-_ID_BYTES = 4
 
 Ranks = dict[str, float | None]
 """A rank for each context. `null` releases it."""
@@ -48,7 +48,7 @@ class _ChatRequest(_Request, gc=False, kw_only=True):
 
 
 class _TextRequest(_Request, gc=False, kw_only=True):
-    prompt: str | list[Annotated[int, Meta(ge=0, lt=1 << 8 * _ID_BYTES)]]
+    prompt: str | list[Annotated[int, Meta(ge=0, lt=1 << 8 * ID_BYTES)]]
 
 
 class _TokenizeRequest(Struct, gc=False):
@@ -69,7 +69,7 @@ def _refuse(client: Connection, message: str) -> None:
 def _token_ids(text: bytes, bytes_per_token: int) -> list[int]:
     """A token's id is its last four bytes, read as a number."""
     starts = range(0, len(text), bytes_per_token)
-    return [int.from_bytes(text[at : at + bytes_per_token][-_ID_BYTES:]) for at in starts]
+    return [int.from_bytes(text[at : at + bytes_per_token][-ID_BYTES:]) for at in starts]
 
 
 def _text_of(ids: list[int]) -> bytes:
@@ -138,10 +138,10 @@ class Routes:
         asked, kind = _decode_text(body), "text_completion"
         if isinstance(asked.prompt, str):
             self._generate(client, asked, kind, [asked.prompt.encode()])
-        elif self._runner.spec.bytes_per_token <= _ID_BYTES:
+        elif self._runner.spec.takes_ids:
             self._generate(client, asked, kind, [_text_of(asked.prompt)], as_ids=True)
         else:
-            _refuse(client, f"a prompt of token ids needs `bytes_per_token` of at most {_ID_BYTES}")
+            _refuse(client, f"a prompt of token ids needs `bytes_per_token` of at most {ID_BYTES}")
 
     def _generate(
         self,

@@ -6,6 +6,8 @@ from msgspec import Struct
 
 from stoker.standins.text import BYTES_PER_TOKEN
 
+ID_BYTES = 4
+
 
 class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The fields mean what a scenario's `models` keys mean. Each kind of engine reads its own."""
@@ -42,6 +44,11 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     @property
     def host_blocks(self) -> int:
         return self.host_cache_tokens // self.block_tokens
+
+    @property
+    def takes_ids(self) -> bool:
+        """A token's id is its bytes, read as a number."""
+        return self.bytes_per_token <= ID_BYTES
 
     @property
     def takes_hints(self) -> bool:

@@ -20,6 +20,7 @@ from stoker.protocol.outcomes import OK, Result, Timing, failed
 from stoker.protocol.signals import Instance
 from stoker.protocol.steps import Run
 from stoker.standins.core import FINISHED, Request
+from stoker.standins.engine import Tokenizer
 from stoker.standins.runner import Runner
 from stoker.standins.tiers import Tier
 
@@ -46,13 +47,15 @@ class Instances:
         """The other nodes, by address."""
         self.runners: dict[str, Runner] = {}
         self._kit = kit
+        self._tokenizers: dict[str, Tokenizer] = {}
         self._loop = loop = asyncio.get_running_loop()
         self._alarms: dict[str, asyncio.TimerHandle] = {}
         described, sandboxes = [], plan.scenario.sandboxes
         for index, spec in enumerate(model_specs(plan, 1.0)):
             name, sizes = model_name(index), (spec.slots, spec.cache_tokens, spec.block_tokens)
             self.runners[name] = Runner(name, spec, loop.time, kit.wall, kit.record_model, shared)
-            described.append(Instance(name, MODEL_POOL, *sizes, spec.takes_hints))
+            self._tokenizers[name], tier = Tokenizer(spec), spec.host_blocks * spec.block_tokens
+            described.append(Instance(name, MODEL_POOL, *sizes, spec.takes_hints, tier))
         for index in range(sandboxes.instances):
             described.append(Instance(sandbox_name(index), SANDBOX_POOL, sandboxes.slots))
         for instance in described:
@@ -134,12 +137,17 @@ class Instances:
             return
         last = start.prompt.messages[-1]
         assert isinstance(last, BlankMessage)
-        tokens = last.end
-        if order.last_message_chars is not None:
-            kept = self.runners[name].spec.tokens_in(order.last_message_chars)
-            tokens -= max(0, last.tokens - kept)
+        spec, tokens, delay_s = self.runners[name].spec, last.end, 0.0
+        if order.cut and spec.takes_ids:
+            delay_s = self._tokenizers[name].delay_s(order.transcript.digests[-1], tokens)
+            tokens = min(tokens, order.cut.tokens)
+        elif order.cut:
+            tokens = min(tokens, tokens * order.cut.size // order.transcript.sizes[-1] + 1)
         request = Request(last.names, tokens, 1, order.engine_priority, order.chat)
-        self._submit(name, request, lambda: self._warmed(start, _result(request, b"")))
+        request.as_ids = bool(order.cut) and spec.takes_ids
+        self._loop.call_later(
+            delay_s, self._submit, name, request, lambda: self._warmed(start, _result(request, b""))
+        )
 
     def _warmed(self, start: StartWarm, result: Result) -> None:
         self.board.controllers[start.instance].on_warmed(start.order, result, self._loop.time())

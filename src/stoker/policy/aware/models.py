@@ -19,7 +19,7 @@ from stoker.policy.aware.reserve import Reserve
 from stoker.policy.aware.slots import FairQueue, Place
 from stoker.policy.aware.switches import Switches
 from stoker.policy.base import BaseScheduler
-from stoker.policy.interface import CacheOrder, Job, Setting, Warm
+from stoker.policy.interface import CacheOrder, Cut, Job, Setting, Warm
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Advice, Instance, Load, Record
@@ -371,7 +371,8 @@ class ModelScheduler(BaseScheduler):
         request = Request(context, count, tokens)
         self._keeper.take(context)
         priority = self._send(request, time, WARM_PATIENCE, time)
-        order = Warm(context.chat, transcript.prefix(count), priority, chars)
+        cut = None if chars is None else Cut(tokens, transcript.sizes[count - 1] + chars)
+        order = Warm(context.chat, transcript.prefix(count), priority, cut)
         context.warming += 1
         self._warms[order] = request
         self._keeper.orders.append(order)

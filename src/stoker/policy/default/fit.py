@@ -1,0 +1,149 @@
+"""What a model server is doing, and what that costs, inferred from its controller's requests."""
+
+from math import exp, log, sqrt
+from operator import mul
+from typing import NamedTuple
+
+from msgspec.structs import astuple
+
+from stoker.policy.default.estimates import Mean
+from stoker.protocol.costs import PRIOR, Costs
+
+NOISE = 0.15**2
+"""The variance of a request's log time that no coefficient explains."""
+DOUBT, DRIFT = 1.0, 2e-4
+"""The variance of each log coefficient at first, and what it gains with each request. So a server
+whose speed changes is learnt again within some dozens of requests."""
+RANGE = 1000
+"""A coefficient stays within this factor of its prior, from where it can still come back."""
+SETTLED = 40
+"""With fewer requests than this, the pool's costs are better than a server's own."""
+_PRIOR = astuple(PRIOR)[:-1]
+
+
+class Work(NamedTuple):
+    """Amounts of work, each of which one coefficient of `Costs` prices."""
+
+    steps: float = 0.0
+    decoders: float = 0.0
+    decoded_k: float = 0.0
+    prefilled_k: float = 0.0
+    prefilled_k2: float = 0.0
+    requests: float = 0.0
+    requested_k: float = 0.0
+
+
+def _prefill(start_k: float, end_k: float) -> tuple[float, float, float, float]:
+    return end_k - start_k, (end_k * end_k - start_k * start_k) / 2, 1.0, end_k
+
+
+def _terms(costs: Costs, own: Work, others: Work) -> list[float]:
+    """The seconds of a request that depend on each coefficient. The last is for `stall`, and its
+    seconds are among the others."""
+    prices = astuple(costs)
+    stalls = [costs.stall * seconds for seconds in map(mul, prices, others)]
+    return [*(a + b for a, b in zip(map(mul, prices, own), stalls, strict=True)), sum(stalls)]
+
+
+class Fit:
+    """An extended Kalman filter on the coefficients' logarithms. None can turn negative, and no
+    request counts for more than two standard deviations, however long it hung."""
+
+    def __init__(self) -> None:
+        self.costs = self._pool = PRIOR
+        self.samples = 0
+        self._covariance = [[DOUBT * (a == b) for b in range(8)] for a in range(8)]
+        self._log_pace = Mean(50)
+        self._k_per_byte = Mean(50)
+
+    @property
+    def pace(self) -> float:
+        """How many times as long as the pool's costs say its requests take."""
+        return exp(self._log_pace.value)
+
+    def follow(self, pool: Costs) -> None:
+        self._pool = pool
+        if self.samples < SETTLED and pool != PRIOR:
+            self.costs = pool
+
+    def learn(self, own: Work, others: Work, took_s: float, k_per_byte: float) -> None:
+        self.samples += 1
+        self._k_per_byte.add(min(max(k_per_byte, 2e-5), 1e-3))  # 1 to 50 bytes a token
+        terms = _terms(self.costs, own, others)
+        expected_s = sum(terms[:-1])
+        pool_s = sum(_terms(self._pool, own, others)[:-1])
+        self._log_pace.add(log(expected_s / pool_s) if self._pool != PRIOR else 0.0)
+        shares = [seconds / expected_s for seconds in terms]
+        spread = [sum(map(mul, row, shares)) for row in self._covariance]
+        variance = sum(map(mul, spread, shares)) + NOISE
+        most = 2 * sqrt(variance)
+        error = min(max(log(took_s / expected_s), -most), most)
+        values = []
+        for n, row in enumerate(self._covariance):
+            gain = spread[n] / variance
+            row[:] = [old - gain * each for old, each in zip(row, spread, strict=True)]
+            row[n] += DRIFT * (row[n] < DOUBT)
+            value = astuple(self.costs)[n] * exp(gain * error)
+            values.append(min(max(value, _PRIOR[n] / RANGE), _PRIOR[n] * RANGE))
+        values[-1:] = min(values[-1], 1.0), self._k_per_byte.value
+        self.costs = Costs(*values)
+
+
+class Engine:
+    """Follows the server's steps and its prefills, which it does not report."""
+
+    def __init__(self) -> None:
+        self.fit = Fit()
+        self.steps = 0.0
+        self.owed_s = 0.0
+        """The prefill that has been sent, and should not have ended yet."""
+        self._decoders, self._decoding_k = 0, 0.0
+        self._decoded = self._decoded_k = 0.0
+        self._prefilled: tuple[float, ...] = (0.0,) * 4
+        self._at_s = 0.0
+        self._lesson: tuple[Work, Work, float, float] | None = None
+
+    def advance(self, now: float) -> None:
+        costs, passed_s, self._at_s = self.fit.costs, now - self._at_s, now
+        prefill_s = min(passed_s, self.owed_s)
+        self.owed_s -= prefill_s
+        decode_s = costs.decode_s * self._decoders + costs.decode_s_per_k * self._decoding_k
+        steps = (passed_s - costs.stall * prefill_s) / (costs.step_s + decode_s)
+        self.steps += steps
+        self._decoded += steps * self._decoders
+        self._decoded_k += steps * self._decoding_k
+
+    def prefill(self, start_k: float, end_k: float, now: float) -> Work:
+        """A request has been sent. Returns all the work so far, for `ended`."""
+        self.advance(now)
+        self.owed_s += self.fit.costs.prefill(start_k, end_k) + self.fit.costs.request(end_k)
+        more = _prefill(start_k, end_k)
+        self._prefilled = tuple([a + b for a, b in zip(self._prefilled, more, strict=True)])
+        return self._total()
+
+    def count_decoder(self, change: int, k: float, now: float) -> None:
+        self.advance(now)
+        self._decoders += change
+        self._decoding_k = max(self._decoding_k + change * k, 0.0)
+
+    def ended(
+        self, before: Work, start_k: float, end_k: float, tokens: int, took_s: float, size: int
+    ) -> None:
+        """A request of `size` bytes, which did not wait for others' prefills, made `tokens`."""
+        during = Work(*(new - old for new, old in zip(self._total(), before, strict=True)))
+        steps = tokens + 0.5 * bool(self._decoders)  # It came in the middle of one.
+        scale = steps / during.steps if during.steps >= 1 else 0.0
+        decoders = during.decoders * scale or self._decoders * steps
+        decoded_k = during.decoded_k * scale or self._decoding_k * steps
+        own = Work(steps, decoders, decoded_k, *_prefill(start_k, end_k))
+        others = Work(0.0, 0.0, 0.0, *during[3:]) if tokens > 1 else Work()
+        self._lesson = own, others, took_s, end_k / size
+
+    def review(self) -> None:
+        """Learn from the last request. Once a tick is enough, and keeps it off a step's path."""
+        if self._lesson:
+            self.fit.learn(*self._lesson)
+            self._lesson = None
+
+    def _total(self) -> Work:
+        return Work(self.steps, self._decoded, self._decoded_k, *self._prefilled)

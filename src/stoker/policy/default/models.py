@@ -1,0 +1,393 @@
+"""A model server's queue, and the pacing of its prefills.
+
+A prefill delays every request on the server, and a turn that has only just begun can least afford
+that. So a long prompt is sent in slices, and older turns' steps yield while a young one is behind.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from math import inf, log2
+
+from stoker.policy.base import BaseScheduler
+from stoker.policy.default import SHORT_S
+from stoker.policy.default.estimates import Mean, Rate
+from stoker.policy.default.fit import SETTLED, Engine, Work
+from stoker.policy.default.options import Options
+from stoker.policy.default.shadow import Context, ShadowCache
+from stoker.policy.default.slots import Slots
+from stoker.policy.interface import CacheOrder, Cut, Job, Setting, Warm
+from stoker.protocol.outcomes import OK, Result, Timing
+from stoker.protocol.signals import Advice, Directive, Instance, Length, Load, PoolPlan
+from stoker.protocol.transcript import Transcript
+
+SLICE_REQUESTS, SLICE_MIN_S = 15, 0.15
+"""A slice is so many times as long as taking in its request, and no shorter than this."""
+YOUNG_S = 20.0
+"""A turn with a floor above this hardly notices one prefill. 5 to 100 s do alike."""
+OLDER = 3.0
+"""A step yields to a turn whose floor is this many times smaller than its own."""
+CALM = 3.0
+"""A turn is not behind until it has taken this many times its floor, however idle the fleet."""
+AHEAD_S = 0.3
+"""It is behind already if one more slice would make it so."""
+POLL_S = 0.1
+REVIEW_S = 2.0
+"""Ranking every chat is too dear for each tick, and ranks change more slowly than this."""
+REFRESHES_MAX = 4
+WHOLE = 1.0
+DUE = 2.0
+LOST_S = 0.5
+"""A job may move when its server would have to prefill this much of what it once had."""
+HORIZON = 1400
+
+
+@dataclass(slots=True, eq=False)
+class _Request:
+    """A job's prompt, or one that is being refreshed."""
+
+    context: Context
+    transcript: Transcript
+    k: float
+    done_k: float
+    """How much of it the engine should have."""
+    came_s: float
+    idle: tuple[float, float] | None
+    """Its context's last use and rank, until a reply has shown whether the engine had that."""
+    yields_until_s: float = -inf
+    sliced: bool = True
+    slicing: bool = False
+    stride: float = 1.0
+    """How many slices long the next one is."""
+    sent_s: float = 0.0
+    behind_s: float = 0.0
+    """The prefill that was ahead of it then."""
+    before: Work = field(default_factory=Work)
+
+
+class ModelScheduler(BaseScheduler):
+    def __init__(self, instance: Instance, setting: Setting) -> None:
+        super().__init__(instance, setting)
+        self._options = options = Options.read(setting.options)
+        # An engine of unknown cache may have none, or bill by the token.
+        self._slices = bool(instance.cache_tokens and options.slicing)
+        ranked = bool(instance.hints and options.lifetime)
+        self._refreshes = bool(instance.cache_tokens and options.refreshing and not ranked)
+        self._slots = Slots(instance.slots, setting.weights)
+        self._cache = ShadowCache(instance, ranked)
+        self._engine = Engine()
+        self._fit = self._engine.fit
+        self._plan = PoolPlan()
+        self._paced: list[Job] = []
+        """They have a slot and have not been sent, youngest turn first."""
+        self._young: dict[Job, None] = {}
+        """The running jobs of young turns."""
+        self._warming: dict[int, _Request] = {}
+        """By the `id` of the order, since two may be equal."""
+        self._refreshing = 0
+        self._leaving: dict[Job, str] = {}
+        self._peers: Mapping[str, Load] = {}
+        self._jobs, self._jobs_k, self._reviewed_s = 0, 0.0, -inf
+        self._token_s, self._slowness = Mean(10, 0.02), Mean(10, 1.0)
+        self._predicted, self._observed = Mean(200), Mean(200)
+        self._prefill, self._recompute = Rate(8.0), Rate(30.0)
+
+    def on_directive(self, directive: Directive, now: float) -> None:
+        if plan := directive.pools.get(self.instance.pool):
+            self._plan = plan
+            self._fit.follow(plan.costs)
+
+    def on_advice(
+        self, chat: str, advice: Advice, transcript: Transcript | None, now: float
+    ) -> None:
+        if self._options.lifetime and advice.release:
+            self._cache.release(chat)
+        elif self._options.lifetime:
+            self._cache.advise(chat, advice, now)
+
+    def enqueue(self, job: Job, now: float) -> None:
+        cache, transcript, costs = self._cache, job.transcript, self._fit.costs
+        assert job.chat is not None and transcript is not None
+        context, declined = cache.find(job.chat, transcript), job.notes is not None
+        k = context.k + (transcript.sizes[-1] - context.size) * costs.k_per_byte + 1e-6
+        done_k = cache.whole(min(cache.cached_k(context, transcript), k))
+        idle = context.used_s, context.rank
+        job.notes = _Request(context, transcript, k, done_k, now, idle, sliced=self._slices)
+        self._jobs, self._jobs_k = self._jobs + 1, self._jobs_k + k
+        cache.pin(context)
+        cache.advise(job.chat, None, now)
+        if not self._options.priority:
+            job.hint.length = Length.UNKNOWN
+        if not declined and (peer := self._better_peer(job)):
+            self._leaving[job] = peer
+        elif self._slots.take(job, now):
+            self._admit(job, now)
+        else:
+            self._slots.wait(job, now + self._urgency(job) - 30 / job.hint.width)
+
+    def remove(self, job: Job, now: float) -> None:
+        if job in self._paced:
+            self._paced.remove(job)
+            self._slots.release(job, None)
+        elif not self._leaving.pop(job, None):
+            self._slots.withdraw(job)
+        self._forget(job, now)
+
+    def next_job(self, now: float) -> Job | None:
+        while job := self._slots.next(now):
+            self._admit(job, now)
+        self.wake_s = None
+        if not self._paced:
+            return None
+        costs, frailest_s = self._fit.costs, self._frailest_s(now)
+        for job in self._paced:
+            request: _Request = job.notes
+            if request.slicing:
+                continue
+            todo_s = costs.prefill(request.done_k, request.k)
+            if (
+                now < request.yields_until_s
+                and job.hint.floor_s + todo_s + 0.1 > OLDER * frailest_s
+            ):
+                self.wake_s = now + POLL_S
+                continue
+            # Smith's rule: the least work goes first, weighted by how much its turn can bear.
+            job.engine_priority = round(log2(1 + 10 * todo_s * self._urgency(job)))
+            slice_s = max(SLICE_REQUESTS * costs.request(request.done_k), SLICE_MIN_S)
+            in_time = now < request.yields_until_s + WHOLE * todo_s
+            if request.sliced and in_time and todo_s > 1.5 * slice_s * request.stride:
+                self._slice(request, slice_s * request.stride, job.engine_priority, now)
+            else:
+                self._paced.remove(job)
+                self._send(request, request.k, now)
+                self._engine.count_decoder(1, request.k, now)
+                if job.hint.floor_s < YOUNG_S and self._plan.paced and self._options.yielding:
+                    self._young[job] = None
+                return job
+        return None
+
+    def finished(self, job: Job, result: Result | None, now: float) -> None:
+        request: _Request = job.notes
+        context, transcript, costs = request.context, request.transcript, self._fit.costs
+        self._young.pop(job, None)
+        self._engine.count_decoder(-1, request.k, now)
+        timing = result.timing if result and result.status is OK else None
+        if timing:
+            k, tokens = timing.prompt_tokens / 1000 or request.k, max(timing.output_tokens, 0)
+            cached_k = self._check(request, timing, transcript.sizes[-2], now)
+            lost_s = costs.prefill(cached_k, self._cache.whole(context.prompt_k))
+            timing.recompute_s = min(lost_s, timing.service_s)
+            context.count, context.digest = len(transcript) - 1, transcript.digests[-2]
+            context.size, context.prompt_k, context.k = transcript.sizes[-1], k, k + tokens / 1000
+            context.used_s = now
+            self._cache.fill(context, transcript, context.k)
+            self._cache.advise(context.chat, None, now)
+            if tokens > 20 and (decode_s := timing.service_s - costs.prefill(cached_k, k)) > 0:
+                self._token_s.add(decode_s / tokens)
+                self._slowness.add(decode_s / tokens / (costs.step_s + costs.decode(k)))
+        self._slots.release(job, timing.service_s if timing else None)
+        self._forget(job, now)
+
+    def orders(self, now: float) -> Sequence[CacheOrder]:
+        cache = self._cache
+        while self._refreshes and self._refreshing < min(REFRESHES_MAX, self._slots.free):
+            if not (context := cache.to_refresh(self._fit.costs)):
+                break
+            assert context.transcript is not None
+            done_k = cache.whole(min(context.held_k, context.k - 0.001))
+            if done_k > 0:
+                transcript = context.transcript.prefix(context.count + 1)
+                idle = context.used_s, context.rank
+                self._refreshing += 1
+                self._warm(
+                    _Request(context, transcript, context.k, done_k, now, idle), done_k, 0, now
+                )
+        if not cache.orders:
+            return ()
+        orders, cache.orders = cache.orders, []
+        return orders
+
+    def warmed(self, order: Warm, result: Result, now: float) -> None:
+        request, timing = self._warming.pop(id(order)), result.timing
+        self._refreshing -= not request.slicing
+        request.slicing = False
+        self._cache.unpin(request.context, now)
+        assert order.cut is not None
+        if result.status is not OK or not timing.prompt_tokens:
+            request.sliced = False
+            return
+        first, reached_k = request.idle, self._cache.whole(timing.prompt_tokens / 1000)
+        self._engine.advance(now)
+        cached_k = self._check(request, timing, order.cut.size, now)
+        # Slices are of use only while each goes further, and finds the last one's work.
+        request.sliced = reached_k > request.done_k and bool(first or 2 * cached_k > request.done_k)
+        request.stride = 4 * request.stride if cached_k >= reached_k - 1e-3 else 1.0
+        request.done_k = min(reached_k, request.k)
+
+    def load(self, now: float) -> Load:
+        cache, slots, fit = self._cache, self._slots, self._fit
+        self._engine.advance(now)
+        self._engine.review()
+        slots.review(now)
+        if self._leaving:
+            self.offers({}, now)
+        if now >= self._reviewed_s + REVIEW_S:
+            self._reviewed_s = now
+            cache.review(fit.costs, now)
+        settled = fit.samples >= SETTLED
+        return Load(
+            self.instance.name,
+            running=self.instance.slots - slots.free,
+            queued=slots.queued,
+            cache_fill=cache.working_k / cache.capacity_k if self.instance.cache_tokens else 0.0,
+            prefill_busy=self._prefill.update(now),
+            hit_rate_predicted=self._predicted.value,
+            hit_rate_observed=self._observed.value,
+            pace=fit.pace if settled else 0.0,
+            pace_doubt=1.1,
+            contexts=cache.working,
+            backlog_s=self._backlog_s(),
+            costs=fit.costs if settled else None,
+            slowness=self._slowness.value,
+            token_s=self._token_s.value,
+            decode_s=self._decode_s(),
+            cache_k=cache.capacity_k if self.instance.cache_tokens else 0.0,
+            evict_age_s=cache.evict_age_s,
+            recompute=self._recompute.update(now),
+        )
+
+    def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
+        self._peers = peers
+        if not self._leaving:
+            return ()
+        leaving, self._leaving = self._leaving, {}
+        for job, peer in leaving.items():
+            self._forget(job, now)
+            if peer in peers:
+                self._cache.advise(job.notes.context.chat, _LEFT, now)
+            else:
+                self.enqueue(job, now)
+        return [(job, peer) for job, peer in leaving.items() if peer in peers]
+
+    def accepts(self, job: Job, now: float) -> bool:
+        return self._slots.has_room(job)
+
+    def _urgency(self, job: Job) -> float:
+        return min(job.hint.floor_s, YOUNG_S) * self._options.priority
+
+    def _admit(self, job: Job, now: float) -> None:
+        """It has a slot. It may wait twice as long as the shortest reply would take here, which
+        keeps it within three times its service time. One with much new text is not short."""
+        request: _Request = job.notes
+        reply_s = self._plan.short_reply_tokens * self._token_s.value
+        request.yields_until_s = inf if job.hint.new_s > SHORT_S else request.came_s + DUE * reply_s
+        request.context.used_s = now
+        self._cache.fill(request.context, request.transcript, request.k)
+        unfinished_k = request.k - self._cache.block_k  # The last block is always computed again.
+        extra_s = self._fit.costs.prefill(request.done_k, unfinished_k) - job.hint.new_s
+        self._recompute.add(max(extra_s, 0.0))
+        self._paced.append(job)
+        self._paced.sort(key=self._urgency)
+
+    def _frailest_s(self, now: float) -> float:
+        """The least floor so far among the young turns that are running here, and are behind."""
+        least_s, costs, usual = inf, self._fit.costs, max(CALM, self._plan.slowness)
+        if self._young and costs.stall > 0.5:
+            self._engine.advance(now)
+            for job in self._young:
+                request: _Request = job.notes
+                tokens = self._engine.steps - request.before.steps
+                floor_s = job.hint.floor_s + tokens * (costs.step_s + costs.decode(request.k))
+                age_s = job.hint.age_s + now - request.came_s
+                if floor_s < min(least_s, YOUNG_S) and age_s + AHEAD_S > usual * floor_s:
+                    least_s = floor_s
+        return least_s
+
+    def _slice(self, request: _Request, slice_s: float, priority: int, now: float) -> None:
+        cache, done_k = self._cache, request.done_k
+        more_k = slice_s / self._fit.costs.prefill(done_k, done_k + 1)
+        more_k *= slice_s / self._fit.costs.prefill(done_k, done_k + more_k)
+        request.slicing = True
+        self._warm(request, done_k + max(cache.whole(more_k), cache.block_k), priority, now)
+
+    def _warm(self, request: _Request, end_k: float, priority: int, now: float) -> None:
+        """It ends just past a block's end, since an engine always computes the last token."""
+        transcript = request.transcript
+        size = transcript.sizes[-1] * (end_k + self._cache.block_k / 16) / request.k
+        cut = Cut(round(end_k * 1000) + 1, int(size) + 1)
+        order = Warm(request.context.chat, transcript, priority, cut)
+        self._warming[id(order)] = request
+        self._cache.pin(request.context)
+        self._cache.orders.append(order)
+        self._send(request, end_k, now)
+
+    def _send(self, request: _Request, end_k: float, now: float) -> None:
+        self._engine.advance(now)
+        request.sent_s, request.behind_s = now, self._engine.owed_s
+        request.before = self._engine.prefill(request.done_k, end_k, now)
+
+    def _check(self, request: _Request, timing: Timing, size: int, now: float) -> float:
+        """Learn from a reply. Returns how much of its prompt was cached."""
+        cache, k = self._cache, timing.prompt_tokens / 1000
+        cached_k = min(
+            request.done_k if timing.cached_tokens < 0 else timing.cached_tokens / 1000, k
+        )
+        self._prefill.add(self._fit.costs.prefill(cached_k, k))
+        had_k, error_k = request.context.prompt_k, 2 * cache.block_k + k / 8
+        if request.idle and timing.cached_tokens >= 0 and k:
+            self._predicted.add(min(request.done_k / k, 1.0))
+            self._observed.add(cached_k / k)
+            if cached_k < min(request.done_k, had_k) - error_k:
+                self._recompute.add(self._fit.costs.prefill(cached_k, request.done_k))
+                cache.missed(*request.idle)
+            elif min(cached_k, had_k) > request.done_k + error_k:
+                cache.hit()
+        request.idle, took_s = None, now - request.sent_s - request.behind_s
+        if k and timing.output_tokens > 0 and took_s > 5 * request.behind_s:
+            self._engine.ended(request.before, cached_k, k, timing.output_tokens, took_s, size or 1)
+        return cached_k
+
+    def _forget(self, job: Job, now: float) -> None:
+        self._jobs, self._jobs_k = self._jobs - 1, self._jobs_k - job.notes.k
+        self._cache.unpin(job.notes.context, now)
+
+    def _decode_s(self) -> float:
+        costs = self._fit.costs
+        return costs.decode_s * self._jobs + costs.decode_s_per_k * max(self._jobs_k, 0.0)
+
+    def _backlog_s(self) -> float:
+        prefill = self._fit.costs.prefill
+        return self._engine.owed_s + sum(prefill(j.notes.done_k, j.notes.k) for j in self._paced)
+
+    def _better_peer(self, job: Job) -> str | None:
+        """A host places a chat where it was, and cannot know that its context has been lost."""
+        request, costs = job.notes, self._fit.costs
+        lost = costs.prefill(request.done_k, request.context.prompt_k) > LOST_S
+        if self._slots.free and not lost:
+            return None
+        if job.moves or not (job.movable and self._options.migration and self._peers):
+            return None
+        slots, cache = self.instance.slots, self._cache
+        reply_s = 300 * self._token_s.value
+
+        def cost_s(pace: float, decode_s: float, prefill_s: float, jobs: int, fill: float) -> float:
+            own_s = HORIZON * (costs.step_s + decode_s) + prefill_s
+            return (pace or 1.0) * own_s + max(jobs / slots - 0.9, 0) * reply_s * 10 + 5 * fill
+
+        kept_s = 10 * self._plan.slowness * costs.prefill(0.0, request.done_k)
+        fill = cache.working_k / cache.capacity_k
+        best, least_s = (
+            None,
+            cost_s(self._fit.pace, self._decode_s(), self._backlog_s(), self._jobs, fill)
+            - kept_s
+            - LOST_S,
+        )
+        for peer in self._peers.values():
+            decode_s, jobs = peer.decode_s + costs.decode(request.k), peer.running + peer.queued + 1
+            if (
+                there_s := cost_s(peer.pace, decode_s, peer.backlog_s, jobs, peer.cache_fill)
+            ) < least_s:
+                best, least_s = peer.instance, there_s
+        return best
+
+
+_LEFT = Advice(ranks=((0.0, 0.0),), working=False)

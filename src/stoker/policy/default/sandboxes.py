@@ -1,0 +1,143 @@
+"""A sandbox's queue. Long calls go by their turn's slack, and a short one that finds no slot is
+offered to a peer."""
+
+from collections import deque
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from math import exp, log, sqrt
+
+from stoker.policy.base import BaseScheduler
+from stoker.policy.default.estimates import Mean
+from stoker.policy.default.options import Options
+from stoker.policy.default.slots import Slots
+from stoker.policy.interface import Job, Setting
+from stoker.policy.queues import KeyedHeap
+from stoker.protocol.outcomes import OK, Result
+from stoker.protocol.signals import Instance, Length, Load
+
+SLACK = 0.15
+"""The share of its turn's floor that an agent may lose before its calls are due."""
+OFFERS_MAX = 3
+"""A call is offered to so many peers in a tick, and moves so many times in all."""
+RATIO_MAX = 6.0
+"""Run times have a heavy tail, so none counts as more than this far from what was expected."""
+PACE_MIN_S = 0.1
+"""Shorter runs say more about the runtime than about the sandbox."""
+
+
+@dataclass(slots=True, eq=False)
+class _Run:
+    ratio: float = RATIO_MAX
+
+
+class Pace:
+    """Run times over what the hosts expected.
+
+    A run is scored at a time that is fixed when it starts. Scored at its end, a sandbox that gets
+    no new work would show only its longest runs, look slow, and so get no new work.
+    """
+
+    def __init__(self) -> None:
+        self._logs, self._squares = Mean(400), Mean(400)
+        self._due: KeyedHeap[_Run] = KeyedHeap()
+        self._running: dict[Job, _Run] = {}
+
+    def started(self, job: Job, now: float) -> None:
+        if job.hint.expected_s > PACE_MIN_S:
+            self._running[job] = run = _Run()
+            self._due.put(run, now + RATIO_MAX * job.hint.expected_s)
+
+    def ended(self, job: Job, service_s: float | None) -> None:
+        if (run := self._running.pop(job, None)) is None:
+            return
+        if service_s is None:
+            self._due.discard(run)
+        else:
+            run.ratio = max(1 / RATIO_MAX, min(service_s / job.hint.expected_s, RATIO_MAX))
+
+    def read(self, now: float) -> tuple[float, float]:
+        """The pace, and the factor of three standard errors."""
+        while self._due and self._due.peek()[0] <= now:
+            logged = log(self._due.pop().ratio)
+            self._logs.add(logged)
+            self._squares.add(logged * logged)
+        count, mean = self._logs.count, self._logs.value
+        if count < 8:
+            return 0.0, 1.0
+        return exp(mean), exp(3 * sqrt(max(self._squares.value - mean * mean, 0.05) / count))
+
+
+class SandboxScheduler(BaseScheduler):
+    """A waiting job's notes are the peers that have declined it in this tick."""
+
+    def __init__(self, instance: Instance, setting: Setting) -> None:
+        super().__init__(instance, setting)
+        self._options = Options.read(setting.options)
+        self._slots = Slots(instance.slots, setting.weights)
+        self._ready: deque[Job] = deque()
+        self._unplaced: dict[Job, None] = {}
+        self._pace = Pace()
+
+    def enqueue(self, job: Job, now: float) -> None:
+        hint = job.hint
+        if not self._options.priority:
+            hint.length = Length.UNKNOWN
+        if self._slots.take(job, now):
+            self._ready.append(job)
+            return
+        slack_s = SLACK * (hint.floor_s + hint.rest_s) - (hint.age_s - hint.path_s)
+        self._slots.wait(job, now + slack_s if hint.length is Length.LONG else now)
+        if hint.length is Length.SHORT:
+            self._unplaced[job] = None
+
+    def remove(self, job: Job, now: float) -> None:
+        if job in self._ready:
+            self._ready.remove(job)
+            self._slots.release(job, None)
+        else:
+            self._slots.withdraw(job)
+            self._unplaced.pop(job, None)
+
+    def next_job(self, now: float) -> Job | None:
+        if job := self._ready.popleft() if self._ready else self._slots.next(now):
+            self._unplaced.pop(job, None)
+            self._pace.started(job, now)
+        return job
+
+    def finished(self, job: Job, result: Result | None, now: float) -> None:
+        service_s = None
+        if result is not None and result.status is OK:
+            service_s = result.timing.service_s - result.timing.recompute_s
+        self._pace.ended(job, service_s)
+        self._slots.release(job, service_s)
+
+    def load(self, now: float) -> Load:
+        slots = self._slots
+        slots.review(now)
+        self._unplaced = dict.fromkeys(islice(slots.short_waiting(), OFFERS_MAX))
+        for job in self._unplaced:
+            job.notes = None
+        pace, doubt = self._pace.read(now)
+        running = self.instance.slots - slots.free
+        return Load(self.instance.name, running, slots.queued, pace=pace, pace_doubt=doubt)
+
+    def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
+        if not (self._unplaced and self._options.migration):
+            return ()
+        jobs, self._unplaced = self._unplaced, {}
+        # A report is up to a tick old, so a peer that was only just full may have room.
+        idle = [p for p in peers.values() if p.running < self.instance.slots or not p.queued]
+        idle.sort(key=lambda load: load.running)
+        offers: list[tuple[Job, str]] = []
+        for job in jobs:
+            tried = job.notes or ()
+            untried = [load.instance for load in idle if load.instance not in tried]
+            if untried and job.movable and max(job.moves, len(tried)) < OFFERS_MAX:
+                job.notes = *tried, untried[len(offers) % len(untried)]
+                self._slots.withdraw(job)
+                offers.append((job, job.notes[-1]))
+        return offers
+
+    def accepts(self, job: Job, now: float) -> bool:
+        return self._slots.has_room(job)

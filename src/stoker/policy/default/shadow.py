@@ -1,0 +1,238 @@
+"""A controller's picture of its engine's prefix cache, and which contexts are worth keeping there.
+
+An engine that obeys ranks is told them. One that evicts the least recently used is steered to the
+same end: a valuable context is refreshed just before its turn to go.
+"""
+
+from collections import Counter, OrderedDict
+from dataclasses import dataclass
+from math import inf
+
+from stoker.policy.interface import CacheOrder, Evict, Rank
+from stoker.policy.queues import KeyedHeap
+from stoker.protocol.costs import Costs
+from stoker.protocol.signals import Advice, Instance
+from stoker.protocol.transcript import Transcript
+
+HEADS = 3
+"""Chats may share their first messages: a system prompt, a tenant's text and a turn's brief."""
+CHATS_MAX = 2048
+MARGIN = 0.04
+"""A context is refreshed when this share of the cache is left to go before it."""
+KEEP = 0.9
+"""The share of the cache that is worth refreshing. Refreshes double from 0.88 to 0.92."""
+CORRECTION = 0.02
+"""A surprise moves the capacity this far, since stated sizes have been wrong."""
+UNADVISED = Advice(ranks=((0.0, 1.0), (8.0, 0.06), (30.0, 0.015), (120.0, 0.002), (900.0, 0.0003)))
+"""Without word from the host: the longer a chat has been away, the longer it will stay away."""
+WORKING_RANK = 0.005
+"""A chat that is expected back less often than this a second is not counted as working."""
+
+
+@dataclass(slots=True, eq=False)
+class Context:
+    """A chat as this engine has had it."""
+
+    chat: str
+    transcript: Transcript | None
+    """None once the chat is over. Its blocks may still take room."""
+    count: int = 0
+    digest: int = 0
+    """Of its last prompt. A client may send the reply back in another form."""
+    size: int = 0
+    k: float = 0.0
+    """The bytes and the tokens of that prompt and its reply."""
+    prompt_k: float = 0.0
+    """Without the reply, of which a chat template may leave out the reasoning."""
+    heads: tuple[tuple[int, float], ...] = ()
+    """The digest and the size of each message that it may share."""
+    held_k: float = 0.0
+    """How much of it is cached, or is being computed. 0: it is lost."""
+    users: int = 0
+    used_s: float = 0.0
+    advice: Advice | None = None
+    advised_s: float = 0.0
+    rank: float = inf
+    """The hits expected for each second that it is held."""
+
+    def rank_at(self, now: float) -> float:
+        ranks = (self.advice and self.advice.ranks) or UNADVISED.ranks
+        found, age_s = ranks[0][1], now - self.advised_s
+        for from_s, rank in ranks:
+            if from_s > age_s:
+                break
+            found = rank
+        return found
+
+
+class ShadowCache:
+    def __init__(self, instance: Instance, ranked: bool) -> None:
+        self._stated_k = max(instance.cache_tokens, instance.host_cache_tokens) / 1000
+        self.capacity_k = self._stated_k or 32.0 * instance.slots
+        self.block_k = max(instance.block_tokens, 1) / 1000
+        self.orders: list[CacheOrder] = []
+        self.working, self.working_k, self.evict_age_s = 0, 0.0, 3600.0
+        self._ranked = ranked
+        self._chats: OrderedDict[str, Context] = OrderedDict()
+        self._holders: Counter[int] = Counter()
+        self._head_k: dict[int, float] = {}
+        self._used_k = self._doomed_k = self._price = 0.0
+        self._idle: KeyedHeap[Context] = KeyedHeap()
+        """In the order of eviction."""
+        self._doomed: dict[Context, float] = {}
+        """Those that go before them, and were not worth a refresh."""
+
+    def find(self, chat: str, transcript: Transcript) -> Context:
+        context = self._chats.get(chat)
+        if context and context.count and not transcript.starts_with(context.count, context.digest):
+            self._bury(self._chats.pop(chat))
+            context = None
+        if context is None:
+            context = self._chats[chat] = Context(chat, transcript)
+            if len(self._chats) > CHATS_MAX:
+                self._bury(self._chats.popitem(last=False)[1])
+        self._chats.move_to_end(chat)
+        context.transcript = transcript
+        return context
+
+    def cached_k(self, context: Context, transcript: Transcript) -> float:
+        """How much of a prompt should need no prefill."""
+        if context.held_k and context.count:
+            return min(context.held_k, context.k)
+        heads = transcript.digests[1 : min(HEADS + 1, len(transcript))]
+        return sum(self._head_k.get(digest, 0.0) for digest in heads)
+
+    def whole(self, k: float) -> float:
+        """Engines keep only whole blocks."""
+        return (k + 1e-6) // self.block_k * self.block_k
+
+    def pin(self, context: Context) -> None:
+        """A request of this chat is here, until `unpin`."""
+        context.users += 1
+        self._idle.discard(context)
+        self._doomed_k -= self._doomed.pop(context, 0.0)
+
+    def unpin(self, context: Context, now: float) -> None:
+        context.users -= 1
+        context.used_s = now
+        if context.held_k and not context.users:
+            self._idle.put(context, context.rank if self._ranked else now)
+
+    def fill(self, context: Context, transcript: Transcript, k: float) -> None:
+        """The engine is to hold this much of the chat, and evicts others to fit it."""
+        if not context.held_k:
+            sizes, heads = transcript.sizes, []
+            for n in range(1, min(HEADS + 1, len(transcript))):
+                digest = transcript.digests[n]
+                if digest not in self._head_k:
+                    self._head_k[digest] = k * (sizes[n] - sizes[n - 1]) / sizes[-1]
+                    self._used_k += self._head_k[digest]
+                self._holders[digest] += 1
+                heads.append((digest, self._head_k[digest]))
+            context.heads, context.held_k = tuple(heads), sum(k for _, k in heads)
+        self._used_k += k - context.held_k
+        context.held_k = k
+        while (excess_k := self._used_k - self.capacity_k) > 0 and (victim := self._next_to_go()):
+            if self._own_k(victim) > excess_k + self.block_k:  # A context goes from its tail.
+                victim.held_k -= excess_k
+                self._used_k = self.capacity_k
+                if victim in self._doomed:
+                    self._doomed[victim] -= excess_k
+                    self._doomed_k -= excess_k
+            else:
+                self.evict_age_s += 0.1 * (context.used_s - victim.used_s - self.evict_age_s)
+                self._drop(victim)
+
+    def advise(self, chat: str, advice: Advice | None, now: float) -> None:
+        if context := self._chats.get(chat):
+            context.advice, context.advised_s = advice, now
+            self._rank(context, now)
+
+    def release(self, chat: str) -> None:
+        self.orders.append(Evict(chat))
+        if context := self._chats.pop(chat, None):
+            self._bury(context)
+
+    def missed(self, used_s: float, rank: float) -> None:
+        """The engine lacked a context of this last use and rank. Then it also lacks all that were
+        to go before it, whether its cache is smaller than we thought or has been emptied."""
+        self.capacity_k = max(self.capacity_k * (1 - CORRECTION), self._stated_k * KEEP or 1.0)
+        for context in [*self._doomed, *self._idle]:
+            if context.used_s <= used_s and not (self._ranked and context.rank > rank):
+                self._drop(context)
+
+    def hit(self) -> None:
+        """The engine had a context that was taken for lost."""
+        self.capacity_k *= 1 + CORRECTION
+
+    def to_refresh(self, costs: Costs) -> Context | None:
+        """The next context that the engine would soon evict, and should not."""
+        while self._idle and self._used_k - self._doomed_k > (1 - MARGIN) * self.capacity_k:
+            context = self._idle.pop()
+            self._doomed[context] = self._own_k(context)
+            self._doomed_k += self._doomed[context]
+            if self._worth(context, costs) > self._price:
+                context.rank = 0.0  # Until the next review, or refreshes could go round for ever.
+                return context
+        return None
+
+    def review(self, costs: Costs, now: float) -> None:
+        """Rank the chats again, count the working ones, and find what a kept one must be worth."""
+        heads: dict[int, float] = {}
+        self.working, self.working_k, self._price = 0, 0.0, 0.0
+        for context in self._chats.values():
+            self._rank(context, now)
+            waits_for_tool = context.advice is None or context.advice.working
+            if context.users or (waits_for_tool and context.rank > WORKING_RANK):
+                heads.update(context.heads)
+                self.working += 1
+                self.working_k += max(context.k, context.held_k) - sum(k for _, k in context.heads)
+        self.working_k += sum(heads.values())
+        excess_k = self._used_k - KEEP * self.capacity_k
+        if excess_k > 0 and not self._ranked:
+            idle = [(self._worth(c, costs), self._own_k(c)) for c in (*self._doomed, *self._idle)]
+            for worth, own_k in sorted(idle):
+                self._price, excess_k = worth, excess_k - own_k
+                if excess_k <= 0:
+                    break
+
+    def check_invariants(self) -> None:
+        pinned = [context for context in self._chats.values() if context.users]
+        assert not any(context in self._idle or context in self._doomed for context in pinned)
+        assert all(context.held_k for context in (*self._idle, *self._doomed))
+        assert self._holders.keys() == self._head_k.keys()
+        assert abs(self._doomed_k - sum(self._doomed.values())) < 1e-3
+
+    def _worth(self, context: Context, costs: Costs) -> float:
+        """The prefill that it is expected to save, for each k and second that it is held."""
+        return context.rank * (costs.prefill_s_per_k + costs.prefill_s_per_k2 * context.k / 2)
+
+    def _rank(self, context: Context, now: float) -> None:
+        if (rank := context.rank_at(now)) != context.rank:
+            context.rank = rank
+            if self._ranked:
+                self.orders.append(Rank(context.chat, rank))
+                if context in self._idle:
+                    self._idle.put(context, rank)
+
+    def _own_k(self, context: Context) -> float:
+        return context.held_k - sum(k for digest, k in context.heads if self._holders[digest] > 1)
+
+    def _next_to_go(self) -> Context | None:
+        return next(iter(self._doomed), None) or (self._idle.peek()[1] if self._idle else None)
+
+    def _bury(self, context: Context) -> None:
+        context.transcript, context.rank = None, 0.0
+        if self._ranked and not context.users:
+            self._drop(context)
+
+    def _drop(self, context: Context) -> None:
+        self._idle.discard(context)
+        self._doomed_k -= self._doomed.pop(context, 0.0)
+        if context.held_k:
+            self._used_k -= self._own_k(context)
+            context.held_k = 0.0
+            for digest, _ in context.heads:
+                self._holders[digest] -= 1
+                if not self._holders[digest]:
+                    del self._holders[digest], self._head_k[digest]
