@@ -16,7 +16,7 @@ from stoker.cli.bench import sweep
 from stoker.errors import ConfigError
 from stoker.policy.base import BasePlanner, BaseScheduler, Parts
 from stoker.policy.baselines import StickyDispatcher
-from stoker.policy.interface import Warm
+from stoker.policy.interface import Cut, Warm
 from stoker.protocol.signals import Directive
 from tests.bench.tiny import BATCHED, write_tiny
 
@@ -162,7 +162,7 @@ class Slicing(BaseScheduler):
         if job.chat is None:
             return super().enqueue(job, now)
         self.waiting[job.chat] = job
-        self.due.append(Warm(job.chat, job.transcript, 0, 400))
+        self.due.append(Warm(job.chat, job.transcript, 0, Cut(100, 400)))
 
     def orders(self, now):
         due, self.due = self.due, []

@@ -1,7 +1,7 @@
 """A policy that decides everything by chance. No decision of a policy may break a promise."""
 
 from stoker.policy.base import BaseDispatcher, BaseScheduler, Parts
-from stoker.policy.interface import Advising, Evict, Rank, Warm
+from stoker.policy.interface import Advising, Cut, Evict, Rank, Warm
 from stoker.protocol.signals import Advice
 
 
@@ -79,7 +79,7 @@ class FickleScheduler(BaseScheduler):
 
     def on_advice(self, chat, advice, transcript, now):
         if transcript and not advice.release:
-            self.ordered.append(Warm(chat, transcript, 0, self.rng.choice((None, 5))))
+            self.ordered.append(Warm(chat, transcript, 0, self.rng.choice((None, Cut(5, 40)))))
         self.ordered.append(Evict(chat) if advice.release else Rank(chat, self.rng.random()))
 
     def orders(self, now):

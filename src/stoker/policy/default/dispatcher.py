@@ -1,0 +1,248 @@
+"""The host's level: it follows each turn, and asks the door, the gate and placement."""
+
+from __future__ import annotations
+
+from collections import OrderedDict, defaultdict
+from collections.abc import Sequence
+from math import inf
+
+from stoker.config import SANDBOX_POOL
+from stoker.policy.baselines import StickyDispatcher
+from stoker.policy.default import SHORT_S
+from stoker.policy.default.door import Door
+from stoker.policy.default.durations import Durations
+from stoker.policy.default.gate import WIDE, Gate
+from stoker.policy.default.options import Options
+from stoker.policy.default.placement import Placement
+from stoker.policy.default.planner import GlobalPlanner
+from stoker.policy.default.progress import AgentProgress, StepProgress, TurnProgress
+from stoker.policy.default.tables import AGENTS, KINDS_MAX, USER, Tallies, remember, waits_of
+from stoker.policy.interface import Advising, AgentInfo, Setting, StepInfo, TurnInfo
+from stoker.protocol.histogram import Histogram
+from stoker.protocol.outcomes import OK, Result
+from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary, Table, Wait
+
+DIRECTIVE_LIFE_S = 3.0
+"""In real seconds. A host that has had no directive for so long plans by its own figures."""
+TALLIES_EVERY_S = 2.0
+REPLIES_REMEMBERED = 4000
+HELD = Advice(ranks=((0.0, 0.004),), wait_s=250.0, working=False)
+"""A wait at the gate tends to last minutes."""
+_UNSEEN = Wait()
+
+
+class HostDispatcher(StickyDispatcher):
+    def __init__(self, setting: Setting) -> None:
+        super().__init__(setting)
+        self._options = Options.read(setting.options)
+        self._gate = Gate(setting.weights)
+        self._door = Door(self._gate, setting.weights)
+        self._placement = Placement(self.fleet, self._options)
+        self._durations = Durations()
+        self._tallies = Tallies()
+        self._tables: OrderedDict[str, Table] = OrderedDict()
+        self._replies: defaultdict[str, Histogram] = defaultdict(Histogram)
+        self._own_planner: GlobalPlanner | None = None
+        self._share = 1.0
+        self._directed_s = self._tallied_s = -inf
+
+    # The other levels
+
+    def on_load(self, load: Load, now: float) -> None:
+        self.fleet.report(load)
+        self._placement.unreported.pop(load.instance, None)
+
+    def on_directive(self, directive: Directive, now: float) -> None:
+        if self._options.directives:
+            self._directed_s, self._own_planner = now, None
+            self._follow(directive, now)
+
+    def summary(self, share: float, sessions: int, now: float) -> Summary:
+        self._share, gate = max(share, 1e-3), self._gate
+        self._placement.review(SANDBOX_POOL, self._share, now)
+        self._door.tick(self._share, now)
+        summary = Summary(
+            self.setting.node, round(gate.running), len(gate.held), self._door.waiting,
+            share=self._share, pools={pool: gate.demand(pool) for pool in gate.pools},
+        )  # fmt: skip
+        if now >= self._tallied_s + TALLIES_EVERY_S:
+            self._tallied_s, summary.tallies = now, dict(self._tallies.by_kind)
+            for pool, replies in self._replies.items():
+                summary.pools[pool].replies = replies
+                if replies.total > REPLIES_REMEMBERED:
+                    replies.merge(replies, -0.5)
+        if now > self._directed_s + DIRECTIVE_LIFE_S * self.setting.speed:
+            self._own_planner = self._own_planner or GlobalPlanner(self.setting)
+            instances = [(member.instance, member.load) for member in self.fleet.members.values()]
+            self._follow(self._own_planner.plan([summary], instances, None, now), now)
+        return summary
+
+    def _follow(self, directive: Directive, now: float) -> None:
+        self._gate.follow(directive.pools, self._share, now)
+        for kind, table in directive.tables.items():
+            remember(self._tables, kind, table, 8 * KINDS_MAX)
+
+    # Sessions, turns and agents
+
+    def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
+        return self._door.admit(tenant, root, waited_s, now) if self._options.door else 0.0
+
+    def turn_began(self, turn: TurnInfo, now: float) -> None:
+        turn.notes = TurnProgress(turn.tenant, turn.began_s * self.setting.speed)
+
+    def turn_ended(self, turn: TurnInfo, finished: bool, now: float) -> None:
+        progress: TurnProgress = turn.notes
+        progress.booked = 0
+        self._gate.recount(progress)
+        self._door.turn_ended(turn, bool(progress.kind), now)
+        if finished and progress.steps and not turn.recovered:
+            progress.tally.floors.add(progress.floor_s)
+
+    def agent_began(self, agent: AgentInfo, now: float) -> None:
+        parent: AgentProgress | None = agent.parent.notes if agent.parent else None
+        follows = parent is not None and self._options.dependencies
+        agent.notes = AgentProgress(agent.turn.notes, parent.path_s if parent and follows else 0.0)
+        if parent and parent.running and not parent.outstanding:
+            self._gate.rest(parent)
+            self._wait(parent, AGENTS)
+
+    def agent_ended(self, agent: AgentInfo, finished: bool, now: float) -> None:
+        progress: AgentProgress = agent.notes
+        self._gate.rest(progress)
+        if agent.parent is None:
+            self._wait(progress, USER)
+        elif self._options.dependencies:
+            consumer: AgentProgress = agent.parent.notes
+            consumer.path_s, consumer.gathering = max(consumer.path_s, progress.path_s), True
+
+    # Steps
+
+    def step_ready(self, step: StepInfo, now: float) -> bool:
+        agent: AgentProgress = step.agent.notes
+        turn, gate = agent.turn, self._gate
+        if not turn.kind:
+            self._open(step, turn, now)
+        if step.pool not in turn.used:
+            turn.used.append(step.pool)
+            turn.tally.pools[step.pool] = turn.tally.pools.get(step.pool, 0.0) + 1
+            self._door.uses(step.agent.turn, step.pool)
+            if step.pool not in turn.pools:
+                gate.join(turn, step.pool)
+        step.notes = StepProgress(agent.path_s or turn.inherited_s)
+        if (transcript := step.transcript) is not None:
+            known = transcript.sizes[self._placement.known_count(step, transcript)]
+            per_byte = gate.pools[step.pool].plan.costs.k_per_byte
+            step.notes.new_k = (transcript.sizes[-1] - known) * per_byte
+            if agent.waits_for:
+                _waited(turn, agent.waits_for, now - agent.left_s)
+                agent.waits_for = ""
+        if step.instance is not None:
+            self._count_sent(step)
+        elif self._options.gate and gate.holds(step, now):
+            if step.chat and step.home:
+                self._advice.append(Advising(step.home, step.chat, HELD))
+            return False
+        gate.start(agent)
+        return True
+
+    def place(self, step: StepInfo, now: float) -> str | None:
+        if not self._options.routing:
+            return super().place(step, now)
+        agent: AgentProgress = step.agent.notes
+        plan = self._gate.pools[step.pool].plan
+        if step.transcript is not None:
+            rested_s = agent.turn.began_s - step.agent.turn.idle_s * self.setting.speed
+            idle_s = now - (agent.left_s if agent.chat else rested_s)
+            member = self._placement.chat(step, step.transcript, idle_s, plan, now)
+            if member and step.chat and step.home and step.home != member.instance.name:
+                self.chat_ended(step.chat, step.home, now)
+        elif step.stateful:
+            member = self._placement.workspace(step, agent.turn.running, plan)
+        else:
+            member = self._placement.tool(step, plan)
+        return member.instance.name if member else None
+
+    def hint(self, step: StepInfo, now: float) -> Hint:
+        self._count_sent(step)
+        agent: AgentProgress = step.agent.notes
+        turn, path_s = agent.turn, step.notes.path_s
+        hint = Hint(
+            tenant=turn.tenant, age_s=now - turn.began_s, path_s=path_s, floor_s=turn.floor_s,
+            rest_s=turn.rest_s, width=turn.outstanding,
+        )  # fmt: skip
+        self._durations.describe(step, turn.kind, hint)
+        if step.transcript is not None:
+            costs = self._gate.pools[step.pool].plan.costs
+            k = step.transcript.sizes[-1] * costs.k_per_byte
+            hint.new_s = costs.prefill(max(k - step.notes.new_k, 0.0), k)
+            hint.floor_s = max(turn.floor_s, path_s + hint.new_s)
+        elif agent.chat:
+            self._wait(agent, step.name, hint.expected_s)
+        return hint
+
+    def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
+        self._count_gone(step)
+        self._gate.end(step)
+        if result is None:
+            return
+        agent: AgentProgress = step.agent.notes
+        turn, timing, plan = agent.turn, result.timing, self._gate.pools[step.pool].plan
+        turn.steps += 1
+        turn.tally.steps += 1
+        agent.gathering = False
+        self._door.patient.add(turn.holds_earned >= 1)
+        if result.status is not OK:
+            return
+        alone_s = timing.service_s / plan.slow.get(step.instance or "", 1.0)
+        if step.chat is not None:
+            agent.chat, agent.home, agent.left_s = step.chat, step.instance or "", now
+            if timing.prompt_tokens and timing.output_tokens > 0:
+                self._replies[step.pool].add(timing.output_tokens)
+                sizes = timing.prompt_tokens / 1000, step.notes.new_k, timing.output_tokens
+                alone_s = min(alone_s, plan.costs.alone(*sizes)) if plan.cached else alone_s
+        self._durations.ran(step, turn.kind, alone_s)
+        if (path_s := step.notes.path_s + alone_s) > agent.path_s:
+            agent.path_s = path_s
+            turn.floor_s = max(turn.floor_s, path_s)
+
+    def released(self, now: float) -> Sequence[StepInfo]:
+        return list(self._gate.release(now)) if self._gate.held else ()
+
+    def _open(self, step: StepInfo, turn: TurnProgress, now: float) -> None:
+        """Its first step shows its kind. Work done elsewhere is taken to have gone as usual."""
+        info, plan = step.agent.turn, self._gate.pools[step.pool].plan
+        turn.kind, turn.tally = self._tallies.open_turn(step, self._tables)
+        turn.table = self._tables.get(turn.kind, turn.table)
+        if info.made_tokens and step.transcript is not None:
+            k = step.transcript.sizes[-1] * plan.costs.k_per_byte
+            turn.began_s -= plan.slowness * plan.costs.alone(k, 0.0, info.made_tokens)
+        if info.made_tokens or info.recovered:
+            turn.inherited_s = turn.floor_s = (now - turn.began_s) / plan.slowness
+        else:
+            turn.booked = min(round(turn.table.width), WIDE)
+        for pool in turn.table.pools:
+            self._gate.join(turn, pool)
+        if info.idle_s and step.home_count:
+            _waited(turn, USER, info.idle_s * self.setting.speed)
+        self._door.turn_opened(info)
+
+    def _wait(self, agent: AgentProgress, name: str, expected_s: float = 0.0) -> None:
+        """Tell its chat's server what the chat waits for, unless that takes only a moment."""
+        if not agent.chat or name == agent.waits_for or not self._options.consumers:
+            return
+        turn, working = agent.turn, name not in (USER, AGENTS)
+        if agent.waits_for:
+            waits_of(turn.tally, agent.waits_for).unfinished -= 1
+        waits_of(turn.tally, name).unfinished += 1
+        agent.waits_for, wait = name, turn.table.waits.get(name, _UNSEEN)
+        if not working or max(wait.mean_s, expected_s) > SHORT_S:
+            factor = expected_s / wait.median_s if expected_s and wait.median_s else 1.0
+            ranks = tuple([(age * factor, rank / factor) for age, rank in wait.ranks])
+            advice = Advice(ranks=ranks, wait_s=wait.mean_s * factor, working=working)
+            self._advice.append(Advising(agent.home, agent.chat, advice))
+
+
+def _waited(turn: TurnProgress, name: str, seconds: float) -> None:
+    waits = waits_of(turn.tally, name)
+    waits.add(seconds)
+    waits.unfinished = max(waits.unfinished - 1, 0.0)
