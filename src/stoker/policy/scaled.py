@@ -8,6 +8,7 @@ from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
+from stoker.policy.interface import Job
 from stoker.protocol.outcomes import Result
 
 Part = TypeVar("Part")
@@ -31,6 +32,12 @@ class _Scaled:
     def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
         speed = self.speed
         return float(self.part.admit(tenant, root, waited_s * speed, now * speed) / speed)
+
+    def finished(self, job: Job, result: Result | None, now: float) -> None:
+        seen = result and self._result(result)
+        self.part.finished(job, seen, now * self.speed)
+        if result and seen:
+            result.timing.recompute_s = seen.timing.recompute_s / self.speed
 
     def __getattr__(self, name: str) -> Callable[..., Any]:
         hook = getattr(self.part, name)

@@ -133,7 +133,7 @@ class Gate:
         agent: AgentProgress = step.agent.notes
         turn = agent.turn
         if agent.running:
-            whole = turn.running == 1 and not (turn.outstanding or agent.gathering)
+            whole = turn.widest == 1 and not (turn.outstanding or agent.gathering)
         else:
             whole = not turn.running and not (turn.steps or step.agent.turn.recovered)
         if not whole and (agent.running or step.agent.steps_done or turn.running < WIDE):
