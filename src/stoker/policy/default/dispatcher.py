@@ -222,7 +222,7 @@ class HostDispatcher(StickyDispatcher):
             turn.booked = min(round(turn.table.width), WIDE)
         for pool in turn.table.pools:
             self._gate.join(turn, pool)
-        if info.idle_s and step.home_count:
+        if info.idle_s and step.home:
             _waited(turn, USER, info.idle_s * self.setting.speed)
         self._door.turn_opened(info)
 
