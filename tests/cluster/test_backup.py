@@ -2,11 +2,13 @@ from random import Random
 
 import pytest
 
-from stoker.cluster.data.backup import back_up, restore
+from stoker.blobs.names import name_blob
+from stoker.cluster.data.backup import back_up, load, restore
 from stoker.cluster.data.shape import check_shape
-from stoker.cluster.data.usage import USAGE_KEY
+from stoker.cluster.data.usage import USAGE_KEY, record_usage
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.host.storage.records import Piece, log_key
 from stoker.ledger.checksums import seal
 from stoker.ledger.interface import TXN_BYTES_MAX, Put
 from stoker.ledger.memory import MemoryLedger
@@ -141,3 +143,57 @@ async def test_a_backup_by_an_earlier_release_of_a_ledger_with_checksums_restore
     await back_up(ledgers, 8, tmp_path / "backup")
     with pytest.raises(ConfigError, match="does not match its checksum"):
         await restore(fresh(), EIGHT, tmp_path / "backup")
+
+
+async def with_blobs():
+    """Two ledgers whose logs name a blob for each shard, and that each hold one of garbage."""
+    await check_shape(ledgers := fresh(), 8)
+    named = {}
+    for shard in range(8):
+        name = name_blob(shard, "named", data := Random(shard).randbytes(3000))
+        named[name] = data
+        await ledgers[shard % 2].blobs.put({name: data, name_blob(shard, "garbage", b""): b""})
+        piece = stored.encode(Piece(True, True, b"", (name,)))
+        ledgers[shard % 2].apply([], [Put(log_key(shard, 1), piece)])
+    await record_usage(ledgers[0], EIGHT, True)
+    return ledgers, named
+
+
+async def test_a_backup_holds_the_blobs_that_it_names_though_they_are_deleted_meanwhile(tmp_path):
+    (first, second), named = await with_blobs()
+    read = second.read
+
+    async def collect_and_read(ranges):  # The first ledger's keys have been saved by now.
+        await first.blobs.delete([*first.blobs.items])
+        return await read(ranges)
+
+    second.read = collect_and_read
+    await back_up([first, second], 8, path := tmp_path / "backup")
+    await restore(target := fresh(), EIGHT, path)
+    assert [each.blobs.items for each in target] == [dict([*named.items()][n::2]) for n in (0, 1)]
+    assert await load(path)[1].blobs.get([*named]) == [*named.values()]
+
+
+async def test_a_damaged_blob_or_a_small_disk_is_refused_before_anything_is_restored(tmp_path):
+    await back_up((await with_blobs())[0], 8, path := tmp_path / "backup")
+    target, good = fresh(), path.read_bytes()
+    target[1].blobs.quota_bytes = 10_000
+    for data, cause in (
+        (good, "room for 10,000"),
+        (good[:-1] + b"?", "damaged"),
+        (good[:-1], "cut"),
+    ):
+        path.write_bytes(data)
+        with pytest.raises(ConfigError, match=cause):
+            await restore(target, EIGHT, path)
+        assert not any(each.items or each.blobs.items for each in target)
+
+
+async def test_a_lost_blob_costs_neither_the_other_sessions_backup_nor_the_earlier_one(tmp_path):
+    ledgers, named = await with_blobs()
+    await back_up(ledgers, 8, path := tmp_path / "backup")
+    del ledgers[0].blobs.items[lost := min(named)]
+    with pytest.raises(ConfigError, match=f"{lost}.*backup.incomplete"):
+        await back_up(ledgers, 8, path)
+    assert load(path)[1].blobs.items == named
+    assert set(load(tmp_path / "backup.incomplete")[1].blobs.items) == named.keys() - {lost}

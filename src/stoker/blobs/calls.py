@@ -14,13 +14,13 @@ _SLOWEST_BYTES_PER_S = 2e6
 _SLOWEST_SYNC_S = 0.2
 
 
-def batches(names: Iterable[str]) -> Iterator[list[str]]:
+def batches(names: Iterable[str], scale: int = 1) -> Iterator[list[str]]:
     """A blob that is larger than a batch goes alone."""
     batch: list[str] = []
     total = 0
     for name in names:
         size = parse_name(name).size
-        if batch and (total + size > BATCH_BYTES or len(batch) == BATCH_BLOBS):
+        if batch and (total + size > scale * BATCH_BYTES or len(batch) == scale * BATCH_BLOBS):
             yield batch
             batch, total = [], 0
         batch.append(name)

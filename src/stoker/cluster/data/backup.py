@@ -1,31 +1,35 @@
-"""Backups of the ledger's keys and values. They restore to any version of etcd, or to SQLite.
+"""Backups of the ledger and its blobs. They restore to any version of etcd, or to SQLite."""
 
-A file is one checksummed Zstandard stream of length-prefixed records: a header, pages and an end.
-"""
-
-import contextlib
 import hashlib
 import secrets
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence, Set
 from functools import partial
-from itertools import chain
+from itertools import chain, starmap
 from pathlib import Path
-from typing import Any, BinaryIO, ClassVar, NamedTuple
+from typing import NamedTuple, cast
 
-import msgspec
-import zstandard
-from msgspec import Struct
 from msgspec.structs import replace
 
+from stoker.cluster.data import backup_blobs
+from stoker.cluster.data.backup_blobs import BlobsGone
+from stoker.cluster.data.backup_file import (
+    End,
+    Header,
+    Page,
+    SavedBlobs,
+    creating,
+    read_records,
+    writing_records,
+)
 from stoker.cluster.data.identity import RUNNING_NODES, Identity
 from stoker.cluster.data.inference import infer_usage
 from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.cluster.data.usage import EVIDENCE, USAGE_KEY, Usage
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.host.storage.reader import blobs_named
 from stoker.host.storage.records import HEADS, chunk_prefix, log_prefix, row_prefix
-from stoker.ledger import checksums
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
@@ -43,40 +47,14 @@ from stoker.ledger.snapshot import DATA, snapshot
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.membership import DRAINING, LINEAGE, VERSION
 from stoker.protocol import stored
-from stoker.system.durable import durable_file
 
 _TRIES = 3
-"""A backup starts again if its moment is compacted away: it stalled, or the ledger filled."""
+"""A backup starts again if its moment's keys or blobs are gone: it stalled, or space ran out."""
 _SESSIONS = (Range.prefix(HEADS), Range.prefix(b"log/"), Range.prefix(b"row/"))
-_MAGIC = b"stoker-backup\n"
-_READ_BYTES = 4096
-"""Few enough that what they inflate to fits in memory."""
 _STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY))
 _WRITTEN = (*_STAMPS, Range.key(USAGE_KEY), Range.key(LINEAGE))
 _NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))
 """The restored cluster has nodes of its own, and the restore writes the rest anew."""
-
-
-class Header(Struct, tag=True):
-    stored_format: ClassVar[int] = stored.FORMAT
-    """So an earlier release refuses the file before it writes any of it."""
-    shards: int
-    ledgers: int
-    taken_at: float
-    token_digests: list[str] | None = None
-    """Those in the cluster's file. The ledger learns of a revocation only when a host starts."""
-
-
-class Page(Struct, tag=True):
-    position: int
-    items: Items
-
-
-class End(Struct, tag=True):
-    pass
-
-
-_RECORD: Any = Header | Page | End
 
 
 class Summary(NamedTuple):
@@ -88,35 +66,57 @@ async def back_up(
     ledgers: Sequence[Ledger], shards: int, path: Path, token_digests: list[str] | None = None
 ) -> int:
     """Save each ledger as it was at one moment, while it runs. Returns the number of keys."""
-    attempt = partial(_back_up, ledgers, shards, path, token_digests)
+    attempt = partial(_back_up, ledgers, shards, token_digests)
+    gone: set[str] = set()
     for _ in range(_TRIES - 1):
         try:
-            return await attempt()
+            return await attempt(path)
         except EtcdError as error:
             if "compacted" not in str(error):
                 raise
-    return await attempt()
+        except BlobsGone as error:
+            if lost := gone & error.names:  # A later moment names them too, so none was deleted.
+                await attempt(rest := path.with_name(f"{path.name}.incomplete"), lost)
+                raise ConfigError(
+                    f"{BlobsGone(lost)}, so their sessions cannot be read. Everything else is "
+                    f"saved in {rest}. Keep your earlier backups, which may have those sessions"
+                ) from None
+            gone = error.names
+    return await attempt(path)
 
 
 async def _back_up(
-    ledgers: Sequence[Ledger], shards: int, path: Path, digests: list[str] | None
+    ledgers: Sequence[Ledger],
+    shards: int,
+    digests: list[str] | None,
+    path: Path,
+    lost: Set[str] = frozenset(),
 ) -> int:
-    keys = 0
-    cuts = [cut for n in range(shards) for cut in (log_prefix(n), row_prefix(n), _chunks_start(n))]
-    with _writing(path) as write:
-        write(Header(shards, len(ledgers), time.time(), digests))
-        identity = await _read_stamp(ledgers[0], IDENTITY_KEY)
-        for position, ledger in enumerate(ledgers):
-            if await _read_stamp(ledger, IDENTITY_KEY) not in (identity, None):
-                raise ConfigError(f"ledgers[{position}] belongs to another cluster than ledgers[0]")
-            if (stamp := await _read_stamp(ledger)) is None:
-                raise ConfigError("no node has used this ledger, so there is nothing to back up")
-            stored.decode(stamp, Shape).require(Shape(shards, len(ledgers), position))
-            async for items in snapshot(ledger, cuts):
-                write(page := Page(position, [each for each in items if not _in(_STAMPS, each)]))
-                keys += len(page.items)
-        write(End())
+    keys, names = 0, dict[str, None]()
+    async with backup_blobs.pinned(ledgers):
+        with creating(path) as file:
+            with writing_records(file) as write:
+                write(Header(shards, len(ledgers), time.time(), digests))
+                async for page in _pages(ledgers, shards):
+                    write(page)
+                    keys += len(page.items)
+                    names |= dict.fromkeys(chain.from_iterable(starmap(blobs_named, page.items)))
+                write(end := End([name for name in names if name not in lost]))
+            await backup_blobs.save_blobs(ledgers, end.blobs, file)
     return keys
+
+
+async def _pages(ledgers: Sequence[Ledger], shards: int) -> AsyncIterator[Page]:
+    cuts = [cut for n in range(shards) for cut in (log_prefix(n), row_prefix(n), _chunks_start(n))]
+    identity = await _read_stamp(ledgers[0], IDENTITY_KEY)
+    for position, ledger in enumerate(ledgers):
+        if await _read_stamp(ledger, IDENTITY_KEY) not in (identity, None):
+            raise ConfigError(f"ledgers[{position}] belongs to another cluster than ledgers[0]")
+        if (stamp := await _read_stamp(ledger)) is None:
+            raise ConfigError("no node has used this ledger, so there is nothing to back up")
+        stored.decode(stamp, Shape).require(Shape(shards, len(ledgers), position))
+        async for items in snapshot(ledger, cuts):
+            yield Page(position, [each for each in items if not _in(_STAMPS, each)])
 
 
 def _in(spans: Sequence[Range], item: tuple[bytes, bytes]) -> bool:
@@ -129,8 +129,9 @@ def _chunks_start(shard: int) -> bytes:
 
 def summarise(path: Path) -> Summary:
     """Reads the whole file, so that a damaged one is refused before anything is done with it."""
-    header = next(_reading(path))
+    header = next(read_records(path))
     assert isinstance(header, Header)
+    SavedBlobs(path).check()
     evidence = _items_in(EVIDENCE, path)
     usage = Usage.read(evidence)
     if USAGE_KEY not in dict(evidence) and not usage.real_pools:
@@ -143,18 +144,19 @@ def summarise(path: Path) -> Summary:
 
 
 def load(path: Path) -> tuple[Header, MemoryLedger]:
-    """The keys of all its ledgers in one. No two of them hold the same shard."""
-    records, ledger = _reading(path), MemoryLedger()
+    """All its ledgers in one, for reading. No two of them hold the same shard."""
+    records, ledger = read_records(path), MemoryLedger()
     header = next(records)
     assert isinstance(header, Header)
     for record in records:
         if isinstance(record, Page):
             ledger.items.update(record.items)
+    ledger.blobs.items = cast("dict[str, bytes]", SavedBlobs(path))
     return header, ledger
 
 
 def _items_in(spans: Sequence[Range], path: Path) -> Items:
-    pages = (record for record in _reading(path) if isinstance(record, Page))
+    pages = (record for record in read_records(path) if isinstance(record, Page))
     return [each for page in pages for each in page.items if _in(spans, each)]
 
 
@@ -184,11 +186,13 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
             "move the members' data away, start the members alone, and restore again"
         )
     await _check_room(ledgers, path)
+    await backup_blobs.check_room(ledgers, blobs := SavedBlobs(path))
     marks = [stored.encode(replace(shape, restoring=secrets.token_hex(8))) for shape in shapes]
     for ledger, stamp, mark in zip(ledgers, stamps, marks, strict=True):
         # The clearing changes its own guard, so a late repeat cannot delete what is restored.
         await _write(ledger, stamp, [*_all_data_but(SHAPE_KEY), Put(SHAPE_KEY, mark)], mark)
-    for record in _reading(path):
+    await backup_blobs.restore_blobs(ledgers, blobs)
+    for record in read_records(path):
         if isinstance(record, Page):
             mark = marks[record.position]
             for batch in _batches([each for each in record.items if not _in(_NOT_RESTORED, each)]):
@@ -210,7 +214,7 @@ def _digest(path: Path) -> str:
 
 async def _check_room(ledgers: Sequence[Ledger], path: Path) -> None:
     sizes = [0] * len(ledgers)
-    for record in _reading(path):
+    for record in read_records(path):
         if isinstance(record, Page):
             sizes[record.position] += sum(len(key) + len(value) for key, value in record.items)
     for position, (ledger, size) in enumerate(zip(ledgers, sizes, strict=True)):
@@ -252,59 +256,3 @@ def _batches(items: Items) -> Iterator[list[Write]]:
         batch.append(Put(key, value))
     if batch:
         yield batch
-
-
-@contextlib.contextmanager
-def _writing(path: Path) -> Iterator[Callable[[Struct], None]]:
-    def write(record: Struct) -> None:
-        data = stored.encode(record)
-        stream.write(len(data).to_bytes(8))
-        stream.write(data)
-
-    try:
-        with durable_file(path) as file:
-            file.write(_MAGIC)
-            compressor = zstandard.ZstdCompressor(write_checksum=True)
-            with compressor.stream_writer(file, closefd=False) as stream:
-                yield write
-    except OSError as error:
-        raise ConfigError(f"cannot write {path}: {error.strerror}") from None
-
-
-def _decode(data: bytes) -> Struct:
-    """An earlier release's command saves each value with its checksum."""
-    record: Struct = stored.decode(data, _RECORD)
-    if isinstance(record, Page):
-        record.items = [(key, checksums.strip(key, value)) for key, value in record.items]
-    return record
-
-
-def _records(file: BinaryIO) -> Iterator[bytes]:
-    """The checksum comes last, and a `stream_reader` would not tell if it were missing."""
-    frame, held = zstandard.ZstdDecompressor().decompressobj(), bytearray()
-    while piece := file.read(_READ_BYTES):
-        held += frame.decompress(piece)
-        while len(held) >= (end := 8 + int.from_bytes(held[:8])):
-            yield bytes(held[8:end])
-            del held[:end]
-    if not frame.eof or frame.unused_data or held:
-        raise EOFError
-
-
-def _reading(path: Path) -> Iterator[Struct]:
-    """Raises `ConfigError`, at the latest after the last record, unless the file is whole."""
-    record = None
-    try:
-        with path.open("rb") as file:
-            if file.read(len(_MAGIC)) != _MAGIC:
-                raise ConfigError(f"{path} is not a Stoker backup")
-            for data in _records(file):
-                yield (record := _decode(data))
-    except checksums.Damaged as error:
-        raise ConfigError(f"{path} is damaged: {error}") from None
-    except OSError as error:
-        raise ConfigError(f"cannot read {path}: {error.strerror}") from None
-    except (zstandard.ZstdError, msgspec.DecodeError, IndexError, EOFError):
-        record = None
-    if not isinstance(record, End):
-        raise ConfigError(f"{path} is damaged or cut short")
