@@ -10,6 +10,7 @@ from typing import NamedTuple, Protocol
 from msgspec import Raw, Struct, json
 
 from stoker.protocol.outcomes import Entry, Failure, Status
+from stoker.protocol.signals import Length
 from stoker.protocol.transcript import Transcript
 
 LOOP_RULES = 4
@@ -74,6 +75,7 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     chat: ChatState | None = None
     """Its transcript is the whole prompt until this call is settled or cancelled."""
     object: ObjectState | None = None
+    length: Length = Length.UNKNOWN
 
 
 class Start(NamedTuple):

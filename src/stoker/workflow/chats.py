@@ -26,7 +26,7 @@ from stoker.workflow.encoding.holes import outcome
 from stoker.workflow.encoding.outlines import outline_options
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.failures import CallFailed
-from stoker.workflow.handles import KEEP, Limits
+from stoker.workflow.handles import KEEP, Duration, Limits
 from stoker.workflow.messages import Draft, Message, Reply, draft, finish, system_message
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import Run, current
@@ -82,10 +82,13 @@ class Model:
             self._encoded[checked] = data, marked
         return self._encoded[checked]
 
-    def _with(self, retries: int, timeout: float | None, options: dict[str, Any]) -> Model:
-        if not options and retries is KEEP and timeout is KEEP:
+    def _with(
+        self, retries: int, timeout: float | None, duration: Duration, options: dict[str, Any]
+    ) -> Model:
+        limits = self._limits.changed(retries, timeout, duration)
+        if not options and limits is self._limits:
             return self
-        return Model(self.pool, self._limits.changed(retries, timeout), self._options | options)
+        return Model(self.pool, limits, self._options | options)
 
     def chat(
         self,
@@ -93,10 +96,11 @@ class Model:
         *,
         retries: int = KEEP,
         timeout: float | None = KEEP,
+        duration: Duration = KEEP,
         **options: Any,
     ) -> Chat:
         """Begin a chat. `options` are request fields, such as `temperature` or `max_tokens`."""
-        chat = Chat(self._with(retries, timeout, options), Transcript())
+        chat = Chat(self._with(retries, timeout, duration, options), Transcript())
         if system is not None:
             chat.add(system_message(system))
         return chat
@@ -329,8 +333,9 @@ class Chat(Owned):
         """Add each part as a message, and get the reply's text, or a value of type `returns`.
 
         A part is text, a future, a list of parts, an OpenAI message, or any value to show as JSON.
-        `options` are `retries`, `timeout`, and request fields for this call alone. A reply that is
-        cut short fails with `BadReply`, unless it is text that reached the call's own `max_tokens`.
+        `options` are `retries`, `timeout`, `duration`, and request fields for this call alone. A
+        reply that is cut short fails with `BadReply`, unless it is text that reached the call's
+        own `max_tokens`.
         """
         if returns is not str:
             codec = reader_for(returns, "the reply")
@@ -347,13 +352,16 @@ class Chat(Owned):
         model = self._model
         holes: list[Future[Any]] = []
         if options:
-            model = model._with(options.pop("retries", KEEP), options.pop("timeout", KEEP), options)
+            retries, timeout = options.pop("retries", KEEP), options.pop("timeout", KEEP)
+            model = model._with(retries, timeout, options.pop("duration", KEEP), options)
         if "model" in model._options and is_checked():
             raise BadRequest("`model` is not an option: give that model a pool of its own")
-        retries, timeout_s = model._limits
+        retries, timeout_s, length = model._limits
         state = self._log.state
         data, marked = model._request()
-        call = Call(-1, _MODEL, model.pool, data, 0, 0.0, (), retries, timeout_s, state)
+        call = Call(
+            -1, _MODEL, model.pool, data, 0, 0.0, (), retries, timeout_s, state, None, length
+        )
         work = _Ask(call, holes, self._lane)
         work.drafts, work.log, work.returns = draft(parts, holes), self._log, returns
         work.marked = marked

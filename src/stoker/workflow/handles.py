@@ -7,11 +7,12 @@ import inspect
 import math
 from collections.abc import Callable
 from functools import update_wrapper
-from typing import Any, Generic, NamedTuple, NoReturn, TypeVar
+from typing import Any, Generic, Literal, NamedTuple, NoReturn, TypeVar
 
 from stoker.errors import BadRequest, ConfigError, TooLarge
 from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
+from stoker.protocol.signals import Length
 from stoker.workflow.calls import Call, Kind
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.signatures import Signature
@@ -25,28 +26,37 @@ _TIMEOUT_MAX_S = 1e9
 """Thirty years. A timer that is much longer would overflow."""
 KEEP: Any = object()
 """As a default: leave this option as it is."""
+Duration = Literal["short", "long"] | None
+"""Whether a call takes at most 2 s. None: Stoker goes by the session's last calls of that name."""
+_DURATIONS: tuple[Duration, ...] = None, "short", "long"
+"""In the order of `Length`."""
 
 
 class Limits(NamedTuple):
     retries: int = 0
     timeout_s: float | None = None
+    length: Length = Length.UNKNOWN
 
     @classmethod
-    def checked(cls, retries: int, timeout: float | None) -> Limits:
+    def checked(cls, retries: int, timeout: float | None, duration: Duration = None) -> Limits:
+        if duration not in _DURATIONS:
+            raise ConfigError(f'duration must be "short", "long" or None, not {duration!r}')
+        length = Length(_DURATIONS.index(duration))
         if not isinstance(retries, int) or not 0 <= retries < 1 << 31:
             raise ConfigError(f"retries must be a whole number, 0 or more, not {retries!r}")
         if timeout is None:
-            return cls(int(retries))
+            return cls(int(retries), None, length)
         if not isinstance(timeout, int | float) or not 0 < timeout < math.inf:
             raise ConfigError(f"timeout must be seconds above 0, or None, not {timeout!r}")
-        return cls(int(retries), float(min(timeout, _TIMEOUT_MAX_S)))
+        return cls(int(retries), float(min(timeout, _TIMEOUT_MAX_S)), length)
 
-    def changed(self, retries: int, timeout: float | None) -> Limits:
-        if retries is KEEP and timeout is KEEP:
+    def changed(self, retries: int, timeout: float | None, duration: Duration) -> Limits:
+        if retries is KEEP and timeout is KEEP and duration is KEEP:
             return self
         return self.checked(
             self.retries if retries is KEEP else retries,
             self.timeout_s if timeout is KEEP else timeout,
+            _DURATIONS[self.length] if duration is KEEP else duration,
         )
 
 
@@ -112,6 +122,7 @@ class _Handle(Generic[R]):
         holes: list[Future[Any]] = []
         data = signature.encode(args, kwargs, holes)
         call = Call(-1, self._kind, signature.name, data, 0, 0.0, (), limits[0], limits[1])
+        call.length = limits[2]
         work = _Invocation(call, holes, None)
         work.signature, work.hole_count = signature, len(holes)
         if target is not None:
@@ -142,9 +153,11 @@ class Tool(_Handle[R]):
     def __call__(self, /, *args: Any, **kwargs: Any) -> Future[R]:
         return self._start(args, kwargs, self._limits)
 
-    def options(self, *, retries: int = KEEP, timeout: float | None = KEEP) -> BoundTool[R]:
+    def options(
+        self, *, retries: int = KEEP, timeout: float | None = KEEP, duration: Duration = KEEP
+    ) -> BoundTool[R]:
         """The same tool with other limits: `docs.options(timeout=2)("query")`."""
-        return BoundTool(self, self._limits.changed(retries, timeout), None)
+        return BoundTool(self, self._limits.changed(retries, timeout, duration), None)
 
     def schema(self) -> dict[str, Any]:
         """How a model is told of this tool: its name, docstring and parameters."""
@@ -167,8 +180,10 @@ class BoundTool(Generic[R]):
     def __call__(self, /, *args: Any, **kwargs: Any) -> Future[R]:
         return self._tool._start(args, kwargs, self._limits, self._target)
 
-    def options(self, *, retries: int = KEEP, timeout: float | None = KEEP) -> BoundTool[R]:
-        return BoundTool(self._tool, self._limits.changed(retries, timeout), self._target)
+    def options(
+        self, *, retries: int = KEEP, timeout: float | None = KEEP, duration: Duration = KEEP
+    ) -> BoundTool[R]:
+        return BoundTool(self._tool, self._limits.changed(retries, timeout, duration), self._target)
 
     def schema(self) -> dict[str, Any]:
         """A method is offered to a model under its own name, without its class's."""
