@@ -1,3 +1,4 @@
+from stoker.blobs.interface import MemberState
 from stoker.config import InstanceConfig, NodeConfig
 from stoker.observe.overview import WINDOW_S, Window, summarise
 from stoker.protocol.signals import Load
@@ -15,6 +16,17 @@ def test_a_healthy_cluster_has_no_warning():
     seen = overview(healthy(steps=5), healthy(steps=25))
     assert seen.warnings == []
     assert (seen.steps_per_s, seen.pools[0].running, seen.pools[0].slots) == (20, 8, 16)
+
+
+def test_each_trouble_of_a_members_blobs_is_named():
+    sound = MemberState("", 5, 100, 10**9, 1, 0, [], 0, 0)
+    troubled = MemberState("", 5, 7 * 10**6, 10**7, 1, 1200, [], 0, 2)
+    blobs = {"l-0": sound, "l-1": None, "l-2": troubled}
+    (window := Window()).add(healthy(), 0)
+    seen = summarise(healthy(), [ledger()], window, (), blobs)
+    assert [each.blobs and each.blobs.held for each in seen.ledgers[0].members] == [5, None, 5]
+    phrases = "do not answer: l-1", "1,200 blobs to copy", "2 of its blobs damaged", "only 3 MB"
+    assert all(phrase in said for phrase, said in zip(phrases, seen.warnings, strict=True))
 
 
 def test_a_restarted_host_does_not_make_a_rate_negative():

@@ -78,4 +78,4 @@ class Blobs(Protocol):
     async def space(self) -> BlobSpace: ...
 
     async def members(self) -> dict[str, MemberState | None]:
-        """For an operator, by name. None for one that does not answer. Empty with one copy."""
+        """For an operator, by name. None for one that does not answer."""

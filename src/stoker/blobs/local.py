@@ -24,7 +24,8 @@ _RESERVE_BYTES = 1 << 30
 class FolderBlobs:
     """One process uses the folder at a time, so no backup runs beside a deletion."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, member: str) -> None:
+        self._member = member
         self._path = path
         self._store = Store(DiskFiles(path), _RESERVE_BYTES)
 
@@ -56,7 +57,8 @@ class FolderBlobs:
         return await self._run(self._store.space)
 
     async def members(self) -> dict[str, MemberState | None]:
-        return {}
+        store, space = self._store, await self.space()
+        return {self._member: MemberState("", len(store), *space, 1, 0, [], 0, store.damage_found)}
 
     async def _run(self, work: Callable[[], T]) -> T:
         try:

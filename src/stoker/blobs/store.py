@@ -167,6 +167,9 @@ class Store:
         room = self._files.free_bytes() + self._stored_bytes
         return BlobSpace(self._held.size_bytes, max(room - self._reserve_bytes, room // 2))
 
+    def __contains__(self, name: str) -> bool:
+        return name in self._held
+
     def __len__(self) -> int:
         with self._lock:
             return len(self._held)

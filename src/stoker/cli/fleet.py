@@ -13,7 +13,7 @@ from stoker.observe.wording import counted
 
 if TYPE_CHECKING:
     from stoker.client import Client
-    from stoker.observe.overview import LoadView, Overview
+    from stoker.observe.overview import LoadView, MemberView, Overview
 
 _DRAIN_POLL_S = 0.5
 _LOAD_HEADINGS = ["running", "queued", "cache", "prefill", "hits predicted", "observed"]
@@ -86,8 +86,13 @@ def _echo_hosts_and_ledgers(overview: Overview) -> None:
     echo_table(["host", "shards", "sessions", "pending", "commit p50", "p99"], rows)
     echo()
     members = (member for ledger in overview.ledgers for member in ledger.members)
-    rows = [[each.name, each.role, f"{each.used_bytes / 1e6:,.1f} MB"] for each in members]
-    echo_table(["ledger member", "role", "size"], rows)
+    rows = [[each.name, each.role, *_sizes(each)] for each in members]
+    echo_table(["ledger member", "role", "size", "blobs", "of"], rows)
+
+
+def _sizes(member: MemberView) -> list[str]:
+    blobs = (member.blobs.used_bytes, member.blobs.quota_bytes) if member.blobs else (None, None)
+    return ["" if it is None else f"{it / 1e6:,.1f} MB" for it in (member.used_bytes, *blobs)]
 
 
 @click.command()

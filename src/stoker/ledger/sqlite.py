@@ -34,6 +34,7 @@ _SETUP = """
     CREATE TABLE IF NOT EXISTS items (key BLOB PRIMARY KEY, value BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS revision AS SELECT 1 AS revision;
 """
+_MEMBER = "sqlite"
 _SEALED = 3
 """The file's `user_version` once every value has a checksum."""
 _SEALED_AT_ONCE = 16
@@ -48,7 +49,7 @@ class SqliteLedger:
             self._path.parent.mkdir(parents=True, exist_ok=True)
             self._db = sqlite3.connect(self._path, timeout=1.0, check_same_thread=False)
             self._db.executescript(_SETUP)
-            self.blobs = FolderBlobs(self._path.with_suffix(".blobs"))
+            self.blobs = FolderBlobs(self._path.with_suffix(".blobs"), _MEMBER)
         except (OSError, sqlite3.Error) as error:
             busy = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY
             cause = "another process is using it" if busy else error
@@ -124,4 +125,4 @@ class SqliteLedger:
         pages = self._number("PRAGMA page_count") - self._number("PRAGMA freelist_count")
         used = pages * self._number("PRAGMA page_size")
         room = shutil.disk_usage(self._path).free
-        return Health([MemberHealth("sqlite", True, True, False, used)], used + room)
+        return Health([MemberHealth(_MEMBER, True, True, False, used)], used + room)

@@ -15,6 +15,13 @@ from stoker.protocol.requests import HostStats, Sessions
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 _TURN_BUCKETS_S = (0.1, 0.3, 1, 3, 10, 20, 30, 60, 120, 180, 300, 450, 600, 900, 1200, 1800, 3600)
+_BLOB_GAUGES = {
+    "held": "Blobs on the member's disk.",
+    "used_bytes": "The size of the member's blobs.",
+    "quota_bytes": "What the member's blobs may grow to.",
+    "lacking": "Blobs that the member has yet to copy.",
+    "damaged": "Bad copies that the member has found since its start.",
+}
 _POOL_GAUGES = {
     "slots": "Slots of the instances that are not lost.",
     "running": "Steps in service.",
@@ -131,6 +138,9 @@ def _of_cluster(overview: Overview) -> Iterator[Metric]:
     yield _gauges("ledger_voting", "1 if the member is up and votes.", "member", voting)
     used = {each.name: each.used_bytes for each in members}
     yield _gauges("ledger_used_bytes", "The size of the member's database.", "member", used)
+    for name, text in _BLOB_GAUGES.items():
+        values = {each.name: getattr(each.blobs, name) for each in members if each.blobs}
+        yield _gauges(f"blobs_{name}", text, "member", values)
     if overview.gate.limit is not None:
         yield _gauge("gate_limit_agents", "The budget of running agents.", overview.gate.limit)
     if overview.door.limit_per_s is not None:

@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from statistics import fmean, median
 from typing import Literal
 
 from msgspec import Struct
 
+from stoker.blobs.interface import MemberState
 from stoker.config import SANDBOX_POOL, NodeConfig
 from stoker.ledger.interface import Health
 from stoker.observe.wording import some_of
@@ -63,10 +64,21 @@ class HostView(Struct):
     ledger_reachable: bool
 
 
+class BlobsView(Struct):
+    """One member's blobs. `damaged` counts the bad copies that it has found since its start."""
+
+    held: int
+    used_bytes: int
+    quota_bytes: int
+    lacking: int
+    damaged: int
+
+
 class MemberView(Struct):
     name: str
     role: Literal["leader", "follower", "learner", "down"]
     used_bytes: int
+    blobs: BlobsView | None = None
 
 
 class LedgerView(Struct):
@@ -152,7 +164,11 @@ class Window:
 
 
 def summarise(
-    stats: ClusterStats, ledgers: Sequence[Health], window: Window, nodes: Sequence[NodeConfig]
+    stats: ClusterStats,
+    ledgers: Sequence[Health],
+    window: Window,
+    nodes: Sequence[NodeConfig],
+    blobs: Mapping[str, MemberState | None] = {},
 ) -> Overview:
     """`nodes` are those of the configuration, so that what is absent from `stats` is missed."""
     sessions, totals = Counter[str](), Counter[str]()
@@ -198,10 +214,11 @@ def summarise(
         ),
         pools=[_pool(name, instances) for name, instances in sorted(by_pool.items())],
         hosts=_hosts(stats),
-        ledgers=[_ledger(health) for health in ledgers],
+        ledgers=[_ledger(health, blobs) for health in ledgers],
         warnings=[],
     )
     overview.warnings += _of_ledgers(overview.ledgers)
+    overview.warnings += _of_blobs(overview.ledgers, blobs)
     overview.warnings += _of_hosts(overview, stats.shards, nodes)
     overview.warnings += _of_failures(overview, window)
     overview.warnings += _of_fleet(overview)
@@ -260,12 +277,16 @@ def _hosts(stats: ClusterStats) -> list[HostView]:
     ]
 
 
-def _ledger(health: Health) -> LedgerView:
+def _ledger(health: Health, blobs: Mapping[str, MemberState | None]) -> LedgerView:
     view = LedgerView([], health.quota_bytes)
     for each in health.members:
         member = MemberView(each.name, "down", each.used_bytes)
         if each.up:
             member.role = "leader" if each.leader else "learner" if each.learner else "follower"
+        if it := blobs.get(each.name):
+            member.blobs = BlobsView(
+                it.blobs, it.used_bytes, it.quota_bytes, it.lacking, it.damaged
+            )
         view.members.append(member)
     return view
 
@@ -284,6 +305,23 @@ def _of_ledgers(ledgers: list[LedgerView]) -> Iterator[str]:
                 f"The ledger has used {used_bytes / ledger.quota_bytes:.0%} of its quota. "
                 "New sessions are refused before it is full."
             )
+
+
+def _of_blobs(ledgers: list[LedgerView], blobs: Mapping[str, MemberState | None]) -> Iterator[str]:
+    up = [each.name for ledger in ledgers for each in ledger.members if each.role != "down"]
+    if silent := [name for name in up if name in blobs and not blobs[name]]:
+        yield (
+            f"Ledger members whose blob servers do not answer: {some_of(silent)}. "
+            "Restart any that runs an earlier release."
+        )
+    for name, state in blobs.items():
+        if state and state.lacking:
+            yield f"{name} has {state.lacking:,} blobs to copy from the other members."
+        if state and state.damaged:
+            yield f"{name} has found {state.damaged:,} of its blobs damaged. Check its disk."
+        if state and state.used_bytes > LEDGER_FILL_MAX * state.quota_bytes:
+            room_mb = max(0, state.quota_bytes - state.used_bytes) / 1e6
+            yield f"The disk of {name} has room for only {room_mb:,.0f} MB more of blobs."
 
 
 def _of_hosts(overview: Overview, shards: int, nodes: Sequence[NodeConfig]) -> Iterator[str]:

@@ -32,8 +32,12 @@ class Watch:
                 if not self._window.length_s:  # A rate takes two samples.
                     await asyncio.sleep(FIRST_WINDOW_S)
                     stats = await self._sample()
-                ledgers = await asyncio.gather(*map(_health, self._ledgers))
-                self._last = clock(), summarise(stats, ledgers, self._window, self._nodes)
+                ledgers, stores = await asyncio.gather(
+                    asyncio.gather(*map(_health, self._ledgers)),
+                    asyncio.gather(*(ledger.blobs.members() for ledger in self._ledgers)),
+                )
+                blobs = {name: state for store in stores for name, state in store.items()}
+                self._last = clock(), summarise(stats, ledgers, self._window, self._nodes, blobs)
             return self._last[1]
 
     async def _sample(self) -> ClusterStats:

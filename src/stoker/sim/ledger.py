@@ -6,8 +6,9 @@ Consensus itself is not simulated. Members exist only to say when there is no le
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from contextvars import Context
+from copy import copy
 from functools import partial
 from random import Random
 from typing import Any, TypeVar
@@ -24,13 +25,12 @@ from stoker.ledger.interface import (
     Write,
 )
 from stoker.ledger.memory import MemoryLedger
+from stoker.sim.blobs import SimDisks
 from stoker.sim.loop import Process, running_loop
-from stoker.sim.network import Network
+from stoker.sim.network import LEDGER, Network
 
 T = TypeVar("T")
 
-LEDGER = "ledger"
-"""The name of every ledger's majority on the network."""
 DEADLINE_S = 0.3
 ELECTION_S = (0.7, 1.3)
 """How long etcd stalls when its leader is killed or paused."""
@@ -45,6 +45,9 @@ class SimLedger:
         self.leader = 0
         self.counters: Counter[str] = Counter()
         self.network = network
+        self.disks: SimDisks | None = None
+        if network.weather.member_disks:
+            self.disks = SimDisks(network, Random(copy(rng).random()), members, self.counters)
         self._rng = rng
         self._loop = running_loop()
         self._context = Context()
@@ -70,7 +73,10 @@ class SimLedger:
         if self.leader in members:
             self._elect()
         try:
-            yield
+            with ExitStack() as stops:
+                for member in [self.disks.members[n] for n in members] if self.disks else ():
+                    stops.enter_context(member.stopped())
+                yield
         finally:
             had_majority = self.has_majority
             self._down -= Counter(members)
@@ -141,6 +147,8 @@ class LedgerClient:
         self._name = name
         self._process = process
         self.blobs: Blobs = ledger.store.blobs
+        if ledger.disks:
+            self.blobs = ledger.disks.client(name, process, partial(self._call, bool))
 
     def _call(self, operation: Callable[[], T], writes: bool = False) -> asyncio.Future[T]:
         if self._process.dead:

@@ -16,6 +16,8 @@ from stoker.protocol.messages import Message
 from stoker.protocol.steps import Run
 from stoker.sim.loop import Process, running_loop
 
+LEDGER = "ledger"
+"""The name of every ledger's majority on the network."""
 _RETRANSMIT_S = 0.2
 _decode = msgspec.msgpack.Decoder(Message).decode
 
@@ -40,6 +42,8 @@ class Weather:
     """A read of many ranges sees each at another moment, as a paged one may."""
     skew_s: float = 0.0
     """How far each process's wall clock may be off. It is drawn when the process starts."""
+    member_disks: bool = False
+    """Run the real blob store, on disks that can fail. Otherwise blobs take no time."""
     copying: bool = False
     """Pass messages through the real codec. It is slower, and shows sharing between nodes."""
 
@@ -85,12 +89,12 @@ class Network:
     def connects(self, one: str, other: str) -> bool:
         return self.reaches(one, other) and self.reaches(other, one)
 
-    def delay_s(self) -> float:
-        return self.weather.latency_s * (1 + self._rng.random())
+    def delay_s(self, rng: Random | None = None) -> float:
+        return self.weather.latency_s * (1 + (rng or self._rng).random())
 
-    async def carry(self, sender: str, receiver: str) -> None:
+    async def carry(self, sender: str, receiver: str, rng: Random | None = None) -> None:
         """Wait as bytes on a connection do: through any cut."""
-        await asyncio.sleep(self.delay_s())
+        await asyncio.sleep(self.delay_s(rng))
         while not self.reaches(sender, receiver):  # noqa: ASYNC110
             await asyncio.sleep(_RETRANSMIT_S)
 

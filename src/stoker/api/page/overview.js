@@ -172,12 +172,14 @@ function hosts(all) {
 }
 
 function ledger({ members, quota_bytes }) {
-  const rows = members.map(({ name, role, used_bytes }) => [
+  const rows = members.map(({ name, role, used_bytes, blobs }) => [
     name,
     badge(role),
     h("div.inline", quota_bytes > 0 && meter(used_bytes / quota_bytes), bytes(used_bytes)),
+    blobs ? bytes(blobs.used_bytes) : "",
   ]);
   const voting = members.filter(({ role }) => role === "leader" || role === "follower").length;
   const aside = members.length === 1 ? "one replica" : `${voting} of ${members.length} voting`;
-  return card("Ledger", aside, table(["Member", "Role", ">Size"], rows, "No member has answered."));
+  const heads = ["Member", "Role", ">Size", ">Blobs"];
+  return card("Ledger", aside, table(heads, rows, "No member has answered."));
 }
