@@ -1,0 +1,57 @@
+"""Real files and real sockets."""
+
+import asyncio
+import socket
+import stat
+
+import pytest
+
+from stoker.blobs.files import DiskFiles
+from stoker.blobs.interface import BlobMissing
+from stoker.blobs.local import FolderBlobs
+from stoker.blobs.messages import Get, List, Put
+from stoker.blobs.names import name_blob
+from stoker.blobs.server import BlobServer
+from stoker.blobs.store import Store
+from stoker.blobs.wire import serve_connection
+
+NAME = name_blob(3, "a.1", b"text")
+
+
+async def test_a_folder_keeps_its_blobs_private_and_gives_back_only_whole_ones(tmp_path):
+    folder, other = tmp_path / "blobs", name_blob(3, "b.1", b"more")
+    await FolderBlobs(folder, "").put({NAME: b"text", other: b"more"})
+    (folder / f"{NAME}.7.partial").write_bytes(b"te")
+    (folder / other).write_bytes(b"mare")
+    store = FolderBlobs(folder, "")
+    assert await store.get([NAME]) == [b"text"]
+    assert {stat.S_IMODE(path.stat().st_mode) for path in tmp_path.rglob("*")} == {0o600, 0o700}
+    with pytest.raises(BlobMissing):
+        await store.get([other])
+    assert [await store.list([start]) for start in ("3/", "3/a")] == [[NAME, other], [NAME]]
+    await store.delete([NAME, other])
+    assert not list((folder / "3").iterdir())
+
+
+@pytest.mark.parametrize(
+    "request_",
+    [
+        Get([NAME.replace("a.1", "../../a")]),
+        Get([NAME.replace("-4-", "-100000000-")] * 2),
+        List(["../"]),
+        Put(blobs={NAME.replace("3/", "../"): b"text"}),
+        Put(blobs={NAME: b"test"}),
+    ],
+)
+async def test_a_bad_request_is_refused(tmp_path, request_):
+    server = BlobServer(Store(DiskFiles(tmp_path / "blobs"), 0), [], "")
+    assert (await server.answer(request_)).error
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("nonsense", [b"GET / HTTP/1.1\r\n", b"\0\0\0\1\xc1", b"\0\0\0\1\x80"])
+async def test_nonsense_ends_only_its_connection(nonsense):
+    ours, theirs = socket.socketpair()
+    with ours:
+        ours.sendall(nonsense)
+        await asyncio.wait_for(serve_connection(theirs, None, [], pytest.fail), 30)

@@ -1,0 +1,143 @@
+"""The store's rules, one at a time, on simulated members."""
+
+import asyncio
+from functools import wraps
+
+import pytest
+
+from stoker import sim
+from stoker.blobs import quorum
+from stoker.blobs.interface import KEEP_S, BlobMissing, BlobsFull, BlobsUnavailable
+from stoker.blobs.messages import Answer, Delete, Describe
+from stoker.blobs.server import COMPARE_EVERY_S, SCRUB_EVERY_S
+from stoker.blobs.store import Store
+from stoker.sim.disk import SimDisk
+from tests.blobs.trial import Rig
+
+
+def simulated(test):
+    return wraps(test)(lambda **arguments: sim.run(test(**arguments)))
+
+
+async def stored(rig, *sizes):
+    store, blobs = rig.client().blobs, {}
+    for size in sizes:
+        blobs |= rig.blob(size)
+    await store.put(blobs)
+    await asyncio.sleep(1)
+    return store, blobs
+
+
+@simulated
+async def test_a_slow_member_delays_no_write_and_one_read_and_holds_bounded_memory(monkeypatch):
+    monkeypatch.setattr(quorum, "LAG_BYTES_MAX", 1 << 20)
+    rig, now = Rig(), asyncio.get_running_loop().time
+    store, blobs = await stored(rig, 100)
+    for member in rig.members:
+        member.slow_s, began = 1e6, now()
+        for _ in range(100):
+            await store.put(rig.blob())
+            assert await store.get([*blobs]) == [*blobs.values()]
+        assert now() - began < 0.5 and len(store._attempts) < 20
+        member.slow_s = 0
+        await asyncio.sleep(6)
+
+
+@simulated
+async def test_a_deleted_blob_stays_for_a_while_and_for_as_long_as_it_is_pinned():
+    store, blobs = await stored(rig := Rig(), 100)
+    await store.delete([*blobs])
+    assert await store.list(["0/"]) == [] and (await store.space()).used_bytes == 0
+    for _ in range(4):
+        await asyncio.sleep(KEEP_S - 1)
+        assert await store.get([*blobs]) == [*blobs.values()]
+        await store.pin()
+    await asyncio.sleep(KEEP_S + 10)
+    assert not any(list(member.disk.scan()) for member in rig.members)
+    with pytest.raises(BlobMissing):
+        await store.get([*blobs])
+
+
+@simulated
+async def test_a_deletion_that_a_member_missed_is_listed_again_and_not_copied_back():
+    store, blobs = await stored(rig := Rig(), 100)
+    with rig.members[0].stopped():
+        await store.delete([*blobs])
+    await asyncio.sleep(600)
+    assert [len(member.store) for member in rig.members] == [1, 0, 0]
+    assert await store.list(["0/"]) == [*blobs]
+
+
+@simulated
+async def test_a_deletion_that_was_prepared_before_a_restart_is_refused():
+    _, blobs = await stored(rig := Rig(), 100)
+    state = (await (member := rig.members[0]).server.answer(Describe())).state
+    with member.stopped():
+        pass
+    assert "restarted" in (await member.server.answer(Delete([*blobs], state.incarnation))).error
+    assert member.store.names() == [*blobs]
+
+
+@simulated
+async def test_bytes_that_are_spoiled_on_the_way_are_no_answer():
+    store, blobs = await stored(rig := Rig(), 100)
+
+    async def spoiled(request):
+        return Answer(blobs=dict.fromkeys(blobs, bytes(100)))
+
+    for member in rig.members[:2]:
+        member.server.answer = spoiled
+    assert await store.get([*blobs]) == [*blobs.values()]
+    rig.members[2].server.answer = spoiled
+    with pytest.raises(BlobsUnavailable):
+        await store.get([*blobs])
+
+
+@simulated
+async def test_rot_that_nobody_reads_is_mended_within_a_day(monkeypatch):
+    monkeypatch.setattr("stoker.blobs.server.COMPARE_EVERY_S", 3600)
+    _, blobs = await stored(rig := Rig(), *[100] * 10)
+    (disk := rig.members[0].disk).corrupt(rig.rng)
+    await asyncio.sleep(SCRUB_EVERY_S + COMPARE_EVERY_S)
+    assert {name: disk.read(name) for name in disk.scan()} == blobs
+
+
+@simulated
+async def test_an_empty_member_copies_a_listing_of_many_pages(monkeypatch):
+    monkeypatch.setattr("stoker.blobs.index._PAGE_NAMES", 7)
+    store, blobs = await stored(rig := Rig(), *[10] * 300)
+    with (member := rig.members[0]).stopped():
+        member.disk = SimDisk()
+    await store.await_copies()
+    assert sorted(member.disk.scan()) == sorted(blobs)
+
+
+@simulated
+async def test_room_and_copies_are_judged_by_the_majority():
+    rig = Rig()
+    rig.members[0].disk.full = True
+    store, _ = await stored(rig, 100)
+    assert (await store.space()).quota_bytes > 10**9
+    with rig.members[2].stopped(), pytest.raises(BlobsUnavailable, match="0, ledger-2 cannot copy"):
+        await store.await_copies()
+    rig.members[1].disk.full = True
+    assert await store.space() == (100, 100)
+    with pytest.raises(BlobsFull):
+        await store.put(rig.blob())
+
+
+@pytest.mark.parametrize(("reserve", "fitting"), [(200, 8), (900, 5)])
+@simulated
+async def test_blobs_leave_the_reserve_or_half_and_deleted_ones_give_way(reserve, fitting):
+    rig, disk = Rig(), SimDisk()
+    disk.free_bytes = lambda: 1000 - sum(len(disk.read(path)) for path in disk.scan())
+    store = Store(disk, reserve)
+    for _ in range(fitting):
+        store.write(rig.blob())
+    with pytest.raises(OSError, match="kept for the ledger"):
+        store.write(rig.blob())
+    oldest, newer, *_ = store.names()
+    store.delete([oldest], 1.0)
+    store.delete([newer], 2.0)
+    store.write(rig.blob())
+    assert list(store.read([oldest, newer])) == [newer]
