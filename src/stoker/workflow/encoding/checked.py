@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 from collections.abc import Collection
 from contextlib import suppress
 from enum import Enum, auto
@@ -29,6 +30,7 @@ from stoker.workflow.encoding.notes import (
     Note,
     NoteTaker,
     apply_notes,
+    apply_unset,
     as_output,
     close_envelope,
     has_noted_sets,
@@ -39,9 +41,9 @@ from stoker.workflow.encoding.notes import (
 )
 from stoker.workflow.encoding.places import aliases_within, find
 from stoker.workflow.encoding.reading import Manner, Reader
-from stoker.workflow.encoding.simple import simple_test
+from stoker.workflow.encoding.simple import simple_type, spell, write_unannotated
 from stoker.workflow.encoding.splicing import split
-from stoker.workflow.encoding.values import Owned, check_size, uncollected
+from stoker.workflow.encoding.values import LARGE_BYTES, Owned, check_size, uncollected
 from stoker.workflow.encoding.writing import (
     SIMPLE,
     Writer,
@@ -69,6 +71,9 @@ class _Use(Enum):
     """A session's result."""
 
 
+_ARGUMENT, _REPLAYED, _RESULT, _OUTPUT = _Use  # Looking up a member is slow.
+
+
 class _Source(Enum):
     """Where JSON comes from."""
 
@@ -86,6 +91,9 @@ def write_plain(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
 
 def write_event(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
     """Plain JSON, with notes for a client that reads it as a type."""
+    notes: list[Note] = []
+    if data := write_unannotated(value, notes):
+        return check_size(as_output(wrap(data, notes)), what)
     return _write_untyped(what, False, value, (), holes)
 
 
@@ -118,7 +126,7 @@ class CheckedCodec:
 
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, Reader(kind)
-        self._is_simple = None if self._reader.has_pydantic else simple_test(kind)
+        self._simple = simple_type(kind)
         self._has_sets = has_noted_sets(kind)
         self._may_move = self._reader.may_rearrange and may_move_items(kind)
         self._terms = terms_of_rules(kind) if self._reader.has_rules else Terms.NONE
@@ -147,18 +155,18 @@ class CheckedCodec:
 
     def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
         """Refuses a value that would not come back the same."""
-        return self._encode(what, _Use.ARGUMENT, value, (), holes)
+        return self._encode(what, _ARGUMENT, value, (), holes)
 
     def encode_for_agent(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
         """As `encode`, but it must also be the same each time that it is read. Under earlier rules
         the agent finds that out itself, and fails."""
-        use = _Use.REPLAYED if current_rules() >= CONTRACT_RULES else _Use.ARGUMENT
+        use = _REPLAYED if current_rules() >= CONTRACT_RULES else _ARGUMENT
         return self._encode(what, use, value, (), holes)
 
     def encode_result(self, value: Any, what: str, holes: list[Any] | None, final: bool) -> bytes:
         """As `encode`, with the defaults filled in, so that all its readers see the same ones.
         A `final` result is its session's."""
-        return self._encode(what, _Use.OUTPUT if final else _Use.RESULT, value, (), holes)
+        return self._encode(what, _OUTPUT if final else _RESULT, value, (), holes)
 
     def _encode(
         self,
@@ -168,14 +176,13 @@ class CheckedCodec:
         loose: Collection[int],
         holes: list[Any] | None = None,
     ) -> bytes:
-        if self._is_simple is not None:
-            try:
-                if self._is_simple([value]):
-                    return check_size(_encode(value), what)
-            except (AttributeError, ValueError):
-                pass  # The writer says why.
+        outward = use is _OUTPUT
+        notes: list[Note] = []
+        if self._simple is not None and (data := self._simple.write(value, notes)):
+            if notes or data.startswith(ENVELOPE_OPENING):
+                data = as_output(wrap(data, notes)) if outward else wrap(data, notes)
+            return data if len(data) < LARGE_BYTES else check_size(data, what)
         owned: list[Owned] = []
-        outward = use is _Use.OUTPUT
         writer = Writer(None if holes is None else owned, outward=outward)
         data = writer.write(value, what)
         if type(value) in SIMPLE and self.kind in (type(value), Any):
@@ -185,7 +192,7 @@ class CheckedCodec:
             if self.kind is Any and any(map(is_chat, owned)):
                 raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
             encode = partial(self._encode, what, use)
-            may_splice = use in (_Use.ARGUMENT, _Use.REPLAYED) and marked is None
+            may_splice = use in (_ARGUMENT, _REPLAYED) and marked is None
             splice = partial(self._splice, what, use) if may_splice else None
             return defer(value, data, owned, holes, what, encode, (self, use), splice)
         data = _with_notes(data, writer, value, what)
@@ -196,9 +203,9 @@ class CheckedCodec:
             data, back, found = self._try_out(value, data, what, Terms.NONE, loose, outward)
         if found.doubt:
             _refuse(what, found.doubt)
-        if found.converted and use is _Use.REPLAYED:
+        if found.converted and use is _REPLAYED:
             self._require_steady(data, back, what, found.left_out)
-        elif found.converted and use is not _Use.ARGUMENT:
+        elif found.converted and use is not _ARGUMENT:
             data = self._settled(data, back, what, outward, found.left_out)
         return check_size(as_output(data), what) if outward else data
 
@@ -296,8 +303,19 @@ class CheckedCodec:
 
     def decode(self, data: bytes | msgspec.Raw, what: str, sealed: bool = False) -> Any:
         """For what `encode` wrote. If `sealed`, a chat in it is only compared or passed on."""
-        with uncollected(data):
-            return self._read(*_unwrap(data, what), what, sealed)
+        if len(data) > LARGE_BYTES and gc.isenabled():
+            with uncollected(data):
+                return self.decode(data, what, sealed)
+        if self._simple is not None:
+            try:
+                if not (data := bytes(data)).startswith(ENVELOPE_OPENING):
+                    return self._simple.read(data)
+                json, notes = open_envelope(data)
+                apply_unset(value := self._simple.read(json), notes)
+                return value
+            except (msgspec.DecodeError, ValueError, LookupError, AttributeError, RecursionError):
+                pass  # The whole reader says why, or can do more.
+        return self._read(*_unwrap(data, what), what, sealed)
 
     def _read(
         self, data: bytes, notes: list[Note], what: str, sealed: bool, is_new: bool = False
@@ -389,7 +407,7 @@ class CheckedCodec:
             return value, wrap(data, notes)
         has_passed = source is _Source.CHECKED and current_rules() >= CONTRACT_RULES
         has_passed = has_passed and self._writes_every_field
-        if (has_passed or self._is_simple is not None) and is_spelt_as(value, data):
+        if _is_simply(value, data) if self._simple else has_passed and is_spelt_as(value, data):
             return value, wrap(data, notes)
         terms |= self._terms | Terms.FOREIGN
         try:
@@ -443,6 +461,13 @@ def checked_codec(kind: Any) -> CheckedCodec:
 def _checked(kind: Any, spelling: str) -> CheckedCodec:
     """`A | B` equals `B | A`, but Pydantic prefers the first member, and lists it first."""
     return CheckedCodec(values.SYNONYMS.get(kind, kind))
+
+
+def _is_simply(value: Any, data: bytes) -> bool:
+    """As `is_spelt_as`, for a value of a simple type. Spaces and escapes may differ."""
+    with suppress(TypeError, ValueError, RecursionError, msgspec.MsgspecError):
+        return (again := spell(value)) == data or again == _encode(parse(data))
+    return False
 
 
 def _refuse(what: str, why: str) -> NoReturn:

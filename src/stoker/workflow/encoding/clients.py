@@ -10,14 +10,18 @@ from stoker.errors import BadRequest, StokerError
 from stoker.workflow.encoding import records, shapes
 from stoker.workflow.encoding.checked import CheckedCodec, checked_codec, write_noted
 from stoker.workflow.encoding.comparing import Terms
-from stoker.workflow.encoding.notes import close_envelope, open_envelope, read_notes
+from stoker.workflow.encoding.notes import Note, close_envelope, open_envelope, read_notes, wrap
 from stoker.workflow.encoding.places import without_unset
+from stoker.workflow.encoding.simple import write_unannotated
 from stoker.workflow.encoding.values import check_size, to_json
 from stoker.workflow.encoding.writing import SIMPLE, is_written_as, parse
 
 
 def write_message(value: Any, what: str = "the message") -> bytes:
     """Refuses a value with a record in it that its own class would not read back the same."""
+    notes: list[Note] = []
+    if data := write_unannotated(value, notes):
+        return check_size(wrap(data, notes, always=True), what)
     data = write_noted(value, what, for_host=type(value) is not msgspec.Raw)  # That is plain JSON.
     trials = [trial for record in _outermost_records(value) if (trial := _trial(record, what))]
     # Each is tried, so `any` must not stop early.

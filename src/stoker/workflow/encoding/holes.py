@@ -23,13 +23,13 @@ class Outcome(bytes):
     """A new copy of the value."""
     mutable: bool
     """Each reader needs a copy of its own."""
-    shared: dict[Hashable, Any]
+    shared: dict[Hashable, Any] | None = None
     """What has been worked out from it, for each kind of consumer."""
 
 
 def outcome(data: bytes, read: Callable[[], Any], mutable: bool) -> Outcome:
     made = Outcome(data)
-    made.read, made.mutable, made.shared = read, mutable, {}
+    made.read, made.mutable = read, mutable
     return made
 
 
@@ -71,6 +71,7 @@ def once(source: bytes, key: Hashable, make: Callable[[], T]) -> T:
     """All the calls that take a future are filled in one step, so they share the work on it."""
     if not isinstance(source, Outcome):
         return make()
+    source.shared = source.shared or {}
     if key not in source.shared:
         source.shared[key] = make()
     return source.shared[key]  # type: ignore[no-any-return]

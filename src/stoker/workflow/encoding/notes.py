@@ -100,6 +100,26 @@ def _spread_all(notes: list[Note], data: bytes | Raw) -> list[Note]:
     return [each for note in notes if not note.kinds for each in _spread(note)]
 
 
+def apply_unset(value: Any, notes: list[Note]) -> None:
+    """As `apply_notes`, for a value of a simple type, with the runs of its notes unspread. Raises
+    `LookupError`, `AttributeError` or `ValueError` for a note that says more than what is unset."""
+    for note in notes:
+        if note != Note(note.at, note.unset, run=note.run):
+            raise ValueError
+        parts, (run_at, count) = [value], note.run or (-1, 1)
+        for depth, step in enumerate(note.at):
+            if issubclass(kind := type(parts[0]), SEQUENCES):
+                start = int(step)
+                end = start + (count if depth == run_at else 1)
+                parts = [item for part in parts for item in part[start:end]]
+            elif depth == run_at:
+                raise ValueError
+            else:
+                parts = [part[step] if kind is dict else getattr(part, step) for part in parts]
+        for model in parts:
+            model.__pydantic_fields_set__.difference_update(note.unset)
+
+
 def as_output(data: bytes) -> bytes:
     """Moves the notes of what `wrap` made to behind its JSON."""
     if not data.startswith(ENVELOPE_OPENING):
@@ -122,8 +142,10 @@ def _in_runs(notes: list[Note], data: bytes) -> list[Note]:
     latest: dict[bytes, Note] = {}
     for note in notes:
         at = note.at
-        step = max((n for n, each in enumerate(at) if _is_position(each)), default=None)
-        if step is None:
+        step = len(at) - 1
+        while step >= 0 and not _is_position(at[step]):
+            step -= 1
+        if step < 0:
             runs.append(note)
             continue
         alike = msgspec.json.encode([step, structs.replace(note, at=at[:step] + at[step + 1 :])])

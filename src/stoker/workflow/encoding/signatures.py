@@ -5,7 +5,8 @@ from __future__ import annotations
 import copy
 import inspect
 import typing
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Collection, Hashable, Iterator
+from functools import lru_cache, partial
 from typing import Any
 
 import msgspec
@@ -17,11 +18,14 @@ from stoker.workflow.encoding.notes import from_output, parts_of
 from stoker.workflow.encoding.records import attributes_of, copied, field_names, is_frozen
 from stoker.workflow.encoding.shapes import why_unusable
 from stoker.workflow.encoding.values import check_size
+from stoker.workflow.rules import current_rules
 
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
 _Parameter = tuple[Codec, bytes, str]
-"""Its codec, its key in the JSON object, and what errors call it."""
+"""Its codec, its key in the JSON object after a comma, and what errors call it."""
+_Writing = tuple[int, bytes, Callable[..., bytes], str]
+"""An argument's position in a call, its key, what encodes it, and what errors call it."""
 
 
 def split_object(data: bytes, name: str) -> dict[str, msgspec.Raw]:
@@ -65,6 +69,8 @@ class Signature:
         self._required = [p.name for p in parameters if p.default is p.empty]
         self._mutable_defaults = {p.name: p.default for p in parameters if _is_mutable(p.default)}
         self._by_rules: dict[bool, tuple[dict[str, _Parameter], Result]] = {}
+        self._results: dict[int, Result] = {}
+        self._writing, self._reading = lru_cache(self._plan_writing), lru_cache(self._plan_reading)
 
     def _codecs(self) -> tuple[dict[str, _Parameter], Result]:
         if (checked := is_checked()) not in self._by_rules:
@@ -82,17 +88,19 @@ class Signature:
         return self._by_rules[checked]
 
     def _parameter(self, name: str, codec: Codec) -> _Parameter:
-        return codec, msgspec.json.encode(name) + b":", f"the argument `{name}` of {self.name}"
+        return codec, b",%b:" % msgspec.json.encode(name), f"the argument `{name}` of {self.name}"
 
     @property
     def result(self) -> Result:
-        return self._codecs()[1]
+        if (rules := current_rules()) not in self._results:
+            self._results[rules] = self._codecs()[1]
+        return self._results[rules]
 
     def prepare(self) -> None:
         """Read the annotations now. Raises `ConfigError`."""
         self._codecs()
 
-    def _given(self, given: dict[str, Any]) -> list[tuple[str, _Parameter]]:
+    def _given(self, given: Collection[str]) -> list[tuple[str, _Parameter]]:
         parameters = self._codecs()[0]
         for name in given:
             if name not in parameters:
@@ -103,30 +111,44 @@ class Signature:
                 raise BadRequest(f"{self.name} needs the argument `{name}`")
         return [each for each in parameters.items() if each[0] in given]
 
+    def _plan_writing(self, rules: int, count: int, *keywords: str) -> list[_Writing]:
+        names = [*self._positional[:count], *keywords]
+        if len({*names}) != count + len(keywords):
+            raise BadRequest(f"{self.name} got too many arguments, or one of them twice")
+        return [
+            (names.index(name), key, c.encode_for_agent if self._is_agents else c.encode, what)
+            for name, (c, key, what) in self._given(names)
+        ]
+
+    def _plan_reading(self, rules: int, *names: str) -> list[tuple[str, Codec, str]]:
+        return [(name, codec, what) for name, (codec, _, what) in self._given(names)]
+
     def encode(
         self, args: tuple[Any, ...], kwargs: dict[str, Any], holes: list[Any] | None = None
     ) -> bytes:
         """With `holes`, each future among the arguments is appended to it, and left to `fill`."""
-        given = dict(zip(self._positional, args, strict=False), **kwargs)
-        if len(given) != len(args) + len(kwargs):
-            raise BadRequest(f"{self.name} got too many arguments, or one of them twice")
-        keys, parts, what = [], [], self._args_what
-        for name, (codec, key, named) in self._given(given):
-            keys.append(key)
-            encode = codec.encode_for_agent if self._is_agents else codec.encode
-            parts.append(encode(given[name], named, holes))
-
-        def join(parts: list[bytes]) -> bytes:
-            return check_size(b"{%b}" % b",".join(map(bytes.__add__, keys, parts)), what)
-
+        plan = self._writing(current_rules(), len(args), *kwargs)
+        parts: list[bytes] = []
+        if kwargs:
+            args = (*args, *kwargs.values())
+        for position, key, encode, what in plan:
+            parts += key, encode(args[position], what, holes)
         if holes and is_checked():
-            return template(join(parts), lambda values: join(fill_each(parts, values, what)))
-        return join(parts)
+            return template(self._join(parts), partial(self._fill, parts))
+        return self._join(parts)
+
+    def _join(self, parts: list[bytes]) -> bytes:
+        return check_size(b"{%b}" % b"".join(parts)[1:], self._args_what)
+
+    def _fill(self, parts: list[bytes], values: list[bytes]) -> bytes:
+        return self._join(fill_each(parts, values, self._args_what))
 
     def decode(self, data: bytes) -> dict[str, Any]:
         """The arguments of a tool or a method."""
-        fields = split_object(data, self.name)
-        return {n: codec.decode(fields[n], what) for n, (codec, _, what) in self._given(fields)}
+        fields, given = split_object(data, self.name), {}
+        for name, codec, what in self._reading(current_rules(), *fields):
+            given[name] = codec.decode(fields[name], what)
+        return given
 
     def decode_fields(self, fields: dict[str, msgspec.Raw], checked: bool = True) -> dict[str, Any]:
         """The arguments of an agent. Sessions share a process, so each gets its own defaults."""

@@ -37,7 +37,7 @@ HOLE = b"\0"
 """Stands for a value that is not known yet. JSON text never holds this byte."""
 
 SYNONYMS: dict[Any, Any] = {object: Any, NoReturn: None, Never: None}
-_LARGE_BYTES = 1 << 18
+LARGE_BYTES = 1 << 18
 _NOTHING = nullcontext()
 _JSON_TYPES = (str, int, float, bool, list, dict)
 _NOT_NUMBERS = frozenset({str, int, bool, bytes, type(None)})
@@ -114,7 +114,7 @@ def check_size(data: bytes, what: str) -> bytes:
 
 def uncollected(data: bytes | msgspec.Raw) -> AbstractContextManager[None]:
     """The collector would pass over a large value's new containers again and again."""
-    return _collector_held() if len(data) > _LARGE_BYTES and gc.isenabled() else _NOTHING
+    return _collector_held() if len(data) > LARGE_BYTES and gc.isenabled() else _NOTHING
 
 
 @contextmanager
@@ -356,7 +356,7 @@ class Codec:
                 if not isinstance(value, Owned) and _is_careful():
                     _check_beside_holes(self.kind, value, what)
                 return data
-        if len(data) > _LARGE_BYTES:
+        if len(data) > LARGE_BYTES:
             check_size(data, what)
         back = self.decode(data, what)
         if back != value and (change := _change(value, back)):

@@ -131,7 +131,7 @@ class Writer:
     def write(self, value: Any, what: str) -> bytes:
         self._what = what
         try:
-            data = _if_plain(value) or _encode(self.plain(value))
+            data = _encode(value if (is_json := is_plain(value)) else self.plain(value))
         except RecursionError:
             raise _too_deep(what) from None
         except (StokerError, Parked):
@@ -139,7 +139,7 @@ class Writer:
         except Exception as error:  # A model's own serializers may raise anything.
             raise BadRequest(f"{what} cannot be encoded: {error}") from None
         check_size(data, what)
-        return data if type(value) is str else check_depth(data, what)
+        return data if is_json else check_depth(data, what)
 
     def plain(self, value: Any) -> Any:
         """A value that msgspec writes faithfully."""
@@ -313,16 +313,20 @@ def _written_fields(kind: type) -> list[str]:
     return [name for name in records.field_names(kind) or () if not name.startswith(hidden)]
 
 
-def _if_plain(value: Any) -> bytes:
-    """The JSON of a value that is nothing but JSON. Empty for any other."""
-    if type(value) in SIMPLE:
-        return _encode(value)
-    if type(value) in (list, dict):
-        with suppress(TypeError, ValueError, msgspec.MsgspecError):
-            data = _encode(value)
-            if is_same_data(value, msgspec.json.decode(data)):
-                return data
-    return b""
+def is_plain(value: Any, levels: int = DEPTH_MAX // 2) -> bool:
+    """Whether it is nothing but JSON, and far from too deep."""
+    kind = type(value)
+    if kind is dict:
+        for key in value:
+            if type(key) is not str:
+                return False
+        value = value.values()
+    elif kind is not list:
+        return kind in SIMPLE or (kind is float and value - value == 0.0)
+    for item in value:
+        if type(item) not in SIMPLE and not (levels and is_plain(item, levels - 1)):
+            return False
+    return True
 
 
 def _serialized(model: Any) -> Any:
