@@ -10,6 +10,9 @@ from stoker.ledger.binary import find_etcd
 _BARRIER = "await self._barrier(manager.shard, naming.key_of(manager.shard, request))"
 EDITS = {
     "fence": [("host/storage/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
+    "epochs": [("host/shards/heads.py", "_decode(value).taken_by(me)", "_UNBORN.taken_by(me)")],
+    "owner-versions": [("host/storage/owner_versions.py", "in last.items()]", "in ()]")],
+    "early-listing": [("host/serving/overview.py", "await ownership.prove(LIST_WAIT_S)", "[True]")],
     "early-ack": [
         (
             "host/serving/service.py",

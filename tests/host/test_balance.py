@@ -2,36 +2,40 @@
 
 import asyncio
 
+import pytest
+
 from stoker.config import LedgerConfig
-from stoker.host.shards.manager import ShardManager
+from stoker.host.shards.owned import OwnedShards
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, simulated
 
-REPLAY_S = 5
+
+def shard_counts(c):
+    return [len(host._rt.shards) for host in c.hosts.values()]
 
 
-@simulated(shards=12, hosts=4, policy="blind")
-async def test_a_returning_host_replays_one_shard_at_a_time(c, monkeypatch):
-    ids = {shard_of(id, 12): id for id in map(str, range(200))}.values()
-    sessions = [await c.user.open("once", {"label": id, "seconds": 100}, id=id) for id in ids]
-    name = next(iter(c.hosts))
-    c.kill(name)
-    await reach(lambda: [host.stats().shards for host in c.hosts.values()] == [4, 4, 4])
-    await asyncio.sleep(REPLAY_S)
-    replaying, at_once, recover = set(), [], ShardManager._recover
+@pytest.mark.parametrize("cause", ["balance", "drain"])
+@simulated(shards=120, hosts=4, policy="blind")
+async def test_working_shards_move_in_rounds_of_a_few_sessions_an_heir(c, monkeypatch, cause):
+    monkeypatch.setattr("stoker.host.shards.ownership.SESSIONS_AN_HEIR", 3)
+    if cause == "balance":
+        c.kill("host-0")
+        await reach(lambda: shard_counts(c) == [40] * 3)
+    ids = {shard_of(id, 120): id for id in map(str, range(2000))}.values()
+    sessions = [await c.user.open("sleeper", {"seconds": 60}, id=id) for id in ids]
+    monkeypatch.setattr("stoker.host.shards.recovery.SLICE_GAP_S", 0.5)
+    monkeypatch.setattr(OwnedShards, "working_sessions", lambda self, n: n in self.managers)
+    moving = []
 
-    async def slowly(self):
-        replaying.add(self)
-        at_once.append(len(replaying))
-        await asyncio.sleep(REPLAY_S)
-        await recover(self)
-        replaying.remove(self)
+    def has_settled():
+        shards = (shard for host in c.hosts.values() for shard in host._rt.shards.values())
+        moving.append(120 - sum(not shard.recovering for shard in shards))
+        return shard_counts(c) == ([30] * 4 if cause == "balance" else [0, 40, 40, 40])
 
-    monkeypatch.setattr(ShardManager, "_recover", slowly)
-    c.start(name)
-    await reach(lambda: [host.stats().shards for host in c.hosts.values()] == [3, 3, 3, 3])
-    assert at_once == [1, 1, 1]
-    assert [await s.result() for s in sessions] == [f"{id}@1" for id in ids]
+    c.start("host-0") if cause == "balance" else await c.user.drain("host-0")
+    await reach(has_settled, within_s=40 if cause == "balance" else 8)
+    assert max(moving) == (3 if cause == "balance" else 9)
+    assert all([await each.result() >= 60 for each in sessions])
 
 
 @simulated(shards=8, hosts=4, ledgers=[LedgerConfig(members=[])] * 2)

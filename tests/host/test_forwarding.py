@@ -99,7 +99,7 @@ async def test_a_tenants_huge_requests_cross_one_at_a_time_and_hold_up_nothing_e
 async def test_requests_that_wait_their_turn_follow_a_shard_that_moves(pair):
     asked = [pair.ask(huge("ann", id)) for id in "abc"]
     await pair.deliver()
-    pair.asker.on_moved(0)
+    pair.asker.on_moved({0})
     outcomes = await asyncio.gather(*asked, return_exceptions=True)
     assert [type(each) for each in outcomes] == [ShardMoved] * 3
     assert not pair.wire

@@ -5,21 +5,35 @@ from hypothesis import strategies as st
 
 from stoker.host.cluster.fitness import outreached
 from stoker.host.cluster.peers import Candidate
-from stoker.host.shards.placement import plan
+from stoker.host.shards.placement import inheritance, needs
 
 HOSTS = list("abcdef")
+
+
+def plan(owners, hosts, ledgers, me):
+    """The shards that a host takes and gives, as `Ownership` does with no sessions."""
+    shards = [range(ledger, len(owners), ledgers) for ledger in range(ledgers)]
+    lacking = needs([Counter(owners[n] for n in each) for each in shards], hosts)
+    take, give = [], []
+    for each, lacks in zip(shards, lacking, strict=True):
+        orphans = [n for n in each if owners[n] not in hosts]
+        mine = [n for n in each if owners[n] == me]
+        take += inheritance(orphans, lacks, me)
+        if (count := lacks.get(me, -len(mine))) < 0 and not (orphans and me in lacks):
+            give += mine[count:]
+    return take, give
 
 
 def settle(owners, hosts, ledgers):
     for _ in range(4 * len(owners) + 4):
         moved = False
         for host in hosts:
-            moves = plan(owners, hosts, ledgers, host)
-            moved = moved or moves != ([], [])
-            for shard in moves.give:
+            take, give = plan(owners, hosts, ledgers, host)
+            moved = moved or take or give
+            for shard in give:
                 assert owners[shard] == host
                 owners[shard] = ""
-            for shard in moves.take:
+            for shard in take:
                 assert owners[shard] not in hosts, "a live host's shard is never taken"
                 owners[shard] = host
         if not moved:
@@ -41,12 +55,18 @@ def test_hosts_that_act_in_turn_settle_on_an_even_spread(owners, fit, ledgers):
     assert max(counts.values()) - min(counts[host] for host in eligible) <= 1
 
 
-def test_a_dead_hosts_shards_are_spread_over_the_survivors():
-    owners = [*"abcd"] * 6
-    hosts = dict.fromkeys("abc", Candidate(True, 0))
-    taken = [plan(owners, hosts, 1, host).take for host in hosts]
-    assert [len(shards) for shards in taken] == [2, 2, 2]
-    assert sorted(shard for shards in taken for shard in shards) == [3, 7, 11, 15, 19, 23]
+@settings(max_examples=30, deadline=None, derandomize=True)
+@given(st.permutations("abcde"), st.integers(1, 300))
+def test_every_survivor_has_its_own_part_of_a_dead_hosts_shards_in_any_order(order, count):
+    owners = [HOSTS[n % 6] for n in range(count)]
+    hosts = dict.fromkeys("abcde", Candidate(True, 0))
+    parts = {host: plan(owners, hosts, 1, host)[0] for host in hosts}
+    assert max(map(len, parts.values())) - min(map(len, parts.values())) <= 2
+    for host in order:
+        assert plan(owners, hosts, 1, host)[0] == parts[host]
+        for shard in parts[host]:
+            owners[shard] = host
+    assert "f" not in owners and settle(owners[:], hosts, 1) == owners
 
 
 def test_each_host_ends_up_committing_to_one_ledger():

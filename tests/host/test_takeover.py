@@ -6,8 +6,10 @@ import weakref
 
 import pytest
 
-from stoker.errors import NotFound
-from stoker.host.shards.recovery import Recovery
+from stoker.errors import NotFound, Unavailable
+from stoker.host.shards.recovery import Replayer
+from stoker.host.storage.reader import SessionReader
+from stoker.host.storage.stored import Stored
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, reach_state, simulated, turn
@@ -19,13 +21,13 @@ one_shard = simulated(shards=1, hosts=2, policy="blind")
 @pytest.fixture(autouse=True)
 def resumed(monkeypatch):
     """The ids of the sessions that have been replayed, and when."""
-    times, resume = {}, Recovery._resume
+    times, resume = {}, Replayer._resume
 
-    def noting(self, id):
+    def noting(self, shard, id):
         times[id] = asyncio.get_running_loop().time()
-        return resume(self, id)
+        return resume(self, shard, id)
 
-    monkeypatch.setattr(Recovery, "_resume", noting)
+    monkeypatch.setattr(Replayer, "_resume", noting)
     monkeypatch.setattr("stoker.host.shards.recovery.SLICE_BYTES", 10_000)
     monkeypatch.setattr("stoker.host.shards.recovery.SLICE_GAP_S", 1.0)
     monkeypatch.setattr("stoker.host.shards.contents.RECORD_BYTES", 0)
@@ -75,8 +77,10 @@ async def test_steps_are_kept_for_sessions_that_are_still_to_replay(c, seconds):
 @one_shard
 async def test_a_request_hurries_its_session_and_a_long_poll_does_not(c, resumed):
     sessions = await open_working(c)
+    generation = (await sessions[-2].status()).generation
     heir, shard = await take_over(c)
-    poll = asyncio.create_task(heir.ask(rq.ReadEvents(sessions[-2].id, None, 0, 50)))
+    long_poll = rq.ReadEvents(sessions[-2].id, None, 0, 50, generation=generation)
+    poll = asyncio.create_task(heir.ask(long_poll))
     status = await heir.ask(rq.Describe(sessions[-1].id, None))
     assert (status.state, status.pending) == ("working", 1)
     assert sessions[-1].id in list(resumed)[:2] and sessions[-2].id in shard.backlog
@@ -124,12 +128,13 @@ async def test_a_cancelled_request_leaves_nothing_behind(c):
     requests = [rq.Cancel(sessions[-1].id, None), rq.ReadEvents(sessions[-2].id, None, 0, 50)]
     tasks = [asyncio.create_task(heir.ask(request)) for request in requests]
     await asyncio.sleep(0.01)
-    assert len(shard.watchers) == 2 and shard.backlog.next() == sessions[-1].id
+    assert len(shard.watchers) == 2
     for task in tasks:
         task.cancel()
     await asyncio.wait(tasks)
-    assert not shard.watchers and shard.backlog.next() != sessions[-1].id
+    assert not shard.watchers
     assert await sessions[-1].result() == f"{sessions[-1].id}@1"
+    assert not heir._owned_shards.takeovers.replayer._queue._places
 
 
 @one_shard
@@ -166,6 +171,37 @@ async def test_a_host_replays_one_slice_at_a_time_however_many_shards_it_takes(c
     c.kill("host-0")
     await reach(lambda: resumed.keys() == taken)
     assert len(set(resumed.values())) == len(taken) > len({shard_of(id, 8) for id in taken}) > 1
+
+
+@simulated(shards=64, hosts=1, policy="blind")
+async def test_the_oldest_waiting_result_goes_first_whatever_its_shard_or_size(c, resumed):
+    seconds = {f"s{n}": 1 + (5 * n) % COUNT for n in range(COUNT)}
+    for id, each in seconds.items():
+        await c.user.open("once", {"label": id * (99 - each), "seconds": each}, id=id)
+    await c.fault("kill", "host", ["host-0"], 20)
+    await reach(lambda: len(resumed) == COUNT)
+    assert list(resumed) == sorted(seconds, key=seconds.get)
+
+
+@one_shard
+async def test_sessions_that_cannot_be_fetched_hold_up_no_other(c, resumed, monkeypatch):
+    sessions = await open_working(c, seconds=5)
+    away = {each.id for each in sessions[:-1]}
+
+    async def failing(self, id, found):
+        if id in away:
+            raise Unavailable("no member answers")
+        found.blobs = {"a blob": b""}
+
+    monkeypatch.setattr(SessionReader, "fetch", failing)
+    monkeypatch.setattr(Stored, "unread", property(lambda self: not self.blobs))
+    monkeypatch.setattr("stoker.host.shards.recovery.READ_SESSIONS", 2)
+    await take_over(c)
+    await sessions[-1].result()
+    assert list(resumed) == [sessions[-1].id]
+    away.clear()
+    assert [await s.result() for s in sessions] == [f"{s.id}@1" for s in sessions]
+    assert bodies_ran_once(c)
 
 
 @one_shard

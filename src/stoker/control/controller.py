@@ -1,7 +1,7 @@
 """The local controller of one instance: events and the time go in, effects come out."""
 
-from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections import Counter
+from collections.abc import Container, Iterator, Sequence
 from typing import cast
 
 from stoker.control.backpressure import Backpressure
@@ -69,7 +69,7 @@ class Controller:
         self._outbox = outbox
         self._counters = counters
         self._chats = Chats(instance)
-        self._shards: defaultdict[int, dict[str, Held]] = defaultdict(dict)
+        self._steps: dict[str, Held] = {}
         self._finished: dict[Held, None] = {}
         self._backpressure = Backpressure()
         self._slotless: set[Held] = set()
@@ -82,19 +82,19 @@ class Controller:
     # From hosts
 
     def on_run(self, run: Run, now: float) -> None:
-        held = self._shards[run.shard].get(run.key)
+        held = self._steps.get(run.key)
         if held is None or not self._absorbs(held, run, now):
             step = self._receive(run, now)
             if step is None:
                 self._counters["needs"] += 1
                 self._tell(run, Need(self.name, run.key, run.shard, run.attempt))
             else:
-                self._shards[run.shard][run.key] = step
+                self._steps[run.key] = step
                 self._scheduler.enqueue(step, now)
             self._advance(now)
 
     def on_drop(self, drop: Drop, now: float) -> None:
-        step = self._shards[drop.shard].get(drop.key)
+        step = self._steps.get(drop.key)
         if step is not None:
             may_unblock = bool(self._backpressure.blocked)
             self._withdraw(step, now)
@@ -105,7 +105,7 @@ class Controller:
                 self._advance(now)
 
     def on_fetch(self, fetch: Fetch, now: float) -> None:
-        step = self._shards[fetch.shard].get(fetch.key)
+        step = self._steps.get(fetch.key)
         if step is not None and step.phase is FINISHED:
             self._send_result(step, now)
 
@@ -119,13 +119,16 @@ class Controller:
             self._chats.forget(advise.chat)
         self._advance(now)
 
-    def on_sync(self, shards: Iterable[int], now: float) -> dict[int, list[str]]:
+    def on_sync(self, shards: Container[int], now: float) -> dict[int, list[str]]:
         """Repeat the results that the owner may lack, and list what is held.
 
         A failure is not listed. If the `Run` that was to replace it is lost, the host ignores it as
         stale, and must find the step unclaimed or it would wait for ever.
         """
-        held = {shard: list(steps) for shard in shards if (steps := self._shards.get(shard))}
+        held: dict[int, list[str]] = {}
+        for key, step in self._steps.items():
+            if step.run.shard in shards:
+                held.setdefault(step.run.shard, []).append(key)
         failures: set[str] = set()
         for step in self._finished:
             shard = step.run.shard
@@ -149,8 +152,8 @@ class Controller:
             return {shard: [k for k in keys if k not in failures] for shard, keys in held.items()}
         return held
 
-    def queued(self, shards: Iterable[int]) -> list[str]:
-        steps = (step for shard in shards for step in self._shards[shard].values())
+    def queued(self, shards: Container[int]) -> list[str]:
+        steps = (step for step in self._steps.values() if step.run.shard in shards)
         return [step.key for step in steps if step.phase in (QUEUED, BLOCKED)]
 
     def on_directive(self, directive: Directive, now: float) -> None:
@@ -172,7 +175,7 @@ class Controller:
             elif result.suspicion is not None and step.chat is not None:
                 self._chats.forget(step.chat)  # or it might be warmed, and crash the engine again
             self._give_back(step)
-        step.phase, step.result, step.repeats = FINISHED, result, 0
+        step.phase, step.result, step.repeats, step.finished_s = FINISHED, result, 0, now
         self._finished[step] = None
         step.large_bytes = 0
         if result.size > REPEAT_BYTES_MAX and result.status is OK:
@@ -186,7 +189,7 @@ class Controller:
         """The sandbox lacks the step's state, or its binding."""
         step = self._running(run)
         if step is not None:
-            del self._shards[run.shard][run.key]
+            del self._steps[run.key]
             self._scheduler.finished(step, None, now)
             self._counters["needs" if reply is Need else "unbound"] += 1
             self._tell(run, reply(self.name, run.key, run.shard, step.attempt))
@@ -271,7 +274,7 @@ class Controller:
         run = step.run
         if answer.accepted:
             self._counters["moves"] += 1
-            del self._shards[run.shard][run.key]
+            del self._steps[run.key]
             if step.chat is not None:
                 self._chats.forget(step.chat)
             self._tell(run, Moved(peer, run.key, run.shard, step.attempt, step.move))
@@ -351,7 +354,7 @@ class Controller:
 
     def _take(self, offer: Offer, now: float) -> bool:
         run = offer.run
-        held = self._shards[run.shard].get(run.key)
+        held = self._steps.get(run.key)
         if held is not None:
             if held.phase is OFFERED:
                 return False  # if two offers crossed and both were accepted, nobody would hold it
@@ -364,7 +367,7 @@ class Controller:
             if step.chat is not None:
                 self._chats.forget(step.chat)
             return False
-        self._shards[run.shard][run.key] = step
+        self._steps[run.key] = step
         self._scheduler.enqueue(step, now)
         return True
 
@@ -375,7 +378,7 @@ class Controller:
         self._scheduler.enqueue(step, now)
 
     def _withdraw(self, step: Held, now: float) -> None:
-        del self._shards[step.run.shard][step.key]
+        del self._steps[step.key]
         if step.phase is FINISHED:
             del self._finished[step]
             for blocked in self._backpressure.drop(step) if step.large_bytes else ():
@@ -409,11 +412,11 @@ class Controller:
             self._chats.give_back(step.chat, step.transcript)
 
     def _running(self, run: Run) -> Held | None:
-        step = self._shards[run.shard].get(run.key)
+        step = self._steps.get(run.key)
         return step if step is not None and step.run is run and step.phase is RUNNING else None
 
     def steps(self) -> Iterator[Held]:
-        return (step for steps in self._shards.values() for step in steps.values())
+        return iter(self._steps.values())
 
     def _tell(self, run: Run, message: Message) -> None:
         self._outbox.append(Send(self._owners.addresses[run.shard], message))
@@ -422,7 +425,9 @@ class Controller:
         run = step.run
         step.since_s, step.told_epoch = now, self._owners.epochs[run.shard]
         fence, call = fence_of(run), run.fingerprint
-        self._tell(run, Done(self.name, run.key, run.shard, step.attempt, step.result, fence, call))
+        age_ms = int((now - step.finished_s) * 1000)
+        done = Done(self.name, run.key, run.shard, step.attempt, step.result, fence, call, age_ms)
+        self._tell(run, done)
 
     # The scheduler's decisions
 
@@ -482,7 +487,7 @@ class Controller:
 
     def check_invariants(self) -> None:
         steps = list(self.steps())
-        assert all(self._shards[step.run.shard][step.key] is step for step in steps)
+        assert all(self._steps[step.key] is step for step in steps)
         assert all(step.attempt >= step.run.attempt for step in steps)
         assert set(self._finished) == {step for step in steps if step.phase is FINISHED}
         assert self._slotless <= {step for step in steps if step.phase is RUNNING}

@@ -26,8 +26,18 @@ class Held(Job):
     """The scheduler's `Job`, with the controller's own fields in the same allocation."""
 
     __slots__ = (
-        "attempt", "large_bytes", "move", "phase", "repeats", "result", "run", "since_s",
-        "streamed_chars", "told_epoch", "warmed_s",
+        "attempt",
+        "finished_s",
+        "large_bytes",
+        "move",
+        "phase",
+        "repeats",
+        "result",
+        "run",
+        "since_s",
+        "streamed_chars",
+        "told_epoch",
+        "warmed_s",
     )  # fmt: skip
 
     run: Run
@@ -39,6 +49,7 @@ class Held(Job):
     move: int
     streamed_chars: int
     result: Result
+    finished_s: float
     large_bytes: int
     """The size of its result, if that is a success and too large to repeat unasked. Else 0."""
     told_epoch: int

@@ -133,9 +133,12 @@ class Switchboard:
     def _on_sync(self, sender: str, sync: Sync, now: float) -> None:
         self._listeners[sender] = None  # a host that joined while this node had no ledger
         self.owners.synced_s[sender] = now if sync.hears_you else -inf
-        shards = [
-            shard for shard, epoch in sync.epochs.items() if self.admits(shard, epoch, sender)
-        ]
+        known = self.owners.epochs
+        shards = {
+            shard
+            for shard, epoch in sync.epochs.items()
+            if epoch == known[shard] or self.admits(shard, epoch, sender)
+        }
         keys = {
             name: held
             for name, controller in self.controllers.items()

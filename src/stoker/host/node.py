@@ -115,8 +115,9 @@ class Host:
                 self._spawn(self._membership.keep(self._member))
                 self._spawn(self._space.run())
                 self._spawn(self._router.watch_hosts())
-                for heartbeat in self._peers.heartbeats:
-                    self._spawn(self._ownership.run(heartbeat))
+                self._spawn(self._owned_shards.takeovers.replayer.run())
+                for ledger in range(len(self._ctx.ledgers)):
+                    self._spawn(self._ownership.run(ledger))
                 try:
                     await self._tick()
                 finally:
@@ -268,7 +269,7 @@ class Host:
             now = rt.now()
             stalled = now - slept_s > SILENCE_S / 2 or self._peers.overdue
             self._presence.on_heard(self._peers.beating(), now)
-            for shard in rt.shards.values():
+            for shard in () if self._peers.all_confirmed else rt.shards.values():
                 if not self._peers.confirms(shard.number):
                     shard.interrupt()
             self._claim_in_transit()
@@ -290,7 +291,7 @@ class Host:
 
     def _summarise(self, now: float) -> None:
         rt = self._rt
-        live = sum(shard.live for shard in rt.shards.values())
+        live = sum([shard.live for shard in rt.state.shards.values()])
         self._summary = rt.policy.summary(len(rt.shards) / rt.config.shards, live, now)
         for member in self._membership.members.values():
             if member.role == "global":

@@ -12,7 +12,7 @@ import msgspec
 from stoker.net.frames import ACK_FRAME, PIECE_BYTES, BadFrame, Buffer, FrameDecoder
 from stoker.protocol.messages import Message
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 GREETING_S = 3.0
 """A connection that has not said who it is by then is closed."""
 

@@ -99,6 +99,8 @@ class Done(Wire):
     fence: int = 0
     fingerprint: int = 0
     """That of the `Run` which it answers."""
+    age_ms: int = 0
+    """How long the result has waited. A new owner replays the session of the oldest first."""
 
 
 class Kept(Wire):
@@ -190,7 +192,7 @@ class Sync(Wire):
     hears_you: bool = True
     """False: the host takes every instance of this node for lost."""
     takeover: int | None = None
-    """The shard whose new owner waits for the answer."""
+    """The number of the takeover of these shards, if their new owner waits for the answer."""
 
 
 class Holding(Wire):

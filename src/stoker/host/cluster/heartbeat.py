@@ -55,6 +55,8 @@ class Heartbeat(Struct, array_like=True):
     shift_s: float | None = None
     """How far the time that it uses is ahead of `wall`, once that is settled."""
     draining: bool = False
+    writes_versions: bool = False
+    """Of the owners. A host of release 0.4.0 or earlier moves shards without."""
 
 
 @dataclass(slots=True)

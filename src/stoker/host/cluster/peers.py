@@ -137,7 +137,7 @@ class Peers:
         )
         beat.cut_off, beat.recovering = self.cut_off, own.recovering()
         beat.wall, beat.shift_s, beat.draining = ctx.wall(), self._clock.shift_s, not able
-        beat.versions, beat.adopted = self._versions, self._adopted
+        beat.versions, beat.adopted, beat.writes_versions = self._versions, self._adopted, True
         return beat
 
     def _is_fit(self, beat: Heartbeat) -> bool:

@@ -1,13 +1,18 @@
-"""The sessions that a shard's new owner has yet to replay, and which of them comes next."""
+"""The sessions that a host has taken over and has yet to replay, and which of them comes next."""
 
-import heapq
-from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Hashable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from itertools import count
+from math import inf
+from typing import Generic, NamedTuple, TypeVar
+
+from sortedcontainers import SortedDict
 
 from stoker.host.storage.stored import Stored
 from stoker.protocol.steps import Done
+
+S = TypeVar("S", bound=Hashable)
 
 
 @dataclass(slots=True)
@@ -30,18 +35,15 @@ class Heard:
 
 
 class Backlog:
-    """First come the sessions that a client waits for, then those that stand still, and last those
-    whose steps are all running. Within each of the last two, the smallest goes first."""
+    """Those of one shard, and what controllers have said of their steps."""
 
     def __init__(self) -> None:
         self.known = False
         """Until the log has been read, any session may be among them."""
         self.sessions: dict[str, Stored] = {}
         self._heard: dict[str, Heard] = {}
-        self._asked: Counter[str] = Counter()
-        self._sizes: dict[str, int] = {}
-        self._queue: list[tuple[bool, int, str]] = []
-        """A heap: whether its steps are all running, its size and its id."""
+        self.on_awaited: Callable[[str, float], None] | None = None
+        """Gets a session that a result or a request waits for, and how long that has waited."""
 
     def __contains__(self, id: str) -> bool:
         return not self.known or id in self.sessions
@@ -49,43 +51,19 @@ class Backlog:
     def fill(self, sessions: dict[str, Stored]) -> None:
         self.known, self.sessions = True, sessions
         self._heard = {id: heard for id, heard in self._heard.items() if id in sessions}
-        self._sizes = {id: stored.size() for id, stored in sessions.items()}
 
-    def rank(self) -> None:
-        """The nodes have said what they hold."""
-        running = {id for id, heard in self._heard.items() if not heard.results}
-        self._queue = sorted((id in running, size, id) for id, size in self._sizes.items())
-
-    def next(self) -> str:
-        for id in self._asked:
-            if id in self.sessions:
-                return id
-        while self._queue[0][2] not in self.sessions:
-            heapq.heappop(self._queue)
-        return self._queue[0][2]
-
-    def unread(self, count: int) -> list[str]:
-        """The next few whose chunks have yet to be read."""
-        wanted = {id for id, stored in self.sessions.items() if stored.unread}
-        soonest = heapq.nsmallest(count, (place for place in self._queue if place[2] in wanted))
-        ids = [*(id for id in self._asked if id in wanted), *(id for _, _, id in soonest)]
-        return list(dict.fromkeys(ids))[:count]
+    def is_running(self, id: str) -> bool:
+        return id in self._heard
 
     def take(self, id: str) -> Heard:
-        del self._sizes[id], self.sessions[id]
-        if not self._sizes:
-            self._queue.clear()
+        del self.sessions[id]
         return self._heard.pop(id, Heard())
 
     @contextmanager
     def asked_for(self, id: str) -> Iterator[None]:
-        self._asked[id] += 1
-        try:
-            yield
-        finally:
-            self._asked[id] -= 1
-            if not self._asked[id]:
-                del self._asked[id]
+        if self.on_awaited is not None:
+            self.on_awaited(id, 0.0)
+        yield
 
     # A step that is not in the table is unwanted, unless one of these keeps the news of it.
 
@@ -98,11 +76,64 @@ class Backlog:
     def keeps_result(self, done: Done) -> bool:
         if (id := session_of(done.key)) not in self:
             return False
-        heard = self._heard.setdefault(id, Heard())
-        if not heard.results and id in self._sizes:
-            heapq.heappush(self._queue, (False, self._sizes[id], id))
-        heard.add_result(done)
+        self._heard.setdefault(id, Heard()).add_result(done)
+        if self.on_awaited is not None:
+            self.on_awaited(id, done.age_ms / 1000)
         return True
+
+
+class _Place(NamedTuple):
+    awaited_s: float
+    running: bool
+    size: int
+    serial: int
+
+
+class ReplayQueue(Generic[S]):
+    """The backlogs of all a host's shards, as pairs of a shard and an id.
+
+    First come the sessions that a result or a request waits for, by how long it has. Then come
+    those of which no controller holds a step, and last those whose steps are all running. Within
+    each of the last two, the smallest goes first.
+    """
+
+    def __init__(self) -> None:
+        self._order: SortedDict[_Place, tuple[S, str]] = SortedDict()
+        self._places: dict[S, dict[str, _Place]] = {}
+        self._serials = count()
+
+    def __iter__(self) -> Iterator[tuple[S, str]]:
+        return iter(self._order.values())
+
+    def on_awaited(self, shard: S, id: str, since_s: float) -> None:
+        """It may come before `add`."""
+        place = self._place(shard, id)
+        if since_s < place.awaited_s:
+            self._places[shard][id] = place._replace(awaited_s=since_s)
+            if self._order.pop(place, None):
+                self.put(shard, id)
+
+    def add(self, shard: S, backlog: Backlog) -> None:
+        for id, found in backlog.sessions.items():
+            place = self._place(shard, id)._replace(running=backlog.is_running(id))
+            self._places[shard][id] = place._replace(size=found.size())
+            self.put(shard, id)
+
+    def put(self, shard: S, id: str) -> None:
+        """One that was removed gets its place back."""
+        self._order[self._places[shard][id]] = shard, id
+
+    def remove(self, shard: S, id: str) -> None:
+        if (place := self._places.get(shard, {}).get(id)) is not None:
+            self._order.pop(place, None)
+
+    def forget(self, shard: S) -> None:
+        for place in self._places.pop(shard, {}).values():
+            self._order.pop(place, None)
+
+    def _place(self, shard: S, id: str) -> _Place:
+        places = self._places.setdefault(shard, {})
+        return places.get(id) or _Place(inf, False, 0, next(self._serials))
 
 
 def session_of(key: str) -> str:

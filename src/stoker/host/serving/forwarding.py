@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Mapping
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
@@ -178,12 +178,12 @@ class Forwarder:
                 else:
                     peer.fail([id], ShardMoved, "the request was lost")
 
-    def on_moved(self, moved: int) -> None:
+    def on_moved(self, moved: Collection[int]) -> None:
         """The old owner may be dead, so stop waiting for it."""
-        self._moves[moved] += 1
+        self._moves.update(iter(moved))
         for peer in self._peers.values():
-            ids = [id for id, asked in peer.asked.items() if asked.shard == moved]
-            peer.fail(ids, ShardMoved, f"shard {moved} has moved")
+            ids = [id for id, asked in peer.asked.items() if asked.shard in moved]
+            peer.fail(ids, ShardMoved, "the shard has moved")
 
     def answer(self, address: str, ask: Ask, serve: Serve) -> Coroutine[None, None, None]:
         """The request counts as held from now: after a stall, its chase is in the same read."""

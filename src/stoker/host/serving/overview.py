@@ -1,5 +1,6 @@
 """Requests about the whole cluster: each host answers for its shards, and one host merges."""
 
+import asyncio
 from bisect import bisect_right
 from collections.abc import Sequence
 from typing import cast
@@ -7,9 +8,43 @@ from typing import cast
 from stoker.host.core.state import NEW, SENT, SETTLED
 from stoker.host.runtime import Runtime
 from stoker.host.serving import views
+from stoker.host.shards.ownership import Ownership
+from stoker.host.shards.shard import Shard
+from stoker.ledger.interface import ledger_of
 from stoker.protocol import requests as rq
 
 ClusterRequest = rq.ListSessions | rq.ReadStats | rq.Drain
+
+LIST_WAIT_S = 1.0
+LIST_SLICE = 1000
+"""How many sessions a listing looks at before the event loop gets a turn."""
+
+
+def accounted_for(runtime: Runtime) -> list[Shard]:
+    """The shards whose sessions are all known, or never will be."""
+    return [shard for shard in runtime.shards.values() if shard.damage or not shard.recovering]
+
+
+async def list_sessions(
+    runtime: Runtime, ownership: Ownership, query: rq.ListSessions
+) -> rq.SessionList:
+    """Of the shards that prove to be ours, which the reply names."""
+    shards = accounted_for(runtime)
+    proved = await ownership.prove(LIST_WAIT_S)
+    listing, reply, looked_at = views.Listing(runtime, query), rq.SessionList([]), 0
+    for shard in shards:
+        if shard.owned and ledger_of(proved, shard.number):
+            reply.shards.append(shard.number)
+            if shard.damage:
+                reply.unreadable.append(shard.number)
+            elif count := len(shard.rows) + len(shard.sessions):
+                listing.add_shard(shard)
+                looked_at += count
+        if looked_at > LIST_SLICE:
+            looked_at = 0
+            await asyncio.sleep(0)
+    reply.sessions = listing.page
+    return reply
 
 
 def instance_stats(runtime: Runtime) -> list[rq.InstanceStats]:

@@ -113,7 +113,7 @@ class RequestRouter:
         """Answer from this host's shards alone."""
         match request:
             case rq.ListSessions():
-                return await self._service.list_sessions(request)
+                return await overview.list_sessions(self._rt, self._ownership, request)
             case rq.ReadStats():
                 stats = self._cluster_stats()
                 stats.instances = overview.instance_stats(self._rt) if own else []
@@ -124,8 +124,8 @@ class RequestRouter:
                 shards = (
                     len(self._owned_shards.held()) if request.name == self._ctx.node.name else 0
                 )
-                served = [shard.number for shard in self._service.served()]
-                served += (shard.number for shard in self._rt.shards.values() if shard.damage)
+                known = (shard.number for shard in overview.accounted_for(self._rt))
+                served = list(filter(self._peers.confirms, known))
                 return rq.Drained(shards + overview.still_held(self._rt, request.name), served)
         shard = shard_of(request.session, self._ctx.cluster.shards)
         manager = self._owned_shards.managers.get(shard)

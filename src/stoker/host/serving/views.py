@@ -1,11 +1,14 @@
 """What clients are shown of sessions."""
 
 import heapq
+from bisect import insort
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from itertools import chain, islice
+from math import inf
 from operator import attrgetter
+from typing import Any
 
 import msgspec
 
@@ -159,14 +162,19 @@ class Listing:
             and (isinstance(found, Row) or found.opened)
         )
         if query.order == "slowest":
+            least_s = self.page[-1].turn_s if len(self.page) == query.limit else -inf
+            entries = (entry for entry in entries if _turn_s(entry[1], now) > least_s)
             entries = heapq.nlargest(query.limit, entries, key=lambda entry: _turn_s(entry[1], now))
         for key, session in islice(entries, query.limit):
-            self.page.append(status := listed(rt, shard, key, session))
+            status = listed(rt, shard, key, session)
             status.id = shown(key)
-        sort_statuses(self.page, query)
+            insort(self.page, status, key=_rank(query))
         del self.page[query.limit :]
 
 
+def _rank(query: ListSessions) -> Callable[[SessionStatus], Any]:
+    return (lambda status: -status.turn_s) if query.order == "slowest" else attrgetter("id")
+
+
 def sort_statuses(statuses: list[SessionStatus], query: ListSessions) -> None:
-    slowest = query.order == "slowest"
-    statuses.sort(key=attrgetter("turn_s" if slowest else "id"), reverse=slowest)
+    statuses.sort(key=_rank(query))

@@ -62,8 +62,6 @@ class ShardManager:
         shard: Shard,
         ledger: Ledger,
         spawn: Callable[[Coroutine[None, None, None]], object],
-        await_claims: Callable[[Shard], Coroutine[None, None, None]],
-        turns: asyncio.Lock,
         space: SpaceMonitor,
     ) -> None:
         self.shard = shard
@@ -71,13 +69,12 @@ class ShardManager:
         self._rt = runtime
         self._ledger = ledger
         self._spawn = spawn
-        self._await_claims = await_claims
         self._sliced_bytes = 0
         self._space = space
         uptime = Uptime(shard.log.uptime_s, runtime.now(), runtime.wall())
         self._uptime_s = partial(_read_uptime, uptime, runtime, shard.log)
         self._compactor = Compactor(shard, self._uptime_s)
-        self._recovery = Recovery(runtime, shard, ledger, self._compactor, turns)
+        self.recovery = self._recovery = Recovery(shard, ledger, self._compactor)
         self._tended_s = runtime.now()
         self._loading: dict[str, asyncio.Future[Exception | None]] = {}
         """Each gives why the session could not be read, or None."""
@@ -179,23 +176,14 @@ class ShardManager:
                 self._rt.handle(Loaded(shard.state, id, history))
 
     async def _recover(self) -> None:
-        began_s = self._rt.now()
-        async with asyncio.TaskGroup() as group:
-            claims = group.create_task(self._await_claims(self.shard))
-            await self._recovery.read()
-            self._space.watch(self._compactor.usage)
-            rows = self.shard.rows.copy()  # One that is read meanwhile needs its alarm too.
-            async for id, row in self._rows(rows, lambda row: bool(row.wake_at), gap_s=0):
-                self._set_alarm(id, row)
-            if not (count := len(self.shard.backlog.sessions)):
-                claims.cancel()
-                return
-        read_s = self._rt.now()
-        await self._recovery.replay()
-        logger.info(
-            "read shard %d in %.1f s, and replayed %d sessions in %.1f s",
-            self.shard.number, read_s - began_s, count, self._rt.now() - read_s,
-        )  # fmt: skip
+        await self.recovery.read.wait()
+        if self.shard.damage:
+            raise Unreadable(self.shard.damage)
+        self._space.watch(self._compactor.usage)
+        rows = self.shard.rows.copy()  # One that is read meanwhile needs its alarm too.
+        async for id, row in self._rows(rows, lambda row: bool(row.wake_at), gap_s=0):
+            self._set_alarm(id, row)
+        await self.recovery.replayed.wait()
 
     async def _between_compactions(self) -> None:
         """Wait a second. Space is freed sooner than usual if someone waits for it."""

@@ -1,7 +1,7 @@
 """The shards that this host runs: their shard managers and their committers."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
 from math import inf
 
@@ -12,6 +12,7 @@ from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.reconciler import Reconciler
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.space import SpaceMonitor
+from stoker.host.shards.takeover import Takeovers
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head
@@ -42,6 +43,7 @@ class OwnedShards:
             for ledger in ctx.ledgers
         ]
         self.reconciler = Reconciler(runtime)
+        self.takeovers = Takeovers(runtime, self.reconciler.await_claims)
         self.draining = draining
         self.reach, self.proven_reach = runtime.fleet.reach, runtime.fleet.proven_reach
         self.starved_pools = runtime.fleet.starved_pools
@@ -50,7 +52,9 @@ class OwnedShards:
         self._spawn = spawn
         self._poke_hosts = poke_hosts
         self._space = space
-        self._turns = asyncio.Lock()
+        self._epochs: dict[int, int] = {}
+        self._stopped: set[int] = set()
+        """Those of `_epochs` that it no longer runs."""
         self._logs: dict[int, ShardLog] = {}
         self._unloading: dict[int, Shard] = {}
         self._tasks: dict[int, asyncio.Task[None]] = {}
@@ -63,36 +67,34 @@ class OwnedShards:
 
     def held(self) -> dict[int, int]:
         """A shard must not come back while its old sessions still have steps in the table."""
-        self._logs = {
-            n: log for n, log in self._logs.items() if not log.gone or n in self._unloading
-        }
-        return {number: log.head.epoch for number, log in self._logs.items()}
+        for shard in [n for n in self._stopped if self._logs[n].gone and n not in self._unloading]:
+            self._stopped.remove(shard)
+            del self._logs[shard], self._epochs[shard]
+        return self._epochs
 
-    def busy(self, shard: int) -> bool:
+    def working_sessions(self, shard: int) -> int:
         if (owned := self._rt.shards.get(shard)) is None:
-            return False
-        return bool(owned.backlog.sessions) or any(s.turn for s in owned.sessions.values())
+            return 0
+        return len(owned.backlog.sessions) + sum(bool(s.turn) for s in owned.sessions.values())
 
     def recovering(self) -> bool:
-        return bool(self._unloading) or any(shard.recovering for shard in self._rt.shards.values())
+        return self.takeovers.busy or bool(self._unloading)
 
-    def acquire(self, shard: int, head: Head) -> None:
+    def acquire(self, heads: Mapping[int, Head]) -> None:
+        for shard, head in heads.items():
+            self._start(shard, head)
+        self._spawn(self.takeovers.recover([self.managers[shard].recovery for shard in heads]))
+        self._poke_hosts()
+
+    def _start(self, shard: int, head: Head) -> None:
+        self._epochs[shard] = head.epoch
         log = self._logs[shard] = ShardLog(shard, head, ledger_of(self.committers, shard).wake)
         log.on_lost = partial(self._stop, shard)
         owned = self._rt.take_shard(log)
         ledger = ledger_of(self._ctx.ledgers, shard)
-        manager = ShardManager(
-            self._rt,
-            owned,
-            ledger,
-            self._spawn,
-            self.reconciler.await_claims,
-            self._turns,
-            self._space,
-        )
+        manager = ShardManager(self._rt, owned, ledger, self._spawn, self._space)
         self.managers[shard] = manager
         self._tasks[shard] = self._spawn(manager.run())
-        self._poke_hosts()
 
     def give_up(self, shard: int) -> None:
         if shard in self.managers:
@@ -111,18 +113,25 @@ class OwnedShards:
 
     def _stop(self, shard: int) -> None:
         if shard in self.managers:
+            was_unloading = bool(self._unloading)
             self._abandon(shard)
-            self._spawn(self._unload(self._unloading[shard]))
+            if self._unloading and not was_unloading:
+                self._spawn(self._unload())
 
-    def _abandon(self, shard: int) -> None:
-        manager = self.managers.pop(shard)
-        self._tasks.pop(shard).cancel()
-        self._unloading[shard] = manager.shard
-        self._rt.abandon_shard(manager.shard)
+    def _abandon(self, number: int) -> None:
+        shard = self.managers.pop(number).shard
+        self._tasks.pop(number).cancel()
+        self._stopped.add(number)
+        self.takeovers.replayer.forget(shard)
+        self._rt.abandon_shard(shard)
+        if shard.state.abandoned:
+            self._unloading[number] = shard
 
-    async def _unload(self, shard: Shard) -> None:
-        """In one go, a large shard would stop the host for long enough to lose it the others."""
-        while shard.state.abandoned:
+    async def _unload(self) -> None:
+        """In one go, many sessions would stop the host for long enough to lose it the others."""
+        while self._unloading:
             await asyncio.sleep(UNLOAD_GAP_S)
+            shard = next(iter(self._unloading.values()))
             self._rt.handle(Unload(shard.state, UNLOAD_SESSIONS))
-        del self._unloading[shard.number]
+            if not shard.state.abandoned:
+                del self._unloading[shard.number]

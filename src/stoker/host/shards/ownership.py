@@ -5,151 +5,207 @@ A wrong suspicion of a host costs a replay and nothing else: the head fences the
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
-from typing import Protocol
+from math import inf
+from typing import NamedTuple, Protocol
 
 from stoker.context import NodeContext
-from stoker.host.cluster.heartbeat import BEAT_S, SUSPECT_S, HeartbeatMonitor
-from stoker.host.cluster.peers import Candidate, Peers
+from stoker.host.cluster.heartbeat import BEAT_S, SUSPECT_S
+from stoker.host.cluster.peers import Peers
 from stoker.host.shards import placement
-from stoker.host.storage.records import HEADS, Head, head_key
-from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range, ledger_of
-from stoker.protocol import stored
+from stoker.host.shards.heads import VERSIONS, Heads, batches
+from stoker.host.storage.records import Head
+from stoker.ledger.interface import Items, LedgerUnavailable, ledger_of
 
 logger = logging.getLogger(__name__)
 
+SESSIONS_AN_HEIR = 16
+"""A working session costs its next owner a replay. So a host that still serves hands its shards
+over in rounds, with about this many for each host that takes some, and at least one shard."""
 BALANCE_GAP_S = 1.0
-"""A working shard costs its next owner a replay, so only one at a time moves for balance, and only
-when no shard has changed hands or been replayed, and no host has come or gone, for this long."""
+"""A round for balance waits until no shard has moved or been replayed, and no host has come or
+gone, for this long."""
+DRAIN_GAP_MAX_S = 2.0
+"""A round of a drain waits only for the replays, and at most this long."""
 
 
 class Holder(Protocol):
     """The host, as `Ownership` sees it."""
 
     def draining(self) -> bool: ...
-    def held(self) -> dict[int, int]:
+    def held(self) -> Mapping[int, int]:
         """The epoch of each shard that it runs or is still letting go of."""
 
-    def busy(self, shard: int) -> bool: ...
-    def acquire(self, shard: int, head: Head) -> None: ...
+    def working_sessions(self, shard: int) -> int: ...
+    def acquire(self, heads: Mapping[int, Head]) -> None: ...
     def give_up(self, shard: int) -> None: ...
     def lose(self, shard: int) -> None: ...
 
 
+class _Beaten(NamedTuple):
+    versions: Items
+    owners: set[str]
+    """Those that heads were known to name before the beat. A host beats before it takes a shard,
+    so only for these does the lack of a beat mean that they are gone."""
+
+
 class Ownership:
+    """A `ledger` here is a position in the configuration's list."""
+
     def __init__(
-        self, ctx: NodeContext, peers: Peers, holder: Holder, on_moved: Callable[[int], None]
+        self,
+        ctx: NodeContext,
+        peers: Peers,
+        holder: Holder,
+        on_moved: Callable[[Collection[int]], None],
     ) -> None:
-        self.heads = [Head(0, "", 0)] * ctx.cluster.shards
         self._ctx = ctx
         self._peers = peers
         self._holder = holder
         self._on_moved = on_moved
-        self._values: list[bytes | None] = [None] * ctx.cluster.shards
-        self._moved_s = -BALANCE_GAP_S
-        self._balanced: tuple[list[str], dict[str, Candidate]] | None = None
-        """The owners and hosts of the last plan, if it moved nothing."""
-        self._pokes = {heartbeat: asyncio.Event() for heartbeat in peers.heartbeats}
+        self._heads = [
+            Heads(ledger, range(position, ctx.cluster.shards, len(ctx.ledgers)), self._observe)
+            for position, ledger in enumerate(ctx.ledgers)
+        ]
+        self._stirred_s = self._round_s = -inf
+        """When a shard or a host last moved or replayed, and when this one last gave a round."""
+        self._in_rounds: set[int] = set()
+        """The ledgers in which it has kept shards back for a later round."""
+        self._pokes = [asyncio.Event() for _ in ctx.ledgers]
         self._now = asyncio.get_running_loop().time
 
     @property
     def all_owned(self) -> bool:
         """Whether it reaches a ledger, and every shard of those that it reaches has an owner."""
-        shards = list(filter(self._peers.confirms, range(len(self.heads))))
-        return bool(shards) and all(map(self.owner_address, shards))
+        owned = [
+            heads.owned.keys() <= heartbeat.hosts.keys()
+            for heads, heartbeat in zip(self._heads, self._peers.heartbeats, strict=True)
+            if heartbeat.confirmed
+        ]
+        return bool(owned) and all(owned)
 
     def owner_address(self, shard: int) -> str | None:
-        beat = self._peers.heartbeat_of(shard).hosts.get(self.heads[shard].owner)
+        owner = ledger_of(self._heads, shard).owner(shard)
+        beat = self._peers.heartbeat_of(shard).hosts.get(owner)
         return beat.address if beat else None
 
+    async def prove(self, wait_s: float) -> list[bool]:
+        """For each ledger, whether it has shown in time that the shards which this host then still
+        runs were its own after now. It writes to none of them."""
+
+        async def prove_one(ledger: int) -> bool:
+            with suppress(LedgerUnavailable, TimeoutError):
+                if self._peers.heartbeats[ledger].confirmed:
+                    await asyncio.wait_for(self._heads[ledger].refresh(), wait_s)
+                    return True
+            return False
+
+        return await asyncio.gather(*map(prove_one, range(len(self._heads))))
+
     def poke(self) -> None:
-        for poked in self._pokes.values():
+        for poked in self._pokes:
             poked.set()
 
-    async def run(self, heartbeat: HeartbeatMonitor) -> None:
-        """Tend the shards of one ledger."""
-        poked = self._pokes[heartbeat]
+    async def run(self, ledger: int) -> None:
+        """Beat through one ledger, and tend its shards. Reading or taking thousands of heads can
+        outlast the others' patience, so the beats never wait for that."""
+        latest: asyncio.Queue[_Beaten] = asyncio.Queue(1)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._beat(ledger, latest))
+            while True:
+                with suppress(LedgerUnavailable):
+                    await self._tend(ledger, await latest.get())
+
+    async def _beat(self, ledger: int, latest: asyncio.Queue[_Beaten]) -> None:
+        peers, poked = self._peers, self._pokes[ledger]
         while True:
             poked.clear()
+            before, owners = peers.hosts, {"", *self._heads[ledger].owned}
             try:
-                await self._beat(heartbeat)
+                found = await peers.beat(peers.heartbeats[ledger], VERSIONS)
             except LedgerUnavailable:
                 await asyncio.sleep(BEAT_S / 4)
                 continue
-            if self._peers.may_own:
-                await self._move_shards(heartbeat)
+            hosts = peers.hosts
+            if before.keys() != hosts.keys() or any(beat.recovering for beat in hosts.values()):
+                self._stirred_s = self._now()
+            if latest.full():
+                latest.get_nowait()
+            latest.put_nowait(_Beaten(found, owners))
             with suppress(TimeoutError):
                 async with asyncio.timeout(BEAT_S):
                     await poked.wait()
 
-    async def _beat(self, heartbeat: HeartbeatMonitor) -> None:
-        before = self._peers.hosts
-        heads = await self._peers.beat(heartbeat, Range.prefix(HEADS))
-        hosts = self._peers.hosts
-        if before.keys() != hosts.keys() or any(beat.recovering for beat in hosts.values()):
-            self._moved_s = self._now()
-        for key, value in heads:
-            self._observe_head(int(key[len(HEADS) :]), value)
-
-    def _observe_head(self, shard: int, value: bytes) -> None:
-        if value == self._values[shard]:
-            return
-        old, new = self.heads[shard], stored.decode(value, Head)
-        self.heads[shard], self._values[shard] = new, value
-        if (old.epoch, old.owner) != (new.epoch, new.owner):
-            if self._holder.held().get(shard, new.epoch) < new.epoch:
+    def _observe(self, moved: dict[int, Head]) -> None:
+        held = self._holder.held()
+        for shard, head in moved.items():
+            if held.get(shard, inf) < head.epoch:
                 self._holder.lose(shard)
-            self._moved_s = self._now()
-            self._on_moved(shard)
+        self._stirred_s = self._now()
+        self._on_moved(moved)
 
-    async def _move_shards(self, heartbeat: HeartbeatMonitor) -> None:
-        """The plan is for all shards, and each ledger's heartbeat carries out its own part."""
-        me, held = self._ctx.incarnation, self._holder.held()
-        # A head that names us but that we do not hold is a takeover whose answer was lost.
-        unfinished = [s for s, head in enumerate(self.heads) if head.owner == me and s not in held]
-        owners = [
-            head.owner if self.owner_address(shard) and shard not in unfinished else ""
-            for shard, head in enumerate(self.heads)
-        ]
-        hosts = self._peers.candidates(heartbeat)
-        if not unfinished and (owners, hosts) == self._balanced:
+    async def _tend(self, ledger: int, beaten: _Beaten) -> None:
+        """The plan is for all shards, and each ledger's task carries out its own part."""
+        me, heads = self._ctx.incarnation, self._heads[ledger]
+        heartbeat = self._peers.heartbeats[ledger]
+        if not all(beat.writes_versions for beat in heartbeat.hosts.values()):
+            heads.forget_versions()
+        await heads.catch_up(beaten.versions)
+        if not self._peers.may_own or heads.owned.keys() - beaten.owners - heartbeat.hosts.keys():
             return
-        moves = placement.plan(owners, hosts, len(self._ctx.ledgers), me)
-        self._balanced = None if moves.take or moves.give else (owners, hosts)
-        if give := [shard for shard in moves.give if self._peers.heartbeat_of(shard) is heartbeat]:
-            self._give(give, self._working_allowed(heartbeat, owners, hosts))
-        wanted = sorted({*moves.take, *unfinished} - held.keys())
-        await asyncio.gather(
-            *(self._take(s) for s in wanted if self._peers.heartbeat_of(s) is heartbeat)
-        )
+        hosts = self._peers.candidates(heartbeat)
+        counts = [{name: len(its) for name, its in each.owned.items()} for each in self._heads]
+        lacking = placement.needs(counts, hosts)
+        lacks, mine = lacking[ledger], heads.owned.get(me, set())
+        orphans = sorted(n for name, its in heads.owned.items() if name not in hosts for n in its)
+        if (surplus := -lacks.get(me, -len(mine))) <= 0:
+            self._in_rounds.discard(ledger)
+        elif me not in lacks or not orphans:
+            self._give(ledger, sorted(mine)[-surplus:], self._sessions_allowed(ledger, lacking))
+        # A head that names us but that we do not hold is a takeover whose answer was lost.
+        wanted = mine.union(placement.inheritance(orphans, lacks, me))
+        await self._take(heads, wanted.difference(self._holder.held()))
 
-    def _working_allowed(
-        self, heartbeat: HeartbeatMonitor, owners: list[str], hosts: dict[str, Candidate]
-    ) -> int:
-        """How many working shards this host may give up now."""
-        me, now = self._ctx.incarnation, self._now()
-        if me not in hosts or not hosts[me].fit:
-            return 1 if self._holder.draining() else len(owners)
-        calm = now - self._moved_s > BALANCE_GAP_S * heartbeat.patience.limit_s(now) / SUSPECT_S
-        return int(calm and placement.next_giver(owners, hosts, len(self._ctx.ledgers)) == me)
+    def _sessions_allowed(self, ledger: int, lacking: list[dict[str, int]]) -> float:
+        """How many working sessions this host may hand over now."""
+        me, now, lacks = self._ctx.incarnation, self._now(), lacking[ledger]
+        calm_s = now - max(self._stirred_s, self._round_s)
+        if me in lacks:
+            patience = self._peers.heartbeats[ledger].patience.limit_s(now) / SUSPECT_S
+            due = calm_s > BALANCE_GAP_S * patience and placement.next_giver(lacking) == me
+        elif self._holder.draining():
+            due = calm_s > BEAT_S / 2 or now - self._round_s > DRAIN_GAP_MAX_S
+        else:
+            return inf
+        return due * SESSIONS_AN_HEIR * max(sum(count > 0 for count in lacks.values()), 1)
 
-    def _give(self, shards: list[int], working_allowed: int) -> None:
-        busy = [shard for shard in shards if self._holder.busy(shard)]
-        if busy[:working_allowed]:
-            self._moved_s = self._now()
-        for shard in shards:
-            if shard not in busy[working_allowed:]:
-                self._holder.give_up(shard)
+    def _give(self, ledger: int, shards: list[int], sessions_allowed: float) -> None:
+        """Those with no working session go at once. Any that fall quiet later wait for a round, or
+        a trickle of them would never leave the calm that the others need."""
+        if ledger in self._in_rounds and not sessions_allowed:
+            return
+        for shard in reversed(shards):
+            if sessions := self._holder.working_sessions(shard):
+                if sessions_allowed <= 0:
+                    self._in_rounds.add(ledger)
+                    continue
+                sessions_allowed -= sessions
+                self._round_s = self._now()
+            self._holder.give_up(shard)
 
-    async def _take(self, shard: int) -> None:
-        old, key = self.heads[shard], head_key(shard)
-        head = old.taken_by(self._ctx.incarnation)
-        value, ledger = stored.encode(head), ledger_of(self._ctx.ledgers, shard)
+    async def _take(self, heads: Heads, shards: Collection[int]) -> None:
+        owners = {shard: heads.owner(shard) for shard in shards}
+        taken: dict[int, Head] = {}
+        deadline_s = self._now() + BEAT_S  # by when the plan is out of date
         with suppress(LedgerUnavailable):
-            if (await ledger.txn([Guard(key, self._values[shard])], [Put(key, value)])).ok:
-                if old.owner:
-                    self._ctx.counters["takeovers"] += 1
-                    logger.info("took shard %d over from %s", shard, old.owner)
-                self._holder.acquire(shard, head)
-                self._observe_head(shard, value)
+            for batch in batches(shards):
+                taken |= await heads.take({n: owners[n] for n in batch}, self._ctx.incarnation)
+                if self._now() > deadline_s:
+                    break
+        if taken:
+            self._holder.acquire(taken)
+        for owner, count in Counter(filter(None, map(owners.get, taken))).items():
+            self._ctx.counters["takeovers"] += count
+            logger.info("took %d shards over from %s", count, owner)

@@ -1,59 +1,55 @@
-"""Which shards a host should take or give up. Every host runs this on what the ledger shows."""
+"""How many shards each host should have. Every host works this out from what the ledger shows.
 
+It goes by counts, so its cost does not grow with the shards. Hosts with different views may both go
+for a shard; its head lets one of them win.
+"""
+
+import heapq
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from math import ceil
-from typing import NamedTuple
+from itertools import product
 
 from stoker.host.cluster.peers import Candidate
-from stoker.ledger.interface import ledger_of
 
 
-class Moves(NamedTuple):
-    take: list[int]
-    give: list[int]
-
-
-def plan(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int, me: str) -> Moves:
-    """`owners` is by shard. Shards stay where they are, but to even out the counts or to go home.
-
-    Hosts with different views may both go for a shard; its head lets one of them win.
+def needs(
+    counts: Sequence[Mapping[str, int]], hosts: Mapping[str, Candidate]
+) -> list[dict[str, int]]:
+    """For each ledger, from how many of its shards each owner has, alive or not: how many more each
+    host that should own shards is to have. Shards move only to even the counts out or to go home.
     """
     eligible = sorted(name for name, host in hosts.items() if host.fit) or sorted(hosts)
-    mine = [shard for shard, owner in enumerate(owners) if owner == me]
-    if me not in eligible:
-        return Moves([], mine)
-    counts, share = Counter(owners), len(owners) / len(eligible)
-    stored_in = [ledger_of(range(ledgers), shard) for shard in range(len(owners))]
-    at_home = Counter(
-        o for s, o in enumerate(owners) if o in hosts and hosts[o].home == stored_in[s]
-    )
-
-    def homes(shard: int) -> list[str]:
-        """The hosts that prefer this shard, and have less than their share of such."""
-        ledger = stored_in[shard]
-        return [n for n in eligible if hosts[n].home == ledger and at_home[n] < int(share)]
-
-    if orphans := [shard for shard, owner in enumerate(owners) if owner not in hosts]:
-        take = []
-        for shard in orphans:
-            heir = min(homes(shard) or eligible, key=counts.__getitem__)
-            counts[heir] += 1
-            at_home[heir] += hosts[heir].home == stored_in[shard]
-            if heir == me:
-                take.append(shard)
-        return Moves(take, [])
-
-    foreign = [shard for shard in mine if stored_in[shard] != hosts[me].home]
-    surplus = counts[me] - ceil(share)
-    poorest = min(counts[name] for name in eligible)
-    if max(eligible, key=counts.__getitem__) == me and counts[me] > poorest + 1:
-        surplus = max(surplus, 1)
-    if surplus > 0:
-        return Moves([], sorted(mine, key=lambda shard: shard not in foreign)[:surplus])
-    return Moves([], [shard for shard in foreign if homes(shard)][:1])
+    left = [sum(owners.values()) for owners in counts]
+    share, spare = divmod(sum(left), len(eligible) or 1)
+    # The spare ones stay where they are. This order does not change while heirs take their parts.
+    order = sorted(eligible, key=lambda name: sum(c.get(name, 0) for c in counts) <= share)
+    room = {name: share + (place < spare) for place, name in enumerate(order)}
+    lacking = [{name: -owners.get(name, 0) for name in eligible} for owners in counts]
+    for only_home, only_held in product((True, False), repeat=2):
+        for (ledger, lacks), name in product(enumerate(lacking), eligible):
+            if hosts[name].home == ledger or not only_home:
+                count = min(room[name], left[ledger])
+                count = min(count, max(-lacks[name], 0)) if only_held else count
+                lacks[name] += count
+                room[name] -= count
+                left[ledger] -= count
+    return lacking
 
 
-def next_giver(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int) -> str | None:
-    """The one host whose turn it is to give a working shard up."""
-    return next((name for name in sorted(hosts) if plan(owners, hosts, ledgers, name).give), None)
+def inheritance(orphans: Sequence[int], lacks: Mapping[str, int], me: str) -> Sequence[int]:
+    """One host's part of the shards that have no live owner. Each goes to whoever lacks most. The
+    parts are runs in the order of the hosts' names, so they stay the same as others take theirs."""
+    if me not in lacks:
+        return []
+    neediest, parts = sorted((-count, name) for name, count in lacks.items()), Counter[str]()
+    for _ in orphans:
+        surplus, name = neediest[0]
+        heapq.heapreplace(neediest, (surplus + 1, name))
+        parts[name] += 1
+    start = sum(count for name, count in parts.items() if name < me)
+    return orphans[start : start + parts[me]]
+
+
+def next_giver(lacking: Sequence[Mapping[str, int]]) -> str | None:
+    """The one host whose turn it is to give working shards up."""
+    return min((name for lacks in lacking for name in lacks if lacks[name] < 0), default=None)

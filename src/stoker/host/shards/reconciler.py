@@ -1,6 +1,7 @@
 """The rounds of `Sync`, in which a host learns which of its steps each node holds."""
 
 import asyncio
+from collections.abc import Sequence
 
 from stoker.host.core.events import Claimed, RoundBegan
 from stoker.host.core.fleet import Node
@@ -27,6 +28,8 @@ class Reconciler:
         self._rt = runtime
         self._unread: dict[Node, Holding] = {}
         self._arrived = asyncio.Event()
+        self._unheard: dict[int, set[str]] = {}
+        """For each takeover, the nodes that have yet to say which of its steps they hold."""
 
     async def ask(self) -> None:
         rt, state = self._rt, self._rt.state
@@ -49,8 +52,7 @@ class Reconciler:
         if holding.takeover is not None:
             for instance, shards in holding.keys.items():
                 self._rt.handle(Claimed(instance, shards, holding.round))
-            if (shard := self._rt.shards.get(holding.takeover)) is not None:
-                shard.unheard.discard(address)
+            self._unheard.get(holding.takeover, set()).discard(address)
         elif holding.round != NO_ROUND:
             self._unread[node] = holding
             self._arrived.set()
@@ -72,14 +74,18 @@ class Reconciler:
                     step.future.span.queued_at = self._rt.wall_of(step.session)
                 node.answered_round = max(node.answered_round, holding.round)
 
-    async def await_claims(self, shard: Shard) -> None:
-        """Ask about a shard that has just been taken over, out of turn."""
+    async def await_claims(self, shards: Sequence[Shard]) -> None:
+        """Ask about shards that have just been taken over, out of turn."""
         nodes, now = self._rt.fleet.nodes, self._rt.now
-        shard.unheard = set(nodes)
+        takeover = self._rt.rng.getrandbits(48)  # An earlier process may have had this address.
+        unheard = self._unheard[takeover] = set(nodes)
         ask_s = now()
         deadline_s = ask_s + CLAIMS_WAIT_S
-        while now() < deadline_s and any(n.heard for a, n in nodes.items() if a in shard.unheard):
-            if now() >= ask_s:
-                ask_s = now() + ASK_AGAIN_S
-                self._sync(NO_ROUND, {shard.number: shard.epoch}, shard.number)
-            await asyncio.sleep(0.005)
+        try:
+            while now() < deadline_s and any(n.heard for a, n in nodes.items() if a in unheard):
+                if now() >= ask_s:
+                    ask_s = now() + ASK_AGAIN_S
+                    self._sync(NO_ROUND, {s.number: s.epoch for s in shards if s.owned}, takeover)
+                await asyncio.sleep(0.005)
+        finally:
+            del self._unheard[takeover]

@@ -7,6 +7,7 @@ from contextvars import copy_context
 from operator import attrgetter
 
 from stoker.host.storage.log import BULK_BYTES, Commit, ShardLog
+from stoker.host.storage.owner_versions import new_versions
 from stoker.host.storage.pacing import LARGE_RECORD_BYTES, BulkPacing
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
@@ -124,7 +125,7 @@ class Committer:
                 commit = log.next_commit(BULK_BYTES - bulk)
                 bulk += commit.bulk
                 size += commit.size
-                ops += max(len(commit.writes), len(commit.guards))
+                ops += max(len(commit.writes) + (not commit.head.owner), len(commit.guards))
                 if batch and (size > TXN_BYTES_MAX * 0.9 or ops > TXN_OPS_MAX):
                     return batch, True
                 batch.append((log, commit))
@@ -145,6 +146,8 @@ class Committer:
         for _, commit in batch:
             guards += commit.guards
             writes += commit.writes
+        if let_go := [(log.shard, commit.head) for log, commit in batch if not commit.head.owner]:
+            writes += new_versions(let_go)
         try:
             if (await self._ledger.txn(guards, writes)).ok:
                 self._counters["commits"] += 1

@@ -1,0 +1,105 @@
+"""A host's copy of the heads in one ledger, and the transactions that take them."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from itertools import groupby
+
+from stoker.host.storage.owner_versions import OWNER_VERSIONS, new_versions, version_key
+from stoker.host.storage.records import HEADS, Head, head_key
+from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range
+from stoker.protocol import stored
+
+VERSIONS = Range.prefix(OWNER_VERSIONS)
+TAKE_SHARDS_MAX = TXN_OPS_MAX - 1
+"""In one transaction, whose last write is their block's version."""
+_UNBORN = Head(0, "", 0)
+
+
+def batches(shards: Iterable[int]) -> Iterator[list[int]]:
+    for _, block in groupby(sorted(shards), version_key):
+        numbers = list(block)
+        for start in range(0, len(numbers), TAKE_SHARDS_MAX):
+            yield numbers[start : start + TAKE_SHARDS_MAX]
+
+
+def _stage(head: Head) -> tuple[int, bool]:
+    """It rises with each change of owner."""
+    return head.epoch, not head.owner
+
+
+class Heads:
+    def __init__(
+        self, ledger: Ledger, shards: range, on_moved: Callable[[dict[int, Head]], None]
+    ) -> None:
+        self.owned: defaultdict[str, set[int]] = defaultdict(set, {"": set(shards)})
+        """The shards of each incarnation that has any. Those of "" have been let go."""
+        self._ledger = ledger
+        self._on_moved = on_moved
+        self._heads = dict.fromkeys(shards, _UNBORN)
+        """Only their epochs and owners are kept up to date."""
+        self._blocks = {key: _span(list(block)) for key, block in groupby(shards, version_key)}
+        self._versions: dict[bytes, bytes] = {}
+        """What each block's was before its heads were last read."""
+
+    def owner(self, shard: int) -> str:
+        return self._heads[shard].owner
+
+    def forget_versions(self) -> None:
+        self._versions.clear()
+
+    async def refresh(self) -> None:
+        """Learn of every move that has landed by now. Raises `LedgerUnavailable`, as do all."""
+        await self.catch_up((await self._ledger.txn([], [], [VERSIONS])).reads[0])
+
+    async def catch_up(self, versions: Items) -> None:
+        found = dict.fromkeys(self._blocks, b"") | dict(versions)
+        stale = {key: found[key] for key in self._blocks if found[key] != self._versions.get(key)}
+        if stale:
+            await self._read([self._blocks[key] for key in stale])
+            self._versions |= stale
+
+    async def take(self, owners: dict[int, str], me: str) -> dict[int, Head]:
+        """Take one of `batches`, each shard from the owner given. Returns the new heads.
+
+        One failed guard fails the transaction. It is then sent again without the heads that have
+        changed, so that an old owner who still writes to a few cannot hold up the rest.
+        """
+        span = _span(list(owners))
+        found = await self._read([span])
+        old = {n: found.get(n) for n, owner in owners.items() if self.owner(n) == owner}
+        while old:
+            new = {n: _decode(value).taken_by(me) for n, value in old.items()}
+            guards = [Guard(head_key(n), value) for n, value in old.items()]
+            puts = [Put(head_key(n), stored.encode(head)) for n, head in new.items()]
+            if (await self._ledger.txn(guards, puts + new_versions(new.items()))).ok:
+                self._observe(new)
+                return new
+            found = await self._read([span])
+            old = {n: value for n, value in old.items() if found.get(n) == value}
+        return {}
+
+    async def _read(self, spans: list[Range]) -> dict[int, bytes]:
+        pages = await self._ledger.read(spans)
+        found = {int(key[len(HEADS) :]): value for page in pages for key, value in page}
+        self._observe({shard: _decode(value) for shard, value in found.items()})
+        return found
+
+    def _observe(self, heads: dict[int, Head]) -> None:
+        """Reads may overtake each other, so an older head is passed over."""
+        moved = {n: head for n, head in heads.items() if _stage(head) > _stage(self._heads[n])}
+        for shard, head in moved.items():
+            self.owned[before := self.owner(shard)].remove(shard)
+            self.owned[head.owner].add(shard)
+            if not self.owned[before]:
+                del self.owned[before]
+        self._heads |= moved
+        if moved:
+            self._on_moved(moved)
+
+
+def _decode(value: bytes | None) -> Head:
+    return _UNBORN if value is None else stored.decode(value, Head)
+
+
+def _span(shards: list[int]) -> Range:
+    return Range(head_key(shards[0]), head_key(shards[-1] + 1))

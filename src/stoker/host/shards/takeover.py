@@ -1,0 +1,103 @@
+"""Taking shards over: reading them together, while the nodes say which of their steps they hold."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from contextlib import suppress
+
+from stoker.host.core.events import ShardRead
+from stoker.host.runtime import Runtime
+from stoker.host.shards.contents import Contents, ranges_of
+from stoker.host.shards.reading import read_shards
+from stoker.host.shards.recovery import RETRY_S, Recovery, Replayer
+from stoker.host.shards.shard import Shard
+from stoker.host.storage.records import Head, head_key
+from stoker.ledger.interface import Items, LedgerUnavailable, Range
+from stoker.protocol import stored
+
+logger = logging.getLogger(__name__)
+
+READ_SHARDS = 256
+"""So many are served as soon as they have been read."""
+
+
+class Takeovers:
+    def __init__(
+        self,
+        runtime: Runtime,
+        await_claims: Callable[[Sequence[Shard]], Coroutine[None, None, None]],
+    ) -> None:
+        self.replayer = Replayer(runtime)
+        self._rt = runtime
+        self._await_claims = await_claims
+        self._unfinished: list[Shard] = []
+
+    @property
+    def busy(self) -> bool:
+        self._unfinished = [s for s in self._unfinished if s.recovering and not s.damage]
+        return bool(self._unfinished)
+
+    def recover(self, taken: list[Recovery]) -> Coroutine[None, None, None]:
+        """For shards of one ledger, whose heads have just moved. It is `busy` from now."""
+        for each in taken:
+            self._unfinished.append(each.shard)
+            self.replayer.watch(each.shard)
+        return self._recover(taken)
+
+    async def _recover(self, taken: list[Recovery]) -> None:
+        began_s = self._rt.now()
+        async with asyncio.TaskGroup() as group:
+            claims = group.create_task(self._await_claims([each.shard for each in taken]))
+            for start in range(0, len(taken), READ_SHARDS):
+                some = taken[start : start + READ_SHARDS]
+                await self.replayer.in_slices(self._sort(some, await self._read(some)))
+            if count := sum(len(each.shard.backlog.sessions) for each in taken):
+                logger.info(
+                    "read %d shards in %.1f s, with %d sessions to replay",
+                    len(taken), self._rt.now() - began_s, count,
+                )  # fmt: skip
+            else:
+                claims.cancel()
+        for each in taken:
+            self.replayer.add(each)
+
+    async def _read(self, taken: list[Recovery]) -> dict[int, list[Items]]:
+        """The heads have moved, so nothing that an earlier owner sent can change what is read. But
+        several reads are one snapshot only if no newer owner has written in between."""
+        ledger, stride = taken[0].ledger, len(self._rt.config.ledgers) or 1
+        while shards := [each.shard for each in taken if each.shard.owned]:
+            with suppress(LedgerUnavailable):
+                ranges = {s.number: [*ranges_of(s.number), s.tombstones.keys] for s in shards}
+                found = await read_shards(ledger, ranges, stride)
+                keys = {number: [Range.key(head_key(number))] for number in ranges}
+                heads = await read_shards(ledger, keys, stride)
+                for shard in shards:
+                    (((_, value),),) = heads[shard.number]
+                    if stored.decode(value, Head).epoch != shard.epoch:
+                        shard.log.lost()
+                return found
+            await asyncio.sleep(RETRY_S)
+        return {}
+
+    def _sort(self, taken: list[Recovery], found: dict[int, list[Items]]) -> Iterator[int]:
+        """Fill each shard's backlog. From then on, the sessions that are not in it are served."""
+        for recovery in taken:
+            shard, compactor = recovery.shard, recovery.compactor
+            if not shard.owned:
+                continue
+            contents, (rows, copies, log, tombstones) = Contents(), found.pop(shard.number)
+            try:
+                shard.tombstones.inherit(tombstones, self._rt.now())
+                yield from contents.sort(rows, copies, log, compactor.usage.inherit_row)
+            except Exception as error:  # The damage cannot be laid to one session.
+                shard.damage = (
+                    f"shard {shard.number} cannot be read from the ledger, so none of its sessions "
+                    f"runs: {error!r}"
+                )
+            if shard.owned and not shard.damage:
+                compactor.inherit(log, contents)
+                self._rt.handle(
+                    ShardRead(shard.state, contents.idle, contents.active, contents.live)
+                )
+            recovery.read.set()
+            shard.interrupt_polls()
