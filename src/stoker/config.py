@@ -149,8 +149,8 @@ class ClusterConfig(_Table, kw_only=True):
 
 
 def shards_for(hosts: int) -> int:
-    """For a new cluster. Each shard costs the ledger a key a commit, but with under three a host,
-    a dead host's work falls on few survivors. The count is final, so a small one can grow."""
+    """For a new cluster on one machine. With under three a host, a dead host's work would fall on
+    few survivors."""
     return 3 * max(hosts, 4)
 
 

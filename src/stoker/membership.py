@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from math import inf
 from typing import ClassVar
 
 from msgspec import Struct
@@ -15,6 +16,9 @@ from stoker.protocol import stored
 from stoker.protocol.signals import Instance
 
 POLL_S = 0.5
+TOLD_S = 1.5
+"""A node polls only if it has not been told the version for this long. A host reads it with each
+beat, and passes it on in each `Sync`."""
 
 VERSION = b"directory/version"
 MEMBERS = b"directory/member/"
@@ -51,7 +55,7 @@ def _current(entries: Iterable[Member]) -> dict[str, Member]:
 
 
 class Membership:
-    """A node's copy of the membership. Polling it costs one small read while nothing changes."""
+    """A node's copy of the membership. It is read again only when its version has changed."""
 
     def __init__(
         self, ledger: Ledger, incarnation: str, on_change: Callable[[], None] = lambda: None
@@ -60,7 +64,9 @@ class Membership:
         self._incarnation = incarnation
         self._on_change = on_change
         self._changes = 0
-        self._version: bytes | None = None
+        self.version: bytes | None = None
+        self._told_s = -inf
+        self._outdated = asyncio.Event()
         self._entries: dict[str, Member] = {}
         self.members: dict[str, Member] = {}
         self.draining: frozenset[str] = frozenset()
@@ -70,7 +76,13 @@ class Membership:
         """Stay enrolled and up to date until cancelled. The entry is compared on each poll, since
         an earlier incarnation's write of it may land late. Raises if a later one has enrolled."""
         serial = 0
+
+        def is_enrolled() -> bool:
+            member = replace(describe(), serial=serial)
+            return self._entries.get(member.name) == member
+
         while True:
+            self._outdated.clear()
             with suppress(LedgerUnavailable):
                 await self.refresh()
                 serial = serial or 1 + max((e.serial for e in self._entries.values()), default=0)
@@ -81,7 +93,22 @@ class Membership:
                 if entry != member:
                     await self.enrol(member)
                     await self.refresh()
-            await asyncio.sleep(POLL_S)
+            while await self._is_still_current() and is_enrolled():
+                pass
+
+    def on_version(self, version: bytes) -> None:
+        """Someone has just read it. That is only a hint: the entries come from the ledger."""
+        self._told_s = asyncio.get_running_loop().time()
+        if version != self.version:
+            self._outdated.set()
+
+    async def _is_still_current(self) -> bool:
+        """Wait for the next poll, and say whether it can be left out."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(POLL_S):
+                await self._outdated.wait()
+        lately = asyncio.get_running_loop().time() - self._told_s < TOLD_S
+        return lately and not self._outdated.is_set()
 
     async def enrol(self, member: Member) -> None:
         await self._change([], Put(MEMBERS + member.name.encode(), stored.encode(member)))
@@ -90,16 +117,21 @@ class Membership:
         """Guarded, so that a request that timed out cannot land after its own undoing."""
         key = DRAINING + name.encode()
         write = Put(key, stored.encode(name)) if draining else Range.key(key)
-        while not await self._change([Guard(VERSION, self._version)], write):
+        while not await self._change([Guard(VERSION, self.version)], write):
             await self.refresh()
         await self.refresh()
 
     async def forget(self, name: str) -> None:
         """Remove a node's entry and its drain. If it runs again, it enrols again."""
         entry, drain = (Range.key(prefix + name.encode()) for prefix in (MEMBERS, DRAINING))
-        while not await self._change([Guard(VERSION, self._version)], entry, drain):
+        while not await self._change([Guard(VERSION, self.version)], entry, drain):
             await self.refresh()
         await self.refresh()
+
+    async def retire(self, name: str) -> None:
+        """Remove a drained node's entry, unless anything has changed. If it runs again, it enrols
+        again, and is still drained."""
+        await self._change([Guard(VERSION, self.version)], Range.key(MEMBERS + name.encode()))
 
     async def _change(self, guards: list[Guard], *writes: Write) -> bool:
         self._changes += 1
@@ -108,18 +140,18 @@ class Membership:
 
     async def refresh(self) -> None:
         """Catch up. Raises `LedgerUnavailable`."""
-        known = self._version
+        known = self.version
         (found,) = await self._ledger.read([Range.key(VERSION)])
         version = found[0][1] if found else None
-        if version == self._version:
+        if version == self.version:
             return
         members, drains = await self._ledger.read([Range.prefix(MEMBERS), Range.prefix(DRAINING)])
-        if self._version != known:  # another refresh overtook this one, and may be the older
+        if self.version != known:  # another refresh overtook this one, and may be the older
             await self.refresh()
             return
         decoded = (stored.decode(value, Member) for _, value in members)
         self._entries = {member.name: member for member in decoded}
         self.members = _current(self._entries.values())
         self.draining = frozenset(stored.decode(value, str) for _, value in drains)
-        self._version = version
+        self.version = version
         self._on_change()

@@ -9,8 +9,10 @@ from msgspec.structs import replace
 
 from stoker.api.server import serve
 from stoker.client import AsyncClient
+from stoker.client.links import HttpLink
 from stoker.cluster.configuration.layout import free_port
 from stoker.config import split_address
+from stoker.protocol.requests import ReadGeneration
 from stoker.protocol.sharding import shard_of
 from tests.api.rig import Meddling
 
@@ -47,6 +49,16 @@ async def test_requests_follow_a_sessions_shard_and_outlive_its_owner(rig):
         tasks[0].cancel()
         await asyncio.wait([tasks[0]])
         assert (await session.status()).events == 20
+
+
+async def test_a_client_learns_all_of_a_hosts_shards_from_requests_about_one(rig):
+    count = rig.ctx.cluster.shards
+    owned = {shard_of("s", count), *range(0, count, 2)}
+    link = HttpLink((await front(rig, owned))[0], None, None)
+    for _ in range(2):
+        await link.ask(ReadGeneration("s", None, True))
+    await link.close()
+    assert {shard_of(id, count) for id in map(str, range(999)) if link.owns(id)} == owned
 
 
 @pytest.mark.parametrize(

@@ -195,7 +195,7 @@ def test_init_keeps_its_files_apart_from_the_app(tmp_path, monkeypatch):
     assert "they need the module" in stoker("check", file).output
 
 
-@pytest.mark.parametrize(("machines", "shards"), [(3, 12), (4, 12), (10, 30)])
+@pytest.mark.parametrize(("machines", "shards"), [(3, 4096), (10, 4096)])
 def test_a_new_file_states_its_shards_and_an_old_one_keeps_64(path, machines, shards):
     out = path.with_name("new.toml")
     stoker("init", "pkg.app", *(f"192.0.2.{n + 1}" for n in range(machines)), "--out", out)

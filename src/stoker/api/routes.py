@@ -37,7 +37,7 @@ from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
 from stoker.protocol import requests
 from stoker.protocol.pinning import Poll, generation_in, poll_one_session
-from stoker.protocol.sharding import OWNER_HEADER, shard_of
+from stoker.protocol.sharding import OWNED_HEADER, OWNER_HEADER, encode_owned, shard_of
 
 LISTINGS_MAX, TIMELINES_MAX = 1, 4
 """A tenant's that a host asks for at once. They are long work, on other hosts too."""
@@ -139,8 +139,10 @@ async def _answer(request: web.Request, question: requests.SessionRequest) -> we
     answer, values = await _ask(request, question)
     json = msgspec.json.encode(bodies.present(answer))
     owned, count = request.app[SHARDS]
-    headers = ((OWNER_HEADER, str(count)),) if shard_of(question.session, count) in owned else ()
-    return await reply_encoded(request, *bodies.attach_values(json, values), headers=headers)
+    headers = [(OWNER_HEADER, str(count))] if shard_of(question.session, count) in owned else []
+    if OWNED_HEADER in request.headers:
+        headers.append((OWNED_HEADER, encode_owned(owned, count)))
+    return await reply_encoded(request, *bodies.attach_values(json, values), headers=tuple(headers))
 
 
 async def _survey(request: web.Request, question: requests.Request) -> web.StreamResponse:

@@ -1,7 +1,9 @@
 """One try of one request at one host: over HTTP, or straight at a `Sessions`."""
 
-from collections.abc import AsyncGenerator, Awaitable, Iterator
-from contextlib import contextmanager
+import time
+from collections.abc import AsyncGenerator, Awaitable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from math import inf
 from ssl import SSLContext
 from typing import Any, NamedTuple, Protocol, TypeVar
 from urllib.parse import quote, urlencode
@@ -24,7 +26,7 @@ from stoker.observe.watch import Watch
 from stoker.protocol import requests
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.protocol.requests import ReadEvents, Request, Sessions
-from stoker.protocol.sharding import OWNER_HEADER, shard_of
+from stoker.protocol.sharding import OWNED_HEADER, OWNER_HEADER, decode_owned, shard_of
 
 T = TypeVar("T")
 
@@ -34,6 +36,8 @@ A wait needs a socket of its own (0 is no limit). A probe must not queue behind 
 _IDLE_S = 55.0
 """Sockets outlast an outage, so that its end is no storm of handshakes. Hosts and the usual load
 balancers allow a minute or more."""
+_OWNED_GAP_S = 1.0
+"""The least time between two requests for all of a host's shards."""
 _LONG_BODY_BYTES = 4096
 _TRY_AGAIN = (408, 429, 502, 503, 504)
 """What a proxy in front of the hosts says when another try may pass."""
@@ -197,6 +201,7 @@ class HttpLink:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         self._pools: dict[str, aiohttp.ClientSession] = {}
         self._shards, self._owned = 1, set[int]()
+        self._surprised, self._asked_s = False, -inf
         FORKABLES.add(self)
 
     def start_afresh(self) -> dict[str, aiohttp.ClientSession]:
@@ -206,12 +211,24 @@ class HttpLink:
     def owns(self, session: str) -> bool:
         return shard_of(session, self._shards) in self._owned
 
-    def _note_owner(self, session: str, header: str) -> None:
-        if header.isdecimal() and int(header):
-            self._shards = int(header)
-            self._owned.add(shard_of(session, self._shards))
-        else:
-            self._owned.discard(shard_of(session, self._shards))
+    def _ask_for_shards(self) -> dict[str, str] | None:
+        """Shards move in hundreds, so one wrong guess means that many are wrong."""
+        if not self._surprised or time.monotonic() < self._asked_s + _OWNED_GAP_S:
+            return None
+        self._asked_s = time.monotonic()
+        return {OWNED_HEADER: "?"}
+
+    def _note_owner(self, session: str, headers: Mapping[str, str]) -> None:
+        count = headers.get(OWNER_HEADER, "")
+        if is_owner := count.isdecimal() and int(count) > 0:
+            self._shards = int(count)
+        if is_owner != self.owns(session):
+            self._owned ^= {shard_of(session, self._shards)}
+            self._surprised = True
+        if OWNED_HEADER in headers:
+            with suppress(ValueError):
+                self._shards, self._owned = decode_owned(headers[OWNED_HEADER])
+                self._surprised = False
 
     def _pool(self, purpose: str) -> aiohttp.ClientSession:
         if purpose not in self._pools:
@@ -266,7 +283,8 @@ class HttpLink:
         session: str = "",
     ) -> T:
         with self._translating():
-            sending = self._pool(purpose).request(method, url, data=body, allow_redirects=False)
+            pool, headers = self._pool(purpose), self._ask_for_shards() if session else None
+            sending = pool.request(method, url, data=body, headers=headers, allow_redirects=False)
             if body and len(body) > _LONG_BODY_BYTES:
                 current_transfer().note_long()
             async with sending as response:
@@ -276,7 +294,7 @@ class HttpLink:
             if response.status != 200:
                 raise _error_from(response.status, data)
             if session:
-                self._note_owner(session, response.headers.get(OWNER_HEADER, ""))
+                self._note_owner(session, response.headers)
             return msgspec.json.decode(data, type=reply)
 
     async def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:

@@ -15,7 +15,7 @@ from stoker.net.frames import PIECE_BYTES
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result
 from stoker.protocol.signals import Instance
-from stoker.protocol.steps import Discard, Done, Need, Release, Released, Returned, Run
+from stoker.protocol.steps import Discard, Done, Need, Release, Released, Returned, Run, Sync
 
 log = logging.getLogger(__name__)
 
@@ -145,6 +145,8 @@ class InstanceNode:
             if self.board.admits(message.shard, message.epoch, sender) and self._sandboxes:
                 self._sandboxes.release(message)
         else:
+            if type(message) is Sync and message.membership is not None:
+                self._membership.on_version(message.membership)
             self.board.on_message(sender, message, self._loop.time())
             self._flush()
 

@@ -82,7 +82,10 @@ class Host:
         self._owned_shards = OwnedShards(
             ctx, rt, self._spawn, self._draining, self._poke_hosts, self._space
         )
-        self._peers = peers = Peers(ctx, self._owned_shards, tuple(program.versions()))
+        self._peers = peers = Peers(
+            ctx, self._owned_shards, self._membership, tuple(program.versions())
+        )
+        self._owned_shards.reconciler.membership_version = peers.membership_version
         self._ownership = Ownership(ctx, peers, self._owned_shards, self._forwarder.on_moved)
         rt.wall, rt.serving = peers.wall, peers.confirms
         peers.prepared = lambda: (
@@ -113,6 +116,7 @@ class Host:
                 self._spawn(self._owned_shards.reconciler.ask())
                 self._spawn(self._owned_shards.reconciler.read())
                 self._spawn(self._membership.keep(self._member))
+                self._spawn(self._presence.retire_drained(self._peers.heartbeats[0]))
                 self._spawn(self._space.run())
                 self._spawn(self._router.watch_hosts())
                 self._spawn(self._owned_shards.takeovers.replayer.run())
@@ -249,6 +253,7 @@ class Host:
             membership, rt = self._membership, self._rt
             rt.handle(events.MembershipChanged(membership.members, membership.draining))
             self._presence.on_membership()
+            self._owned_shards.reconciler.announce_membership()
 
     def _program_for(self, agent: str) -> Program:
         if self._builtin is not None and agent in self._builtin.agent_names():

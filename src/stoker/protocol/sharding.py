@@ -4,10 +4,14 @@ A session's key is its id. If another tenant has a session under that key, it is
 same shard. Its own tenant only ever sees the id, and operators see the key.
 """
 
+from collections.abc import Container
+
 from xxhash import xxh3_64_intdigest
 
 OWNER_HEADER = "Stoker-Owner-Of-Shards"
 """On a reply from the host that owns the session's shard. Its value is the count of shards."""
+OWNED_HEADER = "Stoker-Owned-Shards"
+"""A request that has it, with any value, gets all the host's shards in the same of its reply."""
 
 
 def own_key(id: str, tenant: str) -> str:
@@ -20,3 +24,16 @@ def id_in(key: str) -> str:
 
 def shard_of(session: str, shards: int) -> int:
     return xxh3_64_intdigest(id_in(session).encode()) % shards
+
+
+def encode_owned(owned: Container[int], shards: int) -> str:
+    """The count of shards, and a hexadecimal number whose bit N is set if shard N is owned."""
+    bits = "".join("01"[shard in owned] for shard in reversed(range(shards)))
+    return f"{shards} {int(bits, 2):x}"
+
+
+def decode_owned(header: str) -> tuple[int, set[int]]:
+    """Raises `ValueError`."""
+    shards, number = header.split()
+    bits = reversed(f"{int(number, 16):b}")
+    return max(int(shards), 1), {shard for shard, bit in enumerate(bits) if bit == "1"}

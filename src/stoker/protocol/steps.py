@@ -193,6 +193,8 @@ class Sync(Wire):
     """False: the host takes every instance of this node for lost."""
     takeover: int | None = None
     """The number of the takeover of these shards, if their new owner waits for the answer."""
+    membership: bytes | None = None
+    """Its version, if the host has just read that. The node then need not poll the ledger."""
 
 
 class Holding(Wire):

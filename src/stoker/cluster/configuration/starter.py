@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from stoker.cluster.configuration.validation import SHARDS_MAX
 from stoker.config import (
     DEFAULT_PORT,
     ClusterConfig,
@@ -13,7 +14,6 @@ from stoker.config import (
     LedgerMember,
     NodeConfig,
     Role,
-    shards_for,
 )
 from stoker.errors import ConfigError
 
@@ -46,7 +46,7 @@ def spread(app: str, machines: Sequence[str], models: Sequence[InstanceConfig]) 
         if share := models[index :: len(machines)]:
             nodes.append(_node(f"models-{index}", "instances", machine, 6, *share))
     ledgers = [LedgerConfig(members=members)]
-    return ClusterConfig(app=app, shards=shards_for(len(machines)), ledgers=ledgers, nodes=nodes)
+    return ClusterConfig(app=app, shards=SHARDS_MAX, ledgers=ledgers, nodes=nodes)
 
 
 def model_name(pool: str, index: int) -> str:

@@ -16,6 +16,7 @@ from stoker.host.cluster.fitness import is_better
 from stoker.host.cluster.heartbeat import FULL, Adoption, Heartbeat, HeartbeatMonitor
 from stoker.ledger.clocks import CLOCKS, read_clocks
 from stoker.ledger.interface import Items, Range, ledger_of
+from stoker.membership import VERSION, Membership
 
 BEATS_BEHIND_MAX = 4
 """Hosts notice a lost instance at slightly different times, so a difference must last."""
@@ -41,7 +42,9 @@ class Condition(Protocol):
 
 
 class Peers:
-    def __init__(self, ctx: NodeContext, own: Condition, versions: tuple[str, ...]) -> None:
+    def __init__(
+        self, ctx: NodeContext, own: Condition, membership: Membership, versions: tuple[str, ...]
+    ) -> None:
         self.heartbeats = [HeartbeatMonitor(ctx, ledger) for ledger in ctx.ledgers]
         self.hosts: dict[str, Heartbeat] = {}
         """The hosts that are alive in some ledger that this one reaches, by incarnation."""
@@ -51,6 +54,7 @@ class Peers:
         """Whether the host has loaded the app, and heard enough of the others, to take sessions."""
         self._ctx = ctx
         self._own = own
+        self._membership = membership
         self._versions = versions
         self._adopted = Adoption()
         self._beats_behind = dict.fromkeys(self.heartbeats, 0)
@@ -82,6 +86,10 @@ class Peers:
     def may_own(self) -> bool:
         return self._clock.settled and self.prepared()
 
+    def membership_version(self) -> bytes | None:
+        """Of this host's copy, if its beats are keeping that up to date."""
+        return self._membership.version if self.heartbeats[0].confirmed else None
+
     def others(self) -> list[Heartbeat]:
         return [beat for name, beat in self.hosts.items() if name != self._ctx.incarnation]
 
@@ -104,12 +112,14 @@ class Peers:
         if not heartbeat.count:
             earlier = await heartbeat.last_adoption()
             self._adopted = max(self._adopted, earlier)
-        asked_s, reads = self._now(), [read, Range.prefix(CLOCKS)]
+        asked_s, reads = self._now(), [read, Range.prefix(CLOCKS), Range.key(VERSION)]
         try:
-            found, clocks = await heartbeat.beat(self._describe(heartbeat), reads)
+            found, clocks, membership = await heartbeat.beat(self._describe(heartbeat), reads)
         finally:
             full = any(each.full for each in self.heartbeats)
             self._warn("ledger full", f"{FULL[0].upper()}{FULL[1:]}." if full else "")
+        for _, version in membership:  # Only the first ledger has one.
+            self._membership.on_version(version)
         reached = self._reached()
         self.hosts = {name: beat for each in reached[::-1] for name, beat in each.hosts.items()}
         watches = heartbeat.watches.values()

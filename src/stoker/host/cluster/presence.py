@@ -2,16 +2,21 @@
 
 import asyncio
 from collections.abc import Iterable
+from contextlib import suppress
 from math import inf
 
 from stoker.context import NodeContext
 from stoker.host.cluster.adoption import RETURNING_S
+from stoker.host.cluster.heartbeat import HeartbeatMonitor
+from stoker.ledger.interface import LedgerUnavailable
 from stoker.limits import SILENCE_S
-from stoker.membership import Membership
+from stoker.membership import Member, Membership
 from stoker.workflow.calls import Program
 
 LOST_S = 120.0
 """A host that is silent for this long is taken to have lost its clients."""
+RETIRE_AFTER_S, RETIRE_CHECK_S = 600.0, 5.0
+"""A drained node that is silent for this long leaves the membership, and nobody calls it again."""
 
 
 class Presence:
@@ -52,6 +57,31 @@ class Presence:
     def lost_hosts(self) -> set[str]:
         """Each is a name, a slash and an incarnation."""
         return {host for host, absent_s in self._absent_s.items() if absent_s >= LOST_S}
+
+    async def retire_drained(self, heartbeat: HeartbeatMonitor) -> None:
+        """One at each check. Time in which this host was paused or cut off does not count."""
+        membership, silent_s = self._membership, dict[str, float]()
+        while True:
+            since_s = self._now()
+            await asyncio.sleep(RETIRE_CHECK_S)
+            members, passed_s = membership.members.values(), heartbeat.confirmed * RETIRE_CHECK_S
+            silent_s = {
+                member.incarnation: silent_s.get(member.incarnation, 0) + passed_s
+                for member in members
+                if member.name in membership.draining
+                and self._heard_s.get(member.incarnation, -inf) < since_s
+            }
+            gone = (m for m in members if silent_s.get(m.incarnation, 0) >= RETIRE_AFTER_S)
+            if member := next(filter(self._is_needless, gone), None):
+                with suppress(LedgerUnavailable):
+                    await membership.retire(member.name)
+
+    def _is_needless(self, gone: Member) -> bool:
+        """Calls wait for a pool that has an entry, and fail without one. A standby global
+        controller is silent while it runs."""
+        others = (member for member in self._membership.members.values() if member != gone)
+        pools = {instance.pool for member in others for instance in member.instances}
+        return gone.role != "global" and all(each.pool in pools for each in gone.instances)
 
     def newest_common_program(self) -> Program:
         """During a rolling deploy, new sessions wait for the last node to have the code. A node

@@ -186,19 +186,20 @@ class RequestRouter:
     async def _forget(self, name: str) -> rq.Drained:
         membership, nodes = self._membership, self._rt.fleet.nodes
         await membership.refresh()
-        if (member := membership.members.get(name)) is None:
+        if (member := membership.members.get(name)) is not None:
+            node = nodes.get(member.address)
+            heard = node is not None and (node.heard or node.reports(self._rt.now()))
+            if heard or member.incarnation in self._peers.hosts:
+                raise Conflict(f"{name} is still running: drain it and stop it first")
+        elif name not in membership.draining or name in self._rt.fleet.servers:
             raise NotFound(f"there is no node named {name!r}, or it has been forgotten already")
-        node = nodes.get(member.address)
-        heard = node is not None and (node.heard or node.reports(self._rt.now()))
-        if heard or member.incarnation in self._peers.hosts:
-            raise Conflict(f"{name} is still running: drain it and stop it first")
         await membership.forget(name)
         return rq.Drained(0)
 
     async def _set_draining(self, request: rq.Drain) -> None:
         membership, name = self._membership, request.name
         await membership.refresh()
-        if name not in membership.members and name not in self._rt.fleet.servers:
+        if name not in {*membership.members, *membership.draining, *self._rt.fleet.servers}:
             raise NotFound(f"there is no node or instance named {name!r}")
         if request.undo or name not in membership.draining:
             await membership.set_draining(name, not request.undo)

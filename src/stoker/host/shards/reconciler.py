@@ -1,7 +1,7 @@
 """The rounds of `Sync`, in which a host learns which of its steps each node holds."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from stoker.host.core.events import Claimed, RoundBegan
 from stoker.host.core.fleet import Node
@@ -25,6 +25,7 @@ NO_ROUND = 0
 
 class Reconciler:
     def __init__(self, runtime: Runtime) -> None:
+        self.membership_version: Callable[[], bytes | None] = lambda: None
         self._rt = runtime
         self._unread: dict[Node, Holding] = {}
         self._arrived = asyncio.Event()
@@ -41,9 +42,13 @@ class Reconciler:
                 self._sync(NO_ROUND, {})  # Each side must still know that the other hears it.
                 await asyncio.sleep(SYNC_S)
 
+    def announce_membership(self) -> None:
+        self._sync(NO_ROUND, {})
+
     def _sync(self, round: int, epochs: dict[int, int], takeover: int | None = None) -> None:
+        version = self.membership_version()
         for address, node in self._rt.fleet.nodes.items():
-            self._rt.send(address, Sync(round, epochs, node.heard, takeover))
+            self._rt.send(address, Sync(round, epochs, node.heard, takeover, version))
 
     def on_holding(self, address: str, holding: Holding) -> None:
         if (node := self._rt.fleet.nodes.get(address)) is None:
