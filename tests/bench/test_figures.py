@@ -124,6 +124,14 @@ def test_a_faults_stall_is_that_of_running_turns_and_admission_is_apart(tmp_path
     assert fault["admission_wait_s"]["max"] == approx(40)
 
 
+def test_an_agents_wait_counts_for_a_fault_that_began_during_its_step(tmp_path):
+    story = Story(tmp_path)
+    story.course.struck = [Struck("kill", story.wall(20), story.wall(21))]
+    story.turn(0, 10, gap_s=45)
+    (fault,) = story.report()["faults"]
+    assert fault["overhead_ms"]["max"] is None and fault["agent_wait_s"]["max"] == approx(45)
+
+
 def test_a_longer_stall_elsewhere_does_not_hide_a_faults(tmp_path):
     story, opening = Story(tmp_path), step_id(0, 0)
     story.course.struck = [

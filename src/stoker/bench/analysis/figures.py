@@ -227,6 +227,17 @@ def _during(struck: Struck, course: Course, findings: Findings) -> Figures:
         "short_steps": _short(steps),
         "overhead_ms": _overhead(steps, course),
         "longest_stall_s": rounded(stalls["length_s"][running].max(initial=0)),
+        "agent_wait_s": _agent_waits(
+            overlapping(findings.steps, "issued_s", "resolved_s", [window])
+        ),
         "admission_wait_s": spread(waits_s, "p50", "p99", "max"),
         "later_stall_s": rounded(stalls["length_s"][later].max(initial=0)),
+    }
+
+
+def _agent_waits(steps: Array) -> Figures:
+    """A turn has a step in service while any of its agents has, so its stalls hide these."""
+    unserved_s = steps["time_s"] - steps["service_s"]
+    return spread(steps["overhead_s"][np.isfinite(steps["overhead_s"])], "p99", "max") | {
+        "max_with_waits": rounded(unserved_s.max(initial=0))
     }
