@@ -53,13 +53,13 @@ def measure(name: str, records: Iterator[Record]) -> None:
     history = History.begin(Opened("s~1", "t", "agent", b"{}", "1", 1, 0.0))
     for record in records:
         history.apply(record)
-    slices, pack = timed(lambda: chunks.pack(0, "s", 1, history))
-    parts: Any = [background_write.writes[0] for _, made in slices for background_write in made]
-    row = Row("t", "agent", "1", "waiting", 0, 0, 1, 0, 0, None, 1, ((1, len(parts)),), 0)
+    slices, pack = timed(lambda: chunks.pack(history))
+    blobs = {str(n): part for n, part in enumerate(part for _, made in slices for part in made)}
+    row = Row("t", "agent", "1", "waiting", 0, 0, 1, 0, 0, None, 1, (), 0, base=tuple(blobs))
     loaded = []
 
     def load() -> Iterator[int]:
-        loaded.append((yield from chunks.unpacking(0, "s", row, parts)))
+        loaded.append((yield from chunks.unpacking(0, "s", row, [], blobs)))
 
     _, unpack = timed(load)
     assert loaded.pop() == history

@@ -1,6 +1,6 @@
 """Format 1's long histories and records in pieces open whole, and its rows age from the upgrade.
 
-Release 0.3.0 wrote `long-1.json` by running this file, with small pieces to keep it short.
+Release 0.3.0 wrote `long-1.json` with `fill`, and with small pieces to keep it short.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ from stoker.host.storage.records import Head, Row
 from stoker.ledger.interface import Put
 from stoker.protocol import stored
 from tests.formats.app import app
-from tests.formats.test_old_ledgers import FOLDER, RECORDED_BY_S, cluster, record, restarted
+from tests.formats.test_old_ledgers import FOLDER, RECORDED_BY_S, cluster, restarted
 from tests.host.rig import reach, turn
 
 TEXTS = [f"{n} " + "a long message " * 10_000 for n in range(4)]
@@ -97,11 +97,3 @@ def test_a_row_of_format_3_with_an_unread_message_is_not_idle(holds_unread):
     fields = ["t", "a", "1", "waiting", 0, 0, 1, 0, 0, None, 1, [[1, 1]], 0, 0, 0, "", holds_unread]
     row = stored.decode(stored.encode(fields), Row)
     assert seems_idle(row, 1e9, ClusterConfig(app="")) is not holds_unread
-
-
-if __name__ == "__main__":
-    with (
-        patch("stoker.host.storage.log.PIECE_BYTES", 150),
-        patch("stoker.host.storage.chunks.PIECE_BYTES", 150),
-    ):
-        sim.run(record("long-1.json", app, fill))

@@ -8,6 +8,7 @@ import json
 from contextlib import asynccontextmanager
 from functools import reduce
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -16,13 +17,15 @@ from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.gateway import orders
 from stoker.gateway.agent import app as gateway_app
+from stoker.host.storage import chunks, log
 from stoker.ledger.interface import Put
 from tests.formats.app import app
-from tests.host.rig import Parrot, turn
+from tests.host.rig import Parrot, blobs, turn
 
 FOLDER = Path(__file__).parent
 NUMBERS = sorted(int(path.stem.partition("-")[2]) for path in FOLDER.glob("ledger-*.json"))
 RECORDED_BY_S = 300
+BLOB = "blob:"
 
 
 def cluster(served, seed):
@@ -63,8 +66,10 @@ async def fill_gateway(client):
 
 async def record(name, served, fill):
     async with cluster(served, seed=1) as c:
-        await fill(c.client())
+        with patch.object(log, "SPILL_BYTES", 125), patch.object(chunks, "INLINE_BYTES_MAX", 330):
+            await fill(c.client())  # With those limits even these sessions have blobs.
         items = {key.decode(): value.hex() for key, value in c.ledgers[0].store.items.items()}
+        items |= {BLOB + name: data.hex() for name, data in blobs(c).items()}
     assert asyncio.get_running_loop().time() < RECORDED_BY_S
     (FOLDER / name).write_text(json.dumps(items, indent=0) + "\n")
 
@@ -74,7 +79,10 @@ async def restarted(name, served):
     await asyncio.sleep(RECORDED_BY_S)
     c = cluster(served, seed=2)
     for key, value in json.loads((FOLDER / name).read_text()).items():
-        c.ledgers[0].store.apply([], [Put(key.encode(), bytes.fromhex(value))])
+        if key.startswith(BLOB):
+            await c.ledgers[0].store.blobs.put({key.removeprefix(BLOB): bytes.fromhex(value)})
+        else:
+            c.ledgers[0].store.apply([], [Put(key.encode(), bytes.fromhex(value))])
     async with c, asyncio.timeout(7200):
         yield c.client()
 

@@ -246,9 +246,14 @@ async def turn(session, message):
 
 
 def stored(c, prefix=b""):
-    """The ledger's keys and values that sessions account for."""
+    """The ledger's keys and values that sessions account for, and without a prefix the blobs."""
     prefixes = [prefix] if prefix else [b"log/", b"row/", b"chunk/", b"binding/", b"revoked/"]
-    return [item for p in prefixes for item in c.ledgers[0].store.scan(Range.prefix(p))]
+    items = [item for p in prefixes for item in c.ledgers[0].store.scan(Range.prefix(p))]
+    return items if prefix else items + [(name.encode(), data) for name, data in blobs(c).items()]
+
+
+def blobs(c):
+    return c.ledgers[0].store.blobs.items
 
 
 def stored_bytes(c):

@@ -9,9 +9,7 @@ from zlib import crc32
 import pytest
 
 from stoker.host.storage import chunks
-from stoker.host.storage.history import History
-from stoker.ledger.interface import Put
-from stoker.ledger.memory import MemoryLedger
+from stoker.host.storage.history import History, weight
 from tests.host.rig import crash_hosts, noise, reach, reach_state, simulated, stored, stored_bytes
 
 SIZE = 2000
@@ -39,18 +37,19 @@ def random_lanes(rng):
     return [[job() for _ in range(rng.randint(1, 4))] for _ in range(rng.randint(1, 5))]
 
 
-@pytest.mark.parametrize("short", [False, True])
+@pytest.mark.parametrize("spilled", [False, True])
 @pytest.mark.parametrize("seed", range(6))
 @simulated(retention_s=40)
-async def test_a_takeover_finds_every_step_of_a_partly_folded_session(c, monkeypatch, seed, short):
-    """With a `short` log, sessions add many more chunks between two crashes."""
-    if short:
-        monkeypatch.setattr("stoker.host.shards.compaction.STRETCHES_MAX", 1)
+async def test_a_takeover_finds_every_step_of_a_partly_folded_session(
+    c, monkeypatch, seed, spilled
+):
+    if spilled:
+        monkeypatch.setattr("stoker.host.storage.log.SPILL_BYTES", SIZE // 2)
     kinds, pack, rng = Counter(), chunks.pack, Random(seed)
 
-    def counting(shard, session, seq, value):
+    def counting(value):
         kinds[isinstance(value, History)] += 1
-        return pack(shard, session, seq, value)
+        return pack(value)
 
     async def crashes():
         while True:
@@ -70,16 +69,15 @@ async def test_a_takeover_finds_every_step_of_a_partly_folded_session(c, monkeyp
 
 @simulated(shards=1)
 async def test_the_steps_of_agents_that_end_young_are_never_copied(c, monkeypatch):
-    written, apply = Counter(), MemoryLedger.apply
+    copied, pack = [], chunks.pack
 
-    def counting(self, guards, writes, reads):
-        for put in (write for write in writes if isinstance(write, Put)):
-            written[put.key.partition(b"/")[0]] += len(put.value)
-        return apply(self, guards, writes, reads)
+    def counting(value):
+        copied.append(value.size if isinstance(value, History) else sum(map(weight, value)))
+        return pack(value)
 
-    monkeypatch.setattr(MemoryLedger, "apply", counting)
-    await run_crew(c, "s", [[(n, 1), *[(50, 1)] * 4] for n in range(1, 50, 4)])
-    assert written[b"chunk"] < 0.6 * written[b"log"]
+    monkeypatch.setattr(chunks, "pack", counting)
+    await run_crew(c, "s", [[(3, 1)] * 40] * 4)
+    assert sum(copied) < 0.4 * (3 * 40 * 4 * SIZE)
 
 
 @simulated(shards=1)

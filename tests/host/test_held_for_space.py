@@ -6,10 +6,10 @@ import pytest
 
 import stoker
 from stoker.host.shards.space import SpaceMonitor
-from stoker.host.storage.records import usage_key
+from stoker.host.storage.records import HOLDINGS
 from stoker.ledger.interface import Put
 from tests.host.rig import crash_hosts, noise, simulated, stored, turn
-from tests.host.test_ledger_space import QUOTA, TENANTS, limit_ledger, settle, warnings
+from tests.host.test_ledger_space import QUOTA, TENANTS, limit_ledger, settle, used, warnings
 
 
 def add_report(c):
@@ -80,7 +80,7 @@ async def test_a_host_that_is_slow_to_learn_of_a_pause_stores_nothing_meanwhile(
     monkeypatch.setattr(SpaceMonitor, "_read_health", slowly)
     await crash_hosts(c)
     await settle(c)
-    assert c.ledgers[0].store.used_bytes < 0.8 * QUOTA
+    assert used(c) < 0.8 * QUOTA
 
 
 @simulated(hosts=1)
@@ -104,8 +104,8 @@ async def test_a_host_does_without_a_usage_that_it_cannot_decode(c, value):
     session = await c.user.open("mirror")
     c.kill("host-0")
     await asyncio.sleep(1)
-    c.ledgers[0].store.apply([], [Put(usage_key(0), value)])
+    c.ledgers[0].store.apply([], [Put(HOLDINGS + b"gone", value)])
     c.start("host-0")
     assert await turn(session, 2) == 2
     await asyncio.sleep(10)
-    assert stored(c, usage_key(0))[0][1] != value
+    assert len(stored(c, HOLDINGS)) == 1 and stored(c, HOLDINGS)[0][1] != value

@@ -9,25 +9,30 @@ import pytest
 
 import stoker
 from stoker.config import TenantConfig
-from stoker.host.storage.quotas import LedgerUsage, Quotas
-from stoker.host.storage.usage import Usage, UsageMeter
+from stoker.host.storage.quotas import HEADROOM, Quotas, Space
+from stoker.host.storage.usage import NOTHING, Usage, UsageMeter
 from stoker.ledger.interface import Health, LedgerUnavailable
 from stoker.limits import MIB
 from stoker.protocol import requests as rq
-from tests.host.rig import crash_hosts, noise, reach, reach_state, simulated, stored, turn
+from tests.host.rig import blobs, crash_hosts, noise, reach, reach_state, simulated, stored, turn
 
 QUOTA = 12 * MIB
 TENANTS = {name: TenantConfig() for name in ("noisy", "quiet")}
 
 
+def used(c):
+    return c.ledgers[0].store.used_bytes + sum(map(len, blobs(c).values()))
+
+
 async def limit_ledger(c):
-    """Returns a list whose one number is the most that the ledger has held."""
+    """Give it and its blob store the same quota. Returns a list whose one number is the most that
+    either has held."""
     store, peak = c.ledgers[0].store, [0]
-    apply, store.quota_bytes = store.apply, QUOTA
+    apply, store.quota_bytes, store.blobs.quota_bytes = store.apply, QUOTA, int(HEADROOM * QUOTA)
 
     def measuring(*arguments):
         outcome = apply(*arguments)
-        peak[0] = max(peak[0], store.used_bytes)
+        peak[0] = max(peak[0], store.used_bytes, store.blobs.used_bytes)
         return outcome
 
     @c.app.tool
@@ -60,7 +65,7 @@ async def settle(c):
     sizes = []
     while len(sizes) < 10 or sizes[-1] != sizes[-10]:
         await asyncio.sleep(1)
-        sizes.append(c.ledgers[0].store.used_bytes // 10_000)
+        sizes.append(used(c) // 10_000)
 
 
 async def refusal(c, tenant):
@@ -79,6 +84,7 @@ def warnings(c):
 @pytest.mark.parametrize(
     ("agent", "args", "count"),
     [
+        ("keeper", {"size": 30_000}, 4),
         ("keeper", {"size": 100_000}, 4),
         ("keeper", {"size": 1_000_000}, 24),
         ("loud", {"size": 500_000, "at_once": 1}, 2),
@@ -96,12 +102,12 @@ async def test_a_tenant_that_fills_its_share_stops_only_itself(c, agent, args, c
             assert await turn(quiet, n) == n
         await asyncio.sleep(1)
     await settle(c)
-    assert 0.6 * QUOTA < c.ledgers[0].store.used_bytes < 0.8 * QUOTA
+    assert 0.6 * QUOTA < used(c) < 0.8 * QUOTA
 
     await crash_hosts(c)
     await asyncio.sleep(100)
-    assert c.ledgers[0].store.used_bytes < 0.8 * QUOTA
-    cause = "enant 'noisy' has filled its share of the ledger's space"
+    assert used(c) < 0.8 * QUOTA
+    cause = "enant 'noisy' has filled its share of the blob store's space"
     assert cause in await refusal(c, "noisy") and cause in warnings(c)
     assert cause in (await noisy[0].status()).error.message
     with pytest.raises(stoker.Unavailable, match=cause):
@@ -115,7 +121,7 @@ async def test_a_tenant_that_fills_its_share_stops_only_itself(c, agent, args, c
         await session.delete()
     await reach(lambda: not warnings(c), within_s=10)
     assert await (await c.user.open("once", {}, tenant="noisy")).result()
-    assert c.ledgers[0].store.used_bytes < 0.01 * QUOTA and peak[0] < QUOTA
+    assert used(c) < 0.01 * QUOTA and peak[0] < QUOTA
 
 
 @pytest.mark.parametrize("size", [100_000, 1_000_000])
@@ -141,7 +147,7 @@ async def test_large_results_that_come_together_do_not_all_pass_the_pause(c, see
         await turn(quiet, n)
         await asyncio.sleep(1)
     await settle(c)
-    assert c.ledgers[0].store.used_bytes < 0.85 * QUOTA
+    assert used(c) < 0.85 * QUOTA
 
 
 @pytest.mark.parametrize("tidy", [False, True])
@@ -164,8 +170,8 @@ async def test_a_lone_tenant_can_use_most_of_the_ledger(c):
     peak = await limit_ledger(c)
     session = await c.user.open("loud", {"size": 200_000, "at_once": 1})
     await settle(c)
-    assert 0.8 * QUOTA < c.ledgers[0].store.used_bytes <= peak[0] < 1.15 * QUOTA
-    assert "the ledger is" in await refusal(c, None)
+    assert 0.8 * QUOTA < c.ledgers[0].store.blobs.used_bytes <= peak[0] < 1.15 * QUOTA
+    assert "the blob store is" in await refusal(c, None)
     assert (await session.close()).state == "closed"
 
 
@@ -175,7 +181,7 @@ async def test_closing_frees_the_space_once_its_retention_is_over(c):
     session = await c.user.open("loud", {"size": 200_000, "at_once": 1}, tenant="noisy")
     await settle(c)
     await session.close()
-    await reach(lambda: c.ledgers[0].store.used_bytes < 0.01 * QUOTA, within_s=20)
+    await reach(lambda: used(c) < 0.01 * QUOTA, within_s=20)
 
 
 @pytest.mark.parametrize("age_s", [0, 30, 200])
@@ -221,7 +227,7 @@ async def test_a_ledger_that_is_out_of_space_is_not_said_to_have_lost_its_majori
 
 
 def judged(held, used=None, ledger=None):
-    quotas, ledger = Quotas("abc"), ledger or LedgerUsage(1000)
+    quotas, ledger = Quotas("abc"), ledger or Space(1000)
     ledger.used_bytes = used or sum(held.values())
     ledger.update(0, Usage(held, {}))
     quotas.review([ledger])
@@ -248,14 +254,22 @@ def test_who_is_held_back(held, used, refused, paused):
     assert judged(held, used) == (refused, paused)
 
 
+def test_the_upper_bounds_of_format_1_pause_nobody():
+    """Of 100 bytes, 81 are chunks and 4 are log."""
+    quotas, ledger = Quotas([]), Space(100, 85)
+    ledger.update(0, Usage(chunks={"default": 160}, log={"default": 4}))
+    quotas.review([ledger])
+    assert not quotas.paused
+
+
 def test_a_pause_does_not_flap_at_its_threshold():
-    ledger = LedgerUsage(1000)
+    ledger = Space(1000)
     paused = [judged({"a": size}, ledger=ledger)[1] for size in (745, 755, 745, 720)]
     assert paused == [[], ["a"], ["a"], []]
 
 
 def test_running_totals_equal_the_sum_of_all_shards():
-    rng, ledger, shards = Random(1), LedgerUsage(), {}
+    rng, ledger, shards = Random(1), Space(), {}
     for _ in range(500):
         held = {tenant: rng.randrange(4) for tenant in rng.sample("abcdef", rng.randrange(7))}
         shards[shard := rng.randrange(4)] = Counter(held)
@@ -280,7 +294,8 @@ async def test_a_host_that_starts_during_a_pause_agrees_with_the_others(c, monke
         return sum(bool(host._space.quotas.paused) for host in c.hosts.values())
 
     held = {"noisy": QUOTA // 2 // c.config.shards}
-    monkeypatch.setattr(UsageMeter, "read", lambda *_: Usage(held, {}))
+    monkeypatch.setattr(UsageMeter, "read", lambda *_: NOTHING._replace(ledger=Usage(held, {})))
+    monkeypatch.setattr(UsageMeter, "take_change", lambda _: True)
     monkeypatch.setattr(c.ledgers[0], "health", with_overhead)
     assert [await hosts_that_pause(share) for share in (0.825, 0.85, 0.825)] == [0, 3, 3]
     await c.fault("kill", "host", ["host-0"], 0.3)

@@ -50,17 +50,11 @@ def run(work):
 
 
 def load(*packed):
-    parts = [
-        [
-            background_write.writes[0]
-            for _, background_writes in work
-            for background_write in background_writes
-        ]
-        for work in packed
-    ]
-    names = tuple((seq, len(each)) for seq, each in enumerate(parts))
-    row = Row("t", "agent", "1", "waiting", 0, 0, 1, 0, 0, None, 1, names, 0)
-    return run(chunks.unpacking(0, "s", row, [put for each in parts for put in each]))
+    made = [[part for _, parts in work for part in parts] for work in packed]
+    blobs = {part.hex(): part for parts in made for part in parts}
+    base, *tails = (tuple(part.hex() for part in parts) for parts in made)
+    row = Row("t", "a", "1", "waiting", 0, 0, 1, 0, 0, None, 1, (), 0, base=base, tails=tails)
+    return run(chunks.unpacking(0, "s", row, [], blobs))
 
 
 @pytest.mark.parametrize("ends", [False, True])
@@ -69,15 +63,15 @@ def test_a_history_that_changes_while_it_is_packed_comes_back_whole(monkeypatch,
     monkeypatch.setattr(packing, "SLICE_BYTES", 2000)
     monkeypatch.setattr("stoker.host.storage.history.LONG_JOURNAL", 20 * seed)
     rng = Random(seed)
-    history, _ = run(chunks.applying([OPENED, *random_records(rng, 600)]))
+    history, _ = run(chunks.applying([OPENED, *random_records(rng, 600)], None, {}))
     later = [*random_records(rng, 40), *[Finished("done", b"1", 9.0)] * ends]
-    stored_later, work, whole = deepcopy(later), chunks.pack(0, "s", 0, history), []
+    stored_later, work, whole = deepcopy(later), chunks.pack(history), []
     for step in work:
         whole.append(step)
         if later:
             history.apply(later.pop(0))
     assert not later and max(size for size, _ in whole) <= 2000
-    loaded, slices = load(whole, chunks.pack(0, "s", 1, stored_later))
+    loaded, slices = load(whole, chunks.pack(stored_later))
     assert loaded == history and slices > 40
 
 
@@ -87,12 +81,8 @@ def test_slices_of_any_length_join_into_one_plain_value(monkeypatch, count):
     history = History.begin(OPENED)
     history.apply(Emitted("0", 0, 0, 0.0, b"1"))
     history.inbox = [b""] * count
-    parts = [
-        background_write.writes[0].value
-        for _, made in chunks.pack(0, "s", 0, history)
-        for background_write in made
-    ]
-    data, _ = run(packing.expanding(packing.decode(part[1:], bytes) for part in parts))
+    parts = [part for _, made in chunks.pack(history) for part in made]
+    data, _ = run(packing.expanding(parts))
     assert packing.decode(data, History) == history
 
 
@@ -103,8 +93,8 @@ async def test_sessions_work_on_while_they_are_folded_loaded_and_expired(c, monk
         "storage.packing.SLICE_BYTES": 500,
         "storage.chunks.APPLY_RECORDS": 2,
         "shards.compaction.RUN_RECORDS": 2,
-        "shards.compaction.QUEUED_BYTES_MAX": 1000,
-        "shards.compaction.STRETCHES_MAX": 1,
+        "shards.compaction.BATCH_BYTES": 1000,
+        "storage.chunks.PART_BYTES": 5000,
         "shards.compaction.CHUNKS_MAX": 2,
         "shards.manager.SLICE_BYTES": 400,
         "shards.manager.SLICE_ROWS": 1,

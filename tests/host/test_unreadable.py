@@ -76,7 +76,7 @@ async def refused(request):
 @pytest.mark.parametrize(("damage", "held_in"), CASES)
 @simulated(shards=1, retention_s=350, idle_expiry_s=350)
 async def test_it_parks_alone_and_loses_nothing(c, monkeypatch, damage, held_in):
-    monkeypatch.setattr("stoker.host.storage.log.PIECE_BYTES", 100)
+    monkeypatch.setattr("stoker.host.storage.aside.PIECE_BYTES", 100)
     bad, good = [await c.user.open("counter", id=id) for id in ("bad", "good")]
     total = await turn(bad, 1)
     if held_in != "log":
@@ -112,7 +112,7 @@ async def test_it_parks_alone_and_loses_nothing(c, monkeypatch, damage, held_in)
 @pytest.mark.parametrize("parts", [1, 2])
 @simulated(shards=1)
 async def test_a_copy_that_was_cut_short_is_made_again(c, monkeypatch, parts):
-    monkeypatch.setattr("stoker.host.storage.log.PIECE_BYTES", 20)
+    monkeypatch.setattr("stoker.host.storage.aside.PIECE_BYTES", 20)
     monkeypatch.setattr("stoker.host.storage.log.BACKGROUND_WRITE_BYTES", 20)
     bad = await c.user.open("mirror", id="bad")
     await bad.send("hello", id="last")

@@ -8,7 +8,7 @@ from math import nan
 
 import pytest
 
-from stoker.host.cluster.clocks import ClusterClock, Reading, Uptime
+from stoker.host.cluster.clocks import ClusterClock, Reading
 from stoker.host.core.state import Session, ShardState, Tree
 from stoker.host.shards.expiry import is_idle
 from stoker.host.storage.history import History
@@ -181,12 +181,6 @@ async def test_hosts_that_start_on_other_time_than_the_members_ring_timers_on_ti
     assert abs((await session.next_event()).at - c.wall()) < 2
     await reach_state(sleeper, "done", within_s=410)
     assert 598 < await sleeper.result() < 603
-
-
-def test_uptime_counts_only_what_both_clocks_have_seen():
-    uptime = Uptime(100, now=0, wall=0)
-    readings = [(1, 1), (2, DAY), (3, 3), (DAY, 4), (DAY + 1, 4), (2 * DAY, DAY)]
-    assert [uptime.read(*each) for each in readings] == [101, 102, 102, 103, 103, 108]
 
 
 def test_old_or_slow_readings_are_not_taken_for_skew():

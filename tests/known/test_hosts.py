@@ -6,8 +6,6 @@ import contextlib
 import pytest
 
 import stoker
-from stoker.host.storage.quotas import LedgerUsage, Quotas
-from stoker.host.storage.usage import Usage
 from tests.host.rig import make_app, simulated, turn
 from tests.host.test_absent_nodes import restart_all_on
 
@@ -26,15 +24,6 @@ async def test_a_session_that_restarts_can_live_for_ever(c):
             for number in range(100):
                 await turn(session, str(number))
         assert (await session.status()).state != "failed"
-
-
-@known("format 1 has no sizes, so its chunks are taken to fill all that is in use, the log too")
-def test_an_upgraded_ledger_s_log_counts_only_twice():
-    """Of 100 bytes, 81 are chunks and 4 are log."""
-    quotas, ledger = Quotas([]), LedgerUsage(100, 85)
-    ledger.update(0, Usage(chunks={"default": 160}, log={"default": 4}))
-    quotas.review([ledger])
-    assert not quotas.paused
 
 
 @known("the hosts that were rolled back count as having missed the deploy for another 60 s")

@@ -73,14 +73,9 @@ def test_fragments_make_the_usual_encoding(message):
 def test_a_large_record_is_compressed_from_its_own_value():
     records = [Entry("0", 1, 2, OK, VALUE, 3.0)]
 
-    def log():
-        pieces = packing.Pieces(records, MIB // 8)
-        yield from iter(pieces.take, b"")
-
     def chunk():
         for _, parts in packing.compressing(slicing.encode(records), MIB // 8):
             yield from parts
 
-    for parts in (log, chunk):
-        assert peak_bytes(lambda parts=parts: sum(map(len, parts())))[1] < len(VALUE) / 4
-    assert packing.unpack(b"".join(log()), list[Entry]) == records
+    assert peak_bytes(lambda: sum(map(len, chunk())))[1] < len(VALUE) / 4
+    assert packing.decode(slicing.finish(packing.expanding(chunk())), list[Entry]) == records

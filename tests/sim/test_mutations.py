@@ -85,7 +85,7 @@ def forget_message_ids(patch):
 
 
 def trim_the_log_without_compaction(patch):
-    patch.setattr(Compactor, "_store", lambda self, session, seq, value, size: 0)
+    patch.setattr(Compactor, "_replace_row", lambda *_: None)
 
 
 @pytest.mark.timeout(900)

@@ -23,6 +23,7 @@ RARE_PATHS = (
     "takeovers", "shards_given", "commits_fenced", "commits_landed_late", "late_commits_refused",
     "stale_epochs", "entries_replayed", "steps_adopted", "results_repeated", "resent",
     "attempts_absorbed", "steps_returned", "retries", "retries_free", "sent_whole", "folds",
+    "records_spilled", "blobs_swept",
     "sessions_evicted", "sessions_loaded", "refused", "elections", "warmings",
     "moves", "moves_declined", "moves_unanswered", "offers_stale", "answers_stale",
     "dropped_offered", "dropped_running",

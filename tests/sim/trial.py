@@ -18,6 +18,7 @@ from stoker.policy.registry import load_policy
 from stoker.protocol.requests import Provisional
 from stoker.sim.ledger import LEDGER
 from tests.sim.app import SPEC, Sampler, make_app
+from tests.sim.custody import watch_blobs
 from tests.sim.evidence import Evidence
 from tests.sim.fickle import FICKLE
 
@@ -28,15 +29,17 @@ FINISH_WITHIN_S = 400.0
 STALL_MAX_S = 25.0
 """After healing, how long the cluster may go without resolving anything. A call takes up to 10."""
 
-# Small values make rare work common: compaction, eviction, and records cut into pieces.
+# Small values make rare work common: compaction, eviction, and records that go to blobs.
 KNOBS = {
     "stoker.host.shards.manager.COMPACT_EVERY_S": 2.0,
     "stoker.host.shards.manager.EVICT_AFTER_S": 1.0,
     "stoker.host.shards.compaction.CHUNKS_MAX": 2,
-    "stoker.host.shards.compaction.STRETCHES_MAX": 2,
+    "stoker.host.shards.manager.SWEEP_EVERY_S": 2.0,
     "stoker.host.shards.owned.UNLOAD_SESSIONS": 1,
     "stoker.host.shards.owned.UNLOAD_GAP_S": 0.3,
-    "stoker.host.storage.log.PIECE_BYTES": 150,
+    "stoker.host.storage.log.SPILL_BYTES": 150,
+    "stoker.host.storage.chunks.PART_BYTES": 500,
+    "stoker.host.storage.chunks.INLINE_BYTES_MAX": 400,
     "stoker.host.core.sessions.LONG_SLEEP_S": 0.5,
     "stoker.sandbox.node.SWEEP_S": 2.0,
     "stoker.host.shards.recovery.SLICE_BYTES": 10_000,
@@ -86,6 +89,7 @@ class Trial:
         self.lasting = ExitStack()
         app = make_app(self.evidence)
         self.cluster = sim.SimCluster(config, app, self._engine, seed, policy, weather)
+        self.custodies = watch_blobs(self.cluster, self.evidence)
 
     def _engine(self, config):
         self.engines[config.name] = Sampler(config, self.evidence)

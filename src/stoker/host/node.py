@@ -26,6 +26,7 @@ from stoker.host.serving.views import timeline_with
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.space import SpaceMonitor
+from stoker.host.shards.upkeep import Upkeep
 from stoker.host.stats import host_stats
 from stoker.host.storage.privacy import record_private
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
@@ -79,8 +80,9 @@ class Host:
         self._space = SpaceMonitor(ctx, lambda *pauses: rt.handle(events.TenantsPaused(*pauses)))
         rt.judge_space = self._space.review_growth
         self._door = Door(rt, self._space.quotas)
+        self._upkeep = Upkeep(ctx, self._space)
         self._owned_shards = OwnedShards(
-            ctx, rt, self._spawn, self._draining, self._poke_hosts, self._space
+            ctx, rt, self._spawn, self._draining, self._poke_hosts, self._upkeep
         )
         self._peers = peers = Peers(
             ctx, self._owned_shards, self._membership, tuple(program.versions())
@@ -117,7 +119,7 @@ class Host:
                 self._spawn(self._owned_shards.reconciler.read())
                 self._spawn(self._membership.keep(self._member))
                 self._spawn(self._presence.retire_drained(self._peers.heartbeats[0]))
-                self._spawn(self._space.run())
+                self._spawn(self._upkeep.run(self._owned_shards.managers))
                 self._spawn(self._router.watch_hosts())
                 self._spawn(self._owned_shards.takeovers.replayer.run())
                 for ledger in range(len(self._ctx.ledgers)):

@@ -38,6 +38,7 @@ def live_sessions(ledger: MemoryLedger, shards: int) -> Iterator[LiveSession | D
         idle = {key: Stored(row) for key, row in contents.idle.items() if row.state not in ENDINGS}
         for key, found in (idle | contents.active).items():
             found.chunks = ledger.scan(chunks_of(shard, key))
+            found.blobs = ledger.blobs.items
             try:
                 history = finish(rebuilding(shard, key, found))
             except Exception as error:

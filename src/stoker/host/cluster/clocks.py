@@ -1,4 +1,4 @@
-"""Time that no single wrong clock can bend: a shard's uptime, and the cluster's time of day."""
+"""Time that no single wrong clock can bend: the cluster's time of day."""
 
 from collections import deque
 from collections.abc import Mapping
@@ -8,8 +8,6 @@ from typing import NamedTuple
 
 from stoker.observe.wording import duration
 
-UPTIME_STEP_MAX_S = 5.0
-"""The most that counts between two readings, so that a leap of both clocks ages nothing."""
 TOLERANCE_S = 2.0
 """Clocks that differ by less agree. A reading through the ledger can be off by half this."""
 SAMPLES = 3
@@ -17,20 +15,6 @@ FORGET_S = 600.0
 """How long a clock counts after it was last read, and how long a jump is reported."""
 SETTLE_S = 2.0
 """A new host has read every running clock by then."""
-
-
-class Uptime:
-    """Counts time that the monotonic clock and the wall clock have both seen pass, from one
-    reading to the next. So an offset or a jump of either adds nothing, and nor does downtime."""
-
-    def __init__(self, seconds: float, now: float, wall: float) -> None:
-        self._seconds, self._now, self._wall = seconds, now, wall
-
-    def read(self, now: float, wall: float, serving: bool = True) -> float:
-        if serving:
-            self._seconds += max(min(now - self._now, wall - self._wall, UPTIME_STEP_MAX_S), 0)
-        self._now, self._wall = now, wall
-        return self._seconds
 
 
 class Reading(NamedTuple):

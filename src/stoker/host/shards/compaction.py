@@ -1,22 +1,32 @@
 """Moving records from a shard's log into their sessions' chunks, so that the log can be trimmed.
 
-Most records are steps of agents that will end within minutes, and copying those is waste. So the
-log keeps as much as the working sessions hold, and only what is still alive after that is copied.
+A pass writes the blobs, then the rows that name them, and then trims the log. Only after all that
+has landed does it delete the blobs that nothing names any more. See journal/history-in-blobs.md.
 """
 
 import asyncio
-from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
-from itertools import chain, pairwise
+from itertools import pairwise
 
+from msgspec import DecodeError
+from msgspec.structs import replace
+
+from stoker.errors import ConfigError
 from stoker.host.core.state import Session
 from stoker.host.shards.contents import Contents
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage import aside, chunks
-from stoker.host.storage.history import History, may_end_agent, weight
-from stoker.host.storage.log import BACKGROUND_WRITE_BYTES, KEY_BYTES, BackgroundWrite, ShardLog
+from stoker.host.storage.blobs import ShardBlobs, size_of
+from stoker.host.storage.history import History, weight
+from stoker.host.storage.log import (
+    BACKGROUND_WRITE_BYTES,
+    KEY_BYTES,
+    BackgroundWrite,
+    ShardLog,
+    is_large,
+)
 from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     LooseEnds,
@@ -25,65 +35,63 @@ from stoker.host.storage.records import (
     aside_prefix,
     chunk_key,
     chunk_prefix,
+    first_seq,
     log_key,
     log_prefix,
     log_seq,
+    outline,
     row_key,
+    spilled_in,
 )
-from stoker.host.storage.slicing import Breathe, drive
+from stoker.host.storage.slicing import Breathe
 from stoker.host.storage.stored import Stored
-from stoker.host.storage.usage import UsageMeter, packed_bytes
+from stoker.host.storage.usage import UsageMeter
 from stoker.ledger.interface import Items, Put, Range, Write
 from stoker.limits import MIB
 from stoker.protocol import stored
 from stoker.protocol.outcomes import Entry
 
-STRETCH_BYTES_MIN = 8 * MIB
-STRETCHES_MAX = 8
+OVERDUE_BYTES_MIN = 8 * MIB
 TRIM_KEYS = 200
-CHUNKS_MAX = 64
+CHUNKS_MAX = 16
 CHUNK_BYTES_MIN = 256_000
-"""A session with more than `CHUNKS_MAX` chunks is rewritten only if they are smaller on average."""
-QUEUED_BYTES_MAX = MIB
-"""Of chunks that wait to be committed."""
+"""A session with `CHUNKS_MAX` chunks is rewritten only if they are smaller on average."""
+SPILLED_A_CHUNK = 4
+"""So many blobs of large records count as one chunk."""
+BATCH_BYTES, BATCH_SESSIONS = MIB, 32
+"""How much is gathered for one write to the blob store."""
 RUN_RECORDS, RUN_BYTES = 4000, 100_000
 """How many records are looked through at a time, and what that counts for, of a slice."""
-
-
-@dataclass(slots=True)
-class _Tail:
-    """A session's records, up to the sequence number `through`."""
-
-    through: int
-    records: list[Record]
-
-
-@dataclass(slots=True)
-class _Stretch:
-    """The part of the log that was written between two passes."""
-
-    through: int
-    size: int
-    cuts: list[int]
-    """Sequence numbers that divide it into deletes of a modest size."""
-    bytes_by_tenant: Counter[str]
-    tails: dict[str, _Tail] = field(default_factory=dict)
-    copied: list[str] = field(default_factory=list)
-    """The sessions whose records it has from copies, which go when it does."""
+SESSION_BYTES, SWEPT_ROW_BYTES = 2000, 200
+"""What a visit to a session counts for, and a sweep's look at a row."""
 
 
 @dataclass(slots=True)
 class _Chunk:
-    whole: bool
-    parts: int = 0
-    size: int = 0
+    """What a pass stores of a session. It has neither parts nor data if only the row changes."""
+
+    session: Session
+    through: int
+    records: int
+    """How many of the session's `uncompacted` it covers."""
+    whole: bool = False
+    stored_bytes: int = 0
+    """Of all the session's chunks, with this one."""
+    parts: list[str] = field(default_factory=list)
+    spilled: tuple[str, ...] = ()
+    inline: bytes = b""
+    """In place of parts, if it is small enough for the ledger itself."""
 
 
 def _needed(records: list[Record], history: History) -> list[Record]:
     """All but the steps of ended agents. The record that ended one has committed, so it is in the
     log or a chunk, and whoever reads it forgets that journal."""
     journals = history.journals
-    return [r for r in records if type(r) is not Entry or r.agent in journals or r.timing is None]
+    return [
+        record
+        for record in records
+        if type(r := outline(record)) is not Entry or r.agent in journals or r.timing is None
+    ]
 
 
 async def _runs(records: list[Record], breathe: Breathe) -> AsyncIterator[list[Record]]:
@@ -93,13 +101,12 @@ async def _runs(records: list[Record], breathe: Breathe) -> AsyncIterator[list[R
         yield records[start : start + RUN_RECORDS]
 
 
-def _is_wasteful(history: History, row: Row, size: int, pressed: bool) -> bool:
+def _is_wasteful(history: History, row: Row | None, size: int, pressed: bool) -> bool:
     """Whether to rewrite a session whole. That needs room for two copies for a moment, so a large
-    one is rewritten only if that gains much. Above all, closing it must not fill the ledger: in one
+    one is rewritten only if that gains much. Above all, closing it must not fill the store: in one
     that is `pressed`, the copy must fit in the quarter of its quota that is kept in reserve."""
-    if history.finished and history.size < CHUNK_BYTES_MIN:
-        return True
-    scattered = len(row.chunks) >= max(CHUNKS_MAX, size / CHUNK_BYTES_MIN)
+    pieces = len(row.tails) + len(row.spilled) / SPILLED_A_CHUNK + 1 if row else 0
+    scattered = not pressed and pieces >= max(CHUNKS_MAX, size / CHUNK_BYTES_MIN)
     return scattered or size > (4 if pressed else 2) * history.size
 
 
@@ -121,30 +128,35 @@ async def commit_background_writes(log: ShardLog, background_writes: list[Backgr
 
 
 class Compactor:
-    def __init__(self, shard: Shard, uptime_s: Callable[[], float]) -> None:
+    """Only it changes a shard's rows. One task calls its coroutines, one at a time."""
+
+    def __init__(self, shard: Shard, blobs: ShardBlobs, uptime_s: Callable[[], float]) -> None:
         self.trimmed = shard.log.applied
         """The ledger has no log key of this shard up to this sequence number."""
         self.usage = UsageMeter(shard.log, shard.tenant_of)
         self._shard = shard
+        self._blobs = blobs
         self._uptime_s = uptime_s
-        self._stretches: list[_Stretch] = []
-        self._sealed = shard.log.applied
         self._inherited_cuts: list[int] = []
+        """Sequence numbers that divide the earlier owners' log into deletes of a modest size."""
         self._copied: dict[str, int] = {}
         """As in `Contents`."""
         self._working_bytes = 0
-        self._queued_bytes = 0
+        self._unsent: dict[str, bytes] = {}
+        self._unstored: list[_Chunk] = []
+        self._unconfirmed = False
+        """Rows have been queued, and may not have landed."""
 
     def inherit(self, found: Items, contents: Contents) -> None:
-        """The log as earlier owners left it, and the weight of each tenant's records in it. They
-        must join their sessions' `uncompacted`. The log counts for its compressed size, so a
-        takeover is seldom followed by copying it all."""
-        self._copied = contents.copied
+        """The log as earlier owners left it. Its records must join their sessions' `uncompacted`.
+        It counts for its compressed size, so a takeover is seldom followed at once by a pass."""
+        self._copied, log = contents.copied, self._shard.log
+        self.usage.inherit_spilled(contents.spilled_bytes)
         if found:
-            self.trimmed = log_seq(found[0][0]) - 1
+            self.trimmed, log.logged = log_seq(found[0][0]) - 1, log_seq(found[-1][0])
             self._inherited_cuts = [log_seq(key) for key, _ in found[TRIM_KEYS::TRIM_KEYS]]
             size = sum(len(value) for _, value in found)
-            self._shard.log.grown_bytes += size
+            log.grown_bytes += size
             self.usage.inherit_log(size + KEY_BYTES * len(found), contents.weights)
 
     def copy_aside(self, id: str, found: Stored) -> None:
@@ -158,147 +170,211 @@ class Compactor:
         return row.through <= self.trimmed and id not in self._copied
 
     @property
+    def has_log(self) -> bool:
+        return self._shard.log.logged > self.trimmed
+
+    @property
     def overdue(self) -> bool:
-        return self._shard.log.grown_bytes > max(STRETCH_BYTES_MIN, self._working_bytes // 3)
+        grown = self._shard.log.grown_bytes
+        return grown > OVERDUE_BYTES_MIN and grown > self._working_bytes // 3
 
     def is_compacted(self, session: Session) -> bool:
         """Whether its row and chunks say all that there is to say of it."""
-        return not (session.uncompacted or self._in_log(session) or _row_is_stale(session))
+        return not (session.uncompacted or _row_is_stale(session))
 
     def forget(self, id: str, row: Row | None) -> None:
-        """A session has been deleted, between two passes."""
-        self.usage.delete(row)
-        for stretch in self._stretches:
-            stretch.tails.pop(id, None)
+        """A session's deletion has landed, between two passes."""
+        log, session = self._shard.log, self._shard.sessions.get(id)
+        logged = (
+            self._take_logged(session, len(session.uncompacted), log.applied) if session else ()
+        )
+        self.usage.delete(id, row, size_of(logged))
+        self._blobs.free(logged, log.applied)
+        if row is not None:
+            self._free(row)
 
-    async def compact(self, breathe: Breathe, everything: bool) -> bool:
-        """One pass, which ends once its writes have committed. Returns whether there were any.
-        With `everything`, the log keeps nothing of what it has now."""
-        sessions = [session for session in self._shard.sessions.values() if session.opened]
+    # A pass
+
+    async def compact(self, breathe: Breathe, pressed: bool) -> bool:
+        """Empty the log of all that it has now. Returns whether anything was written. If the blob
+        store raises, the log stays, and so do the records that are in no chunk yet."""
+        shard, log = self._shard, self._shard.log
+        sessions = [session for session in shard.sessions.values() if session.opened]
         self._working_bytes = sum(s.history.size for s in sessions if s.turn is not None)
-        self._seal()
-        old = self._stretches[: len(self._stretches) - (0 if everything else self._count_young())]
-        wrote = False
-        for session in sessions:
-            size = await self._visit(session, old, breathe, pressed=everything)
-            wrote = wrote or size > 0
-            await breathe(3 * size + 2000)
-        del self._stretches[: len(old)]
-        trims = [background_write for stretch in old for background_write in self._trim(stretch)]
-        if wrote or trims:
-            await commit_background_writes(self._shard.log, trims)
-        if old:
-            self.trimmed = old[-1].through
-        for id in chain.from_iterable(stretch.copied for stretch in old):
-            self._copied.pop(id, None)
-        self.usage.end_compact([stretch.bytes_by_tenant for stretch in old])
-        return wrote or bool(trims)
+        through, sealed, log.grown_bytes = log.applied, self.usage.seal(), 0
+        copied = [id for id in self._copied if id not in shard.unreadable]
+        trims = self._trims(through, copied)
+        try:
+            for session in sessions:
+                if not self.is_compacted(session):
+                    await self._write(session, breathe, pressed)
+                if len(self._unstored) >= BATCH_SESSIONS:
+                    await self._store_batch()
+                await breathe(SESSION_BYTES)
+            await self._store_batch()
+        finally:
+            self._blobs.free(name for chunk in self._unstored for name in chunk.parts)
+            self._unsent, self._unstored = {}, []
+        self._blobs.trouble = ""  # What failed before may have been deleted since.
+        wrote = await self.confirm(trims)
+        self.trimmed, self._inherited_cuts = through, []
+        for id in copied:
+            del self._copied[id]
+        self.usage.settle(sealed)
+        return wrote
 
-    def _seal(self) -> None:
-        log = self._shard.log
-        cuts = [*self._inherited_cuts, *range(self._sealed, log.trimmable, TRIM_KEYS)[1:]]
-        self._stretches.append(_Stretch(log.trimmable, log.grown_bytes, cuts, self.usage.seal()))
-        self._stretches[-1].copied = [id for id in self._copied if id not in self._shard.unreadable]
-        self._sealed, self._inherited_cuts, log.grown_bytes = log.trimmable, [], 0
+    async def confirm(self, more: list[BackgroundWrite]) -> bool:
+        """Wait for every row that has been queued, and these. False if there was nothing."""
+        if waits := self._unconfirmed or bool(more):
+            await commit_background_writes(self._shard.log, more)
+            self._unconfirmed = False
+        self.usage.count_rows()
+        return waits
 
-    def _count_young(self) -> int:
-        """A shard that holds less than a stretch would copy it all, so it gets more room."""
-        working, count = self._working_bytes, 0
-        room = max(working, min(4 * working, 5 * STRETCH_BYTES_MIN // 2))
-        for stretch in reversed(self._stretches[-STRETCHES_MAX:]):
-            room -= stretch.size
-            if room <= 0:
-                break
-            count += 1
-        return count
-
-    def _trim(self, stretch: _Stretch) -> list[BackgroundWrite]:
-        number = self._shard.number
-        ends = (log_key(number, seq) for seq in (*stretch.cuts, stretch.through + 1))
-        spans = pairwise([log_prefix(number), *ends]) if stretch.size else ()
+    def _trims(self, through: int, copied: list[str]) -> list[BackgroundWrite]:
+        number, begun = self._shard.number, max(self.trimmed, first_seq(self._shard.epoch))
+        cuts = (*self._inherited_cuts, *range(begun, through, TRIM_KEYS)[1:], through + 1)
+        ends = [log_key(number, seq) for seq in cuts] if self.has_log else []
         # A copy goes first, or it could bring back a session whose `Purged` had been trimmed.
-        copies = [Range.prefix(aside_prefix(number, id)) for id in stretch.copied]
-        return [
-            BackgroundWrite([Range(*span)], BACKGROUND_WRITE_BYTES) for span in (*copies, *spans)
-        ]
+        copies = [Range.prefix(aside_prefix(number, id)) for id in copied]
+        spans = (*copies, *pairwise([log_prefix(number), *ends]))
+        return [BackgroundWrite([Range(*span)], BACKGROUND_WRITE_BYTES) for span in spans]
 
-    def _in_log(self, session: Session) -> bool:
-        return any(session.id in stretch.tails for stretch in self._stretches)
-
-    def _take(self, session: Session, stretches: list[_Stretch]) -> list[_Tail]:
-        return [tail for stretch in stretches if (tail := stretch.tails.pop(session.id, None))]
-
-    async def _prune(self, session: Session, breathe: Breathe) -> None:
-        for stretch in self._stretches:
-            if (tail := stretch.tails.get(session.id)) is not None:
-                needed = [
-                    _needed(run, session.history) async for run in _runs(tail.records, breathe)
-                ]
-                tail.records = list(chain.from_iterable(needed))
-
-    async def _visit(
-        self, session: Session, old: list[_Stretch], breathe: Breathe, pressed: bool
-    ) -> int:
-        """Store what the session has in the old stretches, or everything if it is not working.
-        Returns the size of its new row, if any. Later records commit while this goes on."""
-        log, history = self._shard.log, session.history
-        through = log.applied
-        if fresh := session.uncompacted:
-            self._stretches[-1].tails[session.id], session.uncompacted = _Tail(through, fresh), []
-            if True in [any(map(may_end_agent, run)) async for run in _runs(fresh, breathe)]:
-                await self._prune(session, breathe)
-        tails = self._take(session, old if session.state == "working" else self._stretches)
-        records = list(chain.from_iterable(tail.records for tail in tails))
-        young = self._in_log(session)
-        if not records and (young or not _row_is_stale(session)):
-            return 0  # A takeover loads any session that has records in the log.
-        row = session.row
-        size = sum([sum(map(weight, run)) async for run in _runs(records, breathe)])
-        size += row.stored_bytes if row else 0
-        through = tails[-1].through if young else through
-        value: History | list[Record] = records
-        if row is None and young:
-            value = await drive(chunks.applying(records), breathe)
-            size = value.size
-        elif row is None or (records and _is_wasteful(history, row, size, pressed)):
-            self._take(session, self._stretches)
-            value, through, size, session.uncompacted = history, log.applied, history.size, []
-        chunk = await self._write(session.id, through, value, breathe)
-        return self._store(session, through, chunk, size)
-
-    async def _write(
-        self, id: str, seq: int, value: History | list[Record], breathe: Breathe
-    ) -> _Chunk:
-        log, chunk = self._shard.log, _Chunk(isinstance(value, History))
-        for size, parts in chunks.pack(log.shard, id, seq, value) if value else ():
+    async def _write(self, session: Session, breathe: Breathe, pressed: bool) -> None:
+        """Make a session's next chunk. Later records commit while this goes on."""
+        log, history, row = self._shard.log, session.history, session.row
+        chunk = _Chunk(session, log.applied, len(session.uncompacted))
+        stubs = {id(s.record): s.stub for s in log.spills.get(session.id, ()) if is_large(s.record)}
+        records: list[Record] = []
+        size = row.stored_bytes if row else 0
+        async for run in _runs(session.uncompacted[:], breathe):
+            needed = _needed([stubs.get(id(r), r) for r in run] if stubs else run, history)
+            size += sum(map(weight, needed))
+            chunk.spilled += spilled_in(needed)
+            records += needed
+        chunk.stored_bytes = size
+        is_new = history.size < CHUNK_BYTES_MIN and not (chunk.spilled or (row and row.blob_bytes))
+        if records and (is_new or _is_wasteful(history, row, size, pressed)):
+            chunk = _Chunk(session, log.applied, len(session.uncompacted), True, history.size)
+        self._unstored.append(chunk)
+        for work, parts in chunks.pack(history if chunk.whole else records) if records else ():
+            if chunk.whole and not (work or chunk.parts) and chunks.fits_inline(parts):
+                (chunk.inline,) = parts
+                break
             for part in parts:
-                log.add_background_write(part)
-                chunk.parts += 1
-                chunk.size += part.size + KEY_BYTES
-                self._queued_bytes += part.size
-            if self._queued_bytes > QUEUED_BYTES_MAX:
-                self._queued_bytes = 0
-                await commit_background_writes(log, [])
-            await breathe(size)
-        return chunk
+                chunk.parts.append(name := self._blobs.name(session.uid, part))
+                self._unsent[name] = part
+            if parts and sum(map(len, self._unsent.values())) >= BATCH_BYTES:
+                await self._send()
+            await breathe(work)
 
-    def _store(self, session: Session, seq: int, chunk: _Chunk, size: int) -> int:
-        """Write its row. A whole history replaces its chunks, and records are added to them."""
-        number, id, history, old = self._shard.number, session.id, session.history, session.row
-        writes: list[Write] = []
-        kept, packed = (old.chunks, packed_bytes(old)) if old and not chunk.whole else ((), 0)
-        if chunk.whole:
-            writes.append(Range(chunk_prefix(number, id), chunk_key(number, id, seq, 0)))
-        opened = history.opened
-        session.row = row = Row(
+    async def _send(self) -> None:
+        if unsent := self._unsent:
+            self._unsent = {}
+            await self._blobs.put(unsent)
+
+    async def _store_batch(self) -> None:
+        await self._send()
+        for chunk in self._unstored:
+            self._store(chunk)
+        self._unstored = []
+
+    def _store(self, chunk: _Chunk) -> None:
+        """Write its row. A whole history replaces the chunks, and records are added to them."""
+        session, seq, number = chunk.session, chunk.through, self._shard.number
+        history, old, opened = session.history, session.row, session.history.opened
+        logged = self._take_logged(session, chunk.records, seq)
+        self._blobs.free(sorted({*logged} - {*chunk.spilled}), seq)
+        row = Row(
             opened.tenant, opened.agent, opened.version, session.state, opened.at,
-            history.updated_at, history.turns, len(history.events), session.turn_s,
-            session.wake_at(), seq, (*kept, (seq, chunk.parts)) if chunk.parts else kept, size,
-            packed + chunk.size, self._uptime_s(), generation_of(opened.uid),
-            held=_if_any(session.held()), loose_ends=_if_any(session.loose_ends()),
+            history.updated_at, history.turns, history.event_count, session.turn_s,
+            session.wake_at(), seq, (), chunk.stored_bytes, 0, self._uptime_s(),
+            generation_of(opened.uid), held=_if_any(session.held()),
+            loose_ends=_if_any(session.loose_ends()),
         )  # fmt: skip
+        writes: list[Write] = []
+        key = chunk_key(number, session.id, seq, 0)
+        if old is not None and chunk.whole:
+            self._free(old)
+            writes += [Range(chunk_prefix(number, session.id), key)] if old.chunks else []
+        elif old is not None:
+            row.chunks, row.packed_bytes, row.base = old.chunks, old.packed_bytes, old.base
+            row.tails, row.spilled, row.blob_bytes = old.tails, old.spilled, old.blob_bytes
+        if chunk.inline:
+            row.chunks, row.packed_bytes = ((seq, 1),), len(chunk.inline) + KEY_BYTES
+            writes.append(Put(key, stored.encode(chunk.inline)))
+        elif chunk.whole:
+            row.base = tuple(chunk.parts)
+        elif chunk.parts:
+            row.tails += (tuple(chunk.parts),)
+        row.spilled += chunk.spilled
+        row.blob_bytes += size_of((*chunk.parts, *chunk.spilled))
+        self._replace_row(session.id, old, row, writes)
+
+    def _take_logged(self, session: Session, count: int, through: int) -> tuple[str, ...]:
+        """Forget its first records that were in no chunk, and return the blobs that they name."""
+        inherited = spilled_in(session.uncompacted[:count])
+        del session.uncompacted[:count]
+        return inherited + spilled_in(self._shard.log.take_spills(session.id, through))
+
+    def _free(self, row: Row) -> None:
+        self._blobs.free(row.blob_names())
+        self._blobs.free(row.spilled, row.through)
+
+    def _replace_row(self, id: str, old: Row | None, row: Row, writes: list[Write]) -> None:
+        shard = self._shard
+        if (session := shard.sessions.get(id)) is not None:
+            session.row = row
+        else:
+            shard.rows[id] = row
+        self._blobs.keep(row.blob_names())
         self.usage.replace_row(old, row)
-        encoded = stored.encode(row)
-        writes.append(Put(row_key(number, id), encoded))
-        self._shard.log.add_background_write(BackgroundWrite(writes, len(encoded)))
-        return len(encoded)
+        writes = [*writes, Put(row_key(shard.number, id), stored.encode(row))]
+        shard.log.add_background_write(BackgroundWrite(writes, sum(len(w[1]) for w in writes)))
+        self._unconfirmed = True
+
+    # Between passes
+
+    async def move(self, id: str, row: Row, found: Items) -> bool:
+        """Copy the chunks that an earlier format left in the ledger to blobs, as they are.
+        Damaged ones stay, so that they can be mended where they are."""
+        shard, blobs, moved = self._shard, dict[str, bytes](), list[tuple[str, ...]]()
+        try:
+            old = list(chunks.in_ledger(shard.number, id, row, found))
+        except (LookupError, DecodeError, ConfigError):
+            return False
+        for parts in map(chunks.rejoined, old):
+            named = {self._blobs.name(shard.uid_of(id), part): part for part in parts}
+            moved.append(tuple(named))
+            blobs |= named
+        try:
+            await self._blobs.put(blobs)
+            if shard.row_of(id) is not row or id in shard.unreadable:
+                return False
+            new = replace(
+                row, chunks=(), packed_bytes=0, base=moved[0], tails=(*moved[1:], *row.tails),
+                blob_bytes=row.blob_bytes + size_of(blobs),
+            )  # fmt: skip
+            self._replace_row(id, row, new, [chunks.chunks_of(shard.number, id)])
+            blobs = {}
+            return True
+        finally:
+            self._blobs.free(blobs)
+
+    async def sweep(self, breathe: Breathe) -> int:
+        """Free the blobs that nothing names, and return how many. It does nothing while a blob may
+        be named by something that is not in memory."""
+        shard = self._shard
+        damaged = any(found.damage for found in shard.unreadable.values())
+        if damaged or self._copied or self.trimmed < first_seq(shard.epoch):
+            return 0
+        suspects = await self._blobs.suspects()
+        rows = [*shard.rows.values(), *(session.row for session in shard.sessions.values())]
+        for row in filter(None, rows if suspects else ()):
+            suspects.difference_update(row.blob_names())
+            await breathe(SWEPT_ROW_BYTES)
+        return self._blobs.free_orphans(suspects)
+
+    async def collect(self) -> None:
+        await self.confirm([])
+        await self._blobs.collect(self.trimmed)

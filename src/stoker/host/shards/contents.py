@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec import Raw
 
 from stoker.host.storage import aside, chunks
+from stoker.host.storage.blobs import size_of
 from stoker.host.storage.history import History, weight
 from stoker.host.storage.records import (
     ENDINGS,
@@ -14,8 +15,10 @@ from stoker.host.storage.records import (
     Purged,
     Record,
     Row,
+    Spilled,
     aside_prefix,
     log_prefix,
+    outline,
     row_prefix,
 )
 from stoker.host.storage.slicing import Sliced
@@ -38,9 +41,12 @@ def rebuilding(shard: int, id: str, found: Stored) -> Sliced[History]:
     """Raises if any part of the session cannot be read."""
     if found.damage:
         raise ValueError(found.damage)
-    row = found.row
-    compacted = (yield from chunks.unpacking(shard, id, row, found.chunks or [])) if row else None
-    return (yield from chunks.applying(found.tail, compacted))
+    if found.lacks:
+        raise LookupError(found.lacks)
+    row, history = found.row, None
+    if row is not None:
+        history = yield from chunks.unpacking(shard, id, row, found.chunks or [], found.blobs)
+    return (yield from chunks.applying(found.tail, history, found.blobs))
 
 
 class Contents:
@@ -53,6 +59,8 @@ class Contents:
         self.live = 0
         self.weights: Counter[str] = Counter()
         """Of each tenant's records in the log."""
+        self.spilled_bytes: Counter[str] = Counter()
+        """Of each tenant's blobs that the log names, and no row."""
         self.copied: dict[str, int] = {}
         """For each session with records that were copied aside: the last one's sequence number."""
 
@@ -103,15 +111,16 @@ class Contents:
         session.damage = session.damage or damage
         return session
 
-    def _add(self, seq: int, id: str, record: Record | Raw) -> int:
+    def _add(self, seq: int, id: str, logged: Record | Raw) -> int:
         session = self.active.get(id)
+        record = logged.outline if type(logged) is Spilled else logged
         size = len(record) if isinstance(record, Raw) else weight(record)
         row = session.row if session else self.idle.get(id)
         if row is not None and seq <= row.through:
             self.weights[row.tenant] += size
             return size
-        if isinstance(record, Raw) or (session and session.damage):
-            self._damaged(id, "one of its records cannot be decoded").unsorted.append((seq, record))
+        if isinstance(logged, Raw) or (session and session.damage):
+            self._damaged(id, "one of its records cannot be decoded").unsorted.append((seq, logged))
             return size
         if type(record) in (Opened, Purged):  # Whatever had the id before has ended.
             self.idle.pop(id, None)
@@ -123,10 +132,13 @@ class Contents:
         elif session is None and row is not None:
             session = self.active[id] = Stored(self.idle.pop(id))
         if session is not None:
-            session.tail.append(record)
+            session.tail.append(logged)
             session.seqs.append(seq)
-            owner = row or session.tail[0]
+            owner = row or outline(session.tail[0])
             assert isinstance(owner, Row | Opened)
             self.weights[owner.tenant] += size
+            if type(logged) is Spilled:
+                session.chunks = None
+                self.spilled_bytes[owner.tenant] += size_of(logged.blobs)
             self.live -= type(record) is Finished and not (row and row.state in ENDINGS)
         return size

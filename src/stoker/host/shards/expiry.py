@@ -4,20 +4,29 @@ Ages are in the shard's uptime, which no date enters. A row is dated when it is 
 that its session has done, so an age is never too high.
 """
 
+from math import inf
+
 from stoker.config import ClusterConfig
 from stoker.host.core.state import Session
 from stoker.host.storage.records import ENDINGS, Row
 
 
+def due_s(row: Row, config: ClusterConfig) -> float:
+    """The uptime after which it is deleted, or closed if it has no timer or unread message and
+    does not wait for its code to be fixed."""
+    if row.state in ENDINGS:
+        return row.since_s + config.retention_s
+    has_unread = row.loose_ends is not None and row.loose_ends.unread > 0
+    idle = row.state == "waiting" and row.wake_at is None and not has_unread
+    return row.since_s + config.idle_expiry_s if idle else inf
+
+
 def has_expired(row: Row, uptime_s: float, config: ClusterConfig) -> bool:
-    return uptime_s - row.since_s > config.retention_s and row.state in ENDINGS
+    return row.state in ENDINGS and uptime_s > due_s(row, config)
 
 
 def seems_idle(row: Row, uptime_s: float, config: ClusterConfig) -> bool:
-    """It has no timer or unread message, and does not wait for its code to be fixed."""
-    old = uptime_s - row.since_s > config.idle_expiry_s
-    has_unread = row.loose_ends is not None and row.loose_ends.unread > 0
-    return old and row.state == "waiting" and row.wake_at is None and not has_unread
+    return row.state not in ENDINGS and uptime_s > due_s(row, config)
 
 
 def is_idle(session: Session, row: Row) -> bool:

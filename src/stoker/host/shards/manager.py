@@ -3,38 +3,45 @@
 import asyncio
 import dataclasses
 import logging
-from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
 from stoker.errors import Unavailable
-from stoker.host.cluster.clocks import Uptime
 from stoker.host.core.events import Close, Deleted, Evict, Loaded, ReadFailed, ReleaseSandbox, Wake
 from stoker.host.core.state import SKEW_S, Session
 from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor, commit_background_writes
 from stoker.host.shards.contents import rebuilding
-from stoker.host.shards.expiry import has_expired, is_idle, seems_idle
+from stoker.host.shards.expiry import due_s, is_idle
 from stoker.host.shards.recovery import RETRY_S, Recovery, Unreadable
 from stoker.host.shards.shard import Shard
-from stoker.host.shards.space import SpaceMonitor
 from stoker.host.shards.tombstones import generation_of, names_of
+from stoker.host.shards.upkeep import Upkeep
 from stoker.host.storage import chunks
-from stoker.host.storage.log import BackgroundWrite, ShardLog
+from stoker.host.storage.blobs import ShardBlobs
+from stoker.host.storage.log import BackgroundWrite, Spill
 from stoker.host.storage.reader import SessionReader
-from stoker.host.storage.records import Row, row_key
+from stoker.host.storage.records import ENDINGS, Row, row_key
 from stoker.host.storage.slicing import drive
 from stoker.host.storage.stored import Stored
-from stoker.ledger.interface import Items, Ledger, Range, Write
+from stoker.host.storage.uptime import Uptime
+from stoker.host.storage.usage import packed_bytes
+from stoker.ledger.interface import Ledger, Range, Write, ledger_of
 from stoker.protocol.sharding import id_in
 
 logger = logging.getLogger(__name__)
 
-COMPACT_EVERY_S = 40.0
+COMPACT_EVERY_S = 60.0
+"""On average. Each wait is drawn at random, so that shards do not compact together."""
 PRESSED_COMPACT_S = 2.0
 """The same, while a tenant is held back for lack of space."""
+SWEEP_EVERY_S = 600.0
+MOVE_BYTES_PER_S = 10_000_000
+"""How fast a host moves the chunks of earlier formats to blobs."""
 EVICT_AFTER_S = 60.0
 SLICE_BYTES = 100_000
 """How much is compacted before the event loop gets a turn."""
@@ -50,9 +57,8 @@ CLOSES_MAX = 1000
 """Of idle sessions, in one pass. Each stays in memory until the next."""
 
 
-def _read_uptime(uptime: Uptime, runtime: Runtime, log: ShardLog) -> float:
-    log.uptime_s = uptime.read(runtime.now(), runtime.wall(), runtime.serving(log.shard))
-    return log.uptime_s
+def _date_s(shard: Shard, uptime: Uptime) -> float:
+    return shard.log.head.uptime_s + uptime.at_most_s()
 
 
 class ShardManager:
@@ -62,7 +68,7 @@ class ShardManager:
         shard: Shard,
         ledger: Ledger,
         spawn: Callable[[Coroutine[None, None, None]], object],
-        space: SpaceMonitor,
+        upkeep: Upkeep,
     ) -> None:
         self.shard = shard
         shard.reader = SessionReader(ledger, shard.number)
@@ -70,12 +76,21 @@ class ShardManager:
         self._ledger = ledger
         self._spawn = spawn
         self._sliced_bytes = 0
-        self._space = space
-        uptime = Uptime(shard.log.uptime_s, runtime.now(), runtime.wall())
-        self._uptime_s = partial(_read_uptime, uptime, runtime, shard.log)
-        self._compactor = Compactor(shard, self._uptime_s)
-        self.recovery = self._recovery = Recovery(shard, ledger, self._compactor)
+        self._upkeep = upkeep
+        self._space = upkeep.space
+        self._uptime = ledger_of(upkeep.uptimes, shard.number)
+        serial = runtime.rng.getrandbits(24)
+        self.blobs = ShardBlobs(ledger.blobs, shard.number, shard.epoch, serial)
+        self._date_s = partial(_date_s, shard, self._uptime)
+        self._compactor = Compactor(shard, self.blobs, self._date_s)
+        self.recovery = Recovery(shard, ledger, self._compactor)
         self._tended_s = runtime.now()
+        self._due_s, self._sweep_s = self._after(COMPACT_EVERY_S), self._after(SWEEP_EVERY_S)
+        self._expires_s = -inf
+        """The uptime before which no row is due to be closed or deleted."""
+        self._moved = False
+        """No row is left whose chunks belong in blobs."""
+        shard.log.on_large = self._spill
         self._loading: dict[str, asyncio.Future[Exception | None]] = {}
         """Each gives why the session could not be read, or None."""
         self._doomed: dict[str, str] = {}
@@ -88,15 +103,27 @@ class ShardManager:
         """Cancelled when the shard is abandoned."""
         try:
             await self._recover()
+            if self.shard.sessions or self.shard.rows or self.shard.tombstones.count:
+                self._sweep_s = self._due_s  # Its last owner may have left blobs behind.
             while True:
-                due_s = self._rt.now() + COMPACT_EVERY_S * self._rt.rng.uniform(0.5, 1.5)
-                while self._rt.now() < due_s and not self._compactor.overdue:
-                    await self._between_compactions()
-                await self._tend()
+                await self._poked.wait()
+                self._poked.clear()
+                await self._on_poked()
         except* Unreadable as errors:
             await self._stand_still(errors.exceptions[0])
         finally:
             self._space.forget(self._compactor.usage)
+            self.shard.log.on_large = lambda spill: None
+
+    def tick(self, now: float, pressed: bool) -> None:
+        """Called every second. It wakes the shard's task only if that has something to do."""
+        if self._doomed or self._compactor.overdue:
+            self._poked.set()
+        elif now >= self._due_s or (pressed and now > self._tended_s + PRESSED_COMPACT_S):
+            if self._has_work():
+                self._poked.set()
+            elif now >= self._due_s:
+                self._due_s = self._after(COMPACT_EVERY_S)
 
     async def _stand_still(self, error: Exception) -> None:
         """Keep the shard and write nothing to it. Any other host would fare no better."""
@@ -126,8 +153,7 @@ class ShardManager:
     def delete(self, session: Session) -> None:
         """Delete an ended session soon, without waiting for it to expire."""
         shard, id = self.shard, session.id
-        row, resident = shard.rows.get(id), shard.sessions.get(id)
-        if resident.uid == session.uid if resident else row is not None and row is session.row:
+        if (id in shard.sessions or id in shard.rows) and shard.uid_of(id) == session.uid:
             self._doomed[id] = session.uid
             self._poked.set()
 
@@ -141,6 +167,10 @@ class ShardManager:
     def is_deleting(self, session: Session) -> bool:
         return self._doomed.get(session.id) == session.uid
 
+    def _spill(self, spill: Spill) -> None:
+        session, write = self.shard.sessions[spill.session], self._upkeep.spiller.write
+        self._spawn(write(self.shard.log, self.blobs, spill, session.uid, session.tenant))
+
     async def _read_session(
         self, id: str, row: Row, outcome: asyncio.Future[Exception | None]
     ) -> None:
@@ -148,9 +178,10 @@ class ShardManager:
         shard = self.shard
         failure: Exception | None = Unavailable("this host is stopping")
         try:
-            (items,) = await self._ledger.read([chunks.chunks_of(shard.number, id)])
+            found = dataclasses.replace(shard.unreadable.get(id) or Stored(row))
+            await shard.reader.fetch(id, found)
             if shard.rows.get(id) is row:
-                await self._unpack(id, row, items)
+                await self._unpack(id, row, found)
             failure = None
         except (Unavailable, Unreadable) as error:  # It is raised in each task that waits.
             failure = error.with_traceback(None)
@@ -158,14 +189,13 @@ class ShardManager:
             del self._loading[id]
             outcome.set_result(failure)
 
-    async def _unpack(self, id: str, row: Row, items: Items) -> None:
+    async def _unpack(self, id: str, row: Row, found: Stored) -> None:
         shard = self.shard
-        found = dataclasses.replace(shard.unreadable.get(id) or Stored(row), chunks=items)
         try:
             work = rebuilding(shard.number, id, found)
             history = await drive(work, partial(self._breathe, gap_s=0))
         except Exception as error:
-            if not await self._recovery.still_owns():
+            if not await self.recovery.still_owns():
                 raise Unavailable(f"session {id} has been compacted by a newer owner") from None
             if shard.rows.get(id) is row:
                 self._rt.handle(ReadFailed(shard.state, id, error))
@@ -185,39 +215,85 @@ class ShardManager:
             self._set_alarm(id, row)
         await self.recovery.replayed.wait()
 
-    async def _between_compactions(self) -> None:
-        """Wait a second. Space is freed sooner than usual if someone waits for it."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(1):
-                await self._poked.wait()
-        self._poked.clear()
-        self._uptime_s()
-        await self._delete_doomed()
-        await self._write_bars()
-        if self._space.quotas.pressed and self._rt.now() > self._tended_s + PRESSED_COMPACT_S:
-            await self._tend(compact=self._is_pressed())
+    # Passes
+
+    def _after(self, mean_s: float) -> float:
+        return self._rt.now() + mean_s * self._rt.rng.uniform(0.5, 1.5)
+
+    def _uptime_s(self) -> float:
+        return self.shard.log.head.uptime_s + self._uptime.at_least_s
+
+    def _has_work(self) -> bool:
+        if self.shard.sessions or self._compactor.has_log or self.blobs.freed:
+            return True
+        rows_due = not self._moved or self._uptime_s() > self._expires_s
+        return (rows_due and bool(self.shard.rows)) or self._rt.now() >= self._sweep_s
+
+    def _is_due(self) -> bool:
+        return self._rt.now() >= self._due_s or self._compactor.overdue
 
     def _is_pressed(self) -> bool:
-        """A tenant that is held back has records in the log, which count double."""
-        refused = self._space.quotas.refused
-        return bool(refused and refused.keys() & self._compactor.usage.read().log.keys())
+        """A tenant is held back, and a compaction would free some of what counts against it."""
+        if not (refused := self._space.quotas.refused):
+            return False
+        return bool(self.blobs.freed or refused.keys() & self._compactor.usage.read().ledger.log)
 
-    async def _tend(self, compact: bool = True) -> None:
+    async def _on_poked(self) -> None:
         await self._delete_doomed()
+        await self._write_bars()
+        if self._is_due():
+            self._due_s = self._after(COMPACT_EVERY_S)
+            await self._tend(compact=True)
+        elif self._space.quotas.pressed and self._rt.now() > self._tended_s + PRESSED_COMPACT_S:
+            await self._tend(compact=self._is_pressed())
+
+    async def _tend(self, compact: bool) -> None:
+        """What the blob store or the ledger cannot do now is left for the next pass."""
+        await self._uptime.known.wait()
         await self._evict()
         if compact:
-            wrote = await self._compactor.compact(self._breathe, everything=self._is_pressed())
-            self._rt.counters["folds"] += wrote
+            with self._putting_off():
+                wrote = await self._compactor.compact(self._breathe, self._space.quotas.pressed)
+                self._rt.counters["folds"] += wrote
+            await self._compactor.confirm([])
             await self._evict()  # or an ended session that is read now and then would never expire
         await self._expire()
-        self._space.store(self._compactor.usage)  # which stores the uptime too
+        with self._putting_off():
+            await self._compactor.collect()
+            if self._rt.now() >= self._sweep_s:
+                self._sweep_s = self._after(SWEEP_EVERY_S)
+                swept = await self._compactor.sweep(self._breathe)
+                self._rt.counters["blobs_swept"] += swept
+            self._moved = self._moved or await self._move_chunks()
+            await self._compactor.collect()
         self._tended_s = self._rt.now()
+
+    @contextmanager
+    def _putting_off(self) -> Iterator[None]:
+        try:
+            yield
+        except Unavailable:
+            self._rt.counters["upkeep_put_off"] += 1
+
+    async def _move_chunks(self) -> bool:
+        """Returns whether it is done. It gives way to the shard's other work."""
+        shard = self.shard
+        async for id, row in self._rows(shard.rows, chunks.belongs_in_blobs):
+            async with self._upkeep.moving:
+                if self._doomed or self._barred or self._is_due():
+                    return False
+                if id not in shard.unreadable:
+                    (found,) = await self._ledger.read([chunks.chunks_of(shard.number, id)])
+                    moved = await self._compactor.move(id, row, found)
+                    self._rt.counters["sessions_moved_to_blobs"] += moved
+                    await asyncio.sleep(min(packed_bytes(row) / MOVE_BYTES_PER_S, 0.1))
+        rows = (session.row for session in shard.sessions.values())
+        return not any(map(chunks.belongs_in_blobs, filter(None, rows)))
 
     async def _breathe(self, size: int, gap_s: float = SLICE_GAP_S) -> None:
         self._sliced_bytes += size
         if self._sliced_bytes > SLICE_BYTES:
             self._sliced_bytes = 0
-            self._uptime_s()
             hurry = self._compactor.overdue or self._doomed or self._space.quotas.paused
             await asyncio.sleep(0 if hurry else gap_s)
 
@@ -248,7 +324,8 @@ class ShardManager:
                 self._rt.handle(ReleaseSandbox(session))
             elif self._compactor.is_compacted(session):
                 self._rt.handle(Evict(session))
-                self._set_alarm(session.id, shard.rows[session.id])
+                self._set_alarm(session.id, row := shard.rows[session.id])
+                self._expires_s = min(self._expires_s, due_s(row, self._rt.config))
                 await self._breathe(EVICTION_BYTES)
 
     def _cancel_alarm(self, id: str) -> None:
@@ -284,15 +361,21 @@ class ShardManager:
     async def _expire(self) -> None:
         """A session is deleted once the log has none of its records, which would bring it back."""
         config, uptime_s = self._rt.config, self._uptime_s()
-        oldest_s = uptime_s - min(config.retention_s, config.idle_expiry_s)
+        if uptime_s <= self._expires_s:
+            return
         deletes: list[tuple[str, Row | None]] = []
-        closes = 0
-        async for id, row in self._rows(self.shard.rows, lambda row: row.since_s < oldest_s):
+        closes, self._expires_s = 0, inf
+
+        def is_due(row: Row) -> bool:
+            self._expires_s = min(self._expires_s, at_s := due_s(row, config))
+            return uptime_s > at_s
+
+        async for id, row in self._rows(self.shard.rows, is_due):
             if id in self.shard.unreadable:
                 continue
-            if has_expired(row, uptime_s, config) and self._compactor.has_left_log(id, row):
-                deletes.append((id, row))
-            elif seems_idle(row, uptime_s, config) and closes < CLOSES_MAX:
+            if row.state in ENDINGS:
+                deletes += [(id, row)] if self._compactor.has_left_log(id, row) else []
+            elif closes < CLOSES_MAX:
                 closes += 1
                 await self._close_if_idle(id, row)
             if len(deletes) == DELETES_AT_ONCE:
@@ -307,7 +390,7 @@ class ShardManager:
             if session is not None and is_idle(session, row):
                 self._rt.handle(Close(session))
             elif session is not None and session.row is row:
-                session.row = replace(row, since_s=self._uptime_s())  # or each pass would load it
+                session.row = replace(row, since_s=self._date_s())  # or each pass would load it
 
     async def _delete_doomed(self) -> None:
         """A session that still has a sandbox waits until it has given that up."""
@@ -319,7 +402,10 @@ class ShardManager:
                 deletes.append((id, session.row))
         if deletes:
             await self._delete(deletes, purge=True)
-            self._space.store(self._compactor.usage)
+            with self._putting_off():
+                await self._compactor.collect()
+            if self._space.quotas.pressed:
+                self._space.refresh()
 
     async def _write_bars(self) -> None:
         tombstones, barred, self._barred = self.shard.tombstones, self._barred, {}

@@ -11,8 +11,8 @@ from stoker.host.runtime import Runtime
 from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.reconciler import Reconciler
 from stoker.host.shards.shard import Shard
-from stoker.host.shards.space import SpaceMonitor
 from stoker.host.shards.takeover import Takeovers
+from stoker.host.shards.upkeep import Upkeep
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head
@@ -34,7 +34,7 @@ class OwnedShards:
         spawn: Spawn,
         draining: Callable[[], bool],
         poke_hosts: Callable[[], None],
-        space: SpaceMonitor,
+        upkeep: Upkeep,
     ) -> None:
         self.managers: dict[int, ShardManager] = {}
         self._commit_tick = CommitTick(ctx.cluster.tick_s)
@@ -51,7 +51,7 @@ class OwnedShards:
         self._rt = runtime
         self._spawn = spawn
         self._poke_hosts = poke_hosts
-        self._space = space
+        self._upkeep = upkeep
         self._epochs: dict[int, int] = {}
         self._stopped: set[int] = set()
         """Those of `_epochs` that it no longer runs."""
@@ -92,7 +92,7 @@ class OwnedShards:
         log.on_lost = partial(self._stop, shard)
         owned = self._rt.take_shard(log)
         ledger = ledger_of(self._ctx.ledgers, shard)
-        manager = ShardManager(self._rt, owned, ledger, self._spawn, self._space)
+        manager = ShardManager(self._rt, owned, ledger, self._spawn, self._upkeep)
         self.managers[shard] = manager
         self._tasks[shard] = self._spawn(manager.run())
 

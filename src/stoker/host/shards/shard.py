@@ -7,6 +7,7 @@ from stoker.host.core.state import ShardState
 from stoker.host.shards.tombstones import Tombstones, uid_of
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.reader import SessionReader
+from stoker.host.storage.records import Row
 
 BARRIER = ""
 """The key of the watchers that wait for a commit. No news of a session wakes them."""
@@ -28,8 +29,6 @@ class Shard:
         self.tombstones = Tombstones(self.number)
         self.alarms: dict[str, asyncio.TimerHandle] = {}
         """For the timers of the sessions that are not in memory."""
-        self.unheard: set[str] = set()
-        """The nodes that have yet to say which of its steps they hold."""
         self.watchers: dict[str, dict[Callable[[bool], None], None]] = {}
 
     @property
@@ -50,6 +49,10 @@ class Shard:
     def uid_of(self, id: str) -> str:
         session = self.sessions.get(id)
         return session.uid if session else uid_of(id, self.rows[id].generation)
+
+    def row_of(self, id: str) -> Row | None:
+        session = self.sessions.get(id)
+        return session.row if session else self.rows.get(id)
 
     def tenant_of(self, id: str) -> str | None:
         found = self.sessions.get(id) or self.rows.get(id)

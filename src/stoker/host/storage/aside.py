@@ -10,24 +10,26 @@ from itertools import groupby
 
 from msgspec import Raw
 
-from stoker.host.storage import log, packing
+from stoker.host.storage import packing
 from stoker.host.storage.log import BackgroundWrite
-from stoker.host.storage.records import Piece, Record, aside_key
+from stoker.host.storage.records import Piece, Record, aside_key, spilled_in
 from stoker.ledger.interface import Items, Put
 from stoker.protocol import stored
+
+PIECE_BYTES = 200_000
 
 
 def pack(
     shard: int, session: str, records: list[tuple[int, Record | Raw]]
 ) -> Iterator[BackgroundWrite]:
     """Each record comes with its sequence number. The copy is named after the last of those."""
-    pieces, part = packing.Pieces(records, log.PIECE_BYTES), 0
-    while not pieces.ended:
-        data = pieces.take()
-        value = stored.encode(Piece(not part, pieces.ended, data))
-        key = aside_key(shard, session, records[-1][0], part)
-        yield BackgroundWrite([Put(key, value)], len(data))
-        part += 1
+    parts = packing.split(packing.pack(records), PIECE_BYTES)
+    for number, data in enumerate(parts):
+        last = number == len(parts) - 1
+        blobs = spilled_in(record for _, record in records) if last else ()
+        value = stored.encode(Piece(not number, last, data, blobs))
+        key = aside_key(shard, session, records[-1][0], number)
+        yield BackgroundWrite([Put(key, value)], len(value))
 
 
 def copies_in(found: Items) -> Iterator[tuple[str, int, list[bytes]]]:

@@ -6,9 +6,8 @@ from collections.abc import Callable
 from contextvars import copy_context
 from operator import attrgetter
 
-from stoker.host.storage.log import BULK_BYTES, Commit, ShardLog
+from stoker.host.storage.log import ROOM_BYTES, Commit, ShardLog
 from stoker.host.storage.owner_versions import new_versions
-from stoker.host.storage.pacing import LARGE_RECORD_BYTES, BulkPacing
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
     TXN_OPS_MAX,
@@ -21,9 +20,7 @@ from stoker.ledger.interface import (
 from stoker.net.commit_tick import CommitTick
 
 RETRY_S = 0.02
-TIMER_S = 0.001
-"""The shortest time that the loop's timers can tell from none."""
-_URGENT, _BACKLOGGED = attrgetter("urgent"), attrgetter("backlogged")
+_URGENT = attrgetter("urgent")
 
 
 class Committer:
@@ -43,8 +40,6 @@ class Committer:
         self._pause_s = pause_s
         self._after_commit = after_commit
         self._waiting: dict[ShardLog, None] = {}
-        self._turns: dict[ShardLog, None] = {}
-        self._pacing = BulkPacing()
         self._loop = asyncio.get_running_loop()
         self._context = copy_context()
         self._due: asyncio.Future[None] = self._loop.create_future()
@@ -61,41 +56,25 @@ class Committer:
                 self._ring()
 
     async def run(self) -> None:
-        loop, behind, resting = self._loop, False, False
+        loop, behind = self._loop, False
         while True:
             # Results that came during a late commit may still be in their sockets.
-            self._due, self._idle = loop.create_future(), resting or not (behind or self._waiting)
-            if resting:
-                loop.call_later(max(self._pacing.rested_s - loop.time(), TIMER_S), self._ring)
+            self._due, self._idle = loop.create_future(), not (behind or self._waiting)
             if self._idle or self._await_tick(behind):
                 await self._due
             else:
                 await asyncio.sleep(0)  # What the last commit has set going comes first.
             batch, behind = self._next_batch()
-            resting = behind and not batch
             if not batch:
                 continue
             began = loop.time()
             if await self._commit(batch):
                 self.latencies_s.append(loop.time() - began)
-                if self._turns or self._pacing.heavy:
-                    self._pace(batch, began)
             for log, _ in batch:
                 if log.pending:
                     self._waiting[log] = None
             self._after_commit()
             behind = behind or loop.time() > self._next_tick_s
-
-    def _pace(self, batch: list[tuple[ShardLog, Commit]], began_s: float) -> None:
-        heavy = [
-            id
-            for log in self._turns
-            for id, queue in log.queues.backlog.items()
-            if queue.weight >= LARGE_RECORD_BYTES * len(queue.records)
-        ]
-        sessions = (id for _, commit in batch for id, _ in commit.batch.items)
-        size = sum(commit.size for _, commit in batch)
-        self._pacing.on_commit(heavy, sessions, size, began_s, self._loop.time())
 
     def _await_tick(self, behind: bool) -> bool:
         """Set a timer for the next tick, unless the commit must not wait for it."""
@@ -116,29 +95,17 @@ class Committer:
         """The shards that have waited longest, and whether any were left for lack of room."""
         batch: list[tuple[ShardLog, Commit]] = []
         size = ops = 0
-        resting = self._loop.time() < self._pacing.rested_s
-        bulk = BULK_BYTES if resting else 0
-        for log in self._in_order(resting):
-            if bulk >= BULK_BYTES and log.needs_room:
-                continue
+        room = ROOM_BYTES // (len(self._waiting) or 1)
+        for log in list(self._waiting):
             if log.pending:
-                commit = log.next_commit(BULK_BYTES - bulk)
-                bulk += commit.bulk
+                commit = log.next_commit(room)
                 size += commit.size
                 ops += max(len(commit.writes) + (not commit.head.owner), len(commit.guards))
                 if batch and (size > TXN_BYTES_MAX * 0.9 or ops > TXN_OPS_MAX):
                     return batch, True
                 batch.append((log, commit))
             self._waiting.pop(log, None)
-        return batch, bool(self._waiting)
-
-    def _in_order(self, resting: bool) -> list[ShardLog]:
-        """Shards with a backlog take turns to come first, and so to have the room for bulk."""
-        self._turns = turns = dict.fromkeys(filter(_BACKLOGGED, self._turns | self._waiting))
-        if resting or (first := next(iter(turns), None)) is None:
-            return list(self._waiting)
-        turns[first] = turns.pop(first)
-        return list({first: None} | self._waiting)
+        return batch, False
 
     async def _commit(self, batch: list[tuple[ShardLog, Commit]]) -> bool:
         guards: list[Guard] = []

@@ -81,13 +81,6 @@ def _digest(value: bytes) -> int:
     return xxh3_64_intdigest(value)
 
 
-def may_end_agent(record: Record) -> bool:
-    """Whether applying it can make a history forget a journal."""
-    if type(record) is Entry:
-        return record.timing is None
-    return isinstance(record, Restarted | Finished)
-
-
 def child_start(parent: Start, call: Call) -> Start:
     path = f"{parent.agent}.{call.index}"
     return parent._replace(agent=path, name=call.name, args=call.args, at=call.at, first_index=0)
@@ -124,10 +117,16 @@ class History(Struct):
     """By agent, until its end commits. A takeover in between makes its `Left` again."""
     left: LooseEnds = NO_LOOSE_ENDS
     """By the runs that have ended."""
+    events_dropped: int = 0
+    """How many came before `events`."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
         return cls(opened, opened.at, opened.at, weight(opened))
+
+    @property
+    def event_count(self) -> int:
+        return self.events_dropped + len(self.events)
 
     @property
     def loop_rules(self) -> int:

@@ -8,18 +8,36 @@ from math import inf
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from stoker.host.storage import packing
-from stoker.host.storage.history import RECORD_BYTES
-from stoker.host.storage.queues import LIGHT_BYTES, RecordBatch, RecordQueues
-from stoker.host.storage.records import Head, Item, Piece, Purged, Rebound, head_key, log_key
+from stoker.host.storage.history import RECORD_BYTES, weight
+from stoker.host.storage.queues import RecordBatch, RecordQueues
+from stoker.host.storage.records import (
+    Emitted,
+    Finished,
+    Head,
+    Item,
+    Opened,
+    Piece,
+    Posted,
+    Purged,
+    Rebound,
+    Record,
+    Restarted,
+    Spilled,
+    head_key,
+    log_key,
+    spilled_in,
+)
 from stoker.ledger.interface import Guard, Put, Range, Write
 from stoker.protocol import stored
 from stoker.protocol.bindings import binding_key, revocation_key
+from stoker.protocol.outcomes import Entry
 
-PIECE_BYTES = 200_000
-"""Large records and chunks are stored in values of this size."""
-BULK_BYTES = 200_000
+SPILL_BYTES = 32_000
+"""A record that weighs more goes to blobs, and the log holds only their names."""
+ROOM_BYTES = 200_000
 """A transaction's room for more than each shard's `LIGHT_BYTES`. It is small because every step of
 every host waits behind a large transaction."""
 BACKGROUND_WRITE_BYTES = 64_000
@@ -53,8 +71,6 @@ class Commit(Struct):
     """For the commits after this one."""
     writes: list[Write]
     size: int
-    bulk: int
-    """How much of the transaction's room it has used."""
     batch: RecordBatch
     sizes: list[float]
     """About how many of the ledger's bytes each record of the batch takes."""
@@ -78,14 +94,39 @@ def _binding_writes(record: Rebound) -> list[Write]:
             return [Range.key(bound), Range.key(revoked)]
 
 
+def is_large(record: Record) -> bool:
+    return weight(record) > SPILL_BYTES
+
+
+def _stub_for(record: Record, size: int) -> Spilled:
+    if isinstance(record, Entry):
+        return Spilled(replace(record, value=b"", state=None), size)
+    if isinstance(record, Opened | Restarted):
+        return Spilled(replace(record, args=b""), size)
+    assert isinstance(record, Posted | Emitted | Finished)
+    return Spilled(replace(record, value=b""), size)
+
+
 @dataclass(slots=True)
-class _LargeRecord:
-    """A record that is on its way in pieces. Other sessions' batches go between them."""
+class Spill:
+    """A large record, and what stands for it in the log."""
 
     session: str
-    pieces: packing.Pieces
-    first_seq: int
-    size: int = 0
+    record: Record
+    stub: Spilled
+    size: int
+    """Of its blobs. Until they are made, its weight."""
+    seq: int = 0
+    """Of the commit that logged it."""
+
+
+@dataclass(slots=True)
+class Growth:
+    """Shared by the logs of a host's shards in one ledger."""
+
+    bytes_left: float = inf
+    """When this much weight has been appended, `on_spent` is called."""
+    on_spent: Callable[[], None] = lambda: None
 
 
 class ShardLog:
@@ -93,43 +134,47 @@ class ShardLog:
         self.shard = shard
         self.head = head
         self.applied = head.seq
-        """Every record that ends at or before this sequence number has been applied."""
-        self.trimmable = head.seq
-        """So has every record that begins at or before this one."""
-        self.uptime_s = head.uptime_s
-        """To be stored with the head when that is next written."""
+        """Every record at or before this sequence number has been applied."""
+        self.logged = 0
+        """The last sequence number that has had a key in the log."""
         self.grown_bytes = 0
         """The weight of the records applied since the last compaction."""
         self.written: defaultdict[str, float] = defaultdict(float)
         """The bytes that each session has added to the log, until someone takes the count."""
-        self.bytes_until_notice = inf
-        """When this much weight has been appended, `on_growth` is called."""
-        self.on_growth: Callable[[], None] = lambda: None
+        self.spilled: defaultdict[str, float] = defaultdict(float)
+        """The same, for the blobs of its large records."""
+        self.spills: dict[str, list[Spill]] = {}
+        """By session: those that have committed, until a chunk has them."""
+        self.growth = Growth()
+        self.on_large: Callable[[Spill], None] = lambda spill: None
+        """Must write the record to blobs, and then call `on_spilled`."""
         self.on_items: Callable[[list[Item], list[int]], None] = lambda items, weights: None
         self.on_lost: Callable[[], None] = lambda: None
         self.gone = False
-        self.queues = RecordQueues(PIECE_BYTES)
+        self.queues = RecordQueues()
         self._wake = wake
         self._head_guard = Guard(head_key(shard), stored.encode(head))
         self._background_writes: deque[BackgroundWrite] = deque()
-        self._large: _LargeRecord | None = None
-        self._turn = self._purges = 0
+        self._spilling: dict[int, Spill] = {}
+        """Those that have not committed, by the `id` of their stubs."""
+        self._purges = 0
         self._leaving = False
         self._commit: Commit | None = None
 
     @property
     def pending(self) -> bool:
-        work = self._commit or not self.queues.empty or self._background_writes or self._leaving
+        work = self._commit or self.queues.ready or self._background_writes or self._leaving
         return not self.gone and bool(work)
 
     @property
-    def backlogged(self) -> bool:
-        return not self.gone and bool(self._background_writes or self.queues.backlog)
+    def open(self) -> bool:
+        """Whether it takes records."""
+        return not (self.gone or self._leaving)
 
     @property
-    def needs_room(self) -> bool:
-        """All that it has to write has been waiting for a turn at the room for bulk."""
-        return not (self._commit or self.queues.has_news)
+    def busy(self) -> bool:
+        """Whether it may have records that have not committed."""
+        return self._commit is not None or not self.queues.empty
 
     @property
     def unbuilt(self) -> int:
@@ -148,6 +193,16 @@ class ShardLog:
         if commit := self._commit:
             yield from zip((id for id, _ in commit.batch.items), commit.sizes, strict=True)
 
+    def spilling(self) -> Iterator[tuple[str, float]]:
+        """The same, in the blob store."""
+        return ((spill.session, spill.size) for spill in self._spilling.values())
+
+    def take_spills(self, session: str, through: int) -> list[Spilled]:
+        spills = self.spills.pop(session, [])
+        if later := [spill for spill in spills if spill.seq > through]:
+            self.spills[session] = later
+        return [spill.stub for spill in spills if spill.seq <= through]
+
     def purge(self, session: str) -> None:
         """Its row is gone, and its records must not bring it back while they are in the log."""
         self._purges += 1
@@ -156,11 +211,23 @@ class ShardLog:
     def append(self, item: Item, weight: int) -> None:
         if self._leaving:
             return
-        self.queues.arrived.add(item, weight)
+        if weight <= SPILL_BYTES:
+            self.queues.arrived.add(item, weight)
+            self._wake(self)
+        else:
+            stub = _stub_for(item[1], weight)
+            self._spilling[id(stub)] = spill = Spill(*item, stub, weight)
+            self.queues.add_spilled((spill.session, stub), 2 * RECORD_BYTES)
+            self.on_large(spill)
+        growth = self.growth
+        growth.bytes_left -= weight
+        if growth.bytes_left < 0:
+            growth.on_spent()
+
+    def on_spilled(self, spill: Spill, blobs: tuple[str, ...], size: int) -> None:
+        """Its blobs are durable, so a commit may name them."""
+        spill.stub.blobs, spill.size = blobs, size
         self._wake(self)
-        self.bytes_until_notice -= weight
-        if self.bytes_until_notice < 0:
-            self.on_growth()
 
     def barrier(self, done: Callable[[], None], session: str | None = None) -> None:
         """Call back after a commit that starts later, once all that was appended so far has
@@ -173,13 +240,14 @@ class ShardLog:
         self._wake(self)
 
     def leave(self, done: Callable[[], None]) -> None:
-        """Commit the records that wait, and no later ones. Then let the shard go."""
+        """Commit the records that wait only for the ledger. Then let the shard go."""
         self._leaving = True
+        self.queues.drop_unspilled()
         self._background_writes.clear()
         self.barrier(done)
 
-    def next_commit(self, room: int = BULK_BYTES) -> Commit:
-        """`room` is what the transaction has left for bulk. Any room is enough for one piece."""
+    def next_commit(self, room: int = ROOM_BYTES) -> Commit:
+        """`room` is its part of the transaction's."""
         if self._commit is None:
             self._commit = self._build(room)
         return self._commit
@@ -189,10 +257,12 @@ class ShardLog:
         assert commit is not None
         self.head, self._head_guard = commit.head, commit.head_guard
         self.applied = commit.seq
-        self.trimmable = self._large.first_seq - 1 if self._large else commit.seq
         self.gone = self.gone or not commit.head.owner
         if items := commit.batch.items:
             weights, written = commit.batch.weights, self.written
+            self.logged = commit.seq
+            if self._spilling:
+                self._restore_large(items, weights)
             self.grown_bytes += sum(weights)
             for number, size in enumerate(commit.sizes):
                 written[items[number][0]] += size
@@ -210,76 +280,50 @@ class ShardLog:
             self._background_writes.clear()
             self.on_lost()
 
+    def _restore_large(self, items: list[Item], weights: list[int]) -> None:
+        """Put each large record in the place of its stub."""
+        for number, (session, record) in enumerate(items):
+            if type(record) is Spilled:
+                spill = self._spilling.pop(id(record))
+                items[number], weights[number] = (session, spill.record), record.weight
+                spill.seq = self.applied
+                self.spills.setdefault(session, []).append(spill)
+                self.spilled[session] += spill.size
+
     def _build(self, room: int) -> Commit:
-        """Background writes, batches and large records take turns to have the first claim on the
-        room."""
-        self._turn += room > 0
-        background_writes, queues = self._background_writes, self.queues
-        background_writes_first = bool(background_writes) and self._turn % 3 == 0
-        large_first = self._large is not None and self._turn % 3 == 1
-        batch = queues.take(0 if background_writes_first or large_first or room < 0 else room)
-        guard, bulk = self._head_guard, max(batch.cost - LIGHT_BYTES, 0)
-        commit = Commit([guard], self.applied, self.head, guard, [], 0, bulk, batch, [])
+        batch, guard = self.queues.take(room), self._head_guard
+        commit = Commit([guard], self.applied + 1, self.head, guard, [], 0, batch, [])
         for record in batch.bindings:
             commit.writes += _binding_writes(record)
         if batch.items:
-            self._add_piece(commit, Piece(True, True, packing.pack(batch.items)))
+            blobs = spilled_in(record for _, record in batch.items) if self._spilling else ()
+            value = stored.encode(Piece(True, True, packing.pack(batch.items), blobs))
+            commit.writes.append(Put(log_key(self.shard, commit.seq), value))
+            commit.size = len(value)
             ratio = (commit.size + KEY_BYTES) / sum(batch.weights)
             commit.sizes = [each * ratio for each in batch.weights]
-        if queues.backlog and bulk < room and not background_writes_first:
-            self._add_large_piece(commit)
-        if commit.seq > self.applied and not background_writes and not self._leaving:
+        if batch.items and not self._background_writes and not self._leaving:
             commit.guards.append(Guard(commit.writes[-1][0], None))
         else:
-            self._add_head(commit, room)
+            self._add_head(commit)
         return commit
 
-    def _add_piece(self, commit: Commit, piece: Piece) -> None:
-        commit.seq += 1
-        commit.size += len(piece.data)
-        commit.writes.append(Put(log_key(self.shard, commit.seq), stored.encode(piece)))
-
-    def _add_large_piece(self, commit: Commit) -> None:
-        """With its last piece, the large record joins the batch."""
-        seq = commit.seq + 1
-        if self._large is None:
-            if (item := self.queues.next_large()) is None:
-                return
-            self._large = _LargeRecord(item[0], packing.Pieces([item], PIECE_BYTES), seq)
-        large = self._large
-        data = large.pieces.take()
-        large.size += len(data) + KEY_BYTES
-        if large.pieces.ended:
-            self._large = None
-            self.queues.take_large(large.session, commit.batch)
-            commit.sizes.append(large.size)
-        commit.bulk += len(data)
-        self._add_piece(commit, Piece(seq == large.first_seq, large.pieces.ended, data))
-
-    def _add_head(self, commit: Commit, room: int) -> None:
+    def _add_head(self, commit: Commit) -> None:
         """With the background writes that fit."""
-        size = self._take_background_writes(
-            commit.writes, commit.batch.callbacks, commit.bulk < room
-        )
-        commit.size += size
-        commit.bulk += size
-        commit.seq = max(commit.seq, self.applied + 1)
+        commit.size += self._take_background_writes(commit.writes, commit.batch.callbacks)
         owner = "" if self._leaving and self.queues.empty else self.head.owner
-        commit.head = Head(self.head.epoch, owner, commit.seq, self.uptime_s)
+        commit.head = Head(self.head.epoch, owner, commit.seq, self.head.uptime_s)
         key, value = self._head_guard.key, stored.encode(commit.head)
         commit.head_guard = Guard(key, value)
         commit.writes.append(Put(key, value))
 
     def _take_background_writes(
-        self, writes: list[Write], callbacks: list[Callable[[], None]], has_room: bool
+        self, writes: list[Write], callbacks: list[Callable[[], None]]
     ) -> int:
         size = 0
         while self._background_writes:
             background_write = self._background_writes[0]
-            fits = size + background_write.size <= (
-                BACKGROUND_WRITE_BYTES if has_room else LIGHT_BYTES
-            )
-            if not (fits or (has_room and not size)):
+            if size and size + background_write.size > BACKGROUND_WRITE_BYTES:
                 break
             if len(writes) + len(background_write.writes) >= SHARD_OPS_MAX:
                 break

@@ -7,8 +7,6 @@ from typing import Any, TypeVar
 import msgspec
 import zstandard
 
-from stoker.net.bulk import fragments
-
 T = TypeVar("T")
 
 SLICE_BYTES = 250_000
@@ -37,27 +35,13 @@ def unpack(data: bytes, kind: type[T]) -> T:
     return decode(_decompress(data), kind)
 
 
-class Pieces:
-    """What `pack` gives, compressed only as each piece of it is taken."""
-
-    def __init__(self, value: object, piece_bytes: int) -> None:
-        data = fragments(value, encode)
-        source: Any = _PartsFile(_sliced(data))
-        self._reader = zstandard.ZstdCompressor(level=1).stream_reader(source, sum(map(len, data)))
-        self._piece_bytes = piece_bytes
-        self._next = self._reader.read(piece_bytes)
-
-    @property
-    def ended(self) -> bool:
-        return not self._next
-
-    def take(self) -> bytes:
-        piece, self._next = self._next, self._reader.read(self._piece_bytes)
-        return piece
+def split(data: bytes, part_bytes: int) -> list[bytes]:
+    return [data[start : start + part_bytes] for start in range(0, len(data), part_bytes)]
 
 
 def compressing(whole: Iterable[bytes], part_bytes: int) -> Iterator[tuple[int, list[bytes]]]:
-    """One compressed stream, in slices: how many bytes each took in, and the parts that it made."""
+    """One compressed stream, in slices: how many bytes each took in, and the parts that it made.
+    Only the last slice takes in none."""
     chunker: Any = zstandard.ZstdCompressor(level=1).chunker(chunk_size=part_bytes)
     for data in _sliced(whole):
         yield len(data), list(chunker.compress(data))
@@ -79,7 +63,7 @@ class _PartsFile:
 
 
 def expanding(parts: Iterable[bytes]) -> Generator[int, None, bytearray]:
-    """The reverse of `compressing` or `Pieces`. It yields between slices."""
+    """The reverse of `compressing`. It yields between slices."""
     source: Any = _PartsFile(parts)
     reader, data = zstandard.ZstdDecompressor().stream_reader(source), bytearray()
     while more := reader.read(SLICE_BYTES):

@@ -1,19 +1,21 @@
 """A shard's records that wait to be committed, and which of them go next.
 
 Order matters only within a session. So a session that has little waiting goes in the next commit,
-and those that have much take turns with the room that is left.
+and those that have much take turns with the room that is left. A session whose next record
+is still being written to blobs is passed over.
 """
 
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from itertools import takewhile
 
 from msgspec import Struct
 
-from stoker.host.storage.records import Item, Rebound, Record
+from stoker.host.storage.records import Item, Rebound, Record, Spilled
 
 LIGHT_BYTES = 32_000
-"""What each shard may add to any transaction, besides its turn at the room for bulk."""
+"""What each shard may add to any transaction, besides its part of the shared room."""
 RECORD_COST_MIN = 1_200
 """Applying a record holds the event loop for about 40 microseconds, however small it is."""
 BINDINGS_MAX = 6
@@ -52,20 +54,29 @@ class _SessionQueue:
     def cost(self) -> int:
         return max(self.weight, RECORD_COST_MIN * len(self.records))
 
+    @property
+    def ready(self) -> bool:
+        return bool(self.records) and _may_commit(self.records[0][0])
+
+
+def _may_commit(record: Record) -> bool:
+    return type(record) is not Spilled or bool(record.blobs)
+
 
 class RecordQueues:
-    def __init__(self, large_bytes: int) -> None:
-        """A record that weighs more than `large_bytes` is in no batch: it goes alone, in pieces."""
+    def __init__(self) -> None:
         self.arrived = RecordBatch()
         """Since the last batch was taken."""
-        self._large_bytes = large_bytes
         self._barriers: list[tuple[str | None, Callback]] = []
         self.backlog: OrderedDict[str, _SessionQueue] = OrderedDict()
         """Of the sessions whose records did not fit in a batch, in the order of their turns."""
 
     @property
-    def has_news(self) -> bool:
-        return bool(self.arrived.items or self._barriers)
+    def ready(self) -> bool:
+        """Whether a commit would have anything of theirs to do."""
+        if self.arrived.items or self._barriers:
+            return True
+        return bool(self.backlog) and any(queue.ready for queue in self.backlog.values())
 
     @property
     def empty(self) -> bool:
@@ -79,41 +90,46 @@ class RecordQueues:
     def add_barrier(self, session: str | None, done: Callback) -> None:
         self._barriers.append((session, done))
 
+    def add_spilled(self, item: Item, weight: int) -> None:
+        """It holds up the rest of its session until it has its blobs."""
+        arrived, self.arrived = self.arrived, RecordBatch()
+        arrived.add(item, weight)
+        self._sort(arrived)
+
+    def drop_unspilled(self) -> None:
+        """Give up each record that has no blobs yet, and all that its session has after it."""
+        arrived, self.arrived = self.arrived, RecordBatch()
+        self._sort(arrived)
+        for id, queue in list(self.backlog.items()):
+            kept = deque(takewhile(lambda each: _may_commit(each[0]), queue.records))
+            queue.records, queue.weight = kept, sum(weight for _, weight in kept)
+            if not kept:
+                del self.backlog[id]
+        self._barriers.clear()
+
     def take(self, room: int) -> RecordBatch:
-        """The next records that are not large. They cost at most `LIGHT_BYTES` and `room`, except
-        that one record may overrun any room above 0."""
+        """The next records. All but one cost at most `LIGHT_BYTES` and `room` together."""
         arrived, barriers = self.arrived, self._barriers
         self.arrived, self._barriers = RecordBatch(), []
         fits = arrived.cost <= LIGHT_BYTES + room and len(arrived.bindings) <= BINDINGS_MAX
-        small = arrived.cost <= self._large_bytes or max(arrived.weights) <= self._large_bytes
-        if fits and small and not self.backlog:
+        if fits and not self.backlog:
             for _, done in barriers:
                 arrived.callbacks.append(done)
             return arrived
+        self._sort(arrived)
+        batch = RecordBatch()
+        for session, done in barriers:
+            self._place(session, done, batch)
+        self._take_lightest(batch)
+        self._take_turns(batch, LIGHT_BYTES + room)
+        return batch
+
+    def _sort(self, arrived: RecordBatch) -> None:
         for (id, record), weight in zip(arrived.items, arrived.weights, strict=True):
             if (queue := self.backlog.get(id)) is None:
                 queue = self.backlog[id] = _SessionQueue()
             queue.records.append((record, weight))
             queue.weight += weight
-        batch = RecordBatch()
-        for session, done in barriers:
-            self._place(session, done, batch)
-        self._take_lightest(batch)
-        if room > 0:
-            self._take_turns(batch, LIGHT_BYTES + room)
-        return batch
-
-    def next_large(self) -> Item | None:
-        """It holds up the rest of its session until `take_large`."""
-        large = (id for id, queue in self.backlog.items() if self._is_blocked(queue))
-        return None if (id := next(large, None)) is None else (id, self.backlog[id].records[0][0])
-
-    def take_large(self, id: str, batch: RecordBatch) -> None:
-        self.backlog.move_to_end(id)
-        self._move(id, batch)
-
-    def _is_blocked(self, queue: _SessionQueue) -> bool:
-        return queue.records[0][1] > self._large_bytes
 
     def _place(self, session: str | None, done: Callback, batch: RecordBatch) -> None:
         ids = self.backlog if session is None else self.backlog.keys() & {session}
@@ -133,7 +149,7 @@ class RecordQueues:
         for id, queue in sorted(self.backlog.items(), key=lambda each: each[1].cost):
             if batch.cost + queue.cost > LIGHT_BYTES:
                 return
-            while queue.records and not self._is_blocked(queue):
+            while queue.ready:
                 if len(batch.bindings) == BINDINGS_MAX:
                     return
                 self._move(id, batch)
@@ -144,7 +160,7 @@ class RecordQueues:
         moved = False
         while turns and len(batch.bindings) < BINDINGS_MAX:
             id, queue = turns.popleft()
-            if self._is_blocked(queue):
+            if not queue.ready:
                 continue
             if moved and batch.cost + queue.records[0][1] > limit:
                 return

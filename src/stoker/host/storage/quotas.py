@@ -3,9 +3,11 @@
 A tenant may hold a few times the space that is still free. So one that is alone can use most of a
 ledger, several large ones get equal shares, and there is always room left for a small one. Network
 switches share their buffers by the same rule, as dynamic thresholds.
+
+A ledger and its blob store are judged apart, by the same rule.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -24,8 +26,8 @@ SHARED = Thresholds(refuse=2, pause=3, refuse_all=1.1)
 """One large tenant is refused at 67% of the quota, and paused at 75%."""
 ALONE = Thresholds(refuse=4, pause=9, refuse_all=0.8)
 """80% and 90%."""
-PAUSE_ALL = 1.15
-"""Of the quota. etcd takes writes up to 1.25, and the rest is for closing and deleting."""
+PAUSE_ALL, HEADROOM = 1.15, 1.25
+"""Of the quota. Writes are taken up to the second, and the rest is for closing and deleting."""
 RESERVE = 0.25
 """Of the quota, in equal parts. A tenant within its part is not held back by what others hold."""
 RESUME = 0.9
@@ -33,8 +35,10 @@ RESUME = 0.9
 
 _ADVICE = (
     "To free space now, delete sessions with `DELETE /v1/sessions/ID` or `session.delete()`. "
-    "A closed session's events are kept for `retention_s`. An operator can raise `quota_bytes`"
+    "A closed session's events are kept for `retention_s`. An operator can"
 )
+LEDGER, BLOB_STORE = "the ledger", "the blob store"
+_REMEDIES = {LEDGER: "raise `quota_bytes`", BLOB_STORE: "give the ledger's members more disk"}
 _STILL_WORKS = "They can be closed, or cancelled if they have little left to store"
 
 
@@ -52,35 +56,37 @@ class Verdict:
     """All tenants are paused."""
 
 
-class LedgerUsage:
-    """Running totals over one ledger's shards."""
+class Space:
+    """Running totals of what tenants hold in one ledger, or in its blob store."""
 
-    def __init__(self, quota_bytes: int = 0, used_bytes: int = 0) -> None:
+    def __init__(self, quota_bytes: int = 0, used_bytes: int = 0, kind: str = LEDGER) -> None:
+        self.kind = kind
         self.quota_bytes = quota_bytes
         """0 until the ledger has reported it."""
         self.used_bytes = used_bytes
         """As the ledger reports it: with its overhead, and with history until that is compacted."""
         self.chunks, self.log = Totals(), Totals()
         self.verdict = Verdict()
-        self._shards: dict[int, Usage] = {}
-        self._pausing: dict[int, Usage] = {}
-        """The shards whose owners have paused a tenant."""
+        self._parts: dict[Hashable, Usage] = {}
+        self._pausing: dict[Hashable, Usage] = {}
+        """The parts of the hosts that have paused a tenant."""
 
-    def update(self, shard: int, usage: Usage) -> None:
-        old = self._shards.get(shard) or Usage({}, {})
-        self._shards[shard] = usage
+    def update(self, part: Hashable, usage: Usage) -> None:
+        """A part is a shard of this host, or another host."""
+        old = self._parts.pop(part, None) or Usage({}, {})
+        if usage.chunks or usage.log:
+            self._parts[part] = usage
         self.chunks.replace(old.chunks, usage.chunks)
         self.log.replace(old.log, usage.log)
-        self._pausing.pop(shard, None)
+        self._pausing.pop(part, None)
         if usage.paused or usage.full:
-            self._pausing[shard] = usage
+            self._pausing[part] = usage
 
     def holders(self) -> set[str]:
         return self.chunks.by_tenant.keys() | self.log.by_tenant.keys()
 
     def judge(self, limits: Thresholds, tenants: int) -> Verdict:
-        """A pause that any host has begun lasts on all of them until usage is down to `RESUME`.
-        The log counts twice, since it is copied into chunks before it is trimmed."""
+        """A pause that any host has begun lasts on all of them until usage is at `RESUME`."""
         quota, used, chunks, log = self.quota_bytes, self.used_bytes, self.chunks, self.log
         earlier: list[Verdict | Usage] = [self.verdict, *self._pausing.values()]
         was_paused = {tenant for each in earlier for tenant in each.paused}
@@ -88,14 +94,15 @@ class LedgerUsage:
         self.verdict = verdict = Verdict(
             crowded=used > limits.refuse_all * quota, full=used > slack * PAUSE_ALL * quota
         )
-        scale = min(used / (chunks.total or 1), 1)  # Some sizes are upper bounds.
-        charged = scale * chunks.total + 2 * log.total
+        # The sizes of format 1 are upper bounds.
+        scale = min(used / (chunks.total or 1), 1) if self.kind == LEDGER else 1
+        charged = scale * chunks.total + log.total
         free, reserved = quota - max(used, charged), RESERVE * quota / (tenants or 1)
         refuse_above = max(limits.refuse * free, RESUME * reserved)
         pause_above = max(limits.pause * free, reserved)
         overdrawn_above = max(limits.pause * (free + (PAUSE_ALL - 1) * quota), PAUSE_ALL * reserved)
         for tenant in self.holders() if charged > refuse_above else ():
-            charge = scale * chunks.by_tenant.get(tenant, 0) + 2 * log.by_tenant.get(tenant, 0)
+            charge = scale * chunks.by_tenant.get(tenant, 0) + log.by_tenant.get(tenant, 0)
             if charge > refuse_above:
                 slack = RESUME if tenant in was_paused else 1.0
                 (verdict.paused if charge > slack * pause_above else verdict.refused).append(tenant)
@@ -129,10 +136,11 @@ class Quotas:
     def warning(self) -> str:
         causes = self.refused.values() if self.refused else filter(None, [self._all_refused])
         reasons = dict.fromkeys(reason.partition(". ")[0] for reason in causes)
-        sentences = [*(reason[0].upper() + reason[1:] for reason in reasons), _ADVICE]
-        return ". ".join(sentences) + "." if reasons else ""
+        remedies = [it for kind, it in _REMEDIES.items() if any(kind in each for each in reasons)]
+        sentences = [reason[0].upper() + reason[1:] for reason in reasons]
+        return ". ".join([*sentences, f"{_ADVICE} {' and '.join(remedies)}."]) if reasons else ""
 
-    def review(self, ledgers: Iterable[LedgerUsage]) -> None:
+    def review(self, ledgers: Iterable[Space]) -> None:
         refused: dict[str, str] = {}
         paused: dict[str, str] = {}
         self._all_refused, self.overdrawn = "", frozenset()
@@ -140,31 +148,30 @@ class Quotas:
             self._review_one(ledger, refused, paused)
         self.refused, self.paused = refused | paused, paused
 
-    def _review_one(
-        self, ledger: LedgerUsage, refused: dict[str, str], paused: dict[str, str]
-    ) -> None:
+    def _review_one(self, ledger: Space, refused: dict[str, str], paused: dict[str, str]) -> None:
         tenants = ledger.holders().union(self._tenants)
+        kind = ledger.kind
         limits = SHARED if len(tenants) > 1 else ALONE
         verdict = ledger.judge(limits, len(tenants))
         if verdict.crowded:
-            self._all_refused = _refused("")
+            self._all_refused = _refused(kind, "")
             refused |= dict.fromkeys(sorted(tenants), self._all_refused)
         for tenant in verdict.refused:
-            refused[tenant] = _refused(f"tenant {tenant!r}" if limits is SHARED else "")
+            refused[tenant] = _refused(kind, f"tenant {tenant!r}" if limits is SHARED else "")
         for tenant in verdict.paused:
-            paused[tenant] = _paused(f"tenant {tenant!r}" if limits is SHARED else "")
+            paused[tenant] = _paused(kind, f"tenant {tenant!r}" if limits is SHARED else "")
         self.overdrawn |= tenants if verdict.full else verdict.overdrawn
         if verdict.full:
-            paused |= dict.fromkeys(sorted(tenants), _paused(""))
+            paused |= dict.fromkeys(sorted(tenants), _paused(kind, ""))
 
 
-def _paused(who: str) -> str:
-    cause = f"{who} has filled its share of the ledger's space, so its sessions are paused"
-    cause = cause if who else "the ledger is full, so all sessions are paused"
-    return f"{cause}. {_STILL_WORKS}. {_ADVICE}"
+def _paused(kind: str, who: str) -> str:
+    cause = f"{who} has filled its share of {kind}'s space, so its sessions are paused"
+    cause = cause if who else f"{kind} is full, so all sessions are paused"
+    return f"{cause}. {_STILL_WORKS}. {_ADVICE} {_REMEDIES[kind]}"
 
 
-def _refused(who: str) -> str:
-    cause = f"{who} has nearly filled its share of the ledger's space, so it opens no new session"
-    cause = cause if who else "the ledger is nearly full, so it opens no new session"
-    return f"{cause}. {_ADVICE}"
+def _refused(kind: str, who: str) -> str:
+    cause = f"{who} has nearly filled its share of {kind}'s space, so it opens no new session"
+    cause = cause if who else f"{kind} is nearly full, so it opens no new session"
+    return f"{cause}. {_ADVICE} {_REMEDIES[kind]}"

@@ -5,7 +5,8 @@ log/SHARD/SEQ                    the records of one commit
 row/SHARD/SESSION                a session's summary, and which chunks and blobs hold it
 chunk/SHARD/SESSION/SEQ.PART     a very small `History`. Before format 4, every chunk
 aside/SHARD/SESSION/SEQ.PART     a copy of the log's records of a session that cannot be read
-usage/SHARD                      the bytes that each tenant holds in the shard
+holdings/INCARNATION             the bytes that each tenant holds in a host's shards
+uptime                           how long hosts have served the ledger
 
 A chunk is compressed, and holds a whole `History` or the records since. Chunks and large records
 are blobs.
@@ -31,7 +32,9 @@ UNHANDLED_MAX = 10
 """A session's status lists at most this many failures."""
 
 HEADS = b"head/"
-USAGES = b"usage/"
+HOLDINGS = b"holdings/"
+OLD_USAGES = b"usage/"
+"""What stood for the holdings before format 4."""
 
 
 class _Record(Struct, array_like=True, gc=False):
@@ -208,7 +211,7 @@ class Head(Struct, array_like=True, frozen=True):
     seq: int
     """Of the last commit that wrote the head. The log may have later ones."""
     uptime_s: float = 0.0
-    """How long hosts have served the shard, by their own measurement. Expiry counts in this."""
+    """Added to its ledger's uptime, this gives the shard's, in which expiry counts."""
 
     def taken_by(self, owner: str) -> "Head":
         """Each epoch numbers its commits above all those of the epochs before."""
@@ -283,10 +286,6 @@ def first_seq(epoch: int) -> int:
 
 def head_key(shard: int) -> bytes:
     return b"%s%04d" % (HEADS, shard)
-
-
-def usage_key(shard: int) -> bytes:
-    return b"%s%04d" % (USAGES, shard)
 
 
 def log_prefix(shard: int) -> bytes:

@@ -1,5 +1,6 @@
 """A session that is not in memory, as the ledger and its blobs have it."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -18,7 +19,7 @@ class Stored:
     """Its records in the log that are not in its chunks."""
     chunks: Items | None = None
     """Those that are in the ledger itself. None until it has been fetched."""
-    blobs: dict[str, bytes] = field(default_factory=dict)
+    blobs: Mapping[str, bytes] = field(default_factory=dict)
     """Fetched with `chunks`."""
     seqs: list[int] = field(default_factory=list)
     """The sequence number of each record of `tail`."""

@@ -1,7 +1,8 @@
-"""How many of the ledger's bytes each tenant holds in one shard, and in all of them."""
+"""How many bytes each tenant holds in one shard, and in all of them."""
 
 from collections import Counter
 from collections.abc import Callable, Mapping
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -9,20 +10,33 @@ from stoker.host.storage.log import KEY_BYTES, ShardLog
 from stoker.host.storage.records import Row
 
 ROW_BYTES = KEY_BYTES + 200
+NAME_BYTES = 70
+"""What each of its blobs adds to a row."""
 _FORMAT_1_PART_BYTES = 400_000
 
 
 class Usage(Struct, array_like=True):
-    """Bytes by tenant, after compression."""
+    """Of a ledger or a blob store: bytes by tenant, after compression."""
 
     chunks: dict[str, int]
-    """With their rows."""
+    """What stays, with the rows."""
     log: dict[str, int]
-    """With the records that wait to be committed."""
+    """What is in no chunk yet, with the records that wait to be committed."""
     paused: list[str] = []
-    """The tenants that the shard's owner has paused for what they hold in this ledger."""
+    """The tenants that the host has paused for what they hold there."""
     full: bool = False
-    """Whether it has paused all tenants because this ledger is full."""
+    """Whether it has paused all tenants because that is full."""
+
+
+class Held(NamedTuple):
+    ledger: Usage
+    blobs: Usage
+    """The ledger's log counts here too, since it is on its way."""
+
+
+NOTHING = Held(Usage({}, {}), Usage({}, {}))
+Sealed = tuple[dict[str, int], dict[str, int]]
+"""The bytes in the log when a compaction began, and those of the blobs that it named."""
 
 
 class Totals:
@@ -60,63 +74,76 @@ class UsageMeter:
     def __init__(self, log: ShardLog, tenant_of: Callable[[str], str | None]) -> None:
         self.log = log
         self._tenant_of = tenant_of
-        self._chunks, self._log = Totals(), Totals()
-        self._compacted: Counter[str] = Counter()
-        """The change to the chunks in a compaction that has yet to trim the log."""
-        self._unsealed: Counter[str] = Counter()
+        self._rows, self._blobs, self._log, self._spilled = Totals(), Totals(), Totals(), Totals()
+        self._replaced: list[tuple[Row | None, Row]] = []
+        self._changed = True
 
-    def read(self, waiting_times: int = 1) -> Usage:
+    def take_change(self) -> bool:
+        """Whether a reading may differ from the one after the last call."""
+        busy = self.log.busy
+        changed, self._changed = self._changed or busy or bool(self.log.written), busy
+        return changed
+
+    def read(self, waiting_times: int = 1) -> Held:
         """Records that have yet to commit count `waiting_times`."""
         self._collect()
-        log = self._log.by_tenant.copy()
-        for id, size in self.log.waiting():
-            if (tenant := self._tenant_of(id)) is not None:
-                log[tenant] = log.get(tenant, 0) + waiting_times * round(size)
-        return Usage(self._chunks.by_tenant.copy(), log)
+        log, coming = Counter(self._log.by_tenant), Counter(self._spilled.by_tenant)
+        for sizes, waiting in ((log, self.log.waiting()), (coming, self.log.spilling())):
+            for id, size in waiting:
+                if (tenant := self._tenant_of(id)) is not None:
+                    sizes[tenant] += waiting_times * round(size)
+        rows, blobs = self._rows.by_tenant.copy(), self._blobs.by_tenant.copy()
+        return Held(Usage(rows, dict(log)), Usage(blobs, dict(log + coming)))
 
     def inherit_row(self, row: Row) -> None:
-        self._chunks.add(row.tenant, ROW_BYTES + packed_bytes(row))
+        self._add_row(row, 1)
 
     def inherit_log(self, size: int, weights: Mapping[str, int]) -> None:
         """Share the bytes of an earlier owner's log by the weight of each tenant's records."""
         total = sum(weights.values())
         for tenant, part in weights.items():
-            self._add_to_log(tenant, size * part // total)
+            self._log.add(tenant, size * part // total)
 
-    def seal(self) -> Counter[str]:
-        """What has been added to the log since the last call."""
+    def inherit_spilled(self, sizes: Mapping[str, int]) -> None:
+        self._spilled.replace({}, sizes)
+
+    def seal(self) -> Sealed:
         self._collect()
-        added, self._unsealed = self._unsealed, Counter()
-        return added
+        return self._log.by_tenant.copy(), self._spilled.by_tenant.copy()
 
     def replace_row(self, old: Row | None, new: Row) -> None:
-        """This counts from the end of the compaction, since the log is charged for its copy till
-        then."""
-        self._compacted[new.tenant] += packed_bytes(new) - (
-            packed_bytes(old) if old else -ROW_BYTES
-        )
+        """It waits for `count_rows`, since the log is charged for the same bytes till then."""
+        self._replaced.append((old, new))
 
-    def end_compact(self, trimmed: list[Counter[str]]) -> None:
-        for tenant, size in self._compacted.items():
-            self._chunks.add(tenant, size)
-        self._compacted.clear()
-        for sealed in trimmed:
-            for tenant, size in sealed.items():
-                self._log.add(tenant, -size)
+    def count_rows(self) -> None:
+        for old, new in self._replaced:
+            self._add_row(new, 1)
+            self._add_row(old, -1)
+        self._replaced.clear()
 
-    def delete(self, row: Row | None) -> None:
+    def settle(self, sealed: Sealed) -> None:
+        """That much of the log has been trimmed."""
+        for totals, sizes in zip((self._log, self._spilled), sealed, strict=True):
+            totals.replace(sizes, {})
+        self._changed = True
+
+    def delete(self, id: str, row: Row | None, spilled_bytes: int) -> None:
         """Call it while the session is still known."""
         self._collect()
+        self._add_row(row, -1)
+        self._spilled.add(self._tenant_of(id) or "", -spilled_bytes)
+
+    def _add_row(self, row: Row | None, sign: int) -> None:
+        self._changed = True
         if row is not None:
-            self._chunks.add(row.tenant, -ROW_BYTES - packed_bytes(row))
+            names = len(row.base) + len(row.tails) + len(row.spilled)
+            self._rows.add(row.tenant, sign * (ROW_BYTES + NAME_BYTES * names + packed_bytes(row)))
+            self._blobs.add(row.tenant, sign * row.blob_bytes)
 
     def _collect(self) -> None:
-        written = self.log.written
-        for id, size in written.items():
-            if (tenant := self._tenant_of(id)) is not None:
-                self._add_to_log(tenant, round(size))
-        written.clear()
-
-    def _add_to_log(self, tenant: str, size: int) -> None:
-        self._unsealed[tenant] += size
-        self._log.add(tenant, size)
+        for totals, sizes in ((self._log, self.log.written), (self._spilled, self.log.spilled)):
+            for id, size in sizes.items():
+                if (tenant := self._tenant_of(id)) is not None:
+                    totals.add(tenant, round(size))
+                    self._changed = True
+            sizes.clear()

@@ -1,0 +1,55 @@
+"""What a host's shard managers share. It has their only timer, so an idle shard needs none."""
+
+import asyncio
+from collections.abc import Mapping
+from functools import partial
+from typing import Protocol
+
+from stoker.context import NodeContext
+from stoker.host.shards.space import SpaceMonitor
+from stoker.host.storage.blobs import ShardBlobs
+from stoker.host.storage.spilling import Spiller
+from stoker.host.storage.uptime import Uptime
+from stoker.ledger.interface import ledger_of
+
+TICK_S = 1.0
+
+
+class Tended(Protocol):
+    blobs: ShardBlobs
+
+    def tick(self, now: float, pressed: bool) -> None: ...
+
+
+class Upkeep:
+    def __init__(self, ctx: NodeContext, space: SpaceMonitor) -> None:
+        self.space = space
+        self.spiller = Spiller(ctx.counters)
+        self.uptimes = [Uptime(ledger, ctx.wall) for ledger in ctx.ledgers]
+        self.moving = asyncio.Lock()
+        """Held by the shard that is moving a session of an earlier format to blobs."""
+        self._warnings = ctx.warnings
+
+    async def run(self, managers: Mapping[int, Tended]) -> None:
+        """`managers` are those of the shards that the host has, now and later."""
+
+        def serves(uptime: Uptime) -> bool:
+            return any(ledger_of(self.uptimes, shard) is uptime for shard in managers)
+
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.space.run())
+            for uptime in self.uptimes:
+                group.create_task(uptime.run(partial(serves, uptime)))
+            while True:
+                await asyncio.sleep(TICK_S)
+                self._tick(managers)
+
+    def _tick(self, managers: Mapping[int, Tended]) -> None:
+        now, pressed = asyncio.get_running_loop().time(), self.space.quotas.pressed
+        self._warnings.pop("blobs", None)
+        for manager in managers.values():
+            manager.tick(now, pressed)
+            if trouble := manager.blobs.trouble:
+                self._warnings["blobs"] = (
+                    f"Blobs cannot be written, so large values wait and the log grows: {trouble}."
+                )

@@ -1,0 +1,153 @@
+"""What each tenant holds in one ledger and its blob store, added up over all hosts.
+
+Each host stores one sum for its shards, with their epochs. The sum outlives the host, so that a
+takeover ends no pause. It counts for less as other hosts report those shards at later epochs, and
+is deleted once they have reported all of them.
+"""
+
+import logging
+from heapq import nlargest
+from operator import itemgetter
+
+from msgspec import DecodeError, Struct
+
+from stoker.errors import ConfigError
+from stoker.host.storage.log import Growth
+from stoker.host.storage.quotas import BLOB_STORE, Space
+from stoker.host.storage.records import HOLDINGS, OLD_USAGES
+from stoker.host.storage.usage import NOTHING, Held, Usage, UsageMeter
+from stoker.ledger.interface import TXN_OPS_MAX, Items, Put, Range, Write
+from stoker.protocol import stored
+
+logger = logging.getLogger(__name__)
+
+TENANTS_MAX = 500
+"""A host reports only its largest. What the others hold counts as overhead."""
+
+
+class Holdings(Struct, array_like=True):
+    """One host's sum."""
+
+    held: Held
+    epochs: dict[int, int]
+    sizes: dict[int, int]
+    """The bytes of each shard that has any."""
+
+
+def _largest(sizes: dict[str, int]) -> dict[str, int]:
+    return dict(nlargest(TENANTS_MAX, sizes.items(), itemgetter(1)))
+
+
+def _scaled(usage: Usage, share: float) -> Usage:
+    chunks, log = ({k: int(v * share) for k, v in it.items()} for it in (usage.chunks, usage.log))
+    return Usage(chunks, log, usage.paused, usage.full)
+
+
+class Accounts:
+    def __init__(self, incarnation: str, waiting_times: int) -> None:
+        """This host judges its records that have yet to commit as if it had them so many times."""
+        self.ledger, self.blobs = self.spaces = Space(), Space(kind=BLOB_STORE)
+        self.growth = Growth()
+        self._key = HOLDINGS + incarnation.encode()
+        self._waiting_times = waiting_times
+        self._meters: dict[int, UsageMeter] = {}
+        """Of the shards that this host owns and has read."""
+        self._own = Space(), Space()
+        self._epochs: dict[int, int] = {}
+        """Of those shards, and of the ones that it had and that no other host has reported yet."""
+        self._sizes: dict[int, int] = {}
+        self._published = b""
+        self._others: dict[bytes, Holdings] = {}
+        self._compared: list[tuple[bytes, dict[int, int]]] = []
+        self._moved: dict[bytes, list[int]] = {}
+        """For each sum, its shards that have been reported at a later epoch."""
+
+    def watch(self, meter: UsageMeter) -> None:
+        log = meter.log
+        self._meters[log.shard], self._epochs[log.shard] = meter, log.head.epoch
+        log.growth = self.growth
+
+    def forget(self, meter: UsageMeter) -> None:
+        if self._meters.get(shard := meter.log.shard) is meter:
+            del self._meters[shard]
+            self._count(shard, held := meter.read(), held)
+
+    def recount(self) -> None:
+        for shard, meter in self._meters.items():
+            if meter.take_change():
+                self._count(shard, meter.read(), meter.read(self._waiting_times))
+        self._find_moved()
+        for shard in self._moved.pop(self._key, ()):
+            if shard not in self._meters:
+                self._count(shard, NOTHING, NOTHING)
+                del self._epochs[shard]
+            self._compared = []
+        for key, other in self._others.items():
+            held = other.held
+            if moved := self._moved[key]:
+                gone = sum(other.sizes.get(shard, 0) for shard in moved)
+                share = 1 - gone / (sum(other.sizes.values()) or 1)
+                held = Held(*(_scaled(usage, share) for usage in held))
+            self._judge_by(key, held)
+
+    def on_read(self, found: Items) -> None:
+        """All hosts' sums. They count from the next `recount`."""
+        others = {key: _decode(key, value) for key, value in found if key != self._key}
+        for key in self._others.keys() - others.keys():
+            self._judge_by(key, NOTHING)
+        # Another host may have deleted ours, just before it gained a shard.
+        self._others, self._published = others, dict(found).get(self._key, b"")
+
+    def changes(self) -> list[Write]:
+        """What to store after a `recount`."""
+        spent = [key for key, it in self._others.items() if len(self._moved[key]) == len(it.epochs)]
+        writes: list[Write] = [*map(Range.key, spent[: TXN_OPS_MAX // 2])]
+        usages = (
+            Usage(
+                _largest(own.chunks.by_tenant), _largest(own.log.by_tenant),
+                space.verdict.paused[:TENANTS_MAX], space.verdict.full,
+            )
+            for own, space in zip(self._own, self.spaces, strict=True)
+        )  # fmt: skip
+        value = stored.encode(Holdings(Held(*usages), self._epochs, self._sizes))
+        if self._epochs and value != self._published:
+            writes += [] if self._published else [Range.prefix(OLD_USAGES)]
+            writes.append(Put(self._key, value))
+        return writes
+
+    def on_stored(self, writes: list[Write]) -> None:
+        if isinstance(writes[-1], Put):
+            self._published = writes[-1].value
+
+    def _count(self, shard: int, held: Held, judged: Held) -> None:
+        self._judge_by(shard, judged)
+        for own, usage in zip(self._own, held, strict=True):
+            own.update(shard, usage)
+        if size := sum(sum(it.chunks.values()) + sum(it.log.values()) for it in held):
+            self._sizes[shard] = size
+        else:
+            self._sizes.pop(shard, None)
+
+    def _judge_by(self, source: int | bytes, held: Held) -> None:
+        for space, usage in zip(self.spaces, held, strict=True):
+            space.update(source, usage)
+
+    def _find_moved(self) -> None:
+        epochs = [(key, other.epochs) for key, other in self._others.items()]
+        epochs.append((self._key, self._epochs.copy()))
+        if epochs != self._compared:
+            latest: dict[int, int] = {}
+            for _, each in epochs:
+                latest |= {n: epoch for n, epoch in each.items() if epoch > latest.get(n, -1)}
+            self._moved = {
+                key: [n for n, epoch in each.items() if epoch < latest[n]] for key, each in epochs
+            }
+            self._compared = epochs
+
+
+def _decode(key: bytes, value: bytes) -> Holdings:
+    try:
+        return stored.decode(value, Holdings)
+    except (DecodeError, ConfigError, IndexError, ValueError) as error:
+        logger.warning("%s cannot be read, so its host must store it again: %r", key, error)
+        return Holdings(NOTHING, {}, {})

@@ -1,0 +1,47 @@
+"""Writes each large record as blobs, before the log takes its name. Only its own session waits."""
+
+import asyncio
+from collections import Counter
+from contextlib import nullcontext
+from weakref import WeakValueDictionary
+
+from stoker.blobs.interface import BlobsUnavailable
+from stoker.host.storage import chunks, packing
+from stoker.host.storage.blobs import ShardBlobs, size_of
+from stoker.host.storage.log import ShardLog, Spill
+
+AT_ONCE = 2
+"""Of one tenant's records that take several slices to compress, on one host."""
+RETRY_S, RETRY_MAX_S = 0.05, 1.0
+
+
+class Spiller:
+    def __init__(self, counters: Counter[str]) -> None:
+        self._counters = counters
+        self._turns: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
+
+    async def write(
+        self, log: ShardLog, blobs: ShardBlobs, spill: Spill, uid: str, tenant: str
+    ) -> None:
+        """It tries for as long as the log takes records."""
+        is_long = spill.stub.weight > packing.SLICE_BYTES
+        async with self._turn_of(tenant) if is_long else nullcontext():
+            parts: dict[str, bytes] = {}
+            for _, made in chunks.pack([spill.record]) if log.open else ():
+                parts |= {blobs.name(uid, part): part for part in made}
+                if is_long:
+                    await asyncio.sleep(0)
+            retry_s = RETRY_S
+            while log.open:
+                try:
+                    await blobs.put(parts)
+                except BlobsUnavailable:
+                    self._counters["spills_retried"] += 1
+                    await asyncio.sleep(retry_s)
+                    retry_s = min(2 * retry_s, RETRY_MAX_S)
+                else:
+                    self._counters["records_spilled"] += 1
+                    return log.on_spilled(spill, tuple(parts), size_of(parts))
+
+    def _turn_of(self, tenant: str) -> asyncio.Semaphore:
+        return self._turns.setdefault(tenant, asyncio.Semaphore(AT_ONCE))

@@ -1,0 +1,211 @@
+"""Large records and chunks in the blob store: what waits for it, and when blobs are deleted."""
+
+import asyncio
+from contextlib import contextmanager
+
+import pytest
+
+import stoker
+from stoker.blobs.interface import BlobMissing, BlobsFull, BlobsUnavailable
+from stoker.host.storage.blobs import ShardBlobs
+from stoker.host.storage.committer import Committer
+from stoker.ledger.interface import Put
+from tests.host.rig import blobs, crash_hosts, noise, reach, simulated, stored, turn
+from tests.sim.custody import WatchedBlobs, watch_blobs
+from tests.sim.evidence import Evidence
+
+LARGE = noise("large", 100_000)
+COMPACTED_S, SWEPT_S = 200, 1100
+
+
+async def watched(c):
+    """From now on, returns the breaches of the rules for blobs."""
+    watch_blobs(c, evidence := Evidence(float))
+    await crash_hosts(c)
+    return evidence.mismatches
+
+
+@contextmanager
+def failing(call, error=BlobsUnavailable):
+    async def fail(*_):
+        await asyncio.sleep(0.01)
+        raise error("the test's fault")
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(WatchedBlobs, call, fail, raising=False)
+        yield
+
+
+def owner(c):
+    (name,) = (name for name, host in c.hosts.items() if 0 in host.shards)
+    return name
+
+
+@pytest.mark.parametrize("age_s", [0, COMPACTED_S])
+@simulated(shards=1)
+async def test_every_kind_of_large_value_stays_out_of_the_ledger_and_comes_back(c, age_s):
+    @c.app.agent
+    async def bulky(first: str, again: bool = False) -> str:
+        if not again:
+            stoker.restart(first + await stoker.receive(str), True)
+        await stoker.emit(first)
+        return first + await stoker.receive(str)
+
+    breaches = await watched(c)
+    session = await c.user.open("bulky", {"first": LARGE})
+    counter = await c.user.open("counter", {"size": 100_000})
+    await session.send(LARGE * 2)
+    for total, message in enumerate((LARGE, None), 1):
+        assert await turn(counter, 1) == total
+        await asyncio.sleep(age_s)
+        assert c.ledgers[0].store.used_bytes < 20_000
+        await crash_hosts(c)
+        if message:
+            await session.send(message)
+    assert (await session.next_event()).value == LARGE * 3 and await session.result() == LARGE * 4
+    await asyncio.gather(session.delete(), counter.delete())
+    await reach(lambda: not stored(c), within_s=100)
+    assert not breaches
+
+
+@pytest.mark.parametrize("error", [BlobsUnavailable, BlobsFull])
+@simulated(shards=1, hosts=1)
+async def test_without_the_store_only_large_values_wait_and_they_keep_their_order(c, error):
+    breaches = await watched(c)
+    heavy, light, doomed = [await c.user.open("mirror") for _ in range(3)]
+    with failing("put", error):
+        sending = [asyncio.create_task(heavy.send(LARGE, id="first"))]
+        await asyncio.sleep(1)
+        sending.append(asyncio.create_task(heavy.send("second", id="second")))
+        for n in range(20):
+            async with asyncio.timeout(0.1):
+                await turn(light, noise(n, 5000))
+            await asyncio.sleep(10)
+        await doomed.delete()
+        outcomes = await asyncio.gather(*sending, return_exceptions=True)
+        assert all("still being written" in str(outcome) for outcome in outcomes)
+        assert "Blobs cannot be written" in c.hosts["host-0"].stats().warnings[0]
+    await reach(lambda: not stored(c, b"log/"), within_s=COMPACTED_S)
+    await crash_hosts(c)
+    assert [(await heavy.next_event()).value for _ in "12"] == [LARGE, "second"]
+    again = c.user.session(light.id)
+    assert [(await again.next_event()).value == noise(n, 5000) for n in range(20)] == [True] * 20
+    assert not breaches and not c.hosts["host-0"].stats().warnings
+
+
+@pytest.mark.parametrize("error", [BlobsUnavailable, BlobMissing])
+@pytest.mark.parametrize("age_s", [0, COMPACTED_S])
+@simulated(shards=1)
+async def test_a_blob_that_cannot_be_read_is_never_taken_for_an_empty_one(c, age_s, error):
+    breaches = await watched(c)
+    session, small = await c.user.open("talker"), await c.user.open("mirror")
+    await turn(session, LARGE)
+    await asyncio.sleep(age_s)
+    with failing("get", error):
+        await crash_hosts(c)
+        assert await turn(small, 1) == 1
+        with pytest.raises(stoker.StokerError) as refusal:
+            await session.send("two", id="two")
+        assert refusal.value.code == ("unreadable" if error is BlobMissing else "unavailable")
+        await asyncio.sleep(SWEPT_S if error is BlobMissing else 0)
+    await session.send("two", id="two")
+    assert (await session.next_event()).value == "4:two@1" and not breaches
+
+
+@simulated(shards=1)
+async def test_the_blob_of_a_host_that_died_before_its_commit_is_swept(c, monkeypatch):
+    breaches, put, orphans = await watched(c), ShardBlobs.put, set()
+
+    async def put_and_die(self, parts):
+        await put(self, parts)
+        monkeypatch.setattr(ShardBlobs, "put", put)
+        orphans.update(parts)
+        c.kill(owner(c))
+        await asyncio.sleep(1)
+
+    session = await c.user.open("sleeper", {"seconds": 1e6})
+    monkeypatch.setattr(ShardBlobs, "put", put_and_die)
+    await session.send(LARGE)
+    await reach(lambda: orphans and orphans.isdisjoint(blobs(c)), within_s=SWEPT_S)
+    assert [each.value for each in await session.messages()] == [LARGE] and not breaches
+
+
+@simulated(shards=1)
+async def test_a_deposed_host_that_sweeps_late_leaves_its_heirs_blobs(c, monkeypatch):
+    monkeypatch.setattr("stoker.host.shards.manager.SWEEP_EVERY_S", 1.0)
+    breaches, suspects = await watched(c), ShardBlobs.suspects
+    sweeping, late = asyncio.Event(), asyncio.Event()
+
+    async def list_late(self):
+        sweeping.set()
+        await late.wait()
+        return set(blobs(c))
+
+    session = await c.user.open("mirror")
+    monkeypatch.setattr(ShardBlobs, "suspects", list_late)
+    await sweeping.wait()
+    monkeypatch.setattr(ShardBlobs, "suspects", suspects)
+    with c.faulty("isolate", "host", [owner(c)]):
+        assert await turn(session, LARGE) == LARGE
+        late.set()
+        await asyncio.sleep(5)
+    assert not breaches and not c.counters()["blobs_swept"]
+
+
+@simulated(shards=1, hosts=1)
+async def test_a_sweep_leaves_the_blobs_of_a_commit_whose_fate_is_unknown(c, monkeypatch):
+    breaches = await watched(c)
+    session = await c.user.open("mirror")
+    await asyncio.sleep(COMPACTED_S)
+    compactor = c.hosts["host-0"]._owned_shards.managers[0]._compactor
+    with monkeypatch.context() as patch:
+        patch.setattr(Committer, "_commit", lambda *_: asyncio.sleep(0.05, False))
+        sending = asyncio.create_task(session.send(LARGE))
+        await reach(lambda: c.counters()["records_spilled"])
+        assert await compactor.sweep(lambda _: asyncio.sleep(0)) == 0
+        await compactor.collect()
+    await sending
+    await crash_hosts(c)
+    assert (await session.next_event()).value == LARGE and not breaches
+
+
+@simulated(shards=1, hosts=1)
+async def test_a_large_value_is_written_once_and_a_long_session_has_few_blobs(c, monkeypatch):
+    written, put = [], ShardBlobs.put
+
+    def counting(self, parts):
+        written.extend(map(len, parts.values()))
+        return put(self, parts)
+
+    monkeypatch.setattr(ShardBlobs, "put", counting)
+    monkeypatch.setattr("stoker.host.shards.manager.COMPACT_EVERY_S", 2.0)
+    session = await c.user.open("sleeper", {"seconds": 1e6})
+    await session.send(noise(0, 1_000_000))
+    await reach(lambda: not stored(c, b"log/"), within_s=COMPACTED_S)
+    assert sum(written) < 1.01 * written[0]
+    for n in range(40):
+        await session.send(noise(n, 1000))
+        await asyncio.sleep(5)
+        assert len(blobs(c)) <= 18
+    assert sum(written) < 4 * written[0]
+
+
+@simulated(shards=8, retention_s=900)
+async def test_idle_shards_write_nothing_and_their_sessions_still_expire(c):
+    await (await c.user.open("once", {"size": 100_000})).result()
+    await asyncio.sleep(COMPACTED_S)
+    store, written = c.ledgers[0].store, set()
+    apply = store.apply
+
+    def noting(guards, writes, reads=()):
+        written.update(it.key.partition(b"/")[0] for it in writes if isinstance(it, Put))
+        return apply(guards, writes, reads)
+
+    for _ in range(3):
+        await crash_hosts(c)
+        await asyncio.sleep(20)
+        store.apply = noting
+        await asyncio.sleep(200)
+        store.apply = apply
+    assert not written & {b"head", b"row", b"log", b"holdings"} and stored(c)
+    await reach(lambda: not stored(c), within_s=300)

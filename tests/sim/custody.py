@@ -1,0 +1,77 @@
+"""Watches every write to a ledger and every call to its blob store, from outside the hosts.
+
+A blob must be confirmed before the ledger names it, and is never deleted while it is named, nor
+named once it has been deleted. A history that breaks these rules may be replaced before anyone
+reads it, and the store keeps deleted blobs for a while, so clients alone would seldom notice.
+"""
+
+import re
+from collections import Counter
+
+from stoker.ledger.interface import Put
+
+_NAME = re.compile(rb"\d/h[0-9a-f]{8}\.\d+\.[0-9a-f]+-\d+-[0-9a-f]{32}")
+
+
+class Custody:
+    def __init__(self, ledger, evidence):
+        self.confirmed, self.deleted, self.named = set(), set(), Counter()
+        self._evidence, self._store, self._apply = evidence, ledger.store, ledger.store.apply
+        self._by_key = {}
+        ledger.store.apply = self._applying
+
+    def on_delete(self, names):
+        self.deleted.update(names)
+        self._evidence.expect("lost_blob", "deleted", [n for n in names if self.named[n]], [])
+
+    def garbage(self):
+        return sorted(self.confirmed - self.deleted - set(+self.named))
+
+    def _applying(self, guards, writes, reads=()):
+        outcome = self._apply(guards, writes, reads)
+        for write in writes if outcome.ok else ():
+            if isinstance(write, Put):
+                self._name(write.key, [name.decode() for name in _NAME.findall(write.value)])
+            else:
+                for key in [key for key in self._by_key if write.start <= key < write.end]:
+                    self._name(key, [])
+        return outcome
+
+    def _name(self, key, names):
+        self.named.subtract(self._by_key.pop(key, ()))
+        if names:
+            self._by_key[key] = names
+            self.named.update(names)
+            self._evidence.expect("early_name", key, sorted({*names} - self.confirmed), [])
+            self._evidence.expect("lost_blob", key, sorted({*names} & self.deleted), [])
+
+
+class WatchedBlobs:
+    """One node's way to the store."""
+
+    def __init__(self, blobs, custody):
+        self._blobs, self._custody = blobs, custody
+
+    def __getattr__(self, name):
+        return getattr(self._blobs, name)
+
+    async def put(self, blobs):
+        await self._blobs.put(blobs)
+        self._custody.confirmed.update(blobs)
+
+    async def delete(self, names):
+        self._custody.on_delete(names)
+        await self._blobs.delete(names)
+
+
+def watch_blobs(cluster, evidence):
+    """Call it before the cluster starts. Returns a `Custody` for each ledger."""
+    custodies, build = [Custody(ledger, evidence) for ledger in cluster.ledgers], cluster._build
+
+    def watched(ctx):
+        for ledger, custody in zip(ctx.ledgers, custodies, strict=True):
+            ledger.blobs = WatchedBlobs(ledger.blobs, custody)
+        return build(ctx)
+
+    cluster._build = watched
+    return custodies
