@@ -55,7 +55,7 @@ class Glutton:
                 if reply.status == 200:
                     self.taken[id].append(text)
                     break
-                if "ledger's space" in str(reply.body):
+                if "'s space" in str(reply.body):
                     self.refusal = reply.body["error"]["message"]
                 await asyncio.sleep(0.2)
 
@@ -68,7 +68,7 @@ class Glutton:
 
     async def is_refused(self):
         reply = await self.call("PUT", self.lab.name(), {"agent": "echo"})
-        return reply.status == 429 and "ledger's space" in reply.body["error"]["message"]
+        return reply.status == 429 and "'s space" in reply.body["error"]["message"]
 
     async def is_admitted(self):
         return (await self.call("PUT", self.lab.name(), {"agent": "echo"})).status == 200
@@ -79,7 +79,9 @@ async def _small_ledger(lab):
     (ledger,) = lab.setting("ledgers")
     async with emptied(lab):
         pass
-    async with lab.configured(ledgers=[{**ledger, "quota_bytes": QUOTA}]):
+    async with lab.configured(
+        ledgers=[{**ledger, "quota_bytes": QUOTA, "blob_quota_bytes": QUOTA}]
+    ):
         yield
 
 

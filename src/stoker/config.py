@@ -77,6 +77,8 @@ class LedgerConfig(_Table, kw_only=True):
 
     members: list[LedgerMember]
     quota_bytes: int = 8 << 30
+    blob_quota_bytes: int = 0
+    """What the tenants share of each member's disk. 0: four fifths of what blobs could take."""
 
 
 class TlsConfig(_Table, kw_only=True):

@@ -141,11 +141,11 @@ class SpaceMonitor:
             ledger.used_bytes = max(each.used_bytes for each in health.members if each.current)
 
     async def _read_blobs(self, position: int) -> None:
-        space, blobs = (
-            await self._ctx.ledgers[position].blobs.space(),
-            self._accounts[position].blobs,
-        )
+        space, ledgers = await self._ctx.ledgers[position].blobs.space(), self._ctx.cluster.ledgers
+        blobs = self._accounts[position].blobs
         blobs.used_bytes, blobs.quota_bytes = space.used_bytes, int(space.quota_bytes / HEADROOM)
+        if ledgers and 0 < ledgers[position].blob_quota_bytes < blobs.quota_bytes:
+            blobs.quota_bytes = ledgers[position].blob_quota_bytes
 
     def _review(self) -> None:
         quotas = self.quotas

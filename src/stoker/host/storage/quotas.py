@@ -38,7 +38,10 @@ _ADVICE = (
     "A closed session's events are kept for `retention_s`. An operator can"
 )
 LEDGER, BLOB_STORE = "the ledger", "the blob store"
-_REMEDIES = {LEDGER: "raise `quota_bytes`", BLOB_STORE: "give the ledger's members more disk"}
+_REMEDIES = {
+    LEDGER: "raise `quota_bytes`",
+    BLOB_STORE: "give the ledger's members more disk, or raise `blob_quota_bytes` if it is set",
+}
 _STILL_WORKS = "They can be closed, or cancelled if they have little left to store"
 
 
