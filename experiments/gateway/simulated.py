@@ -4,10 +4,9 @@ python experiments/gateway/simulated.py stock --scale 0.04 --policy aware --out 
 """
 
 import asyncio
-import secrets
+import json
 import sys
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 from stoker import sim
 from stoker.bench.kit import MODEL_POOL
@@ -18,8 +17,7 @@ from stoker.cli.main import main
 from stoker.errors import Refused
 from stoker.gateway import agent
 from stoker.gateway.bodies import read_request
-from stoker.gateway.ids import Identity
-from stoker.gateway.relay import Relay
+from stoker.protocol.direct import DirectCall
 
 run = SimpleNamespace()
 
@@ -33,23 +31,23 @@ class Cluster(sim.SimCluster):
 class Direct(Driver):
     def __init__(self, client, kit):
         super().__init__(Gateway(run.job.scenario, 1.0), None, [""], kit)
-        shards = run.cluster.config.shards
-        self.relays = [Relay(host, 1.0, shards) for host in run.cluster.sessions("load-0")]
 
     async def complete(self, router, caller, messages):
         body = b'{"model":"%b","messages":[%b]}' % (MODEL_POOL.encode(), b",".join(messages))
-        chat = read_request(body, [MODEL_POOL])
-        who = Identity("default", str(caller.session), caller.agent, "")
-        relay = self.relays[caller.session % len(self.relays)]
+        chat, hosts = read_request(body), list(run.cluster.hosts)
+        call = DirectCall(
+            "default", str(caller.session), caller.agent, chat.pool, chat.messages, chat.options,
+            chat.replies, chat.turn_from, None,
+        )  # fmt: skip
+        host = run.cluster.running[hosts[caller.session % len(hosts)]]
         while True:
             try:
-                outcome = await relay.call(
-                    who, secrets.token_hex(12), chat, AsyncMock(on_began=chat.shed)
-                )
+                context = host.process.context.copy()
+                result = await asyncio.create_task(host.node.direct.call(call), context=context)
             except Refused as refusal:
                 await asyncio.sleep(refusal.retry_after_s)
             else:
-                return outcome.notice.message["content"]
+                return json.loads(result.value)["content"]
 
 
 def simulate(job, *rest, plain=simulated.simulate):

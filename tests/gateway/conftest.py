@@ -1,8 +1,11 @@
 import asyncio
 from contextlib import asynccontextmanager
+from functools import partial
 from hashlib import sha256
 from types import SimpleNamespace
+from uuid import uuid4
 
+import anthropic
 import openai
 import pytest
 
@@ -49,24 +52,36 @@ class Watched:
         return await self._host.ask(request)
 
 
+async def add_key(request):
+    request.headers.setdefault("Idempotency-Key", uuid4().hex)
+
+
+@pytest.fixture(params=[False, True], ids=["direct", "keyed"])
+def keyed(request):
+    return request.param
+
+
 @pytest.fixture
 def gateway(until):
     """`async with gateway(model_url) as cluster`: two hosts in this process. A tenant's token is
-    its name."""
+    its name. With `keyed`, clients give each request an idempotency key, so that it is stored."""
 
     @asynccontextmanager
-    async def running(url, speed=1.0, tenants=TENANTS, **instance):
+    async def running(*urls, speed=1.0, tenants=TENANTS, keyed=False, policy="blind", **instance):
         usual = {"slots": 64, "engine": "openai", "stream": "trusted", "shared_cache": True}
-        model = InstanceConfig(name="m", pool="coder", url=url, **usual | instance)
+        models = [
+            InstanceConfig(name=f"m{n}", pool="coder", url=url, **usual | instance)
+            for n, url in enumerate(urls)
+        ]
         base = ClusterConfig(app="", shards=4, tenants=tenants, speed=speed)
-        config, ledgers = plan(base, [[model]], globals=0, ledgers=0), [MemoryLedger()]
+        config, ledgers = plan(base, [models], globals=0, ledgers=0), [MemoryLedger()]
         *on_hosts, on_model = contexts = [
             NodeContext(
-                config, n, n.name, TcpEndpoint(n.address, None), ledgers, load_policy("blind")
+                config, n, n.name, TcpEndpoint(n.address, None), ledgers, load_policy(policy)
             )
             for n in config.nodes
         ]
-        engine, clients = open_engine(model), []
+        engines, clients = {model.name: open_engine(model) for model in models}, []
         hosts = [Host(ctx, APP, agent.app) for ctx in on_hosts]
 
         def client(session="", host=0, tenant="ann"):
@@ -76,8 +91,16 @@ def gateway(until):
                     api_key=tenant,
                     max_retries=0,
                     default_headers={"X-Session-ID": session} if session else {},
+                    http_client=openai.DefaultAsyncHttpxClient(
+                        event_hooks={"request": [add_key] * keyed}
+                    ),
                 )
             )
+            return clients[-1]
+
+        def claude(tenant="ann"):
+            url = f"http://{on_hosts[0].node.http}"
+            clients.append(anthropic.AsyncAnthropic(base_url=url, api_key=tenant, max_retries=0))
             return clients[-1]
 
         def api(tenant):
@@ -86,9 +109,11 @@ def gateway(until):
         cluster = SimpleNamespace(
             api=api, client=client, requests=[], trouble=lambda _: None, host=hosts[0]
         )
-        work = [InstanceNode(on_model, {"m": engine}, None).run()]
+        cluster.claude, cluster.hosts = claude, hosts
+        work = [InstanceNode(on_model, engines, None).run()]
         for ctx, host in zip(on_hosts, hosts, strict=True):
-            work += [host.run(), serve(ctx, Watched(host, cluster), [mount])]
+            mounts = [partial(mount, direct=host.direct)]
+            work += [host.run(), serve(ctx, Watched(host, cluster), mounts)]
         tasks = [asyncio.create_task(each) for each in work]
 
         async def lose_first_host():
@@ -107,7 +132,7 @@ def gateway(until):
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-            for closing in (engine, *(ctx.endpoint for ctx in contexts)):
+            for closing in (*engines.values(), *(ctx.endpoint for ctx in contexts)):
                 await closing.close()
 
     return running

@@ -3,7 +3,6 @@
 import asyncio
 import json
 from itertools import count
-from unittest.mock import AsyncMock
 
 from stoker import sim
 from stoker.config import InstanceConfig
@@ -26,13 +25,11 @@ def asker(running, relay=None):
 
     async def ask(body, key="", session="s", patience_s=None):
         """None: the client gave up."""
-        chat = read_request(json.dumps({"model": "model"} | body).encode(), ["model"], bool(key))
+        chat = read_request(json.dumps({"model": "model"} | body).encode(), keyed=bool(key))
         who = Identity("default", session, "", key)
         try:
             async with asyncio.timeout(patience_s):
-                return (
-                    await relay.call(who, f"new-{next(_IDS)}", chat, AsyncMock(on_began=chat.shed))
-                ).notice
+                return (await relay.call(who, f"new-{next(_IDS)}", chat, None, chat.shed)).notice
         except TimeoutError:
             await asyncio.sleep(0.5)
             return None

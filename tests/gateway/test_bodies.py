@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from stoker.api.checks import check_name
 from stoker.errors import StokerError
-from stoker.gateway.bodies import check_earlier, read_request
+from stoker.gateway.bodies import read_request
 from stoker.gateway.ids import Identity, session_id
 
 VALUES = st.recursive(
@@ -28,10 +28,8 @@ BODIES = st.fixed_dictionaries(
 @given(BODIES.map(lambda body: json.dumps(body).encode()) | st.binary())
 def test_any_body_is_read_or_refused(body):
     with suppress(StokerError):
-        chat = read_request(body, ["coder"], keyed=True)
-        lines = (chat.earlier + chat.reply + chat.latest).split(b"\n")[:-1]
-        assert list(map(json.loads, lines)) == json.loads(body)["messages"]
-        assert list(chat.digests) == sorted({0, chat.earlier_count, len(lines)})
+        chat = read_request(body, keyed=True)
+        assert list(map(json.loads, chat.messages)) == json.loads(body)["messages"]
 
 
 @settings(deadline=None)
@@ -40,9 +38,8 @@ def test_a_damaged_chat_is_refused_or_is_still_text(at, damage, keyed):
     chat = [{"role": role, "content": ["é"]} for role in ("user", "assistant", "user")]
     body = json.dumps({"messages": chat, "model": "m"}, ensure_ascii=False).encode()
     with suppress(StokerError):
-        chat = read_request(body[:at] + damage + body[at:], ["m"], keyed, shared=True)
-        check_earlier(chat.earlier)
-        for line in (chat.earlier + chat.reply + chat.latest).decode().split("\n")[:-1]:
+        chat = read_request(body[:at] + damage + body[at:], keyed=keyed, shared=True)
+        for line in map(bytes.decode, chat.messages):
             assert json.loads(line)["role"]
 
 

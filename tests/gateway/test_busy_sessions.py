@@ -57,8 +57,8 @@ def run(scenario):
     async def main():
         async with cluster(Model, slots=64) as running, asyncio.timeout(3000):
 
-            def relay(host="", delayed=None):
-                return Relay(delayed or running.sessions()[0], 1.0, 2, host=host)
+            def relay(delayed=None):
+                return Relay(delayed or running.sessions()[0], 1.0, 2)
 
             async def answer(text, ask=asker(running), **options):  # noqa: B008
                 return (await ask(say(text), patience_s=30, **options)).message["content"]
@@ -106,22 +106,6 @@ def test_a_retry_does_not_get_the_reply_of_the_next_session():
         delayed.go.set()
         with pytest.raises(Conflict, match="deleted"):
             await retry
-
-    run(scenario)
-
-
-def test_a_late_close_leaves_the_next_session_open():
-    async def scenario(c):
-        delayed = Delayed(c.running.sessions()[0])
-        delayed.held = lambda request: isinstance(request, rq.Close)
-        await c.answer("once", asker(c.running, c.relay(delayed=delayed)), session="")
-        host = c.running.sessions()[0]
-        (id,) = {each.id for each in (await host.ask(rq.ListSessions())).sessions} - {ID}
-        await c.user.session(id).delete()
-        await host.ask(rq.Open(id, "default", rq.GATEWAY_AGENT, b'{"quiet_s":300}'))
-        delayed.go.set()
-        await asyncio.sleep(5)
-        assert not (await c.user.session(id).status()).stopped
 
     run(scenario)
 
@@ -269,42 +253,6 @@ def test_a_reply_too_large_to_store_fails_alone():
     async def scenario(c):
         assert (await c.ask(say("huge"))).kind == "TooLarge"
         assert await c.answer("next") == "1:next"
-
-    run(scenario)
-
-
-def test_a_host_that_starts_again_aborts_the_calls_of_its_lost_clients():
-    async def scenario(c):
-        lost = await hang(c, asker(c.running, c.relay("h0/first")), count=2)
-        (elsewhere,) = await hang(c, asker(c.running, c.relay("h1/first")))
-        restarted = c.relay("h0/second")
-        (later,) = await hang(c, asker(c.running, restarted))
-        await reach(lambda: c.calls["running"] == 4)
-        restarted.start()
-        assert [each.kind for each in await asyncio.gather(*lost)] == ["Unavailable"] * 2
-        await asyncio.sleep(5)
-        assert c.calls["running"] == 2 and not elsewhere.done() and not later.done()
-
-    run(scenario)
-
-
-def test_the_calls_of_a_host_that_never_returns_are_aborted():
-    async def scenario(c):
-        (_, survivor), (name, doomed) = c.running.hosts.items()
-        dying = c.relay(f"{name}/{doomed._ctx.incarnation}", survivor)
-        (lost,) = await hang(c, asker(c.running, dying))
-        living = c.relay("other/first", survivor)
-        (kept,) = await hang(c, asker(c.running, living))
-        living.start(survivor.lost_hosts)
-        await asyncio.sleep(200)
-        assert not lost.done()
-        c.running.kill(name)
-        await asyncio.sleep(100)
-        assert not lost.done()
-        assert (await asyncio.wait_for(lost, 60)).kind == "Unavailable"
-        await asyncio.sleep(5)
-        assert c.calls["running"] and kept.cancel()
-        await reach(lambda: not c.calls["running"])
 
     run(scenario)
 

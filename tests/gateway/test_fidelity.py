@@ -9,9 +9,8 @@ import pytest
 from aiohttp import web
 
 from stoker.gateway import agent, fields, relay
-from stoker.gateway.bodies import read_request
+from stoker.gateway.apis.chat import Completions
 from stoker.gateway.orders import Answered
-from stoker.gateway.replies import Chunks, completion
 from stoker.protocol import requests as rq
 from tests.engines.mock import DONE, delta, mocked, said, streamed
 from tests.gateway.test_gateway import CALL, create, stored, user
@@ -39,14 +38,14 @@ def post(client, body, ascii=False, key="", here=""):
 
 
 @pytest.mark.parametrize("ascii", [False, True])
-async def test_the_engine_gets_each_message_as_it_was_sent_warm_and_cold(gateway, ascii):
+async def test_the_engine_gets_each_message_as_it_was_sent_warm_and_cold(gateway, keyed, ascii):
     bodies = []
 
     async def answer(request):
         bodies.append((await request.read()).partition(b'"messages":')[2])
         return web.json_response(said(SAID, "tool_calls", tool_calls=[CALL]))
 
-    async with mocked(answer) as mock, gateway(mock.url) as cluster:
+    async with mocked(answer) as mock, gateway(mock.url, keyed=keyed) as cluster:
         warm, cold = cluster.client("warm"), cluster.client()
         for opening in (user("a"), user("a") | {"name": ""}, {"content": "a", "role": "user"}):
             for echo in ECHOES:
@@ -54,7 +53,7 @@ async def test_the_engine_gets_each_message_as_it_was_sent_warm_and_cold(gateway
                 chat = [opening, echo, user("b")]
                 for client in (warm, cold):
                     await post(client, {"messages": chat}, ascii)
-                exact = json.dumps(chat, ensure_ascii=ascii, separators=(",", ":"))
+                exact = json.dumps(chat, ensure_ascii=False, separators=(",", ":"))
                 assert bodies[-2:] == [f"{exact}}}".encode()] * 2
 
 
@@ -133,7 +132,7 @@ async def test_long_requests_are_stored_in_parts_and_arrive_whole(
             assert [c["tools"] for c in mock.chats if c["messages"] == chat] == [tools]
             chat = [*chat, reply["choices"][0]["message"]]
 
-    async with mocked() as mock, gateway(mock.url) as cluster:
+    async with mocked() as mock, gateway(mock.url, keyed=True) as cluster:
         await asyncio.gather(*(talk(cluster.client("s", n % 2), n) for n in range(6)))
     sends = [each for each in cluster.requests if isinstance(each, rq.Send)]
     assert max(len(each.value) for each in sends) < 1500 and '"Part"' in stored(cluster)
@@ -141,7 +140,7 @@ async def test_long_requests_are_stored_in_parts_and_arrive_whole(
 
 
 async def test_a_body_of_many_small_values_is_read_by_another_process(gateway, monkeypatch):
-    monkeypatch.setattr("stoker.gateway.bodies.check_value", None)
+    monkeypatch.setattr("stoker.gateway.bodies.decode_body", None)
     rows = [{"id": n, "tags": [[], [n]]} for n in range(50_000)]
     chat = [user(rows), *[user("x")] * 20_000]
     async with mocked() as mock, gateway(mock.url) as cluster:
@@ -156,14 +155,15 @@ def test_a_reply_is_relayed_with_every_field_and_its_own_reason(reason, content)
     more = {"reasoning_details": [{"data": "sealed", "n": 2**63 + 1}], "signature": "s"}
     message = {"role": "assistant", "content": content, "tool_calls": [call], **more}
     answer = Answered("id", message, reason, 1, -1, 1)
-    whole = completion(answer, "coder", 0)
+    whole = Completions("id", "coder", {}).whole(answer, 0)
     assert whole["choices"] == [{"index": 0, "message": message, "finish_reason": reason or None}]
     assert "prompt_tokens_details" not in whole["usage"]
 
-    chat = read_request(json.dumps({"model": "m", "messages": [user("a")]}).encode(), ["m"])
-    *frames, _done = Chunks("id", chat).end(answer).strip().split(b"\n\n")
+    *frames, _done = Completions("id", "m", {"usage": False}).end(answer).strip().split(b"\n\n")
     choices = [json.loads(frame.removeprefix(b"data:"))["choices"][0] for frame in frames]
     joined = {"content": None} | {k: v for each in choices for k, v in each["delta"].items()}
+    pieces = [piece for each in choices for piece in each["delta"].get("tool_calls", ())]
+    joined["tool_calls"] = [{k: v for piece in pieces[::-1] for k, v in piece.items()}]
     assert joined == message | {"tool_calls": [call | {"index": 0}]}
     assert [each["finish_reason"] for each in choices if each["finish_reason"]] == [reason] * bool(
         reason
@@ -171,10 +171,10 @@ def test_a_reply_is_relayed_with_every_field_and_its_own_reason(reason, content)
 
 
 @pytest.mark.parametrize("stream", [False, True])
-async def test_a_servers_own_fields_reach_the_client_and_come_back(gateway, stream):
+async def test_a_servers_own_fields_reach_the_client_and_come_back(gateway, keyed, stream):
     call = CALL | {"extra_content": {"google": {"thought_signature": "c2VhbA=="}}}
     answer = said(None, "tool_calls", tool_calls=[call], reasoning_details=[{"data": "sealed"}])
-    async with mocked(answer) as mock, gateway(mock.url) as cluster:
+    async with mocked(answer) as mock, gateway(mock.url, keyed=keyed) as cluster:
         client = cluster.client("s")
         if stream:
             async with client.chat.completions.stream(model="coder", messages=[user("a")]) as s:

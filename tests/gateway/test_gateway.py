@@ -10,7 +10,8 @@ import pytest
 from aiohttp import web
 
 from stoker.errors import Refused, Unavailable
-from stoker.gateway import agent, bodies, relay, replies, threads
+from stoker.gateway import agent, bodies, routes, streams, threads
+from stoker.gateway.apis.chat import Completions
 from stoker.gateway.orders import Failed
 from stoker.host.core import proposals as host_session
 from stoker.protocol import requests as rq
@@ -54,7 +55,7 @@ async def standin():
 
 
 async def test_each_message_is_sent_on_once_whichever_host_is_asked(gateway, standin):
-    async with gateway(standin, engine="standin") as cluster:
+    async with gateway(standin, engine="standin", keyed=True) as cluster:
         assert [model.id async for model in cluster.client().models.list()] == ["coder"]
         chat = []
         for turn in range(6):
@@ -69,7 +70,7 @@ async def test_each_message_is_sent_on_once_whichever_host_is_asked(gateway, sta
 
 @pytest.mark.parametrize("seed", range(3))
 async def test_branches_edits_and_restarts_never_change_a_prompt(
-    gateway, standin, monkeypatch, seed
+    gateway, keyed, standin, monkeypatch, seed
 ):
     monkeypatch.setattr(threads, "THREADS_MAX", 3)
     monkeypatch.setattr(agent, "HISTORY_CALLS", [25, 6, 1][seed])
@@ -88,14 +89,14 @@ async def test_branches_edits_and_restarts_never_change_a_prompt(
         assert reply.choices[0].message.content == expected(chat)
         chats.append([*chat, {"content": expected(chat), "role": "assistant"}])
 
-    async with gateway(standin) as cluster:
+    async with gateway(standin, keyed=keyed) as cluster:
         made = {host: cluster.client("s", host) for host in (0, 1)}
         cluster.client = lambda _, host: made[host]
         for _ in range(20):
             await asyncio.gather(*(talk(cluster) for _ in range(rng.randint(1, 5))))
 
 
-async def test_concurrent_streams_each_get_their_own_text(gateway, standin):
+async def test_concurrent_streams_each_get_their_own_text(gateway, keyed, standin):
     async def read(client, content):
         usage = {"include_usage": True}
         stream = await create(client, user(content), stream=True, stream_options=usage)
@@ -103,17 +104,17 @@ async def test_concurrent_streams_each_get_their_own_text(gateway, standin):
         assert (last.usage.completion_tokens, chunks[-1].choices[0].finish_reason) == (24, "stop")
         return "".join(chunk.choices[0].delta.content or "" for chunk in chunks)
 
-    async with gateway(standin) as cluster:
+    async with gateway(standin, keyed=keyed) as cluster:
         client = cluster.client("s")
         texts = await asyncio.gather(*(read(client, f"number {n}") for n in range(8)))
     assert texts == [expected([user(f"number {n}")]) for n in range(8)]
 
 
 @pytest.mark.parametrize("retry", ["Hello", "Howdy"])
-async def test_a_stream_goes_on_after_a_retry_only_if_the_text_agrees(gateway, retry):
+async def test_a_stream_goes_on_after_a_retry_only_if_the_text_agrees(gateway, keyed, retry):
     heard = asyncio.Event()
     answers = streamed(delta(content="Hel"), heard, cut=True), said(retry)
-    async with mocked(*answers) as mock, gateway(mock.url) as cluster:
+    async with mocked(*answers) as mock, gateway(mock.url, keyed=keyed) as cluster:
         stream = await create(cluster.client("s"), stream=True)
         assert (await anext(stream)).choices[0].delta.content == "Hel"
         heard.set()
@@ -157,7 +158,7 @@ async def test_calls_outlive_their_host(gateway, until):
         await go.wait()
         return web.json_response(said((await request.json())["messages"][-1]["content"]))
 
-    async with mocked(said("first")) as mock, gateway(mock.url) as cluster:
+    async with mocked(said("first")) as mock, gateway(mock.url, keyed=True) as cluster:
         names = [f"s{n}" for n in range(12)]
         clients = [cluster.client(name, host=1) for name in names]
         await asyncio.gather(*map(create, clients))
@@ -175,7 +176,7 @@ async def test_calls_outlive_their_host(gateway, until):
 
 async def test_a_full_session_fails_its_requests_at_once(gateway, monkeypatch):
     monkeypatch.setattr(host_session, "SESSION_BYTES_MAX", 15_000)
-    async with mocked(said("x" * 10_000)) as mock, gateway(mock.url) as cluster:
+    async with mocked(said("x" * 10_000)) as mock, gateway(mock.url, keyed=True) as cluster:
         assert (await create(cluster.client("s"))).choices[0].message.content == "x" * 10_000
         with pytest.raises(openai.APIStatusError, match="a session may hold 15000") as refusal:
             await create(cluster.client("s"))
@@ -183,7 +184,7 @@ async def test_a_full_session_fails_its_requests_at_once(gateway, monkeypatch):
 
 
 async def test_a_quiet_session_sheds_its_chats_and_keeps_its_keys(gateway, standin, until):
-    async with gateway(standin, speed=3000) as cluster:
+    async with gateway(standin, speed=3000, keyed=True) as cluster:
         client = cluster.client("s")
         first = await create(client, key="k")
         chat = [user("hello"), first.choices[0].message.model_dump(), user("more")]
@@ -215,7 +216,7 @@ async def test_the_door_refuses_with_a_ticket_and_an_outage_is_waited_out(gatewa
         if isinstance(request, rq.Open) and troubles:
             raise troubles.pop(0)
 
-    async with gateway(standin) as cluster:
+    async with gateway(standin, keyed=True) as cluster:
         cluster.trouble = trouble
         with pytest.raises(openai.RateLimitError) as refusal:
             await create(cluster.client("s"))
@@ -225,9 +226,12 @@ async def test_the_door_refuses_with_a_ticket_and_an_outage_is_waited_out(gatewa
     assert opens == ["", "ticket", "ticket"]
 
 
-async def test_bad_requests_are_named_and_harm_nothing(gateway):
+async def test_bad_requests_are_named_and_harm_nothing(gateway, keyed):
     too_long = (400, {"error": {"message": "This model's maximum context length is 8 tokens"}})
-    async with mocked(too_long, too_long, said()) as mock, gateway(mock.url) as cluster:
+    async with (
+        mocked(too_long, too_long, said()) as mock,
+        gateway(mock.url, keyed=keyed) as cluster,
+    ):
         client = cluster.client("a name with spaces/and slashes")
         for stream in (False, True):
             with pytest.raises(openai.BadRequestError) as error:
@@ -273,22 +277,26 @@ async def test_one_model_can_be_looked_up(gateway):
             await cluster.client().models.retrieve("gpt")
 
 
-async def test_a_stream_carries_heartbeats_while_the_model_reasons(gateway, monkeypatch):
-    monkeypatch.setattr(relay, "HEARTBEAT_S", 0.02)
+async def test_a_stream_carries_events_while_the_model_is_silent(gateway, keyed, monkeypatch):
+    monkeypatch.setattr(streams, "HEARTBEAT_S", 0.02)
     thought = asyncio.Event()
-    answer = streamed(delta(reasoning_content="hm"), thought, delta("stop", content="yes"))
-    async with mocked(answer) as mock, gateway(mock.url) as cluster, asyncio.timeout(60):
+    answer = streamed(thought, delta("stop", content="yes"))
+    async with (
+        mocked(answer) as mock,
+        gateway(mock.url, keyed=keyed) as cluster,
+        asyncio.timeout(60),
+    ):
         stream = await create(cluster.client("s"), stream=True)
         assert stream.response.headers["X-Accel-Buffering"] == "no"
+        assert [(await anext(stream)).choices[0].delta.content for _ in range(3)] == [None] * 3
         thought.set()
-        assert (await stream.response.aread()).startswith(b":\n\n")
         assert "".join([chunk.choices[0].delta.content or "" async for chunk in stream]) == "yes"
 
 
 @pytest.mark.parametrize(("kind", "tries"), [("CrashesEngine", 1), ("EngineError", 2)])
 async def test_a_client_does_not_repeat_a_request_that_crashes_servers(kind, tries):
     async def refuse(request):
-        return replies.error_response(Failed("id", kind, "why"))
+        return routes.error_response(Completions("id", "coder", {}), Failed("id", kind, "why"))
 
     async with (
         mocked(refuse) as mock,
@@ -306,7 +314,7 @@ async def test_the_agents_sdk_runs_a_tool_loop(gateway, streams):
         return a + b
 
     answers = said(None, "tool_calls", tool_calls=[CALL]), said("It is 5.")
-    async with mocked(*answers) as mock, gateway(mock.url) as cluster:
+    async with mocked(*answers) as mock, gateway(mock.url, keyed=True) as cluster:
         model = agents.OpenAIChatCompletionsModel("coder", cluster.client("s"))
         adder = agents.Agent(name="adder", instructions="ADD-THINGS", model=model, tools=[add])
         config = agents.RunConfig(tracing_disabled=True)

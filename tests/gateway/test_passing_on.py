@@ -14,9 +14,7 @@ URL = "http://127.0.0.1:9/a.png"
 
 def read(part, **settings):
     messages = [{"role": "user", "content": [part]}, {"role": "assistant", "content": "a"}]
-    return read_request(
-        json.dumps({"model": "m", "messages": messages}).encode(), ["m"], **settings
-    )
+    return read_request(json.dumps({"model": "m", "messages": messages}).encode(), **settings)
 
 
 @pytest.mark.parametrize(
@@ -47,7 +45,7 @@ def read(part, **settings):
 def test_media_cannot_be_named_by_address_unless_the_operator_allows_it(part):
     with pytest.raises(stoker.BadRequest, match="allow_media_urls"):
         read(part)
-    assert json.dumps(part, separators=(",", ":")).encode() in read(part, urls=True).earlier
+    assert json.dumps(part, separators=(",", ":")).encode() in read(part, urls=True).messages[0]
 
 
 @pytest.mark.parametrize(
@@ -67,7 +65,7 @@ def test_media_cannot_be_named_by_address_unless_the_operator_allows_it(part):
     ],
 )
 def test_media_in_the_request_and_text_about_addresses_are_passed_on(part):
-    assert read(part).earlier_count == 1
+    assert read(part).replies == [1]
 
 
 async def test_a_clients_messages_are_not_joined_for_a_template(gateway):
@@ -95,5 +93,5 @@ async def test_a_keyed_retry_may_have_its_options_in_another_order(gateway):
 def test_brackets_in_a_text_do_not_make_the_order_of_keys_count():
     message = {"role": "user", "content": '"[1],' * 500_001}
     bodies = [{"model": "m", "messages": [m]} for m in (message, dict(reversed(message.items())))]
-    first, second = (read_request(json.dumps(body).encode(), ["m"], keyed=True) for body in bodies)
+    first, second = (read_request(json.dumps(body).encode(), keyed=True) for body in bodies)
     assert first.fingerprint == second.fingerprint

@@ -5,7 +5,7 @@ from tests.gateway.test_gateway import create, standin  # noqa: F401
 
 
 async def test_a_quiet_session_forgets_its_chats_in_a_pause(gateway, standin, until):  # noqa: F811
-    async with gateway(standin, speed=150) as cluster:
+    async with gateway(standin, speed=150, keyed=True) as cluster:
         runtime = cluster.host._rt
 
         def histories():

@@ -47,7 +47,7 @@ async def test_an_id_can_be_neither_taken_nor_detected(gateway):
     tenants = tenants_named("ann", "bob", "bob:x")
     async with (
         mocked() as mock,
-        gateway(mock.url, tenants=tenants) as cluster,
+        gateway(mock.url, tenants=tenants, keyed=True) as cluster,
         cluster.api("bob") as bob,
     ):
         for who in CALLERS:
@@ -84,7 +84,11 @@ def test_spare_ids_are_on_the_same_host_so_that_a_split_hides_neither(shards):
 
 
 async def test_a_tenant_cannot_write_to_the_gateways_agent_itself(gateway):
-    async with mocked() as mock, gateway(mock.url) as cluster, cluster.api("ann") as ann:
+    async with (
+        mocked() as mock,
+        gateway(mock.url, keyed=True) as cluster,
+        cluster.api("ann") as ann,
+    ):
         await create(cluster.client("s"))
         with pytest.raises(stoker.Forbidden):
             await ann.session("chat:ann:s").send({"type": "Abort", "id": "x"})
@@ -93,7 +97,6 @@ async def test_a_tenant_cannot_write_to_the_gateways_agent_itself(gateway):
         assert (await ann.session("chat:ann:s").status()).events == 1
 
 
-@pytest.mark.parametrize("session", ["s", ""])
 @pytest.mark.parametrize(
     ("engine", "names", "hits"),
     [
@@ -102,14 +105,14 @@ async def test_a_tenant_cannot_write_to_the_gateways_agent_itself(gateway):
         ("openai", ["ann"], [False, True]),
     ],
 )
-async def test_cached_tokens_tell_nothing_of_another_tenant(gateway, session, engine, names, hits):
+async def test_cached_tokens_tell_nothing_of_another_tenant(gateway, keyed, engine, names, hits):
     fleet, seen = Fleet([Served("m", spec=ModelSpec(block_tokens=16, time_factor=0.01))]), []
     async with (
         serving(fleet) as urls,
-        gateway(urls["m"], tenants=tenants_named(*names), engine=engine) as cluster,
+        gateway(urls["m"], tenants=tenants_named(*names), engine=engine, keyed=keyed) as cluster,
     ):
         for tenant in names:
-            client, secret = cluster.client(session, tenant=tenant), user(text("secret", 200))
+            client, secret = cluster.client("s", tenant=tenant), user(text("secret", 200))
             whole = await create(client, secret, extra_body={"cache_salt": "the same"})
             stream = await create(
                 client, secret, stream=True, stream_options={"include_usage": True}
@@ -117,7 +120,7 @@ async def test_cached_tokens_tell_nothing_of_another_tenant(gateway, session, en
             for reply in (whole, [chunk async for chunk in stream][-1]):
                 details = reply.usage.prompt_tokens_details
                 seen.append(details and details.cached_tokens > 0)
-            if session:
+            if keyed:
                 async with cluster.api(tenant) as api:
                     turn = (await api.session(f"chat:{tenant}:s").timeline()).turn
                 counts = [each.cached_tokens for each in turn.futures if each.kind == "model"]
@@ -125,7 +128,7 @@ async def test_cached_tokens_tell_nothing_of_another_tenant(gateway, session, en
     assert seen == hits
 
 
-async def test_placement_cannot_match_one_tenants_prompt_with_anothers(gateway, monkeypatch):
+async def test_placement_cannot_match_one_tenants_prompt_with_anothers(gateway, keyed, monkeypatch):
     """Policies know a prefix by its digest, and a tenant's timeline names the server."""
     digests, extend = [], Chats.extend
 
@@ -135,7 +138,7 @@ async def test_placement_cannot_match_one_tenants_prompt_with_anothers(gateway, 
         return transcript
 
     monkeypatch.setattr(Chats, "extend", noting)
-    async with mocked() as mock, gateway(mock.url) as cluster:
+    async with mocked() as mock, gateway(mock.url, keyed=keyed) as cluster:
         for tenant in ("ann", "ann", "bob"):
             await create(cluster.client(tenant=tenant))
     assert digests[0] == digests[1] != digests[2]
@@ -145,6 +148,6 @@ async def test_placement_cannot_match_one_tenants_prompt_with_anothers(gateway, 
 def test_cached_media_cannot_be_named_where_there_are_other_tenants(name):
     body = b'{"model":"m","messages":[{"role":"user","content":["a",{"image_url":null,"%b":"1"}]}]}'
     with pytest.raises(stoker.BadRequest, match="`uuid`"):
-        read_request(body % name, ["m"], shared=True)
-    read_request(body % name, ["m"])
-    read_request(body.replace(b'"1"', b"null") % name, ["m"], shared=True)
+        read_request(body % name, shared=True)
+    read_request(body % name)
+    read_request(body.replace(b'"1"', b"null") % name, shared=True)

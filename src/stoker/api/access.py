@@ -13,7 +13,7 @@ from stoker.api.checks import DEFAULT_TENANT, check_name
 from stoker.config import TenantConfig, is_loopback
 from stoker.errors import BadRequest, Forbidden, Unauthorized
 
-_BEARER = re.compile(rb"\nauthorization: *bearer +(\S+)", re.IGNORECASE)
+_BEARER = re.compile(rb"\n(?:authorization: *bearer |x-api-key:) *(\S+)", re.IGNORECASE)
 
 
 class Caller(NamedTuple):
@@ -89,7 +89,8 @@ class Access:
                 raise Forbidden("a page on another origin may not call this cluster")
             return Caller(DEFAULT_TENANT, operator=True)
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        if scheme.lower() != "bearer":
+        # Anthropic's clients send their key in a header of its own.
+        if scheme.lower() != "bearer" and not (token := request.headers.get("X-Api-Key", "")):
             raise Unauthorized("this cluster needs a token: send `Authorization: Bearer TOKEN`")
         # The look-up's timing tells of the digest only, which is of no help in finding a token.
         caller = self._by_digest.get(sha256(token.strip().encode(errors="replace")).hexdigest())

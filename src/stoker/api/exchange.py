@@ -33,6 +33,11 @@ Closing all would cost a TLS handshake for each retry of an outage."""
 _ZLIB_WINDOW_BITS = {"gzip": 16 + zlib.MAX_WBITS, "deflate": zlib.MAX_WBITS}
 _FIELD = re.compile(rb'\s*\{\s*"')
 
+ErrorShape = Callable[[int, str, str], object]
+"""Makes an error's body of its status, its code and its message."""
+
+ERROR_SHAPES: web.AppKey[dict[str, ErrorShape]] = web.AppKey("error_shapes")
+"""By path, for the routes that follow another's API."""
 ROOM = web.RequestKey("room", Room)
 PARSERS = web.AppKey("parsers", Parsers)
 
@@ -153,7 +158,7 @@ async def write(request: web.Request, response: web.StreamResponse, *parts: byte
     held = room.size
     room.hold(max(size, held))
     try:
-        for number, piece in enumerate(_recut(parts)):
+        for number, piece in enumerate(recut(parts, PIECE_BYTES)):
             if number:
                 await asyncio.sleep(0)  # Writing to a quick reader does not yield.
             async with room.transferring():
@@ -165,18 +170,18 @@ async def write(request: web.Request, response: web.StreamResponse, *parts: byte
     room.hold(held)
 
 
-def _recut(parts: Iterable[bytes]) -> Iterator[bytearray]:
-    """The same bytes, in pieces of `PIECE_BYTES`."""
+def recut(parts: Iterable[bytes], size: int) -> Iterator[bytes]:
+    """The same bytes, in pieces of this size."""
     piece = bytearray()
     for part in parts:
         rest = memoryview(part)
-        while len(rest) >= (wanted := PIECE_BYTES - len(piece)):
+        while len(rest) >= (wanted := size - len(piece)):
             piece += rest[:wanted]
-            yield piece
+            yield bytes(piece)
             piece, rest = bytearray(), rest[wanted:]
         piece += rest
     if piece:
-        yield piece
+        yield bytes(piece)
 
 
 async def reply(request: web.Request, body: object) -> web.StreamResponse:
@@ -196,7 +201,10 @@ async def reply_encoded(
     return response
 
 
-def error_reply(error: StokerError, status: int | None = None) -> web.Response:
+def error_reply(
+    error: StokerError, status: int = 0, shape: ErrorShape | None = None
+) -> web.Response:
+    status = status or error.http_status
     problem = Problem(error.code, str(error).encode(errors="replace").decode())
     headers = {}
     if isinstance(error, Refused):
@@ -206,10 +214,11 @@ def error_reply(error: StokerError, status: int | None = None) -> web.Response:
         headers["Retry-After"] = "1"
     elif isinstance(error, Unauthorized):
         headers["WWW-Authenticate"] = "Bearer"
+    body = shape(status, problem.code, problem.message) if shape else ErrorBody(problem)
     response = web.Response(
-        status=status or error.http_status,
+        status=status,
         headers=headers,
-        body=msgspec.json.encode(ErrorBody(problem)),
+        body=msgspec.json.encode(body),
         content_type="application/json",
     )
     if isinstance(error, Unavailable) and random.random() < _CLOSED_SHARE:

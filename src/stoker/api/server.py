@@ -24,6 +24,7 @@ from stoker.api.access import CALLER, Access
 from stoker.api.budget import Budget
 from stoker.api.connections import READ_BYTES, Census, Connection, Requests
 from stoker.api.exchange import (
+    ERROR_SHAPES,
     PARSERS,
     ROOM,
     discard_body,
@@ -125,7 +126,8 @@ def _label(route: web.AbstractRoute) -> str:
 
 
 async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Admit the caller, and give every failure the same shape."""
+    """Admit the caller, and give every failure its route's shape."""
+    shape = request.app[ERROR_SHAPES].get(request.path)
     try:
         access = request.app[_ACCESS]
         access.check_origin(request)
@@ -136,7 +138,7 @@ async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse
         try:
             occupancy.enter(caller)
         except Unavailable as error:
-            response = error_reply(error)
+            response = error_reply(error, shape=shape)
             response.force_close()  # Sockets are what is short.
             return response
         try:
@@ -144,7 +146,7 @@ async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse
         finally:
             occupancy.leave(caller)
     except StokerError as error:
-        return error_reply(error)
+        return error_reply(error, shape=shape)
     except web.HTTPNotFound:
         return error_reply(NotFound("there is no such route; a host lists them at /openapi.json"))
     except web.HTTPMethodNotAllowed as error:
@@ -157,7 +159,8 @@ async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse
         if isinstance(error, web.HTTPException) or request.writer.output_size:
             raise
         log.exception("a request failed", extra={"path": request.path})
-        return error_reply(StokerError("an internal error; this host's log has the cause"))
+        internal = StokerError("an internal error; this host's log has the cause")
+        return error_reply(internal, shape=shape)
 
 
 async def _health(request: web.Request) -> web.StreamResponse:
@@ -214,6 +217,7 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
     app[_ACCESS] = Access(ctx.cluster.tenants)
     app[_BUDGET] = Budget(ctx.warnings)
     app[_TIMESHARE] = TimeShare(slice_s=SLICE_S if app[_ACCESS].has_tokens else SLICE_MAX_S)
+    app[ERROR_SHAPES] = {}
     app[PARSERS] = Parsers()
     app[_OCCUPANCY] = Occupancy(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     app[_METRICS] = metrics.NodeMetrics(ctx, sessions)

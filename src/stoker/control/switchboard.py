@@ -139,6 +139,7 @@ class Switchboard:
             for shard, epoch in sync.epochs.items()
             if epoch == known[shard] or self.admits(shard, epoch, sender)
         }
+        self.owners.private_s.update({shard: now for shard in shards if shard < 0})
         keys = {
             name: held
             for name, controller in self.controllers.items()
@@ -198,6 +199,7 @@ class Switchboard:
             del self._heard_s[name]
             for mover in self._watchers.get(name, ()):
                 mover.loads.pop(name, None)
+        self._drop_orphans(now)
         loads = self._loads
         report = Report(
             self._node, self._incarnation, [*loads.values()], [*warnings], [*missed], runs_tools
@@ -207,6 +209,14 @@ class Switchboard:
         for address, names in self._peer_nodes.items():
             wanted = [loads[name] for name in names if name in loads]
             self.outbox.append(Send(address, Report(self._node, self._incarnation, wanted)))
+
+    def _drop_orphans(self, now: float) -> None:
+        for shard in self.owners.orphaned(now):
+            for name, controller in self.controllers.items():
+                steps = [step for step in controller.steps() if step.run.shard == shard]
+                for step in reversed(steps):  # Or the queued would start as the running end.
+                    controller.on_drop(Drop(name, step.key, shard, 0), now)
+            self.owners.forget(shard)
 
     def held(self) -> int:
         return sum(1 for controller in self.controllers.values() for _ in controller.steps())

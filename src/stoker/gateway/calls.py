@@ -174,8 +174,11 @@ class Calls:
         assert timing is not None
         call.thread.saw_reply(reply.message)
         counts = timing.prompt_tokens, timing.cached_tokens, timing.output_tokens
+        answer = Answered(first.id, reply.message, reply.finish_reason, *counts)
+        if current_rules() > 3:
+            answer.reasoning_tokens = timing.reasoning_tokens
         try:
-            seq = self._tell(Answered(first.id, reply.message, reply.finish_reason, *counts))
+            seq = self._tell(answer)
         except TooLarge as refusal:
             if current_rules() < 3:
                 raise

@@ -2,11 +2,11 @@
 because engines have fields with which a caller could jump the queue, read another's cache, run
 its own code or make the engine dial out."""
 
-from msgspec import Raw
+from typing import Any
 
 from stoker.errors import BadRequest
 
-READ_HERE = frozenset({"model", "messages", "stream", "stream_options", "timeout"})
+READ_HERE = frozenset({"model", "messages", "stream", "timeout"})
 PASSED_ON_BY_0_3 = frozenset(
     {
         "chat_template_kwargs", "ebnf", "frequency_penalty", "grammar", "guided_choice",
@@ -34,28 +34,36 @@ PASSED_ON = PASSED_ON_BY_0_3 | {
     # Hosted APIs
     "enable_thinking", "prediction", "reasoning", "thinking", "thinking_budget",
 }  # fmt: skip
+_SESSION_IDS = ("session_id", "prompt_cache_key", "promptCacheKey")
 IGNORED = frozenset(
     {
-        # Stoker decides these
-        "cache_prompt", "cache_salt", "extra_key", "priority", "prompt_cache_key",
-        "prompt_cache_retention", "request_id", "rid", "service_tier",
+        *_SESSION_IDS,
+        # Stoker decides the order of requests, their servers and their caches
+        "cache_control", "cache_prompt", "cache_salt", "extra_key", "inference_geo", "priority",
+        "prompt_cache_options", "prompt_cache_retention", "promptCacheRetention", "service_tier",
+        "speed", "storage_routing",
         # For a provider's own records
-        "metadata", "safety_identifier", "store",
+        "client_metadata", "diagnostics", "metadata", "request_id", "rid", "safety_identifier",
+        "store", "user_profile_id", "workspace_id",
+        # These concern only a provider's own tools, streams, and chats that are too long
+        "max_tool_calls", "stream_options", "truncation",
     }
 )  # fmt: skip
 """None of them changes the answer."""
+_KNOWN = READ_HERE | PASSED_ON | IGNORED
 
 _ASKS_NOTHING = {
-    "best_of": b"1",
-    "functions": b"[]",
-    "logprobs": b"false",
-    "modalities": b'["text"]',
-    "n": b"1",
-    "top_logprobs": b"0",
-    "use_beam_search": b"false",
+    "background": False,
+    "best_of": 1,
+    "functions": [],
+    "logprobs": False,
+    "modalities": ["text"],
+    "n": 1,
+    "top_logprobs": 0,
+    "use_beam_search": False,
 }
 """Fields that are not supported, each with the value that means the same as leaving it out."""
-_ONE_REPLY = "one reply is stored for a call, so `n` and `logprobs` are not supported"
+_ONE_REPLY = "a call gives one message, so `n` and `logprobs` are not supported"
 _REASONS = {
     "n": _ONE_REPLY,
     "logprobs": _ONE_REPLY,
@@ -64,15 +72,20 @@ _REASONS = {
 _NAMED_MAX = 10
 
 
-def options_of(fields: dict[str, Raw]) -> dict[str, Raw]:
-    """The fields for the engine, from compact JSON. Raises `BadRequest` rather than drop one."""
+def session_in(fields: dict[str, Any]) -> str:
+    """Anthropic's clients have only `metadata.user_id`, where Claude Code puts its session."""
+    ids = [fields.get(name) for name in _SESSION_IDS]
+    if type(metadata := fields.get("metadata")) is dict:
+        ids += metadata.get("session_id"), metadata.get("user_id")
+    return next((id for id in ids if id and type(id) is str), "")
+
+
+def options_of(fields: dict[str, Any]) -> dict[str, Any]:
+    """The fields for the engine. Raises `BadRequest` rather than drop one."""
     refused = [
         name
         for name, value in fields.items()
-        if name not in PASSED_ON
-        and name not in READ_HERE
-        and name not in IGNORED
-        and bytes(value) not in (b"null", _ASKS_NOTHING.get(name))
+        if name not in _KNOWN and value not in (None, _ASKS_NOTHING.get(name))
     ]
     if refused:
         names = ", ".join(f"`{name[:80]}`" for name in refused[:_NAMED_MAX])

@@ -9,9 +9,11 @@ import msgspec
 
 from stoker.errors import Conflict, StokerError, Unavailable
 from stoker.gateway.orders import Began, Notice
+from stoker.protocol.direct import Listener
 from stoker.protocol.requests import (
     Event,
     Events,
+    Provisional,
     ReadEvents,
     Reply,
     Request,
@@ -28,11 +30,11 @@ decode_notice = msgspec.json.Decoder(Notice).decode
 
 
 class Waiter:
-    """One request's view: its notices and, if it streams, the text so far."""
+    """One request's view: its notices and, if it streams, its reply's pieces."""
 
-    def __init__(self, streams: bool, on_began: Callable[[], None]) -> None:
+    def __init__(self, listener: Listener | None, on_began: Callable[[], None]) -> None:
         self.on_began = on_began
-        self.streams = streams
+        self.listener = listener
         self.notices: deque[tuple[Notice, float]] = deque()
         self.future: str | None = None
         self.error: StokerError | None = None
@@ -45,9 +47,8 @@ class Follower:
     def __init__(self, sessions: Sessions, session: SessionStatus) -> None:
         self.session = session
         self.waiters: dict[str, Waiter] = {}
-        self.texts: dict[str, str] = {}
-        """Provisional text, by future."""
-        self._offsets: dict[str, int] = {}
+        self._unclaimed: list[Provisional] = []
+        """Pieces that may be of a stream which has yet to learn its future."""
         self.uploading = asyncio.Lock()
         """Held for a long request. Many half-stored ones would not fit the agent's history."""
         self._sessions = sessions
@@ -57,18 +58,17 @@ class Follower:
         self._task: asyncio.Task[None] | None = None
 
     @contextmanager
-    def waiting(self, id: str, streams: bool, on_began: Callable[[], None]) -> Iterator[Waiter]:
-        waiter = self.waiters[id] = Waiter(streams, on_began)
-        if streams and self._request.tokens_after is None:
+    def waiting(self, id: str, waiter: Waiter) -> Iterator[None]:
+        self.waiters[id] = waiter
+        if waiter.listener and self._request.tokens_after is None:
             self._request.tokens_after = 0
             self._stop()
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._follow())
         try:
-            yield waiter
+            yield
         finally:
             del self.waiters[id]
-            self.texts.pop(waiter.future or "", None)
             if not self.waiters:
                 self._stop()
 
@@ -91,17 +91,11 @@ class Follower:
         request = self._request
         if request.tokens_after is not None:
             request.tokens_after = page.tokens_cursor
-        self._offsets = {future: self._offsets[future] for future in self.texts}
-        for piece in page.provisional:
-            before = self.texts.get(piece.future, "") if piece.offset else ""
-            if piece.offset in (0, self._offsets.get(piece.future)):
-                self.texts[piece.future] = before + piece.text
-                self._offsets[piece.future] = piece.offset + len(piece.delta)
         for event in page.events:
             self._hand_over(event)
             request.after = event.seq
-        if page.provisional:
-            self._wake_streams()
+        if page.provisional or self._unclaimed:
+            self._tell_streams([*self._unclaimed, *page.provisional])
         status = page.status
         if status.state not in ("working", "waiting") and request.after >= status.events:
             raise Conflict(f"the session {status.id!r} is {status.state}")
@@ -116,14 +110,14 @@ class Follower:
                 waiter.notices.append((notice, event.at))
             waiter.news.set()
 
-    def _wake_streams(self) -> None:
-        """Text is kept for known futures, and for all while some stream has yet to learn its."""
-        streams = [waiter for waiter in self.waiters.values() if waiter.streams]
-        if all(waiter.future for waiter in streams):
-            wanted = {waiter.future for waiter in streams}
-            self.texts = {future: text for future, text in self.texts.items() if future in wanted}
-        for waiter in streams:
-            waiter.news.set()
+    def _tell_streams(self, pieces: list[Provisional]) -> None:
+        listeners = {each.future: each.listener for each in self.waiters.values() if each.listener}
+        self._unclaimed = []
+        for piece in pieces:
+            if listener := listeners.get(piece.future):
+                listener(piece.offset, piece.delta)
+            elif None in listeners:
+                self._unclaimed.append(piece)
 
 
 async def patiently(

@@ -5,6 +5,8 @@ from base64 import b64decode
 from collections.abc import Iterator
 from typing import Any
 
+from stoker.errors import BadRequest
+
 _PROSE = ("text", "thinking", "refusal", "content")
 _NOT_READ = ("annotations", "citations")
 """They list an earlier reply's sources."""
@@ -72,7 +74,7 @@ def _may_be_path(word: str, text: str) -> bool:
     return not (word in _ANY_BYTES and _is_text(text))
 
 
-def names_address(content: Any) -> bool:
+def _names_address(content: Any) -> bool:
     """Whether a message's parts name media that an engine would fetch. Engines differ in their
     fields, and SGLang takes a URL with no scheme for a file's path."""
     for name, text in _strings(content):
@@ -83,3 +85,18 @@ def names_address(content: Any) -> bool:
         if (word := _last_word(name)) in _MEDIA and _may_be_path(word, text):
             return True
     return False
+
+
+def check_parts(where: str, content: Any, shared: bool, urls: bool) -> None:
+    """`shared`: the cluster has several tenants. `urls`: media may be named by address."""
+    if not urls and _names_address(content):
+        raise BadRequest(
+            f"a part of {where} names an address, which the engine would fetch: send"
+            " the media as a `data:` URL, or have the operator set `allow_media_urls`"
+        )
+    parts = content if shared and type(content) is list else ()
+    if any(type(part) is dict and part.get("uuid") is not None for part in parts):
+        raise BadRequest(  # vLLM finds cached media by such an id, whoever sent them.
+            f"a part of {where} has a `uuid`, which could name another tenant's cached media:"
+            " leave it out"
+        )

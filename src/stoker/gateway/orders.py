@@ -44,7 +44,7 @@ class Request(Struct, tag=True, omit_defaults=True):
     fingerprint: str = ""
     """With a key, the digest of the whole request."""
     host: str = ""
-    """The node that holds the client's connection, a slash, and that node's incarnation."""
+    """Only from release 0.4.0: the node that held the connection, a slash, and its incarnation."""
 
 
 class Part(Struct, tag=True):
@@ -81,7 +81,7 @@ class Abort(Struct, tag=True, omit_defaults=True):
 
 
 class HostStarted(Struct, tag=True, omit_defaults=True):
-    """The clients of this node's earlier processes have lost their connections."""
+    """Only from release 0.4.0: the clients of this node's earlier processes have been cut off."""
 
     host: str
     grace_s: float
@@ -110,13 +110,16 @@ class Began(Struct, tag=True):
     future: str
 
 
-class Answered(Struct, tag=True):
+class Answered(Struct, tag=True, omit_defaults=True):
     id: str
     message: Message
     finish_reason: str
     prompt_tokens: int
     cached_tokens: int
     output_tokens: int
+    reasoning_tokens: int = 0
+    stop: str = ""
+    """The stop string that ended the reply, if that is known."""
 
 
 class Repeated(Struct, tag=True):

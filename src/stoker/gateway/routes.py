@@ -1,138 +1,154 @@
-"""`/v1/chat/completions` and `/v1/models`, mounted on a host's HTTP server."""
+"""The gateway's routes, mounted on a host's HTTP server."""
 
+import asyncio
 import secrets
-import socket
-import struct
-from collections.abc import Callable
+import time
 from functools import partial
 from typing import cast
 
-from aiohttp import HttpVersion11, web
+import msgspec
+from aiohttp import web
 
 from stoker.api.access import CALLER
-from stoker.api.exchange import parse, read_body, release_body, reply, write
+from stoker.api.exchange import ERROR_SHAPES, parse, read_body, release_body, reply
 from stoker.api.routes import SESSIONS
-from stoker.api.streams import HEARTBEAT, STREAM_HEADERS
-from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
-from stoker.errors import StokerError
-from stoker.gateway.bodies import ChatRequest, check_earlier, check_model, read_request
+from stoker.errors import NotFound, StokerError
+from stoker.gateway.apis import APIS
+from stoker.gateway.apis.writing import Writer, status_of
+from stoker.gateway.bodies import ChatRequest, read_request
 from stoker.gateway.ids import GuardedSessions, Identity
-from stoker.gateway.orders import Answered, Failed
-from stoker.gateway.relay import Relay
-from stoker.gateway.replies import Chunks, completion, error_response
+from stoker.gateway.orders import Answered, Failed, timed_out
+from stoker.gateway.relay import Outcome, Relay
+from stoker.gateway.streams import ReplyStream
+from stoker.protocol.direct import DirectCall, DirectCalls, Listener
+from stoker.protocol.outcomes import OK, Failure, Result
 from stoker.protocol.requests import Sessions
 
+_SESSION_HEADERS = (
+    "X-Session-ID", "X-Claude-Code-Session-ID", "Session-ID", "Session_ID", "X-Session-Affinity",
+)  # fmt: skip
+_AGENT_HEADERS = ("X-Agent-ID", "X-Claude-Code-Agent-ID", "Thread-ID")
+_HOPELESS = ("CrashesEngine", "NoPrivateCache", "QuotaSpent", "UnknownEngine")
+"""The official clients repeat a request that gets a 429 or a 5xx, unless a header says not to."""
 
-def _model(pool: str) -> dict[str, object]:
-    return {"id": pool, "object": "model", "created": 0, "owned_by": "stoker"}
+
+def _model(pool: str, context_tokens: int) -> dict[str, object]:
+    """In OpenAI's words and in Anthropic's. Agents look for the context's length under any name."""
+    lengths = ("context_length", "max_model_len", "max_input_tokens") if context_tokens else ()
+    return {
+        "id": pool, "object": "model", "created": 0, "owned_by": "stoker", "type": "model",
+        "display_name": pool, "created_at": "1970-01-01T00:00:00Z", "lifecycle": "active",
+        **dict.fromkeys(lengths, context_tokens),
+    }  # fmt: skip
 
 
-class _Exchange:
-    def __init__(self, request: web.Request, id: str, chat: ChatRequest) -> None:
-        self.chunks = Chunks(id, chat)
-        self.stream = web.StreamResponse(headers=STREAM_HEADERS)
-        self._request = request
-        self._chat = chat
+def _notice(id: str, result: Result) -> Answered | Failed:
+    if result.status is not OK:
+        failure = msgspec.json.decode(result.value, type=Failure)
+        return Failed(id, failure.kind, failure.message)
+    timing, message = result.timing, msgspec.json.decode(result.value)
+    return Answered(
+        id, message, result.finish_reason, timing.prompt_tokens, timing.cached_tokens,
+        timing.output_tokens, timing.reasoning_tokens, result.stop,
+    )  # fmt: skip
 
-    async def send(self, frames: bytes) -> None:
-        if not self.stream.prepared:
-            self._reset_at_close(True)
-            await self.stream.prepare(self._request)
-        await write(self._request, self.stream, frames)
 
-    async def finish(self, outcome: Answered | Failed) -> None:
-        await self.send(self.chunks.end(outcome))
-        await self.stream.write_eof()
-        self._reset_at_close(False)
-
-    def break_off(self) -> None:
-        """A graceful close of TLS would pass for the end of the reply too."""
-        if self.stream.prepared and (transport := self._request.transport):
-            transport.abort()
-
-    def _reset_at_close(self, reset: bool) -> None:
-        """Under HTTP/1.0, which nginx speaks to us by default, a body ends with its connection. So
-        the kernel must reset one whose reply is unfinished, even if this process is killed."""
-        sock = self._request.get_extra_info("socket")
-        if sock and self._request.version < HttpVersion11:
-            sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
-
-    async def on_text(self, text: str | None) -> None:
-        await self.send(HEARTBEAT if text is None else self.chunks.so_far(text))
-
-    def on_began(self) -> None:
-        self._chat.shed()
-        release_body(self._request)
-
-    async def check_earlier(self) -> None:
-        await parse(self._request, check_earlier, self._chat.earlier)
+def error_response(writer: Writer, failure: Failed) -> web.Response:
+    status, code = status_of(failure)
+    body = msgspec.json.encode(writer.error(status, code, failure.message))
+    headers = {"X-Should-Retry": "false"} if failure.kind in _HOPELESS else None
+    return web.Response(status=status, headers=headers, body=body, content_type="application/json")
 
 
 class _Gateway:
-    def __init__(self, ctx: NodeContext, sessions: Sessions) -> None:
-        pools = (each.pool for node in ctx.cluster.nodes for each in node.instances)
-        self._pools = [pool for pool in dict.fromkeys(pools) if pool != SANDBOX_POOL]
+    def __init__(self, ctx: NodeContext, sessions: Sessions, direct: DirectCalls) -> None:
+        self._direct = direct
         self._shared = len(ctx.cluster.tenants) > 1
         self._urls = ctx.cluster.allow_media_urls
-        host = f"{ctx.node.name}/{ctx.incarnation}"
-        self._relay = Relay(sessions, ctx.cluster.speed, ctx.cluster.shards, self._shared, host)
-
-    async def start(self, lost: Callable[[], set[str]], _: web.Application) -> None:
-        self._relay.start(lost)
+        self._relay = Relay(sessions, ctx.cluster.speed, ctx.cluster.shards, self._shared)
 
     async def close(self, _: web.Application) -> None:
         await self._relay.close()
 
     async def models(self, request: web.Request) -> web.StreamResponse:
-        return await reply(request, {"object": "list", "data": list(map(_model, self._pools))})
+        models = [_model(*each) for each in self._direct.context_tokens().items()]
+        return await reply(request, {"object": "list", "data": models, "has_more": False})
 
     async def model(self, request: web.Request) -> web.StreamResponse:
-        return await reply(request, _model(check_model(request.match_info["id"], self._pools)))
+        self._check_model(pool := request.match_info["id"])
+        return await reply(request, _model(pool, self._direct.context_tokens()[pool]))
+
+    def _check_model(self, name: str) -> None:
+        if not self._direct.has_pool(name):
+            pools = ", ".join(self._direct.context_tokens())
+            raise NotFound(f"there is no model {name[:80]!r}; there is {pools}")
 
     async def chat(self, request: web.Request) -> web.StreamResponse:
-        """A stream's headers wait for its first text or heartbeat, so an early failure has its own
-        status."""
-        names = ("X-Session-ID", "X-Agent-ID", "Idempotency-Key")
-        who = Identity(request[CALLER].tenant, *(request.headers.get(name, "") for name in names))
-        chat = await parse(
-            request,
-            read_request,
-            await read_body(request),
-            self._pools,
-            bool(who.key),
-            self._shared,
-            self._urls,
-        )
+        key, path = request.headers.get("Idempotency-Key", ""), request.path
+        settings = path, bool(key), self._shared, self._urls
+        chat = await parse(request, read_request, await read_body(request), *settings)
+        self._check_model(chat.pool)
         id = secrets.token_hex(12)
-        exchange = _Exchange(request, id, chat)
-        stream = exchange.stream
+        writer = APIS[path].writer(id, chat.pool, msgspec.json.decode(chat.notes))
+        ask = partial(self._ask_durably, key) if key else self._ask_directly
+        if not chat.stream:
+            notice, at = await ask(request, id, chat, None)
+            if isinstance(notice, Failed):
+                return error_response(writer, notice)
+            return await reply(request, writer.whole(notice, at))
+        stream = ReplyStream(request, writer)
         try:
-            notice, at = await self._relay.call(who, id, chat, exchange)
-        except StokerError as error:
-            if not stream.prepared:
-                raise
-            notice, at = Failed(id, type(error).__name__, str(error)), 0.0
+            try:
+                notice, _ = await ask(request, id, chat, stream.on_piece)
+            except StokerError as error:
+                if not stream.begun:
+                    raise
+                notice = Failed(id, type(error).__name__, str(error))
+            if isinstance(notice, Failed) and not stream.begun:
+                return error_response(writer, notice)
+            await stream.finish(notice)
         except BaseException:
-            exchange.break_off()
+            stream.break_off()
             raise
-        if isinstance(notice, Failed):
-            if not stream.prepared:
-                return error_response(notice)
-        elif not chat.stream:
-            return await reply(request, completion(notice, chat.pool, at))
-        await exchange.finish(notice)
+        finally:
+            stream.stop_heartbeats()
         return stream
 
+    async def _ask_directly(
+        self, request: web.Request, id: str, chat: ChatRequest, listener: Listener | None
+    ) -> Outcome:
+        header = request.headers.get
+        call = DirectCall(
+            request[CALLER].tenant,
+            next(filter(None, map(header, _SESSION_HEADERS)), chat.session),
+            next(filter(None, map(header, _AGENT_HEADERS)), ""),
+            chat.pool, chat.messages, chat.options, chat.replies, chat.turn_from, listener,
+        )  # fmt: skip
+        try:
+            result = await asyncio.wait_for(self._direct.call(call), chat.timeout_s)
+        except TimeoutError:
+            return Outcome(timed_out(id, chat.timeout_s or 0), 0.0)
+        return Outcome(_notice(id, result), time.time())
 
-def mount(
-    app: web.Application, ctx: NodeContext, sessions: Sessions, lost: Callable[[], set[str]] = set
-) -> None:
-    """`lost` is as in `Relay.start`."""
-    gateway = _Gateway(ctx, sessions)
+    async def _ask_durably(
+        self, key: str, request: web.Request, id: str, chat: ChatRequest, listener: Listener | None
+    ) -> Outcome:
+        def on_stored() -> None:
+            chat.shed()
+            release_body(request)
+
+        session, agent = (request.headers.get(name, "") for name in ("X-Session-ID", "X-Agent-ID"))
+        who = Identity(request[CALLER].tenant, session, agent, key)
+        return await self._relay.call(who, id, chat, listener, on_stored)
+
+
+def mount(app: web.Application, ctx: NodeContext, sessions: Sessions, direct: DirectCalls) -> None:
+    gateway = _Gateway(ctx, sessions, direct)
     app[SESSIONS] = cast(Sessions, GuardedSessions(sessions, ctx.cluster.tenants))
-    app.router.add_post("/v1/chat/completions", gateway.chat)
+    for path, api in APIS.items():
+        app.router.add_post(path, gateway.chat)
+        app[ERROR_SHAPES][path] = api.writer.error
     app.router.add_get("/v1/models", gateway.models)
     app.router.add_get("/v1/models/{id}", gateway.model)
-    app.on_startup.append(partial(gateway.start, lost))
     app.on_cleanup.append(gateway.close)

@@ -18,6 +18,7 @@ from stoker.host.cluster.presence import Presence
 from stoker.host.core import events
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.runtime import Runtime
+from stoker.host.serving.direct import DirectService
 from stoker.host.serving.door import Door
 from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.router import RequestRouter
@@ -34,6 +35,7 @@ from stoker.limits import SILENCE_S
 from stoker.membership import LINEAGE, Member, Membership
 from stoker.protocol import requests as rq
 from stoker.protocol import steps, stored
+from stoker.protocol.direct import Homed
 from stoker.protocol.messages import Message
 from stoker.protocol.signals import Summary
 from stoker.workflow.calls import Program
@@ -72,7 +74,6 @@ class Host:
         self._published_s = 0.0
         self._poke_due = False
         self._presence = Presence(ctx, self._membership, program)
-        self.lost_hosts = self._presence.lost_hosts
 
         ours = builtin.versions() if builtin else {}
         self._rt = rt = Runtime(ctx, program.versions() | ours, workers)
@@ -93,6 +94,7 @@ class Host:
         peers.prepared = lambda: (
             self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
         )
+        self.direct = DirectService(rt, self._door, lambda: [b.address for b in peers.others()])
         self._router = RequestRouter(
             ctx,
             rt,
@@ -193,6 +195,8 @@ class Host:
                 self._owned_shards.reconciler.on_holding(address, message)
             case steps.Publish():
                 self._on_publish(address, message)
+            case Homed():
+                self.direct.homes.hear(message)
             case rq.Ask():
                 self._spawn(self._forwarder.answer(address, message, self._router.answer))
             case rq.Told():
@@ -284,8 +288,6 @@ class Host:
             if now - summarised_s > self._ctx.tick_s - period_s / 2:
                 summarised_s = now
                 self._summarise(now)
-                # Time in which this host was paused or cut off shows nothing of the others.
-                self._presence.count_absences(now, self._peers.all_confirmed * self._ctx.tick_s)
 
     def _claim_in_transit(self) -> None:
         """A node cannot list a step that has yet to reach it, so the link does."""

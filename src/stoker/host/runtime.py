@@ -25,6 +25,7 @@ from stoker.host.shards.shard import Shard
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Item
 from stoker.host.timelines import Timelines
+from stoker.protocol.direct import private_shard
 from stoker.protocol.requests import Span
 from stoker.protocol.steps import Done
 from stoker.workflow.calls import Program
@@ -62,6 +63,10 @@ class Runtime:
         self.on_turn_finished: Callable[[Session, list[Span]], None] | None = None
         self.judge_space: Callable[[], None] = lambda: None
         self._unjudged_bytes = 0
+        self.private_shard = ShardState(private_shard(ctx.incarnation), epoch=0)
+        """That of its direct calls. It has no log, and is not in `shards`."""
+        self.private_shard.backlog.fill({})
+        self.state.shards[self.private_shard.number] = self.private_shard
         self._core = HostCore(self.state)
         self._committed: list[tuple[ShardState, list[Item], list[int]]] = []
         """The records of a transaction, until `after_commit`."""
@@ -70,6 +75,8 @@ class Runtime:
         self._alarm: asyncio.TimerHandle | None = None
         self._performers: dict[type, Callable[[Any], None]] = {
             effects.Notify: lambda effect: self.shards[effect.shard].notify(effect.session),
+            effects.Show: _show,
+            effects.Answer: lambda effect: effect.caller.on_result(effect.result),
             effects.Defer: self._defer,
             effects.WakeAt: self._wake_at,
             effects.TurnEnded: self._keep_turn,
@@ -148,3 +155,8 @@ class Runtime:
             self.on_turn_finished(effect.session, effect.spans)
         if effect.spans:
             self.timelines.keep(effect.session.uid, effect.spans)
+
+
+def _show(effect: effects.Show) -> None:
+    if effect.caller.on_piece is not None:
+        effect.caller.on_piece(effect.tokens.offset, effect.tokens.text)

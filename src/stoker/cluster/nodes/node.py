@@ -122,7 +122,7 @@ def _start(
         sandboxes = open_sandboxes(ctx) if len(models) < len(ctx.node.instances) else None
         tasks.create_task(InstanceNode(ctx, engines, sandboxes).run())
     if ctx.node.http:
-        mounts = [partial(mount, lost=host.lost_hosts)] if host else []
+        mounts = [partial(mount, direct=host.direct)] if host else []
         shards = host.shards if host else ()
         tasks.create_task(
             serve(ctx, host, mounts, shards, lambda: sandboxes is None or sandboxes.ready)

@@ -13,8 +13,6 @@ from stoker.limits import SILENCE_S
 from stoker.membership import Member, Membership
 from stoker.workflow.calls import Program
 
-LOST_S = 120.0
-"""A host that is silent for this long is taken to have lost its clients."""
 RETIRE_AFTER_S, RETIRE_CHECK_S = 600.0, 5.0
 """A drained node that is silent for this long leaves the membership, and nobody calls it again."""
 
@@ -29,8 +27,6 @@ class Presence:
         """By when it will have heard every node that runs."""
         self._heard_s: dict[str, float] = {}
         """When each member's incarnation was last known to be alive."""
-        self._absent_s: dict[str, float] = {}
-        """How long this host has heard the ledger and not another host, by name and incarnation."""
 
     def on_listening(self) -> None:
         self._informed_s = self._now() + SILENCE_S
@@ -42,21 +38,6 @@ class Presence:
     def on_membership(self) -> None:
         incarnations = {member.incarnation for member in self._membership.members.values()}
         self._heard_s = {name: s for name, s in self._heard_s.items() if name in incarnations}
-
-    def count_absences(self, now: float, passed_s: float) -> None:
-        """Of the hosts that were not heard at `now`."""
-        absent = (
-            f"{member.name}/{member.incarnation}"
-            for member in self._membership.members.values()
-            if member.role == "host"
-            and member.name != self._ctx.node.name
-            and self._heard_s.get(member.incarnation) != now
-        )
-        self._absent_s = {host: self._absent_s.get(host, 0) + passed_s for host in absent}
-
-    def lost_hosts(self) -> set[str]:
-        """Each is a name, a slash and an incarnation."""
-        return {host for host, absent_s in self._absent_s.items() if absent_s >= LOST_S}
 
     async def retire_drained(self, heartbeat: HeartbeatMonitor) -> None:
         """One at each check. Time in which this host was paused or cut off does not count."""

@@ -4,11 +4,13 @@ from collections import deque
 
 from msgspec import Struct
 
-from stoker.host.core.state import Session
+from stoker.host.core.state import Caller, Session
 from stoker.host.execution.interface import FeedAgent, StartAgent, StopAgent
 from stoker.host.storage.records import Item
 from stoker.protocol.messages import Message
+from stoker.protocol.outcomes import Result
 from stoker.protocol.requests import Span
+from stoker.protocol.steps import Tokens
 
 
 class Send(Struct, gc=False):
@@ -50,7 +52,29 @@ class TurnEnded(Struct, gc=False):
     """False if it was cut short, or left this host."""
 
 
-Effect = Send | Append | Notify | Defer | WakeAt | TurnEnded | StartAgent | FeedAgent | StopAgent
+class Show(Struct, gc=False):
+    caller: Caller
+    tokens: Tokens
+
+
+class Answer(Struct, gc=False):
+    caller: Caller
+    result: Result
+
+
+Effect = (
+    Show
+    | Answer
+    | Send
+    | Append
+    | Notify
+    | Defer
+    | WakeAt
+    | TurnEnded
+    | StartAgent
+    | FeedAgent
+    | StopAgent
+)
 Outbox = deque[Effect]
 
 

@@ -4,14 +4,16 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from stoker.host.core.state import Session, ShardState
+from stoker.host.core.state import Caller, Session, ShardState
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Item, Opened, Record, Row
 from stoker.host.storage.stored import Stored
 from stoker.membership import Member
+from stoker.protocol.direct import DirectCall
 from stoker.protocol.signals import Directive
 from stoker.protocol.steps import Done, Kept, Moved, Need, Released, Report, Returned, Tokens, Trial
+from stoker.workflow.calls import ChatState
 
 # Shards
 
@@ -192,6 +194,22 @@ class TimeUp(Struct):
     """As `WakeAt` gave it. A coarse clock may show a little less."""
 
 
+class DirectCalled(Struct, gc=False):
+    shard: ShardState
+    caller: Caller
+    call: DirectCall
+    session: str
+    first: bool
+    made_tokens: int
+    """These three are as in `TurnInfo`."""
+    chat_name: str
+    chat: ChatState
+
+
+class CallerLeft(Struct, gc=False):
+    caller: Caller
+
+
 class Flush(Struct):
     """A slice of agents' code has run: send the steps that it made."""
 
@@ -204,4 +222,5 @@ Event = (
     | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released
     | Reported | Claimed | RoundBegan | MembershipChanged | Directed | TenantsPaused
     | Tick | TimeUp | Flush
+    | DirectCalled | CallerLeft
 )  # fmt: skip

@@ -26,6 +26,10 @@ def check(state: HostState) -> None:
         assert shard.sessions.keys().isdisjoint(shard.rows)
         assert shard.sessions.keys().isdisjoint(shard.backlog.sessions)
     steps = sum(_check_session(state, session) for session in sessions)
+    for step in state.steps.values():
+        if (caller := step.session.caller) is not None:
+            assert caller.step is step and step.phase not in (NEW, SETTLED)
+            steps += 1
     assert steps == sum(step.session.shard.owned for step in state.steps.values())
     assert all(step.phase is UNPLACED for step in state.unplaced)
     for index in (state.working, state.bound):

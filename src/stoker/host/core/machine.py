@@ -11,8 +11,9 @@ from stoker.host.core import invariants
 from stoker.host.core.agents import Agents
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import Calls
+from stoker.host.core.direct import DirectSteps
 from stoker.host.core.dispatch import Dispatch
-from stoker.host.core.effects import Outbox, WakeAt
+from stoker.host.core.effects import Outbox, Show, WakeAt
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.salts import Salts
 from stoker.host.core.sessions import Sessions
@@ -52,6 +53,7 @@ class HostCore:
         self._sessions = sessions = Sessions(
             state, outbox, proposals, bindings, turns, calls, agents, salts
         )
+        self._direct = direct = DirectSteps(state, outbox, dispatch, salts)
         self._handlers: dict[type, Callable[[Any], None]] = {
             ev.ShardTaken: self._on_shard_taken,
             ev.ShardRead: self._on_shard_read,
@@ -72,6 +74,8 @@ class HostCore:
             ev.Listen: lambda e: sessions.listen(e.session),
             ev.ReleaseSandbox: lambda e: bindings.release(e.session),
             ev.Resume: self._on_resume,
+            ev.DirectCalled: direct.begin,
+            ev.CallerLeft: direct.leave,
             AgentRan: self._on_ran,
             AgentParked: self._on_parked,
             Done: dispatch.on_done,
@@ -129,6 +133,9 @@ class HostCore:
         state = self.state
         stirred, state.stirred = state.stirred, {}
         for session in stirred:
+            if session.caller is not None:
+                self._direct.answer(session.caller)
+                continue
             tree = session.tree if state.proposed_bytes >= UNJUDGED_BYTES_MAX else None
             if tree is not None and (tree.todo or tree.withheld or tree.ends):
                 self._sessions.defer(session, tree)  # Space is judged only between events.
@@ -239,7 +246,11 @@ class HostCore:
         attempt = tokens.attempt
         if attempt == COPY_ATTEMPT and (copied := self.state.steps.get(tokens.key)):
             attempt = copied.attempt  # A copy streams nothing, but withdraws the original's text.
-        if (step := self._dispatch.current(tokens.key, attempt)) is not None:
+        if (step := self._dispatch.current(tokens.key, attempt)) is None:
+            return
+        if (caller := step.session.caller) is not None:
+            self.outbox.append(Show(caller, tokens))
+        else:
             piece = Provisional.of(tokens.key.partition("/")[2], tokens.offset, tokens.text)
             self._sessions.on_tokens(step.session, piece)
 
@@ -273,6 +284,7 @@ class HostCore:
         for session in self._proposals.overdue():
             self._sessions.unpause(session)
         self._calls.review_fan_outs()
+        self._direct.tick()
         self._poll_policy()
 
     def _on_time_up(self, event: ev.TimeUp) -> None:

@@ -33,6 +33,8 @@ class Proposals:
 
     def propose(self, session: Session, record: Record) -> None:
         """Its weight is worked out here, and comes back with it in `Committed`."""
+        if session.caller is not None:
+            return
         size = weight(record)
         self._state.proposed_bytes += size
         if type(record) is not Rebound:  # A binding outlives its session.
@@ -106,6 +108,9 @@ class Proposals:
     def resolve(self, step: Step, result: Result, withhold: bool = False) -> None:
         state, session, future = self._state, step.session, step.future
         move(state, step, SETTLED)
+        if session.caller is not None:
+            step.result, state.stirred[session] = result, None
+            return
         if self.refuse_if_full(future, result.size):
             return
         step.result = result

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum
 from math import inf
@@ -21,6 +22,7 @@ from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Emitted, LooseEnds,
 from stoker.host.storage.stored import Stored
 from stoker.limits import MIB
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
+from stoker.protocol.direct import Listener
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
 from stoker.protocol.requests import GATEWAY_AGENT, Provisional, Span, State
 from stoker.protocol.sharding import id_in
@@ -165,6 +167,18 @@ class Lease:
 
 
 @dataclass(slots=True, eq=False)
+class Caller:
+    """A client that waits for a direct call. Only the shell calls its functions."""
+
+    on_piece: Listener | None
+    on_result: Callable[[Result], None]
+    step: Step | None = None
+    """Until the call has ended."""
+    instance: str | None = None
+    """From then on, where it was last sent."""
+
+
+@dataclass(slots=True, eq=False)
 class Session:
     id: str
     uid: str
@@ -210,6 +224,8 @@ class Session:
     listened_s: float = 0.0
     clock_origin: float = -inf
     """What its own clock would have shown when the host's monotonic one showed 0."""
+    caller: Caller | None = None
+    """With one, the session stands for a direct call, and is never stored."""
 
     @property
     def state(self) -> State:
@@ -358,6 +374,7 @@ class Step(StepInfo):
         owner, call = future.owner, future.call
         self.agent, self.name, self.ready_s = info, call.name, future.ready_s
         self.stateful, self.args = call.object is not None, call.args
+        self.length = call.length
         self.home = self.instance = self.notes = None
         if (chat := call.chat) is None:
             self.pool, self.cache_salt = SANDBOX_POOL, ""
@@ -439,7 +456,7 @@ class HostState:
 
     def may_store(self, session: Session, size: int) -> bool:
         """While its tenant is paused, a session may store only what it needs to clean up."""
-        if session.tenant not in self.paused:
+        if session.tenant not in self.paused or session.caller is not None:
             return True
         return session.history.size + session.unsettled_bytes + size < session.clean_up_limit
 

@@ -24,12 +24,18 @@ class Door:
         """When each session that is in the policy's line was told to come back."""
 
     def admit(
-        self, session: str, tenant: str, ticket: str, waited_s: float, root: str = ""
+        self,
+        session: str,
+        tenant: str,
+        ticket: str,
+        waited_s: float,
+        root: str = "",
+        stores: bool = True,
     ) -> float:
         """0, or a moment to wait before asking again. Raises `Refused`."""
         rt, wall = self._rt, self._rt.wall()
         first_try = min(self._first_try(session, tenant, ticket, wall), wall - waited_s)
-        if reason := self._quotas.refusal(tenant):
+        if stores and (reason := self._quotas.refusal(tenant)):
             wait_s = RETRY_AFTER_MAX_S
         else:
             reason, wait_s = FULL, self._ask_policy(session, tenant, root, wall - first_try)

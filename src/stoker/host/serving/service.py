@@ -266,7 +266,9 @@ class Service:
                 if session := await self._find_own(manager, request, load=True):
                     break  # A copy of this request got there first.
                 key = naming.free_key(manager.shard, request)
-            moment_s = self._door.admit(request.session, tenant, request.ticket, waited_s)
+            moment_s = self._door.admit(
+                request.session, tenant, request.ticket, waited_s, request.agent
+            )
             if moment_s:
                 await asyncio.sleep(moment_s)
                 waited_s += moment_s

@@ -36,7 +36,7 @@ class Reconciler:
         rt, state = self._rt, self._rt.state
         while True:
             rt.handle(RoundBegan())
-            self._sync(state.round, {n: s.epoch for n, s in rt.shards.items()})
+            self._sync(state.round, {n: s.epoch for n, s in state.shards.items()})
             await asyncio.sleep(SYNC_S)
             for _ in range(min(len(state.steps) // STEPS_A_SYNC, SYNCS_A_ROUND_MAX - 1)):
                 self._sync(NO_ROUND, {})  # Each side must still know that the other hears it.

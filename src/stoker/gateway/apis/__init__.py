@@ -1,0 +1,23 @@
+"""The APIs that clients speak. Each is turned into a chat completion, which engines speak."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from stoker.gateway.apis import chat, messages, responses
+from stoker.gateway.apis.reading import Json
+from stoker.gateway.apis.writing import Writer
+
+
+class Api(NamedTuple):
+    translate: Callable[[Json], Json]
+    """Makes a request's fields those of a chat completion, and returns notes for the writer."""
+    writer: type[Writer]
+
+
+APIS = {
+    "/v1/chat/completions": Api(chat.translate, chat.Completions),
+    "/v1/responses": Api(responses.translate, responses.Responses),
+    "/v1/responses/input_tokens": Api(responses.translate_count, responses.Count),
+    "/v1/messages": Api(messages.translate, messages.Messages),
+    "/v1/messages/count_tokens": Api(messages.translate_count, messages.Count),
+}

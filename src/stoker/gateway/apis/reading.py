@@ -1,0 +1,172 @@
+"""What the translations into chat messages have in common."""
+
+from base64 import b64decode, b64encode
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from stoker.api.checks import check_value
+from stoker.errors import BadRequest
+from stoker.protocol.deltas import REASONING_FIELDS, reasoning_of
+from stoker.protocol.replies import text_of
+
+Json = dict[str, Any]
+S = TypeVar("S", bound=Struct)
+
+_SEALED = "stoker."
+_SHOWN = ("role", "content", "tool_calls", "refusal")
+_SHOWN_OF_CALLS = ("id", "type", "function", "index")
+
+
+def read_fields(fields: Json, kind: type[S]) -> S:
+    try:
+        return msgspec.convert(fields, kind)
+    except msgspec.ValidationError as error:
+        raise BadRequest(f"the gateway cannot carry this request: {str(error)[:200]}") from None
+
+
+def take_fields(fields: Json, kind: type[S]) -> S:
+    """Removes those that `kind` has. The others are judged as those of a chat completion."""
+    read = read_fields(fields, kind)
+    for name in kind.__struct_fields__:
+        fields.pop(name, None)
+    return read
+
+
+def given(**fields: object) -> Json:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def text_part(text: str) -> Json:
+    return {"type": "text", "text": text}
+
+
+def function(name: str, **fields: object) -> Json:
+    return {"type": "function", "function": given(name=name, **fields)}
+
+
+def ask_for_count(fields: Json) -> None:
+    """Only the engine knows its template and its tokens, and any engine counts a real prompt."""
+    fields.update(max_tokens=1, stream=False)
+
+
+class Seal(Struct, omit_defaults=True):
+    """What an engine needs back of its reply, and the client's API has no place for. It travels as
+    the client's opaque signature. It is no secret, and is trusted no more than the request."""
+
+    field: str = ""
+    """The engine's name for the reasoning."""
+    fields: Json = {}
+    parts: list[Any] = []
+    calls: dict[str, Json] = {}
+    """The further fields of tool calls, by id."""
+
+    @classmethod
+    def of(cls, message: Json) -> "Seal":
+        reasoning, calls = reasoning_of(message), message.get("tool_calls") or ()
+        told = reasoning.text if reasoning else None if calls else ""
+        content = message.get("content")
+        more = {c["id"]: {k: v for k, v in c.items() if k not in _SHOWN_OF_CALLS} for c in calls}
+        return cls(
+            fields={
+                name: value
+                for name, value in message.items()
+                if name not in _SHOWN and not (name in REASONING_FIELDS and value == told)
+            },
+            parts=[p for p in content if not text_of([p])] if type(content) is list else [],
+            calls={id: fields for id, fields in more.items() if fields},
+        )
+
+    @classmethod
+    def read(cls, text: str | None) -> "Seal | None":
+        """None: another provider made it."""
+        if not (text and text.startswith(_SEALED)):
+            return None
+        try:
+            json = check_value("a signature", b64decode(text.removeprefix(_SEALED), validate=True))
+            return msgspec.json.decode(json, type=cls)
+        except (ValueError, msgspec.DecodeError):
+            raise BadRequest("the signature of earlier reasoning has been altered") from None
+
+    def __str__(self) -> str:
+        return _SEALED + b64encode(msgspec.json.encode(self)).decode()
+
+
+class ChatBuilder:
+    """Makes chat messages of items that come one by one. A longer list of items gives a longer
+    list of the same messages, so that a chat goes on matching its cache."""
+
+    def __init__(self) -> None:
+        self._messages: list[Json] = []
+        self._reply: Json | None = None
+        self._seals: list[Seal] = []
+        self._media: list[Json] = []
+
+    def say(self, role: str, parts: list[Json]) -> None:
+        if role == "assistant":
+            self._open_reply()["content"] += parts
+            return
+        self._close()
+        if role == "system" and [m["role"] for m in self._messages[:2]] == ["system"]:
+            self._messages[0]["content"] += parts  # Many templates take only one.
+        else:
+            self._messages.append({"role": role, "content": parts})
+
+    def reason(self, text: str, opaque: str | None) -> None:
+        seal = Seal.read(opaque)
+        if opaque and not (seal or text):
+            raise BadRequest("the chat has reasoning that another provider encrypted: leave it out")
+        if text:
+            reply, field = self._open_reply(), (seal and seal.field) or REASONING_FIELDS[0]
+            if field not in REASONING_FIELDS:
+                raise BadRequest("the signature of earlier reasoning has been altered")
+            reply.setdefault(field, []).append(text)
+        if seal:
+            self._open_reply()
+            self._seals.append(seal)
+
+    def call(self, id: str, name: str, arguments: str) -> None:
+        call = {"id": id} | function(name, arguments=arguments)
+        self._open_reply().setdefault("tool_calls", []).append(call)
+
+    def answer(self, id: str, parts: list[Json]) -> None:
+        """Templates show only the text of a tool's result, so its media follow as a user's."""
+        self._close_reply()
+        texts = [part for part in parts if part["type"] == "text"]
+        self._media += (part for part in parts if part["type"] != "text")
+        self._messages.append({"role": "tool", "tool_call_id": id, "content": texts})
+
+    def finish(self) -> list[Json]:
+        self._close()
+        for message in self._messages:
+            parts = message["content"]
+            if all(type(part) is dict and part.keys() == {"type", "text"} for part in parts):
+                message["content"] = "\n\n".join([text_of([part]) for part in parts])
+        return self._messages
+
+    def _open_reply(self) -> Json:
+        if self._reply is None:
+            self._close()
+            self._reply = {"role": "assistant", "content": []}
+            self._messages.append(self._reply)
+        return self._reply
+
+    def _close_reply(self) -> None:
+        if (reply := self._reply) is None:
+            return
+        for field in reply.keys() & REASONING_FIELDS:
+            reply[field] = "".join(reply[field])
+        calls = {call["id"]: call for call in reply.get("tool_calls", ())}
+        reply["content"][:0] = [part for seal in self._seals for part in seal.parts]
+        for seal in self._seals:
+            reply |= {name: value for name, value in seal.fields.items() if name not in reply}
+            for id, fields in seal.calls.items():
+                calls.get(id, {}).update(fields)
+        self._reply, self._seals = None, []
+
+    def _close(self) -> None:
+        self._close_reply()
+        if self._media:
+            self._messages.append({"role": "user", "content": self._media})
+            self._media = []

@@ -1,0 +1,125 @@
+"""Direct calls as steps. Each is the only step of a session that is never stored.
+
+So the policy, retries, moves and reconciliation treat one like any other step. Its result goes to
+the waiting client instead of the ledger, and no other host ever takes it over.
+"""
+
+from collections import deque
+from itertools import count
+from math import inf
+
+from msgspec.structs import replace
+
+from stoker.host.core.dispatch import Dispatch
+from stoker.host.core.effects import Answer, Outbox
+from stoker.host.core.events import CallerLeft, DirectCalled
+from stoker.host.core.salts import Salts
+from stoker.host.core.state import (
+    GATED,
+    OVER,
+    UNPLACED,
+    Agent,
+    Caller,
+    Future,
+    HostState,
+    Session,
+    Step,
+)
+from stoker.host.storage.history import History
+from stoker.host.storage.records import ROOT, Opened
+from stoker.policy.interface import AgentInfo, TurnInfo
+from stoker.protocol.outcomes import OK, Result, failed
+from stoker.protocol.requests import GATEWAY_AGENT, Span
+from stoker.workflow.calls import LOOP_RULES, Call, Kind
+
+RETRIES = 2
+CHECK_S = 5.0
+UNSERVED_S = 60.0
+"""A call that has found no server for this long fails, since another host may reach one."""
+
+
+def root_of(pool: str) -> str:
+    """The name under which the policy learns about these sessions."""
+    return f"{GATEWAY_AGENT} {pool}"
+
+
+class DirectSteps:
+    def __init__(self, state: HostState, outbox: Outbox, dispatch: Dispatch, salts: Salts) -> None:
+        self._state = state
+        self._outbox = outbox
+        self._dispatch = dispatch
+        self._salts = salts
+        self._numbers = count()
+        self._unserved_s: dict[Caller, float] = {}
+        """For how long each call under way has been seen to have no server."""
+        self._checked_s = -inf
+
+    def begin(self, event: DirectCalled) -> None:
+        state, caller, request = self._state, event.caller, event.call
+        now, wall, tenant, pool = state.now, state.wall, request.tenant, request.pool
+        opened = Opened(event.session, tenant, GATEWAY_AGENT, b"", "", LOOP_RULES, wall)
+        history = History(opened, wall, wall, 0)
+        session = Session(opened.uid, opened.uid, tenant, event.shard, history, None, now)
+        session.salt, session.caller = self._salts.of(tenant, tenant in state.ever_private), caller
+        if caller.on_piece is not None:
+            session.provisional, session.listened_s = deque(), inf
+        name = f"{-event.shard.number:x}-{next(self._numbers)}/{ROOT}"
+        agent = Agent(history.first_start(opened.uid), "", session, name, None)
+        turn = TurnInfo(opened.uid, tenant, root_of(pool), now, event.first, 0.0)
+        turn.made_tokens = event.made_tokens
+        info = AgentInfo(turn, None, turn.root, len(request.replies))
+        state.policy.turn_began(turn, now)
+        state.policy.agent_began(info, now)
+        call = Call(0, Kind.MODEL, pool, request.options, 0, wall, retries=RETRIES, chat=event.chat)
+        step = Step(info, Future(agent, call, Span(ROOT, 0, "model", pool, (), wall), now))
+        caller.step, step.chat = step, event.chat_name
+        self._unserved_s[caller] = 0.0
+        self._dispatch.submit(step, None)
+        self._dispatch.flush()
+
+    def answer(self, caller: Caller) -> None:
+        step = caller.step
+        assert step is not None and step.result is not None
+        self._dispatch.finish_answered([step])
+        result = step.result
+        if result.cache_shared:  # This would tell one tenant what another has asked.
+            result.timing = replace(result.timing, cached_tokens=-1)
+        self._end(caller, result)
+
+    def leave(self, event: CallerLeft) -> None:
+        self._end(event.caller, None)
+
+    def tick(self) -> None:
+        now = self._state.now
+        if now < self._checked_s + CHECK_S:
+            return
+        self._checked_s = now
+        for caller, unserved_s in list(self._unserved_s.items()):
+            if caller.step is not None and self._is_served(caller.step):
+                self._unserved_s[caller] = 0.0
+            elif unserved_s < UNSERVED_S:
+                self._unserved_s[caller] += CHECK_S
+            else:
+                message = f"this host has reached no server of the model for {UNSERVED_S:g} s"
+                self._end(caller, failed("Unavailable", message))
+
+    def _is_served(self, step: Step) -> bool:
+        server = self._state.fleet.servers.get(step.instance or "")
+        in_touch = server is not None and server.node.reports(self._state.now)
+        return step.phase is GATED or (in_touch and step.phase is not UNPLACED)
+
+    def _end(self, caller: Caller, result: Result | None) -> None:
+        state, step, caller.step = self._state, caller.step, None
+        if step is None:
+            return
+        if step.phase is not OVER:
+            self._dispatch.finish(step, drop=True)
+        del self._unserved_s[caller]
+        caller.instance = step.instance
+        state.chats.pop(step.chat or "", None)
+        finished = result is not None and result.status is OK
+        state.policy.agent_ended(step.agent, finished, state.now)
+        state.policy.turn_ended(step.agent.turn, finished, state.now)
+        state.counters["direct_calls"] += 1
+        if result is not None:
+            self._outbox.append(Answer(caller, result))

@@ -1,0 +1,111 @@
+"""Takes a direct call through the door and into the core, and waits for its result."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Callable, Collection
+from functools import partial
+
+from xxhash import xxh3_64_intdigest
+
+from stoker.config import SANDBOX_POOL
+from stoker.errors import Refused
+from stoker.host.core.direct import root_of
+from stoker.host.core.events import CallerLeft, DirectCalled
+from stoker.host.core.state import Caller
+from stoker.host.runtime import Runtime
+from stoker.host.serving.door import REFUSALS_MAX, Door
+from stoker.host.serving.homes import Homes, Keys
+from stoker.protocol.direct import DirectCall, Home
+from stoker.protocol.outcomes import Result
+from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS
+from stoker.protocol.transcript import Transcript
+from stoker.workflow.calls import ChatState
+
+NEWS_GAP_S = 0.002
+"""After telling the other hosts of new homes, a host waits this long for each of them."""
+
+
+class DirectService:
+    """Satisfies `protocol.direct.DirectCalls`."""
+
+    def __init__(self, runtime: Runtime, door: Door, peers: Callable[[], Collection[str]]) -> None:
+        """`peers` gives the addresses of the other hosts."""
+        self.homes = Homes()
+        self._rt = runtime
+        self._door = door
+        self._peers = peers
+        self._pools = {each.pool: 0 for node in runtime.config.nodes for each in node.instances}
+        self._tickets: OrderedDict[str, str] = OrderedDict()
+        """Kept for refused clients, who do not know to bring one back."""
+        self._resting = False
+
+    def has_pool(self, name: str) -> bool:
+        return name != SANDBOX_POOL and (name in self._pools or name in self._rt.fleet.pools)
+
+    def context_tokens(self) -> dict[str, int]:
+        pools = self._pools | dict.fromkeys(sorted(self._rt.fleet.pools), 0)
+        for server in self._rt.fleet.servers.values():
+            if tokens := server.instance.context_tokens:
+                pools[server.instance.pool] = min(pools[server.instance.pool] or tokens, tokens)
+        pools.pop(SANDBOX_POOL, None)
+        return pools
+
+    async def call(self, call: DirectCall) -> Result:
+        rt, tenant = self._rt, call.tenant
+        transcript = Transcript(seed=xxh3_64_intdigest(tenant.encode()))
+        transcript.extend(call.messages)
+        keys = Keys(call, transcript)
+        home, count = self.homes.claim(call, keys)
+        if first := not (home or self.homes.is_admitted(tenant, keys)):
+            await self._enter(call, f"{tenant} {keys.session or keys.whole:x}")
+        self.homes.admit(tenant, keys)
+        if first and keys.session:
+            self._tell_peers()
+        number = home.chat if home else rt.rng.getrandbits(63)
+        chat = ChatState(0, transcript, home.instance if home else None, count)
+        made = sum([len(call.messages[at]) for at in call.replies if at > call.turn_from])
+        answer: asyncio.Future[Result] = rt.clock.create_future()
+        caller = Caller(call.listener, partial(_resolve, answer))
+        rt.handle(
+            DirectCalled(
+                rt.private_shard, caller, call, f"{tenant} {keys.session or number:x}", first,
+                made // BYTES_PER_TOKEN_GUESS, f"chat-{number:x}", chat,
+            )
+        )  # fmt: skip
+        try:
+            return await answer
+        finally:
+            if caller.step is not None:
+                rt.handle(CallerLeft(caller))
+            if instance := caller.instance or chat.home:
+                self.homes.settle(tenant, keys, Home(number, instance))
+                self._tell_peers()
+
+    async def _enter(self, call: DirectCall, name: str) -> None:
+        ticket, began_s = self._tickets.pop(name, ""), self._rt.now()
+        admit = partial(
+            self._door.admit, name, call.tenant, ticket, root=root_of(call.pool), stores=False
+        )
+        try:
+            while wait_s := admit(self._rt.now() - began_s):  # noqa: ASYNC110
+                await asyncio.sleep(wait_s)
+        except Refused as refusal:
+            self._tickets[name] = refusal.ticket
+            if len(self._tickets) > REFUSALS_MAX:
+                self._tickets.popitem(last=False)
+            raise
+
+    def _tell_peers(self, rested: bool = False) -> None:
+        if self._resting and not rested:
+            return
+        news = self.homes.take_news()
+        self._resting = news is not None
+        if news is not None:
+            for address in (peers := self._peers()):
+                self._rt.send(address, news)
+            self._rt.clock.call_later(NEWS_GAP_S * max(len(peers), 1), self._tell_peers, True)
+
+
+def _resolve(answer: asyncio.Future[Result], result: Result) -> None:
+    if not answer.done():
+        answer.set_result(result)

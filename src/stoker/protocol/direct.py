@@ -1,0 +1,57 @@
+"""Direct calls: model calls that a host makes for a waiting client, and never stores."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+from msgspec import Struct
+from xxhash import xxh3_64_intdigest
+
+from stoker.protocol.deltas import Delta
+from stoker.protocol.outcomes import Result
+from stoker.protocol.steps import Wire
+
+Listener = Callable[[int, Delta], None]
+"""Gets the `offset` and `text` of each `Tokens`."""
+
+
+def private_shard(incarnation: str) -> int:
+    """The shard of one host process's direct calls. It is negative, and never changes hands."""
+    return -1 - (xxh3_64_intdigest(incarnation.encode()) >> 1)
+
+
+class DirectCall(Struct, gc=False):
+    tenant: str
+    session: str
+    agent: str
+    """The client's own ids. Either may be empty."""
+    pool: str
+    messages: list[bytes]
+    options: bytes
+    replies: list[int]
+    """The positions of the assistant's messages."""
+    turn_from: int
+    """The position of the user's last message."""
+    listener: Listener | None
+
+
+class Home(Struct, array_like=True, gc=False, frozen=True):
+    """Where a chat was last served, and under which name."""
+
+    chat: int
+    instance: str
+
+
+class Homed(Wire):
+    """Host to hosts: changes to each tenant's homes. None forgets one. A loss costs only time."""
+
+    changes: dict[str, dict[int, Home | None]]
+
+
+class DirectCalls(Protocol):
+    async def call(self, call: DirectCall) -> Result:
+        """Cancelling this aborts the call. Raises `Refused` for a new session at a shut door."""
+
+    def has_pool(self, name: str) -> bool: ...
+
+    def context_tokens(self) -> dict[str, int]:
+        """For each pool of models, the length of context that all its servers take. 0: unknown."""

@@ -1,0 +1,235 @@
+"""Requests that have no idempotency key, on the virtual clock: their caches, and faults."""
+
+import asyncio
+import json
+from collections import Counter
+from contextlib import suppress
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from stoker import sim
+from stoker.config import InstanceConfig
+from stoker.control.owners import ORPHANED_S
+from stoker.errors import Refused
+from stoker.gateway import agent
+from stoker.gateway.bodies import read_request
+from stoker.host.core.direct import UNSERVED_S
+from stoker.host.core.events import TenantsPaused
+from stoker.host.serving import homes
+from stoker.protocol import requests as rq
+from stoker.protocol.direct import DirectCall
+from tests.engines.mock import mocked
+from tests.gateway.test_gateway import user
+from tests.host.rig import Parrot
+
+
+def run(scenario, seed=0):
+    """The model repeats its whole prompt, and never ends its reply to `hang`."""
+    c = SimpleNamespace(busy=Counter(), chats=[])
+
+    class Model(Parrot):
+        async def complete(self, completion):
+            words = [json.loads(message)["content"] for message in completion.messages]
+            c.chats.append(completion.chat)
+            c.busy[words[-1]] += 1
+            try:
+                await asyncio.sleep({"hang": 1e6, "slow": 20}.get(words[-1], 0))
+                result = await super().complete(completion)
+            finally:
+                c.busy[words[-1]] -= 1
+            result.value = json.dumps({"role": "assistant", "content": " ".join(words)}).encode()
+            result.stop = completion.chat
+            return result
+
+    def ask(*words, host=0, tenant="ann", session="", agent=""):
+        """The words are the user's and the assistant's in turn."""
+        said = [{"role": ("user", "assistant")[n % 2], "content": w} for n, w in enumerate(words)]
+        chat = read_request(json.dumps({"model": "model", "messages": said}).encode())
+        call = DirectCall(
+            tenant, session, agent, "model", chat.messages, b"{}", chat.replies, 0, None
+        )
+        up = c.cluster.running[f"host-{host}"]
+        return asyncio.create_task(up.node.direct.call(call), context=up.process.context.copy())
+
+    async def place(*words, **who):
+        """The chat's name at the engine, and that engine."""
+        result = await ask(*words, **who)
+        await asyncio.sleep(0.05)
+        return result.stop, result.timing.instance
+
+    async def main():
+        groups = [[InstanceConfig(name=f"m{n}", pool="model", slots=8)] for n in range(4)]
+        config = sim.layout("gateway", groups, hosts=3, shards=2)
+        c.cluster = sim.SimCluster(config, agent.app, Model, seed, None, sim.Weather(copying=True))
+        c.ask, c.place = ask, place
+        async with c.cluster, asyncio.timeout(3000):
+            await scenario(c)
+
+    sim.run(main())
+
+
+def test_a_chat_keeps_its_server_through_any_host_with_no_ids():
+    async def scenario(c):
+        async def talk(name):
+            words = ["the same opening", "ok", name]
+            return {await c.place(*words, *["ok", "go"] * n, host=n % 3) for n in range(7)}
+
+        places = await asyncio.gather(*(talk(f"task {n}") for n in range(12)))
+        assert [len(each) for each in places] == [1] * 12
+        assert len({instance for ((_, instance),) in places}) > 1
+        assert not c.cluster.counters()["sent_whole"]
+
+    run(scenario)
+
+
+@pytest.mark.parametrize(
+    ("ids", "later", "other_ids", "goes_on"),
+    [
+        ({}, "a b c", {}, True),
+        ({}, "a b c d e f g", {}, True),
+        ({}, "a b X d e", {}, False),
+        ({"session": "s"}, "a b X d e", {}, True),
+        ({"session": "s"}, "X", {}, False),
+        ({"session": "s", "agent": "x"}, "X", {}, True),
+        ({"session": "s", "agent": "x"}, "X", {"session": "t"}, False),
+        ({"session": "s", "agent": "x"}, "a b c d e", {"tenant": "bob"}, False),
+    ],
+)
+def test_which_request_goes_on_with_a_chat(ids, later, other_ids, goes_on):
+    async def scenario(c):
+        first, _ = await c.place("a", "b", "c", **ids)
+        second, _ = await c.place(*later.split(), host=1, **ids | other_ids)
+        assert (first == second) == goes_on
+
+    run(scenario)
+
+
+def test_a_flood_makes_hosts_forget_only_its_own_tenants_chats(monkeypatch):
+    monkeypatch.setattr(homes, "HOMES_MAX", 20)
+
+    async def scenario(c):
+        quiet, early = await c.place("a"), await c.place("a", tenant="bob")
+        for number in range(50):
+            await c.ask(f"{number}", tenant="bob")
+        assert await c.place("a", "b", "c") == quiet
+        assert await c.place("a", "b", "c", tenant="bob") != early
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_answer_is_right_while_servers_fail_and_messages_are_lost(seed):
+    rng, chats = Random(seed), [()]
+
+    async def talk(c):
+        for _ in range(25):
+            words = [*rng.choice(chats[-8:])][: 2 * rng.randrange(9)]
+            if words and rng.random() < 0.3:
+                words[rng.randrange(len(words))] = "edited"
+            words.append(f"w{rng.randrange(4)}")
+            call = c.ask(*words, host=rng.randrange(3), session="s", agent=rng.choice(["", "a"]))
+            with suppress(TimeoutError):
+                result = await asyncio.wait_for(call, rng.choice([0.1, None, None, None]))
+                assert json.loads(result.value)["content"].split() == words
+                chats.append((*words, "ok"))
+
+    async def strike(c):
+        for do in ("kill", "isolate", "pause", "mute"):
+            await c.cluster.fault(do, "model", [f"instances-{rng.randrange(4)}"], 5)
+
+    async def scenario(c):
+        weather = c.cluster.weather
+        weather.loss = weather.duplication = weather.reordering = 0.05
+        await asyncio.gather(strike(c), *(talk(c) for _ in range(12)))
+        await asyncio.sleep(10)
+        for name, up in c.cluster.running.items():
+            if name.startswith("host"):
+                assert not (up.node._rt.state.steps or up.node._rt.state.chats)
+            elif name.startswith("instances"):
+                assert not up.node.board.held()
+
+    run(scenario, seed)
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_the_calls_of_a_dead_host_are_aborted_and_no_others(returns):
+    async def scenario(c):
+        _lost, kept = c.ask("hang"), c.ask("hang", host=2)
+        await asyncio.sleep(2 * ORPHANED_S)
+        assert c.busy["hang"] == 2
+        c.cluster.kill("host-0")
+        if returns:
+            c.cluster.start("host-0")
+        await asyncio.sleep(ORPHANED_S + 2)
+        assert (c.busy["hang"], len(c.chats), kept.cancel()) == (1, 2, True)
+        await asyncio.sleep(1)
+        assert not c.busy["hang"]
+
+    run(scenario)
+
+
+def test_a_host_that_was_taken_for_dead_makes_its_calls_again():
+    async def scenario(c):
+        call = c.ask("slow")
+        await asyncio.sleep(1)
+        await c.cluster.fault("pause", "host", ["host-0"], ORPHANED_S + 5)
+        assert json.loads((await call).value)["content"] == "slow"
+
+    run(scenario)
+
+
+def test_a_host_that_reaches_no_server_says_so():
+    async def scenario(c):
+        with c.cluster.faulty("isolate", "host", ["host-0"]):
+            result = await asyncio.wait_for(c.ask("a"), UNSERVED_S + 30)
+        assert json.loads(result.value)["kind"] == "Unavailable"
+
+    run(scenario)
+
+
+def test_nothing_is_stored_so_no_ledger_and_no_space_are_needed():
+    async def scenario(c):
+        c.cluster.hosts["host-0"]._rt.handle(TenantsPaused({"ann": "full"}))
+        with c.cluster.faulty("kill", "ledger", [], count=3):
+            for n in range(20):
+                await asyncio.sleep(5)
+                assert (await asyncio.wait_for(c.ask("a", session=f"{n}"), 1)).finish_reason
+        await asyncio.sleep(10)
+        assert not (await c.cluster.sessions()[0].ask(rq.ListSessions())).sessions
+
+    run(scenario)
+
+
+def test_a_shut_door_refuses_only_new_sessions(monkeypatch):
+    async def scenario(c):
+        await asyncio.gather(c.place("a"), c.place("x", session="s"))
+        waited, policy = [], c.cluster.hosts["host-1"]._rt.policy
+        monkeypatch.setattr(type(policy), "admit", lambda _, *args: waited.append(args[-2]) or 7.0)
+        for _ in range(2):
+            with pytest.raises(Refused):
+                await c.ask("new", host=1)
+            await asyncio.sleep(8)
+        assert waited == pytest.approx([0, 8], abs=0.1)
+        await asyncio.gather(c.ask("a", "b", "c", host=1), c.ask("y", host=1, session="s"))
+
+    run(scenario)
+
+
+async def test_the_ids_of_real_agents_are_read(gateway, monkeypatch):
+    seen, begin = [], homes.Keys.__init__
+    monkeypatch.setattr(homes.Keys, "__init__", lambda *args: seen.append(args[1]) or begin(*args))
+    async with mocked() as mock, gateway(mock.url) as cluster:
+        for headers, body, name in [
+            ({"X-Session-ID": "s", "X-Agent-ID": "a"}, {"prompt_cache_key": "k"}, "a"),
+            ({"session-id": "s", "thread-id": "a"}, {}, "a"),
+            ({"x-claude-code-session-id": "s", "x-claude-code-agent-id": "a"}, {}, "a"),
+            ({"x-session-affinity": "s"}, {}, ""),
+            ({}, {"promptCacheKey": "s"}, ""),
+            ({}, {"metadata": {"user_id": "s"}}, ""),
+        ]:
+            await cluster.client().chat.completions.create(
+                model="coder", messages=[user("a")], extra_headers=headers, extra_body=body
+            )
+            assert (seen[-1].session, seen[-1].agent) == ("s", name)
