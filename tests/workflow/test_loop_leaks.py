@@ -3,7 +3,6 @@
 import asyncio
 import gc
 
-import anyio
 import pytest
 
 import stoker
@@ -16,14 +15,6 @@ def test_a_task_that_the_loop_did_not_make_is_refused():
         asyncio.Task(asyncio.sleep(1))
 
     assert "asyncio.create_task" in Driver(main).failure.message
-
-
-def test_an_anyio_task_group_is_refused():
-    async def main():
-        async with anyio.create_task_group() as group:
-            group.start_soon(asyncio.sleep, 1)
-
-    assert "use asyncio.TaskGroup" in Driver(main).failure.message
 
 
 def test_seeding_the_generator_does_not_repeat_ids():

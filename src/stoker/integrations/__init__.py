@@ -1,0 +1,1 @@
+"""Optional extras that run other frameworks' agents, and MCP servers' tools, durably."""

@@ -1,0 +1,108 @@
+"""Frameworks send a whole history with each request. This finds the chat that it continues."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+import msgspec
+
+from stoker.protocol.outcomes import Timing
+from stoker.protocol.replies import text_of
+from stoker.workflow.chats import Model
+from stoker.workflow.messages import Message, Reply
+
+IDLE_CHATS_MAX = 16
+"""With so many idle, a new conversation takes over the chat that was used longest ago."""
+
+Fields = dict[str, Any]
+
+
+class Answer(NamedTuple):
+    id: str
+    """The future's, so it is the same on each replay."""
+    reply: Reply
+    timing: Timing
+
+
+def _counts(timing: Timing) -> Timing:
+    """Frameworks add these up, so one that is unknown must be 0."""
+    names = "prompt_tokens", "cached_tokens", "output_tokens", "reasoning_tokens"
+    counts: Fields = {name: max(getattr(timing, name, 0), 0) for name in names}
+    return Timing(**counts)
+
+
+def _own_copy(value: Any) -> Any:
+    """A framework may change its lists in place. Strings are shared, and so compare at once."""
+    if isinstance(value, dict):
+        return {name: _own_copy(each) for name, each in value.items()}
+    return [*map(_own_copy, value)] if isinstance(value, list) else value
+
+
+def _gist(message: Fields) -> object:
+    """What survives a framework's round trip: it drops fields, and writes arguments anew."""
+    calls = [
+        (call["id"], call["function"]["name"], _rewritten(call["function"]["arguments"]))
+        for call in message.get("tool_calls") or ()
+    ]
+    return message.get("role"), message.get("name"), text_of(message.get("content")), calls
+
+
+def _rewritten(arguments: str) -> str | bytes:
+    with suppress(msgspec.DecodeError, RecursionError):
+        return msgspec.json.encode(msgspec.json.decode(arguments))
+    return arguments
+
+
+class _Conversation:
+    def __init__(self, model: Model) -> None:
+        self.chat = model.chat()
+        self._seen: list[Fields] = []
+        """The chat's messages as the framework last wrote them."""
+        self._reply: Fields | None = None
+        """The one that follows those. None: the last call failed or was cancelled."""
+
+    def shared(self, messages: Sequence[Fields]) -> int:
+        """How many of these the chat begins with."""
+        count = 0
+        for seen, message in zip(self._seen, messages, strict=False):
+            if seen != message:
+                return count
+            count += 1
+        echoed = (
+            self._reply and count < len(messages) and _gist(messages[count]) == _gist(self._reply)
+        )
+        return count + bool(echoed)
+
+    async def ask(self, messages: Sequence[Fields], kept: int, options: Fields) -> Answer:
+        if kept <= len(self._seen):
+            self.chat.truncate(kept)
+        known = min(kept, len(self._seen))
+        self._seen[known:], self._reply = map(_own_copy, messages[known:kept]), None
+        added = [Message(_own_copy(message)) for message in messages[kept:]]
+        reply = await (future := self.chat.reply(added, **options))
+        self._seen += added
+        self._reply = _own_copy(reply.message)
+        return Answer(future.id, reply, _counts(future.timing or Timing()))
+
+
+class Conversations:
+    """Those of one agent. A chat that has a call under way is not among them."""
+
+    def __init__(self) -> None:
+        self._idle: dict[Model, list[_Conversation]] = {}
+
+    async def ask(self, model: Model, messages: Sequence[Fields], options: Fields) -> Answer:
+        """Uses the chat that shares the most messages, if that is more than its instructions."""
+        idle = self._idle.setdefault(model, [])
+        counts = [each.shared(messages) for each in idle]
+        most = max(counts, default=0)
+        if any(message.get("role") not in ("system", "developer") for message in messages[:most]):
+            conversation, kept = idle.pop(counts.index(most)), most
+        elif len(idle) >= IDLE_CHATS_MAX:
+            conversation, kept = idle.pop(0), counts[0]
+        else:
+            conversation, kept = _Conversation(model), 0
+        try:
+            return await conversation.ask(messages, kept, options)
+        finally:
+            idle.append(conversation)

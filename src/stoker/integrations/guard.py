@@ -1,0 +1,91 @@
+"""Parks a session whose framework, or one of its tools or hooks, does I/O in the agent.
+
+An exception would not do: frameworks catch those and show them to the model. Python's audit events
+come before the operation, so it does not happen even once.
+"""
+
+import os
+import site
+import sys
+import sysconfig
+import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cache
+from pathlib import Path
+from typing import Any, NoReturn
+
+from stoker.workflow.calls import Parked
+from stoker.workflow.replay.loop import IO_GUARD, AgentLoop
+from stoker.workflow.replay.run import current
+
+_READS = frozenset({"open", "os.listdir", "os.scandir"})
+_EVENTS = _READS | {
+    "_thread.start_joinable_thread", "_thread.start_new_thread", "http.client.send", "os.chdir",
+    "os.chmod", "os.chown", "os.exec", "os.fork", "os.forkpty", "os.kill", "os.killpg", "os.link",
+    "os.mkdir", "os.posix_spawn", "os.remove", "os.rename", "os.rmdir", "os.symlink", "os.system",
+    "os.truncate", "os.utime", "smtplib.send", "socket.bind", "socket.connect",
+    "socket.getaddrinfo", "socket.gethostbyname", "socket.sendmsg", "socket.sendto",
+    "sqlite3.connect", "subprocess.Popen",
+}  # fmt: skip
+_WRITES = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_PYTHONS_OWN = frozenset({"importlib", "linecache", "logging", "mimetypes", "platform", "zoneinfo"})
+"""Their I/O loads code and the system's tables, or writes the log."""
+_INSTALLED = tuple(
+    f"{folder}{os.sep}"
+    for folder in (
+        sysconfig.get_path("stdlib"),
+        *site.getsitepackages(),
+        site.getusersitepackages(),
+        Path(__file__).parents[1],
+    )
+)
+
+
+@contextmanager
+def guarded() -> Iterator[None]:
+    """For the running task, and those that it starts."""
+    _listen()
+    token = IO_GUARD.set(_park)
+    try:
+        yield
+    finally:
+        IO_GUARD.reset(token)
+
+
+@cache
+def _listen() -> None:
+    sys.addaudithook(_audit)
+
+
+def _audit(event: str, args: tuple[Any, ...]) -> None:
+    if event not in _EVENTS or IO_GUARD.get() is None:
+        return
+    reads = event in _READS and not (event == "open" and args[2] & _WRITES)
+    if reads and str(args[0]).startswith(_INSTALLED):
+        return
+    if not any(package in _PYTHONS_OWN for package, _, _ in _callers()):
+        _park(f"{event} of {args[0]}" if event in _READS else event)
+
+
+def _callers() -> Iterator[tuple[str, str, int]]:
+    """The package, file and line of each of the agent's frames, innermost first."""
+    for frame, line in traceback.walk_stack(sys._getframe(1)):
+        if frame.f_code is AgentLoop.enter.__code__:
+            return
+        yield str(frame.f_globals.get("__name__")).partition(".")[0], frame.f_code.co_filename, line
+
+
+def _park(what: str) -> NoReturn:
+    run = current("a framework's code")
+    own = (f" at {file}:{line}" for _, file, line in _callers() if not _is_installed(file))
+    reason = (
+        f"the agent {run.origin.name} tried I/O ({what}){next(own, '')}, which each replay would "
+        "repeat. Move it into an @app.tool, and give the framework that tool and Stoker's models "
+        "(docs/frameworks.md). Then resume the session"
+    )
+    run.abandon_step(Parked(reason))
+
+
+def _is_installed(file: str) -> bool:
+    return file.startswith((*_INSTALLED, "<"))

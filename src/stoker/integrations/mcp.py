@@ -1,0 +1,193 @@
+"""Gives chats the tools of an MCP server. See docs/mcp.md.
+
+Each connection is a stateful object with a process of its own, so its calls are journalled, and
+the sandbox ends its server with it.
+"""
+
+import asyncio
+import inspect
+import os
+import tempfile
+import weakref
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from copy import deepcopy
+from typing import Any, TextIO, cast
+
+import mcp
+import msgspec
+from mcp import types
+from mcp.client.stdio import stdio_client
+
+from stoker.errors import BadRequest, ConfigError
+from stoker.workflow.app import App
+from stoker.workflow.replay.futures import Future
+from stoker.workflow.verbs import info
+
+__all__ = ["McpServer", "McpServerLost", "McpTool", "mcp_server"]
+
+RESTARTED = "[The server was restarted before this call, and has lost what it held in memory.]\n"
+LAST_WORDS_BYTES = 2000
+TOOLS_MAX = 10_000
+
+
+class McpServerLost(Exception):
+    """The server could not be reached or started, or it went away."""
+
+
+def mcp_server(
+    app: App,
+    *,
+    retries: int = 0,
+    timeout: float | None = 600,
+    stateless: bool = False,
+    tenants_share: bool = False,
+) -> Callable[[Callable[..., Any]], "McpServer"]:
+    """Register a function that says where a server is. It runs on a sandbox, and returns an
+    `mcp.Client` or whatever that takes: `StdioServerParameters`, a URL or a transport.
+
+    It is given the session's `tenant`, unless `tenants_share` declares that all may see the same
+    data. Unless the server is `stateless`, the first result after a restart says so.
+    """
+
+    def register(locate: Callable[..., Any]) -> McpServer:
+        takes_tenant = "tenant" in inspect.signature(locate).parameters
+        if not (takes_tenant or tenants_share):
+            raise ConfigError(
+                f"{locate.__name__} would give every tenant the same files or account. Choose "
+                "those by a parameter named `tenant`, or pass `tenants_share=True`"
+            )
+        members = {"_locate": staticmethod(locate), "_on_restart": "" if stateless else RESTARTED}
+        cls = type(locate.__name__, (_Connection,), members)
+        return McpServer(app.stateful(retries=retries, timeout=timeout)(cls), takes_tenant)
+
+    return register
+
+
+class McpServer:
+    def __init__(self, connection: type, takes_tenant: bool) -> None:
+        self._connection, self._takes_tenant = connection, takes_tenant
+
+    async def connect(self, /, **arguments: Any) -> "dict[str, McpTool]":
+        """In an agent: make a connection of its own, and get the server's tools by name.
+        `arguments` go to the registered function, as JSON."""
+        if "tenant" in arguments:
+            raise BadRequest("`tenant` is the session's own, and cannot be passed")
+        own = {"tenant": info().tenant} if self._takes_tenant else {}
+        connection = self._connection(arguments | own)
+        return {each["name"]: McpTool(connection, each) for each in await connection.tools()}
+
+
+class McpTool:
+    """Like one of the app's own, it can be called, and given to a chat or to a framework."""
+
+    def __init__(self, connection: Any, function: dict[str, Any]) -> None:
+        self._connection, self._function = connection, function
+
+    def __call__(self, /, **arguments: Any) -> Future[str]:
+        return cast(Future[str], self._connection.call(self._function["name"], arguments))
+
+    def schema(self) -> dict[str, Any]:
+        return {"type": "function", "function": deepcopy(self._function)}
+
+
+class _Connection:
+    """The side that runs on a sandbox. After a call has failed, the next gets a new one."""
+
+    _locate: Callable[..., Any]
+    _on_restart: str
+
+    def __init__(self, arguments: dict[str, Any]) -> None:
+        self._arguments = arguments
+        self._link: _Link | None = None
+        self._used = self._restarted = False
+
+    def snapshot(self) -> bool:
+        return self._used
+
+    def restore(self, used: bool) -> None:
+        self._used = self._restarted = used
+
+    async def tools(self) -> list[dict[str, Any]]:
+        async with self._connected() as client:
+            page = await client.list_tools()
+            tools = [*page.tools]
+            while page.next_cursor:
+                tools += (page := await client.list_tools(cursor=page.next_cursor)).tools
+                if len(tools) > TOOLS_MAX:
+                    raise BadRequest(f"it lists over {TOOLS_MAX:,} tools")
+        return [
+            {"name": t.name, "description": t.description or "", "parameters": t.input_schema}
+            for t in tools
+        ]
+
+    async def call(self, name: str, arguments: dict[str, Any]) -> str:
+        """An error that the server reports is a result, since a failure would end the server."""
+        async with self._connected() as client:
+            try:
+                text = _text_of(await client.call_tool(name, arguments))
+            except mcp.MCPError as error:
+                if error.code != types.INVALID_PARAMS:
+                    raise
+                text = f"Error: {error.message}"
+        notice = self._on_restart if self._restarted else ""
+        self._used, self._restarted = True, False
+        return notice + text
+
+    @asynccontextmanager
+    async def _connected(self) -> AsyncIterator[mcp.Client]:
+        if self._link is None:
+            place = self._locate(**self._arguments)
+            self._link = _Link(await place if inspect.isawaitable(place) else place)
+            weakref.finalize(self, self._link.holder.cancel).atexit = False
+        try:
+            yield await self._link.client
+        except Exception as error:
+            cause = self._link.explain(error)
+            raise McpServerLost(f"the MCP server {type(self).__name__} failed: {cause}") from error
+
+
+class _Link:
+    """The task that opens a client must also close it, so one task holds it between calls."""
+
+    def __init__(self, place: Any) -> None:
+        self._stderr = cast(TextIO, tempfile.TemporaryFile("a+"))  # noqa: SIM115
+        weakref.finalize(self, self._stderr.close)
+        self._broke: Exception | None = None
+        self.client: asyncio.Future[mcp.Client] = asyncio.get_running_loop().create_future()
+        self.holder = asyncio.create_task(self._hold(place))
+
+    async def _hold(self, place: Any) -> None:
+        if isinstance(place, mcp.StdioServerParameters):
+            place = stdio_client(place, self._stderr)
+        try:
+            async with place if isinstance(place, mcp.Client) else mcp.Client(place) as client:
+                self.client.set_result(client)
+                await asyncio.Event().wait()
+        except Exception as error:
+            self._broke = error
+            if not self.client.done():
+                self.client.set_exception(error)
+
+    def explain(self, error: BaseException) -> str:
+        error = self._broke or error
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        file = self._stderr.fileno()
+        start = max(os.fstat(file).st_size - LAST_WORDS_BYTES, 0)
+        words = os.pread(file, LAST_WORDS_BYTES, start).decode(errors="replace").strip()
+        return f"{type(error).__name__}: {error}" + (words and f". Its last output:\n{words}")
+
+
+def _text_of(result: types.CallToolResult) -> str:
+    """A chat takes only text as a tool's result, so any other part is named and left out."""
+    lines = [_show(getattr(part, "resource", part)) for part in result.content]
+    if not lines and result.structured_content is not None:
+        lines = [msgspec.json.encode(result.structured_content).decode()]
+    return "Error: " * result.is_error + "\n".join(lines)
+
+
+def _show(part: Any) -> str:
+    if isinstance(part, types.TextContent | types.TextResourceContents):
+        return part.text
+    return f"[not shown: {getattr(part, 'uri', None) or part.mime_type}]"

@@ -1,0 +1,53 @@
+"""Runs Pydantic AI's agents durably. See docs/pydantic-ai.md."""
+
+from collections.abc import Iterator
+from concurrent.futures import Executor
+from contextlib import contextmanager
+from typing import Any
+
+import pydantic_ai
+from opentelemetry.trace import NonRecordingSpan, SpanContext, use_span
+from pydantic_ai.models.openai import OpenAIChatModel
+from pydantic_ai.providers.openai import OpenAIProvider
+
+from stoker.errors import BadRequest
+from stoker.integrations.openai_client import ChatClient
+from stoker.integrations.scope import F, make_durable
+from stoker.integrations.tools import Offerable, describe, use
+from stoker.workflow.chats import Model
+
+__all__ = ["durable", "model", "tool"]
+
+_UNSAMPLED = NonRecordingSpan(SpanContext(trace_id=1, span_id=1, is_remote=False))
+
+
+@contextmanager
+def _settings() -> Iterator[None]:
+    """With any executor, plain functions go to the agent's loop and not to anyio's threads."""
+    pydantic_ai.BANNER_ENABLED = False  # Showing it also looks for updates online.
+    with pydantic_ai.Agent.using_thread_executor(Executor()), use_span(_UNSAMPLED):
+        yield
+
+
+def durable(function: F) -> F:
+    """Lets an agent use Pydantic AI. Its spans are not sampled, since a replay makes them again."""
+    return make_durable(function, _settings)
+
+
+def model(pool: Model, **options: Any) -> OpenAIChatModel:
+    """One of the app's models, for `Agent(...)`. `options` are those of `OpenAIChatModel`."""
+    provider = OpenAIProvider(openai_client=ChatClient(pool))
+    return OpenAIChatModel(pool.pool, provider=provider, **options)
+
+
+def tool(offered: Offerable, **options: Any) -> pydantic_ai.Tool[Any]:
+    """One of Stoker's tools, for `Agent(tools=...)`. `options` are those of `Tool.from_schema`.
+    As with Pydantic AI's own tools, the model may mend its arguments, and a failure is raised."""
+
+    async def invoke(**arguments: Any) -> str:
+        try:
+            return await use(offered, arguments)
+        except BadRequest as error:
+            raise pydantic_ai.ModelRetry(str(error)) from error
+
+    return pydantic_ai.Tool.from_schema(invoke, *describe(offered), **options)

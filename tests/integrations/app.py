@@ -1,0 +1,109 @@
+"""One job, written with each framework."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+import agents
+import pydantic
+import pydantic_ai
+from langchain.agents import create_agent
+
+import stoker
+from stoker.integrations import langgraph, openai_agents
+from stoker.integrations import pydantic_ai as for_pydantic
+
+
+class Verdict(pydantic.BaseModel):
+    good: bool
+
+
+class Sdk:
+    integration = openai_agents
+    own_tool = staticmethod(agents.function_tool)
+
+    def __init__(self, model, tools=(), output=None):
+        self.history = []
+        self.agent = agents.Agent(
+            "a", instructions="Help.", model=model, tools=[*tools], output_type=output
+        )
+
+    async def ask(self, question, stream=False):
+        given = [*self.history, {"role": "user", "content": question}]
+        if stream:
+            result = agents.Runner.run_streamed(self.agent, given)
+            events = [e.data async for e in result.stream_events() if hasattr(e, "data")]
+            return "".join(e.delta for e in events if e.type == "response.output_text.delta")
+        result = await agents.Runner.run(self.agent, given)
+        self.history = result.to_input_list()
+        return result.final_output
+
+
+class Pydantic:
+    integration = for_pydantic
+    own_tool = pydantic_ai.Tool
+
+    def __init__(self, model, tools=(), output=str):
+        self.history = []
+        self.agent = pydantic_ai.Agent(model, instructions="Help.", tools=tools, output_type=output)
+
+    async def ask(self, question, stream=False):
+        if stream:
+            async with self.agent.run_stream(question) as result:
+                return "".join([text async for text in result.stream_text(delta=True)])
+        result = await self.agent.run(question, message_history=self.history)
+        self.history = result.all_messages()
+        return result.output
+
+
+class Graph:
+    integration = langgraph
+    own_tool = staticmethod(lambda function: function)
+
+    def __init__(self, model, tools=(), output=None):
+        self.history = []
+        self.agent = create_agent(model, [*tools], system_prompt="Help.", response_format=output)
+
+    async def ask(self, question, stream=False):
+        given = {"messages": [*self.history, ("user", question)]}
+        if stream:
+            pieces = self.agent.astream(given, stream_mode="messages")
+            return "".join([each.text async for each, _ in pieces if each.type == "ai"])
+        state = await self.agent.ainvoke(given)
+        self.history = state["messages"]
+        return state.get("structured_response") or self.history[-1].content
+
+
+FRAMEWORKS = Sdk, Pydantic, Graph
+
+app = stoker.App("frameworks")
+coder = app.model("coder")
+
+
+@dataclass
+class Page:
+    topic: str
+
+
+@app.tool
+async def look_up(topic: str) -> Page:
+    """Read about a topic."""
+    if log := os.environ.get("LOOKED_UP"):
+        with Path(log).open("a") as file:  # noqa: ASYNC230
+            print(topic, file=file)
+    if topic == "fail":
+        raise KeyError(topic)
+    return Page(topic)
+
+
+def _add(kind):
+    kind.model, kind.look_up = kind.integration.model(coder), kind.integration.tool(look_up)
+
+    @app.agent(name=kind.__name__)
+    @kind.integration.durable
+    async def research(question: str, stream: bool = False) -> str:
+        return await kind(kind.model, [kind.look_up]).ask(question, stream)
+
+
+for _kind in FRAMEWORKS:
+    _add(_kind)

@@ -1,0 +1,178 @@
+"""What holds for every framework. A rehearsal replays the agent after each step."""
+
+import asyncio
+import json
+import logging
+import random
+import socket
+import sqlite3
+import subprocess
+import threading
+
+import pytest
+
+import stoker
+from stoker.testing import tool_call
+from tests.integrations.app import FRAMEWORKS, Sdk, Verdict, app
+
+pytestmark = pytest.mark.parametrize("kind", FRAMEWORKS)
+
+
+def calls(*topics):
+    replies = [tool_call("look_up", topic=topic) for topic in topics]
+    return replies[0] | {"tool_calls": [reply["tool_calls"][0] for reply in replies]}
+
+
+def chats_made():
+    return len(asyncio.get_running_loop().chats)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_parallel_tool_calls_run_side_by_side_and_once(rehearse, kind, stream):
+    async def slow(topic):
+        await asyncio.sleep(10)
+        return {"topic": topic}
+
+    args, script = {"question": "?", "stream": stream}, [calls("a", "b"), calls("c"), "done"]
+    session = rehearse(app, kind.__name__, args, models={"coder": script}, tools={"look_up": slow})
+    assert session.result == "done" and 20 <= session.elapsed_s < 21
+    assert session.calls == ["coder", "look_up", "look_up", "coder", "look_up", "coder"]
+    results = [m["content"] for m in session.requests[-1].messages if m["role"] == "tool"]
+    assert [json.loads(each)["topic"] for each in results] == ["a", "b", "c"]
+
+
+def test_a_growing_history_is_one_chat_whose_replies_go_back_as_they_came(play, kind):
+    async def main():
+        agent = kind(kind.model, [kind.look_up])
+        return [await agent.ask("one"), await agent.ask("two"), chats_made()]
+
+    signed = calls("é") | {"reasoning_content": "hm"}
+    signed["tool_calls"][0] |= {"signature": "s"}
+    signed["tool_calls"][0]["function"]["arguments"] = '{ "topic":"\\u00e9" }'
+    session = play(kind, main, [signed, "first", "second"])
+    assert session.result == ["first", "second", 1]
+    first, second, third = (request.messages for request in session.requests)
+    assert second[:3] == [*first, signed] and third[:4] == second
+
+
+def test_conversations_side_by_side_each_keep_a_chat(play, kind):
+    async def talk(name):
+        agent = kind(kind.model)
+        return [await agent.ask(name), await agent.ask("more")][-1]
+
+    async def main():
+        return [*await asyncio.gather(talk("a"), talk("b")), await talk("c"), chats_made()]
+
+    session = play(kind, main, lambda asked: "+".join(m["content"] for m in asked.messages[1:]))
+    assert session.result == ["a+a+more", "b+b+more", "c+c+more", 3]
+
+
+def test_structured_output(play, kind):
+    async def main():
+        return await kind(kind.model, output=Verdict).ask("?") == Verdict(good=True)
+
+    def model(request):
+        if tools := request.options.get("tools"):
+            return tool_call(tools[0]["function"]["name"], good=True)
+        assert "good" in str(request.options["response_format"])
+        return {"good": True}
+
+    assert play(kind, main, model).result is True
+
+
+def test_the_model_may_mend_its_arguments(rehearse, kind):
+    script = [tool_call("look_up", subject="a"), tool_call("look_up", topic=[]), calls("a"), "done"]
+    script.pop(kind is Sdk)
+    session = rehearse(app, kind.__name__, {"question": "?"}, models={"coder": script})
+    assert session.result == "done" and session.calls.count("look_up") == 1
+    assert "look_up" in session.requests[1].text
+
+
+def test_a_tool_s_failure_is_handled_as_the_framework_s_own(rehearse, kind):
+    models = {"coder": [calls("fail"), "sorry"]}
+    session = rehearse(app, kind.__name__, {"question": "?"}, models=models)
+    if kind is Sdk:
+        assert session.result == "sorry"
+    else:
+        with pytest.raises(stoker.CallFailed, match="KeyError"):
+            _ = session.result
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_an_agent_goes_on_after_a_failure_and_after_timeouts(play, kind, stream):
+    async def main():
+        agent, seen = kind(kind.model, [kind.look_up]), []
+        for question in "refuse", "hang", "use tools", "answer":
+            try:
+                async with asyncio.timeout(5):
+                    seen.append(await agent.ask(question, stream))
+            except (stoker.CallFailed, TimeoutError) as error:
+                seen.append(type(error).__name__)
+        return seen
+
+    async def model(request):
+        await asyncio.sleep(60 * (request.text == "hang"))
+        replies = {"refuse": stoker.BadRequest("no"), "use tools": calls("a", "b")}
+        return replies.get(request.text, str(len(request.messages)))
+
+    session = play(kind, main, model, tools={"look_up": lambda topic: asyncio.sleep(60)})
+    assert session.result == ["CallFailed", "TimeoutError", "TimeoutError", "2"]
+
+
+def test_its_own_tools_may_compute_log_draw_and_wait_for_the_client(play, kind):
+    def double(number: int) -> int:
+        """Double it."""
+        logging.getLogger("tools").warning("doubling", stack_info=True)
+        return 2 * number
+
+    async def confirm() -> str:
+        """Ask the user."""
+        await asyncio.sleep(random.random())
+        return await stoker.receive(str)
+
+    async def main():
+        return await kind(kind.model, [*map(kind.own_tool, (double, confirm))]).ask("?")
+
+    before = random.getstate()
+    session = play(kind, main, [tool_call("double", number=4), tool_call("confirm"), "done"])
+    session.send("yes")
+    assert [request.text for request in session.requests] == ["?", "8", "yes"]
+    assert session.result == "done" and random.getstate() == before
+
+
+IO = {
+    "open": lambda path: path.write_text("x"),
+    "open of": lambda path: path.read_text(),
+    "subprocess.Popen": lambda path: subprocess.run(["touch", path]),
+    "sqlite3.connect": sqlite3.connect,
+    "socket.connect": lambda path: socket.socket(socket.AF_UNIX).connect(str(path)),
+    "_thread.start": lambda path: threading.Thread(target=path.touch).start(),
+    "loop.subprocess_exec": lambda path: asyncio.get_running_loop().subprocess_exec(None, "true"),
+}
+
+
+@pytest.mark.parametrize("what", IO)
+def test_its_own_tool_that_does_io_parks_the_session_first(play, kind, what, tmp_path):
+    def act() -> None:
+        """Do it."""
+        IO[what](tmp_path / "made")
+
+    async def main():
+        return await kind(kind.model, [kind.own_tool(act)]).ask("?")
+
+    with pytest.raises(Exception, match=rf"tried I/O \({what}.* at {__file__}:\d+, "):
+        play(kind, main, [tool_call("act"), "done"])
+    assert not (tmp_path / "made").exists()
+
+
+def test_an_agent_that_is_not_durable_is_told_so(rehearse, kind):
+    other = stoker.App("plain")
+
+    @other.agent
+    async def main() -> str:
+        return await kind(kind.model).ask("?")
+
+    with pytest.raises(stoker.CallFailed, match="@durable"):
+        _ = rehearse(other, main).result
+    with pytest.raises(stoker.ConfigError, match=r"below @app\.agent"):
+        kind.integration.durable(main)
