@@ -1,10 +1,12 @@
 """One job, written with each framework."""
 
 import os
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 
 import agents
+import mcp
 import pydantic
 import pydantic_ai
 from langchain.agents import create_agent
@@ -12,6 +14,7 @@ from langchain.agents import create_agent
 import stoker
 from stoker.integrations import langgraph, openai_agents
 from stoker.integrations import pydantic_ai as for_pydantic
+from stoker.integrations.mcp import mcp_server
 
 
 class Verdict(pydantic.BaseModel):
@@ -107,3 +110,22 @@ def _add(kind):
 
 for _kind in FRAMEWORKS:
     _add(_kind)
+
+NOTES = str(Path(__file__).with_name("mcp_notes.py"))
+
+
+@mcp_server(app)
+def notes(tenant: str, url: str = ""):
+    env = {"OWNER": tenant}
+    return url or mcp.StdioServerParameters(command=sys.executable, args=[NOTES], env=env)
+
+
+@app.agent
+async def relay(url: str = "") -> None:
+    """Each message names a tool of the server, and each event is what came of it."""
+    tools = await notes.connect(url=url)
+    while order := await stoker.receive(dict):
+        try:
+            stoker.emit(await tools[order.pop("tool")](**order))
+        except stoker.CallFailed as failure:
+            stoker.emit(f"{failure.kind}: {failure.message}")

@@ -7,9 +7,9 @@ import random
 import socket
 import sqlite3
 import subprocess
-import threading
 
 import pytest
+from langchain_core.runnables.config import ContextThreadPoolExecutor
 
 import stoker
 from stoker.testing import tool_call
@@ -146,7 +146,7 @@ IO = {
     "subprocess.Popen": lambda path: subprocess.run(["touch", path]),
     "sqlite3.connect": sqlite3.connect,
     "socket.connect": lambda path: socket.socket(socket.AF_UNIX).connect(str(path)),
-    "_thread.start": lambda path: threading.Thread(target=path.touch).start(),
+    "(open|_thread)": lambda path: ContextThreadPoolExecutor().submit(path.open, "w").exception(),
     "loop.subprocess_exec": lambda path: asyncio.get_running_loop().subprocess_exec(None, "true"),
 }
 

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 
 import anyio
+import anyio.lowlevel
 
 import stoker
 from tests.workflow.driver import Driver, echo
@@ -23,13 +24,13 @@ def test_a_cancelled_group_wakes_its_tasks_oldest_first():
         async with anyio.create_task_group() as group:
             for number in range(30):
                 group.start_soon(wait, number)
-            await anyio.sleep(0)
+            await anyio.lowlevel.checkpoint()
             group.cancel_scope.cancel()
-        stoker.emit(order)
+        return order
 
     for _ in range(20):
-        emitted = [call.args for call in Driver(main).run.calls if call.name == "emit"]
-        assert emitted == [str([*range(30)]).replace(" ", "").encode()]
+        finish(d := Driver(main))
+        assert d.result == [*range(30)]
 
 
 def test_a_failed_group_s_clean_ups_make_the_same_calls_at_each_replay(rehearse):

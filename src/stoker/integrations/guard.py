@@ -11,13 +11,13 @@ import sysconfig
 import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, NoReturn
 
 from stoker.workflow.calls import Parked
 from stoker.workflow.replay.loop import IO_GUARD, AgentLoop
-from stoker.workflow.replay.run import current
+from stoker.workflow.replay.run import Run
 
 _READS = frozenset({"open", "os.listdir", "os.scandir"})
 _EVENTS = _READS | {
@@ -43,10 +43,10 @@ _INSTALLED = tuple(
 
 
 @contextmanager
-def guarded() -> Iterator[None]:
+def guarded(run: Run) -> Iterator[None]:
     """For the running task, and those that it starts."""
     _listen()
-    token = IO_GUARD.set(_park)
+    token = IO_GUARD.set(partial(_park, run))
     try:
         yield
     finally:
@@ -59,13 +59,13 @@ def _listen() -> None:
 
 
 def _audit(event: str, args: tuple[Any, ...]) -> None:
-    if event not in _EVENTS or IO_GUARD.get() is None:
+    if event not in _EVENTS or (park := IO_GUARD.get()) is None:
         return
     reads = event in _READS and not (event == "open" and args[2] & _WRITES)
     if reads and str(args[0]).startswith(_INSTALLED):
         return
     if not any(package in _PYTHONS_OWN for package, _, _ in _callers()):
-        _park(f"{event} of {args[0]}" if event in _READS else event)
+        park(f"{event} of {args[0]}" if event in _READS else event)
 
 
 def _callers() -> Iterator[tuple[str, str, int]]:
@@ -76,8 +76,7 @@ def _callers() -> Iterator[tuple[str, str, int]]:
         yield str(frame.f_globals.get("__name__")).partition(".")[0], frame.f_code.co_filename, line
 
 
-def _park(what: str) -> NoReturn:
-    run = current("a framework's code")
+def _park(run: Run, what: str) -> NoReturn:
     own = (f" at {file}:{line}" for _, file, line in _callers() if not _is_installed(file))
     reason = (
         f"the agent {run.origin.name} tried I/O ({what}){next(own, '')}, which each replay would "

@@ -30,7 +30,7 @@ def make_durable(function: F, settings: Callable[[], AbstractContextManager[Any]
         run.seeding = run.seeding or Seeding(run.ids.getrandbits(128))
         token = _CONVERSATIONS.set(_CONVERSATIONS.get() or Conversations())
         try:
-            with settings(), guarded():
+            with settings(), guarded(run):
                 return await function(*args, **kwargs)
         finally:
             _CONVERSATIONS.reset(token)

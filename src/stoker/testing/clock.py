@@ -78,7 +78,8 @@ class SkippingLoop(asyncio.SelectorEventLoop):
 
     def _add_reader(self, fd: int, callback: Any, *args: Any) -> Any:
         transport = getattr(callback, "__self__", None)
-        if isinstance(transport, asyncio.Transport) and "write" not in vars(transport):
+        is_socket = isinstance(transport, asyncio.Transport) and transport.get_extra_info("socket")
+        if is_socket and "write" not in vars(transport):
             for name in "write", "writelines":
                 write = getattr(transport, name)
                 setattr(transport, name, partial(self._write, fd, callback, write))

@@ -142,7 +142,9 @@ class Rehearsal:
                 stage.app.check_message(root.run, receive.index, message)
                 root.commit(receive.index, Result(Status.OK, message, Timing()))
             elif not stage.queued and (waits == [receive] or not root.out):
-                return
+                await asyncio.sleep(0)  # A step that has just parked reports that a turn later.
+                if stage.error is None:
+                    return
             else:
                 stage.changed.clear()
                 await stage.changed.wait()

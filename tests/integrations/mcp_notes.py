@@ -1,0 +1,36 @@
+"""An MCP server with state. With a port as its argument, it serves HTTP."""
+
+import os
+import sys
+
+from mcp.server.mcpserver import Image, MCPServer
+from mcp.server.mcpserver.exceptions import ToolError
+
+server, notes = MCPServer("notes"), [os.environ.get("OWNER", "")]
+
+
+@server.tool()
+def note(text: str) -> str:
+    """Add a note, and get them all."""
+    if not text:
+        raise ToolError("it is empty")
+    notes.append(text)
+    return " ".join(notes)
+
+
+@server.tool()
+def picture():
+    return [str(os.getpid()), Image(data=b"x", format="png")]
+
+
+@server.tool()
+def die() -> None:
+    print("out of cheese", file=sys.stderr, flush=True)
+    os._exit(3)
+
+
+if __name__ == "__main__":
+    if sys.argv[1:]:
+        server.run("streamable-http", host="127.0.0.1", port=int(sys.argv[1]))
+    else:
+        server.run()
