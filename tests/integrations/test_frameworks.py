@@ -146,7 +146,7 @@ IO = {
     "subprocess.Popen": lambda path: subprocess.run(["touch", path]),
     "sqlite3.connect": sqlite3.connect,
     "socket.connect": lambda path: socket.socket(socket.AF_UNIX).connect(str(path)),
-    "(open|_thread)": lambda path: ContextThreadPoolExecutor().submit(path.open, "w").exception(),
+    "(open|_thread)": lambda path: ContextThreadPoolExecutor().submit(IO["open"], path).exception(),
     "loop.subprocess_exec": lambda path: asyncio.get_running_loop().subprocess_exec(None, "true"),
 }
 
