@@ -147,11 +147,9 @@ async def on_a_cluster(names: list[str]) -> None:
                     for title, shape in SHAPES.items():
                         times_s = [await play(name, shape) for _ in range(REPEATS)]
                         print(f"{name:9}{title:6}{per_round(times_s, shape)}")
-                    crowd = await asyncio.gather(*(play(name, SHAPES["short"]) for _ in range(20)))
-                    processes = len(cluster.pids("host-0"))
-                    print(
-                        f"{name:9}20 at once {max(crowd):.2f} s, {processes} processes on the host"
-                    )
+                    for _ in range(3):
+                        crowd = [play(name, SHAPES["short"]) for _ in range(20)]
+                        print(f"{name:9}20 at once {max(await asyncio.gather(*crowd)):.2f} s")
 
 
 if __name__ == "__main__":

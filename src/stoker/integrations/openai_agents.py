@@ -15,6 +15,8 @@ from stoker.workflow.messages import ToolCall
 
 __all__ = ["durable", "model", "tool"]
 
+agents.tracing.get_trace_provider()  # Or each worker would spend 55 ms on it, in some agent's step.
+
 
 def durable(function: F) -> F:
     """Lets an agent use the SDK. It traces nothing there, since a replay would trace it again."""

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Iterable, Iterator
 from types import SimpleNamespace
 from typing import Any, NoReturn, Self
 
+import httpx2
 import openai
 from openai.types.chat import ChatCompletion, ChatCompletionChunk
 
@@ -22,10 +23,15 @@ _NOT_OPTIONS = frozenset(
 )
 """Stoker chooses the server and its cache. A framework's own key for that may be random."""
 
+for _kind in ChatCompletion, ChatCompletionChunk:
+    _kind.model_rebuild()  # Now, so that each worker need not.
+
 
 class ChatClient(openai.AsyncOpenAI):
     def __init__(self, model: Model) -> None:
-        super().__init__(api_key="unused", base_url="http://stoker.invalid/v1")
+        # The default one loads certificates, and its finalizer starts a task in whoever is running.
+        unused = httpx2.AsyncClient(transport=httpx2.AsyncBaseTransport(), trust_env=False)
+        super().__init__(api_key="unused", base_url="http://stoker.invalid", http_client=unused)
         self._pool = model
 
     @property

@@ -5,6 +5,7 @@ from concurrent.futures import Executor
 from contextlib import contextmanager
 from typing import Any
 
+import anyio
 import pydantic_ai
 from opentelemetry.trace import NonRecordingSpan, SpanContext, use_span
 from pydantic_ai.models.openai import OpenAIChatModel
@@ -19,6 +20,8 @@ from stoker.workflow.chats import Model
 __all__ = ["durable", "model", "tool"]
 
 _UNSAMPLED = NonRecordingSpan(SpanContext(trace_id=1, span_id=1, is_remote=False))
+
+anyio.get_available_backends()  # It imports them now, so that each worker need not.
 
 
 @contextmanager
