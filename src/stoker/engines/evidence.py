@@ -16,10 +16,17 @@ from stoker.engines.deltas import Fields
 from stoker.engines.endings import LENGTH
 from stoker.engines.failures import EngineError
 from stoker.engines.http import ReplyTooLarge
-from stoker.engines.options import hides_reasoning, offered_tools, stop_strings, wants_several
+from stoker.engines.options import (
+    chooses_freely,
+    hides_reasoning,
+    offered_tools,
+    stop_strings,
+    wants_several,
+)
 from stoker.engines.releases import LLAMACPP, SGLANG, VLLM, at_least
 from stoker.engines.tallies import Tally
 from stoker.protocol.outcomes import Result
+from stoker.protocol.replies import plain_arguments
 
 TOKENIZER_TIMEOUT_S = 5.0
 _VLLM_LISTS_TOKENS_SINCE = (0, 10, 2)
@@ -28,14 +35,36 @@ _VLLM_LISTS_ALL_SINCE = (0, 36, 0)
 _SGLANG_LISTS_TOKENS_SINCE = (1, 0, 1)
 _THINK_TAG_PARSERS = ("deepseek-r1", "deepseek-v3", "glm45", "qwen3", "qwen3-thinking")
 """SGLang's parsers that take nothing out of a reply but `<think>` and `</think>`."""
+_TOOL_TAG_PARSERS = ("glm", "glm47", "hermes", "qwen", "qwen3_coder")
+"""SGLang's parsers of `<tool_call>` tags. Others read special tokens, or are untried."""
 
 Post = Callable[[str, object], Awaitable[bytes]]
 T = TypeVar("T")
 
 
+class _Function(Struct):
+    name: str
+    arguments: str
+
+
+class _ToolCall(Struct):
+    function: _Function
+
+
 class _Message(Struct):
     content: str | None = None
     reasoning_content: str = ""
+    tool_calls: list[_ToolCall] = []
+
+
+class _ParsedCall(Struct):
+    name: str
+    parameters: str
+
+
+class _Parsed(Struct):
+    normal_text: str
+    calls: list[_ParsedCall]
 
 
 class _Text(Struct):
@@ -85,13 +114,21 @@ class _Vllm(Evidence, frozen=True):
 
 
 class _SGLang(Evidence, frozen=True):
-    """It lists the reply's tokens at the end, and says what text they make."""
+    """It lists the reply's tokens at the end, and says what text and tool calls they make."""
+
+    thinks: bool = False
+    """Whether it takes `<think>` tags out of a reply."""
+    tool_parser: str = ""
+    """Empty: calls with tools cannot be proved."""
 
     fields: ClassVar[Fields] = {"return_output_ids_in_sglext": True}
     lists_tokens: ClassVar[bool] = False
 
     def covers(self, options: bytes) -> bool:
-        return not (wants_several(options) or offered_tools(options))
+        """A forced tool call may have another form than the one that the parser reads."""
+        if offered_tools(options) and not (self.tool_parser and chooses_freely(options)):
+            return False
+        return not wants_several(options)
 
     async def proves(self, tally: Tally, result: Result, options: bytes, post: Post) -> bool:
         tokens = {"tokens": tally.output_ids}
@@ -104,9 +141,28 @@ class _SGLang(Evidence, frozen=True):
             message = msgspec.json.decode(result.value, type=_Message)
         except msgspec.ValidationError:
             return False
-        untagged = text.replace("<think>", "", 1).replace("</think>", "", 1)
-        said = message.reasoning_content + (message.content or "")
-        return said == text or (self.covers_parts and said == untagged)
+        thought, said = message.reasoning_content, message.content or ""
+        untagged = text.replace("<think>", "", self.thinks).replace("</think>", "", self.thinks)
+        if not message.tool_calls:
+            return thought + said in (text, untagged)
+        return untagged.startswith(thought) and await self._parses_alike(
+            untagged.removeprefix(thought), message, options, post
+        )
+
+    async def _parses_alike(self, text: str, message: _Message, options: bytes, post: Post) -> bool:
+        """Unstreamed, it trims the text around tool calls, and writes their arguments anew."""
+        offered = offered_tools(options).items()
+        tools = [{"function": {"name": name, "parameters": schema}} for name, schema in offered]
+        asked = {"text": text, "tools": tools, "tool_call_parser": self.tool_parser}
+        if (parsed := await _ask(post, "parse_function_call", asked, _Parsed)) is None:
+            return False
+        made = [_plain(call.name, call.parameters) for call in parsed.calls]
+        got = [_plain(call.function.name, call.function.arguments) for call in message.tool_calls]
+        return made == got and parsed.normal_text.strip() == (message.content or "").strip()
+
+
+def _plain(name: str, arguments: str) -> tuple[str, str]:
+    return name, plain_arguments(arguments)
 
 
 class _LlamaCpp(Evidence, frozen=True):
@@ -127,14 +183,19 @@ class _LlamaCpp(Evidence, frozen=True):
         return [len([*run]) for partial, run in runs if partial] == [added for _, added in leaps]
 
 
-def evidence_of(engine: str, version: str, reasoning_parser: str) -> Evidence | None:
+def evidence_of(
+    engine: str, version: str, reasoning_parser: str, tool_parser: str
+) -> Evidence | None:
     """None: it has none. One that hides its release is asked, and its stream shows what it has."""
     if engine == VLLM and at_least(version, _VLLM_LISTS_ALL_SINCE):
         return _Vllm(covers_parts=True)
     if engine == VLLM and at_least(version, _VLLM_LISTS_TOKENS_SINCE) is not False:
         return Evidence()
     if engine == SGLANG and at_least(version, _SGLANG_LISTS_TOKENS_SINCE) is not False:
-        return _SGLang(covers_parts=reasoning_parser in _THINK_TAG_PARSERS)
+        thinks = reasoning_parser in _THINK_TAG_PARSERS
+        if tool_parser in _TOOL_TAG_PARSERS and (thinks or not reasoning_parser):
+            return _SGLang(covers_parts=True, thinks=thinks, tool_parser=tool_parser)
+        return _SGLang(covers_parts=thinks, thinks=thinks)
     return _LlamaCpp() if engine == LLAMACPP else None
 
 

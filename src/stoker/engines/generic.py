@@ -108,7 +108,7 @@ class OpenAIEngine:
         """When the last reading of its list of models after a reply began."""
         self.shares_cache = config.shared_cache
         self._trusts_streams = config.stream == "trusted"
-        self._reasoning_parser = ""
+        self._reasoning_parser = self._tool_parser = ""
         self._key = os.environ.get(config.api_key_env, "").strip()
         if config.api_key_env and not self._key:
             raise ConfigError(f"{config.name}: the variable {config.api_key_env} is not set")
@@ -165,7 +165,7 @@ class OpenAIEngine:
         return None if self._trusts_streams else self._own_evidence()
 
     def _own_evidence(self) -> Evidence | None:
-        return evidence_of(self._engine, self._version, self._reasoning_parser)
+        return evidence_of(self._engine, self._version, self._reasoning_parser, self._tool_parser)
 
     async def describe(self) -> Instance | None:
         config = self._config

@@ -23,6 +23,11 @@ def hides_reasoning(options: bytes) -> bool:
     return _option(options, "include_reasoning") is False
 
 
+def chooses_freely(options: bytes) -> bool:
+    """Whether the model decides if it calls a tool."""
+    return _option(options, "tool_choice") in (None, "auto")
+
+
 def stop_strings(options: bytes) -> list[str]:
     stop = _option(options, "stop")
     return [it for it in (stop if isinstance(stop, list) else [stop]) if it and isinstance(it, str)]

@@ -1,13 +1,10 @@
 """Frameworks send a whole history with each request. This finds the chat that it continues."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 from typing import Any, NamedTuple
 
-import msgspec
-
 from stoker.protocol.outcomes import Timing
-from stoker.protocol.replies import text_of
+from stoker.protocol.replies import plain_arguments, text_of
 from stoker.workflow.chats import Model
 from stoker.workflow.messages import Message, Reply
 
@@ -41,16 +38,10 @@ def _own_copy(value: Any) -> Any:
 def _gist(message: Fields) -> object:
     """What survives a framework's round trip: it drops fields, and writes arguments anew."""
     calls = [
-        (call["id"], call["function"]["name"], _rewritten(call["function"]["arguments"]))
+        (call["id"], call["function"]["name"], plain_arguments(call["function"]["arguments"]))
         for call in message.get("tool_calls") or ()
     ]
     return message.get("role"), message.get("name"), text_of(message.get("content")), calls
-
-
-def _rewritten(arguments: str) -> str | bytes:
-    with suppress(msgspec.DecodeError, RecursionError):
-        return msgspec.json.encode(msgspec.json.decode(arguments))
-    return arguments
 
 
 class _Conversation:

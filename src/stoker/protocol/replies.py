@@ -31,3 +31,11 @@ def text_of(content: Any) -> str:
 def mend(text: str) -> str:
     """Join the halves of UTF-16 pairs, and replace a half that is alone."""
     return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+
+
+def plain_arguments(arguments: str) -> str:
+    """A tool call's arguments, without their spacing and escapes, for comparing."""
+    try:
+        return msgspec.json.encode(msgspec.json.decode(arguments)).decode()
+    except (msgspec.DecodeError, RecursionError):
+        return arguments
