@@ -22,6 +22,8 @@ class Costs(Struct, frozen=True, array_like=True, gc=False):
     request_s: float = 0.005
     request_s_per_k: float = 0.0003
     """Taking in a request and its prompt, cached or not."""
+    text_s_per_k: float = 0.0005
+    """Tokenising a prompt, which delays only its own request."""
     stall: float = 1.0
     """The share of a prefill that decoding requests wait for. 1 where they share its steps."""
     k_per_byte: float = 0.00025
@@ -42,7 +44,8 @@ class Costs(Struct, frozen=True, array_like=True, gc=False):
     def alone(self, k: float, new_k: float, reply_tokens: float) -> float:
         """A request's time on an idle server that has all but the last `new_k` of its prompt."""
         reply_s = reply_tokens * (self.step_s + self.decode(k))
-        return self.request(k) + self.prefill(max(k - new_k, 0.0), k) + reply_s
+        prompt_s = self.request(k) + self.text_s_per_k * k + self.prefill(max(k - new_k, 0.0), k)
+        return prompt_s + reply_s
 
 
 PRIOR = Costs()

@@ -31,6 +31,7 @@ class Work(NamedTuple):
     prefilled_k2: float = 0.0
     requests: float = 0.0
     requested_k: float = 0.0
+    text_k: float = 0.0
 
 
 def _prefill(start_k: float, end_k: float) -> tuple[float, float, float, float]:
@@ -52,7 +53,8 @@ class Fit:
     def __init__(self) -> None:
         self.costs = self._pool = PRIOR
         self.samples = 0
-        self._covariance = [[DOUBT * (a == b) for b in range(8)] for a in range(8)]
+        each = range(len(_PRIOR))
+        self._covariance = [[DOUBT * (a == b) for b in each] for a in each]
         self._log_pace = Mean(50)
         self._k_per_byte = Mean(50)
 
@@ -135,9 +137,9 @@ class Engine:
         scale = steps / during.steps if during.steps >= 1 else 0.0
         decoders = during.decoders * scale or self._decoders * steps
         decoded_k = during.decoded_k * scale or self._decoding_k * steps
-        own = Work(steps, decoders, decoded_k, *_prefill(start_k, end_k))
-        others = Work(0.0, 0.0, 0.0, *during[3:]) if tokens > 1 else Work()
-        self._lesson = own, others, took_s, end_k / size
+        own = Work(steps, decoders, decoded_k, *_prefill(start_k, end_k), end_k * (tokens > 1))
+        if tokens > 1 or not during.requests:  # Others may or may not have shared a slice's step.
+            self._lesson = own, Work(0.0, 0.0, 0.0, *during[3:]), took_s, end_k / size
 
     def review(self) -> None:
         """Learn from the last request. Once a tick is enough, and keeps it off a step's path."""

@@ -341,8 +341,12 @@ class ModelScheduler(BaseScheduler):
                 cache.missed(*request.idle)
             elif min(cached_k, had_k) > request.done_k + error_k:
                 cache.hit()
-        request.idle, took_s = None, now - request.sent_s - request.behind_s
-        if k and timing.output_tokens > 0 and took_s > 5 * request.behind_s:
+        first, request.idle = request.idle, None
+        took_s = now - request.sent_s - request.behind_s
+        # A first slice is also tokenised, and an idle context may be loaded from the host tier.
+        loaded = first and self.instance.host_cache_tokens and request.came_s > first[0] + YOUNG_S
+        plain = timing.output_tokens > bool(first) and not loaded
+        if k and plain and took_s > 5 * request.behind_s:
             self._engine.ended(request.before, cached_k, k, timing.output_tokens, took_s, size or 1)
         return cached_k
 
