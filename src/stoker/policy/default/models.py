@@ -24,11 +24,13 @@ SLICE_REQUESTS, SLICE_MIN_S = 15, 0.15
 """A slice is so many times as long as taking in its request, and no shorter than this."""
 YOUNG_S = 20.0
 """A turn with a floor above this hardly notices one prefill. 5 to 100 s do alike."""
-OLDER = 3.0
+OLDER = 2.0
 """A step yields to a turn whose floor is this many times smaller than its own."""
 CALM = 3.0
 """A turn is not behind until it has taken this many times its floor, however idle the fleet."""
-AHEAD_S = 0.3
+SERIAL = 1e9
+TARGET = 1.0
+AHEAD_S = 0.1
 """It is behind already if one more slice would make it so."""
 POLL_S = 0.1
 REVIEW_S = 2.0
@@ -56,6 +58,7 @@ class _Request:
     yields_until_s: float = -inf
     sliced: bool = True
     slicing: bool = False
+    decoding: bool = False
     stride: float = 1.0
     """How many slices long the next one is."""
     sent_s: float = 0.0
@@ -138,37 +141,38 @@ class ModelScheduler(BaseScheduler):
         self.wake_s = None
         if not self._paced:
             return None
-        costs, frailest_s = self._fit.costs, self._frailest_s(now)
+        costs, (slack_s, frail_s) = self._fit.costs, self._frailest(now)
         for job in self._paced:
             request: _Request = job.notes
             if request.slicing:
                 continue
-            todo_s = costs.prefill(request.done_k, request.k)
-            if (
-                now < request.yields_until_s
-                and job.hint.floor_s + todo_s + 0.1 > OLDER * frailest_s
-            ):
+            todo_s, intake_s = costs.prefill(request.done_k, request.k), costs.request(request.done_k)
+            slice_s = request.stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
+            in_time = now < request.yields_until_s + WHOLE * todo_s
+            sliced = request.sliced and in_time and todo_s > 1.5 * slice_s
+            harms = self._engine.owed_s + intake_s + (slice_s if sliced else todo_s) > slack_s
+            harms = harms and job.hint.floor_s + todo_s + 0.1 > OLDER * frail_s
+            harms |= sliced and self._engine.owed_s > SERIAL and job.hint.floor_s > 1
+            if harms and now < request.yields_until_s:
                 self.wake_s = now + POLL_S
                 continue
             # Smith's rule: the least work goes first, weighted by how much its turn can bear.
             job.engine_priority = round(log2(1 + 10 * todo_s * self._urgency(job)))
-            slice_s = max(SLICE_REQUESTS * costs.request(request.done_k), SLICE_MIN_S)
-            in_time = now < request.yields_until_s + WHOLE * todo_s
-            if request.sliced and in_time and todo_s > 1.5 * slice_s * request.stride:
-                self._slice(request, slice_s * request.stride, job.engine_priority, now)
+            if job.hint.floor_s < YOUNG_S and self._plan.paced and self._options.yielding:
+                self._young[job] = None
+            if sliced:
+                self._slice(request, slice_s, job.engine_priority, now)
             else:
                 self._paced.remove(job)
                 self._send(request, request.k, now)
                 self._engine.count_decoder(1, request.k, now)
-                if job.hint.floor_s < YOUNG_S and self._plan.paced and self._options.yielding:
-                    self._young[job] = None
+                request.decoding = True
                 return job
         return None
 
     def finished(self, job: Job, result: Result | None, now: float) -> None:
         request: _Request = job.notes
         context, transcript, costs = request.context, request.transcript, self._fit.costs
-        self._young.pop(job, None)
         self._engine.count_decoder(-1, request.k, now)
         timing = result.timing if result and result.status is OK else None
         if timing:
@@ -189,7 +193,8 @@ class ModelScheduler(BaseScheduler):
 
     def orders(self, now: float) -> Sequence[CacheOrder]:
         cache = self._cache
-        while self._refreshes and self._refreshing < min(REFRESHES_MAX, self._slots.free):
+        most = 1 if self.instance.host_cache_tokens else REFRESHES_MAX  # A tier loads one at a time.
+        while self._refreshes and self._refreshing < min(most, self._slots.free):
             if not (context := cache.to_refresh(self._fit.costs)):
                 break
             assert context.transcript is not None
@@ -288,19 +293,19 @@ class ModelScheduler(BaseScheduler):
         self._paced.append(job)
         self._paced.sort(key=self._urgency)
 
-    def _frailest_s(self, now: float) -> float:
-        """The least floor so far among the young turns that are running here, and are behind."""
-        least_s, costs, usual = inf, self._fit.costs, max(CALM, self._plan.slowness)
-        if self._young and costs.stall > 0.5:
-            self._engine.advance(now)
-            for job in self._young:
-                request: _Request = job.notes
-                tokens = self._engine.steps - request.before.steps
-                floor_s = job.hint.floor_s + tokens * (costs.step_s + costs.decode(request.k))
+    def _frailest(self, now: float) -> tuple[float, float]:
+        """The least slack among the young turns that the engine is working for, and that turn's
+        floor. Slack is what a turn may still lose before it is slower than the fleet's tokens."""
+        least, costs, target = (inf, inf), self._fit.costs, max(CALM, TARGET * self._plan.slowness)
+        self._engine.advance(now)
+        for job in self._young if costs.stall > 0.5 else ():
+            request: _Request = job.notes
+            tokens = (self._engine.steps - request.before.steps) * request.decoding
+            floor_s = job.hint.floor_s + costs.alone(request.k, 0.0, tokens)
+            if floor_s < YOUNG_S and (request.decoding or request.slicing):
                 age_s = job.hint.age_s + now - request.came_s
-                if floor_s < min(least_s, YOUNG_S) and age_s + AHEAD_S > usual * floor_s:
-                    least_s = floor_s
-        return least_s
+                least = min(least, (target * floor_s - age_s - AHEAD_S, floor_s))
+        return least
 
     def _slice(self, request: _Request, slice_s: float, priority: int, now: float) -> None:
         cache, done_k = self._cache, request.done_k
@@ -351,6 +356,7 @@ class ModelScheduler(BaseScheduler):
         return cached_k
 
     def _forget(self, job: Job, now: float) -> None:
+        self._young.pop(job, None)
         self._jobs, self._jobs_k = self._jobs - 1, self._jobs_k - job.notes.k
         self._cache.unpin(job.notes.context, now)
 
