@@ -150,11 +150,9 @@ async def test_a_dead_vllm_is_down_whatever_its_words(kind, answer):
         assert await engine.describe()
 
 
-@pytest.mark.parametrize("kind", ["vllm", "sglang"])
 @pytest.mark.parametrize("start", [2**31, -(2**31) - 9, 10**12])
-async def test_priorities_fit_32_bits_and_keep_their_order(kind, start):
-    info = {"enable_priority_scheduling": True, "schedule_low_priority_values_first": True}
-    async with engine_on(kind=kind, pages={"/server_info": info}) as (engine, mock):
+async def test_priorities_fit_32_bits_and_keep_their_order(start):
+    async with engine_on(kind="vllm") as (engine, mock):
         for priority in (start, start + 1):
             await ask(engine, priority=priority)
     first, second = (chat["priority"] for chat in mock.chats)

@@ -153,14 +153,11 @@ async def test_a_salt_that_is_needed_is_never_dropped(server, engine):
 
 
 async def test_the_lowest_priority_starts_first(gpu_engine, server, engine, until):
-    """Priorities wrap round at 32 bits, so these are 0 for the blockers, and 3, 1 and 2."""
-    blockers = [ask(engine, f"Story {n}.", ENDLESS, priority=2**32) for n in range(SLOTS)]
+    blockers = [ask(engine, f"Story {n}.", ENDLESS) for n in range(SLOTS)]
     await holding(server, SLOTS, until)
     calls, ended = [], []
     for priority in (3, 1, 2):
-        calls.append(
-            ask(engine, f"Number {priority}.", {"max_tokens": 4}, priority=2**32 + priority)
-        )
+        calls.append(ask(engine, f"Number {priority}.", {"max_tokens": 4}, priority=priority))
         calls[-1].add_done_callback(lambda _, priority=priority: ended.append(priority))
         await holding(server, SLOTS + len(calls), until)
     blockers.pop().cancel()

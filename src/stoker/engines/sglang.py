@@ -1,5 +1,6 @@
 """SGLang: priority, a cache salt, and sessions whose cache is released when a chat ends."""
 
+import asyncio
 from collections.abc import Sequence
 
 from msgspec import Struct
@@ -7,9 +8,11 @@ from msgspec import Struct
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
-from stoker.engines.generic import Activity, Cache, OpenAIEngine, int32
+from stoker.engines.generic import Activity, Cache
 from stoker.engines.outbox import Orders, Outbox
+from stoker.engines.token_ids import TokenIdEngine
 from stoker.policy.interface import Evict, Rank
+from stoker.protocol.outcomes import Result
 
 _SALTS_SINCE = (0, 5, 11)
 """Earlier releases accept a salt, and their scheduler drops it."""
@@ -22,7 +25,12 @@ class _ServerInfo(Struct):
     reasoning_parser: str | None = None
     enable_priority_scheduling: bool = False
     schedule_low_priority_values_first: bool = False
+    priority_scheduling_preemption_threshold: int = 10
     enable_session_radix_cache: bool = False
+    enable_cache_report: bool = False
+    enable_hierarchical_cache: bool = False
+    hicache_ratio: float | None = None
+    dp_size: int = 1
 
 
 class _RankLoad(Struct):
@@ -40,7 +48,7 @@ class _Loads(Struct):
     loads: list[_Load]
 
 
-class SGLangEngine(OpenAIEngine):
+class SGLangEngine(TokenIdEngine):
     """Uses only what the server says that it was started with."""
 
     takes_salt: bool | None = None
@@ -50,6 +58,12 @@ class SGLangEngine(OpenAIEngine):
         super().__init__(config)
         self._info = _ServerInfo()
         self._outbox = Outbox(self._close_sessions, linger_s=0.0)
+
+    def complete(self, completion: Completion) -> asyncio.Future[Result]:
+        call = super().complete(completion)
+        if self._info.enable_cache_report:
+            call.add_done_callback(_count_miss)
+        return call
 
     def order(self, orders: Sequence[Rank | Evict]) -> None:
         if self._info.enable_session_radix_cache:
@@ -78,7 +92,9 @@ class SGLangEngine(OpenAIEngine):
     async def _read_cache(self) -> Cache:
         await super()._read_cache()
         await self._read_release()
-        return Cache(self._info.max_total_num_tokens or 0, self._info.page_size or 0)
+        info, tokens = self._info, self._info.max_total_num_tokens or 0
+        host_tokens = int(tokens * (info.hicache_ratio or 2)) * info.enable_hierarchical_cache
+        return Cache(tokens, info.page_size or 0, host_tokens=host_tokens, ranks=info.dp_size)
 
     async def _read_release(self) -> None:
         info = (
@@ -94,7 +110,11 @@ class SGLangEngine(OpenAIEngine):
         fields: Fields = {}
         if info.enable_priority_scheduling:
             sign = 1 if info.schedule_low_priority_values_first else -1
-            fields["priority"] = int32(sign * completion.priority)
+            # Across a wider gap it would pre-empt a running request.
+            widest = info.priority_scheduling_preemption_threshold
+            fields["priority"] = sign * max(0, min(completion.priority, widest))
+        if (rank := self._rank(completion)) is not None:
+            fields["routed_dp_rank"] = rank
         if info.enable_session_radix_cache:
             fields["session_id"] = completion.chat
         return fields
@@ -102,3 +122,12 @@ class SGLangEngine(OpenAIEngine):
     async def _close_sessions(self, orders: Orders) -> None:
         for chat in orders:
             await self._call("close_session", {"session_id": chat})
+
+
+def _count_miss(call: asyncio.Future[Result]) -> None:
+    """Some releases leave `cached_tokens` out when it is 0. This runs before any other callback."""
+    if (
+        not (call.cancelled() or call.exception())
+        and (timing := call.result().timing).prompt_tokens
+    ):
+        timing.cached_tokens = max(timing.cached_tokens, 0)

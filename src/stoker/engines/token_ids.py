@@ -1,16 +1,28 @@
 """Prompts as token ids, so that a server renders and tokenises one only once for all its slices."""
 
+import asyncio
+from collections import OrderedDict
 from collections.abc import Sequence
+from math import inf
 from typing import Any
 
 import msgspec
 from msgspec import Raw, Struct
 
-from stoker.protocol.outcomes import OK, Result, Timing
+from stoker.config import InstanceConfig
+from stoker.control.executors import Completion
+from stoker.engines.failures import EngineError
+from stoker.engines.generic import OpenAIEngine
+from stoker.engines.http import ReplyTooLarge
+from stoker.protocol.outcomes import OK, Result, Timing, failed
 
+AS_TEXT_S = 60.0
+"""After a request of token ids has failed, prompts are warmed as text for this long."""
+TOKENIZED_MAX = 8
+"""The prompts whose ids are kept. Seldom are more being sliced at once."""
 _RENDERED = (
     "add_generation_prompt", "add_special_tokens", "chat_template", "chat_template_kwargs",
-    "continue_final_message", "documents", "reasoning_effort", "tools",
+    "continue_final_message", "documents", "reasoning_effort", "tool_choice", "tools",
 )  # fmt: skip
 """The options of a chat request that change its prompt."""
 
@@ -83,3 +95,49 @@ def counts_of(completed: bytes) -> Result:
     timing = Timing(prompt_tokens=usage.prompt_tokens, output_tokens=1)
     timing.cached_tokens = -1 if cached is None else cached
     return Result(OK, b"", timing)
+
+
+class TokenIdEngine(OpenAIEngine):
+    """A server with `/tokenize` for chats, and `/v1/completions`."""
+
+    def __init__(self, config: InstanceConfig) -> None:
+        super().__init__(config)
+        self._tokenized: OrderedDict[tuple[int, bytes, str], TokenIds] = OrderedDict()
+        self._ids_from_s = -inf
+
+    async def prefill(self, completion: Completion, digest: int, tokens: int) -> Result | None:
+        """Whatever is in doubt goes as text, which checks salts and judges failures."""
+        now, salt = asyncio.get_running_loop().time(), completion.cache_salt
+        if now < self._ids_from_s or self._left_alone() or (salt and not self.salts(self.quirks)):
+            return None
+        try:
+            async with asyncio.timeout(completion.timeout_s):
+                if (ids := await self._tokenize(completion, digest)) is None:
+                    return None
+                if salt and not completion.salt_optional:
+                    await self.check_salts(private=True)
+                fields = self._dialect(completion, self.quirks, stream=False)
+                fields |= {"model": self._model.name, "max_tokens": 1, "prompt": ids.first(tokens)}
+                body = msgspec.json.encode(fields | ({"cache_salt": salt} if salt else {}))
+                path = f"{self._root}completions"
+                reply = await self._http.request(path.encode(), [body], self._headers(completion))
+            if reply.status != 200:
+                raise self._refusal(path, reply)
+            return counts_of(reply.body or b"")
+        except TimeoutError:
+            return failed("Timeout", "a slice got no reply")
+        except (EngineError, ReplyTooLarge, OSError, msgspec.DecodeError):
+            self._ids_from_s = now + AS_TEXT_S
+            return None
+
+    async def _tokenize(self, completion: Completion, digest: int) -> TokenIds | None:
+        key = digest, completion.options, completion.cache_salt
+        if (ids := self._tokenized.pop(key, None)) is None:
+            if not is_text(completion.messages):
+                return None
+            request = tokenize_request(completion.messages, completion.options)
+            ids = TokenIds(await self._call("tokenize", {"model": self._model.name, **request}))
+        self._tokenized[key] = ids
+        if len(self._tokenized) > TOKENIZED_MAX:
+            self._tokenized.popitem(last=False)
+        return ids

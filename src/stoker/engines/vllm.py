@@ -1,10 +1,5 @@
 """vLLM: priority, a cache salt, prompts of token ids, and the caches' sizes from its metrics."""
 
-import asyncio
-from collections import OrderedDict
-from math import inf
-
-import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.config import InstanceConfig
@@ -12,15 +7,9 @@ from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
 from stoker.engines.failures import ENGINE_DOWN, SERVER_ERROR, EngineError
 from stoker.engines.generic import HEALTH, Activity, Cache, OpenAIEngine, int32
-from stoker.engines.http import ReplyTooLarge
 from stoker.engines.releases import VLLM_SALTS_SINCE
-from stoker.engines.token_ids import TokenIds, counts_of, is_text, tokenize_request
-from stoker.protocol.outcomes import Result, failed
+from stoker.engines.token_ids import TokenIdEngine
 
-AS_TEXT_S = 60.0
-"""After a request of token ids has failed, prompts are warmed as text for this long."""
-TOKENIZED_MAX = 8
-"""The prompts whose ids are kept. Seldom are more being sliced at once."""
 _CACHE_INFO, _OFFLOAD_INFO = "vllm:cache_config_info", "vllm:kv_offload_config_info"
 _PROGRESS = (
     "vllm:generation_tokens_total",
@@ -33,7 +22,7 @@ _NO_PRIORITY = "priority scheduling"
 """Some versions reject a priority unless started with `--scheduling-policy priority`."""
 
 
-class VllmEngine(OpenAIEngine):
+class VllmEngine(TokenIdEngine):
     takes_salt: bool | None = None
     has_releases = True
     known_quirks = (*OpenAIEngine.known_quirks, _NO_PRIORITY)
@@ -42,45 +31,6 @@ class VllmEngine(OpenAIEngine):
     def __init__(self, config: InstanceConfig) -> None:
         super().__init__(config)
         self.endings.note_vllm("" if self.has_releases else None)
-        self._tokenized: OrderedDict[tuple[int, bytes, str], TokenIds] = OrderedDict()
-        self._ids_from_s = -inf
-
-    async def prefill(self, completion: Completion, digest: int, tokens: int) -> Result | None:
-        """Whatever is in doubt goes as text, which checks salts and judges failures."""
-        now, salt = asyncio.get_running_loop().time(), completion.cache_salt
-        if now < self._ids_from_s or self._left_alone() or (salt and not self.salts(self.quirks)):
-            return None
-        try:
-            async with asyncio.timeout(completion.timeout_s):
-                if (ids := await self._tokenize(completion, digest)) is None:
-                    return None
-                if salt and not completion.salt_optional:
-                    await self.check_salts(private=True)
-                fields = self._dialect(completion, self.quirks, stream=False)
-                fields |= {"model": self._model.name, "max_tokens": 1, "prompt": ids.first(tokens)}
-                body = msgspec.json.encode(fields | ({"cache_salt": salt} if salt else {}))
-                path = f"{self._root}completions"
-                reply = await self._http.request(path.encode(), [body], self._headers(completion))
-            if reply.status != 200:
-                raise self._refusal(path, reply)
-            return counts_of(reply.body or b"")
-        except TimeoutError:
-            return failed("Timeout", "a slice got no reply")
-        except (EngineError, ReplyTooLarge, OSError, msgspec.DecodeError):
-            self._ids_from_s = now + AS_TEXT_S
-            return None
-
-    async def _tokenize(self, completion: Completion, digest: int) -> TokenIds | None:
-        key = digest, completion.options, completion.cache_salt
-        if (ids := self._tokenized.pop(key, None)) is None:
-            if not is_text(completion.messages):
-                return None
-            request = tokenize_request(completion.messages, completion.options)
-            ids = TokenIds(await self._call("tokenize", {"model": self._model.name, **request}))
-        self._tokenized[key] = ids
-        if len(self._tokenized) > TOKENIZED_MAX:
-            self._tokenized.popitem(last=False)
-        return ids
 
     async def _check_health(self) -> bool:
         return (await self._check(HEALTH)).status == 200 or await self._read_models()

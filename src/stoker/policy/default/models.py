@@ -32,6 +32,8 @@ SERIAL = 1e9
 TARGET = 1.0
 AHEAD_S = 0.1
 """It is behind already if one more slice would make it so."""
+STALL_MIN = 0.2
+"""Where decoding hardly waits for prefills, nobody gains by another's yielding."""
 POLL_S = 0.1
 REVIEW_S = 2.0
 """Ranking every chat is too dear for each tick, and ranks change more slowly than this."""
@@ -146,7 +148,10 @@ class ModelScheduler(BaseScheduler):
             request: _Request = job.notes
             if request.slicing:
                 continue
-            todo_s, intake_s = costs.prefill(request.done_k, request.k), costs.request(request.done_k)
+            todo_s, intake_s = (
+                costs.prefill(request.done_k, request.k),
+                costs.request(request.done_k),
+            )
             slice_s = request.stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
             in_time = now < request.yields_until_s + WHOLE * todo_s
             sliced = request.sliced and in_time and todo_s > 1.5 * slice_s
@@ -193,7 +198,9 @@ class ModelScheduler(BaseScheduler):
 
     def orders(self, now: float) -> Sequence[CacheOrder]:
         cache = self._cache
-        most = 1 if self.instance.host_cache_tokens else REFRESHES_MAX  # A tier loads one at a time.
+        most = (
+            1 if self.instance.host_cache_tokens else REFRESHES_MAX
+        )  # A tier loads one at a time.
         while self._refreshes and self._refreshing < min(most, self._slots.free):
             if not (context := cache.to_refresh(self._fit.costs)):
                 break
@@ -231,7 +238,6 @@ class ModelScheduler(BaseScheduler):
     def load(self, now: float) -> Load:
         cache, slots, fit = self._cache, self._slots, self._fit
         self._engine.advance(now)
-        self._engine.review()
         slots.review(now)
         if self._leaving:
             self.offers({}, now)
@@ -239,6 +245,8 @@ class ModelScheduler(BaseScheduler):
             self._reviewed_s = now
             cache.review(fit.costs, now)
         settled = fit.samples >= SETTLED
+        if self._reviewed_s == now or fit.samples < 5 * SETTLED:
+            self._engine.review()
         return Load(
             self.instance.name,
             running=self.instance.slots - slots.free,
@@ -298,11 +306,13 @@ class ModelScheduler(BaseScheduler):
         floor. Slack is what a turn may still lose before it is slower than the fleet's tokens."""
         least, costs, target = (inf, inf), self._fit.costs, max(CALM, TARGET * self._plan.slowness)
         self._engine.advance(now)
-        for job in self._young if costs.stall > 0.5 else ():
+        for job in list(self._young):
             request: _Request = job.notes
             tokens = (self._engine.steps - request.before.steps) * request.decoding
             floor_s = job.hint.floor_s + costs.alone(request.k, 0.0, tokens)
-            if floor_s < YOUNG_S and (request.decoding or request.slicing):
+            if floor_s >= YOUNG_S or costs.stall < STALL_MIN:
+                del self._young[job]
+            elif request.decoding or request.slicing:
                 age_s = job.hint.age_s + now - request.came_s
                 least = min(least, (target * floor_s - age_s - AHEAD_S, floor_s))
         return least

@@ -14,6 +14,7 @@ from stoker.protocol.costs import Costs
 from stoker.protocol.signals import Advice, Instance
 from stoker.protocol.transcript import Transcript
 
+BIG = USER = 1.0
 HEADS = 3
 """Chats may share their first messages: a system prompt, a tenant's text and a turn's brief."""
 CHATS_MAX = 2048
@@ -205,7 +206,11 @@ class ShadowCache:
 
     def _worth(self, context: Context, costs: Costs) -> float:
         """The prefill that it is expected to save, for each k and second that it is held."""
-        return context.rank * (costs.prefill_s_per_k + costs.prefill_s_per_k2 * context.k / 2)
+        return (
+            context.rank
+            * (costs.prefill_s_per_k + costs.prefill_s_per_k2 * context.k / 2) ** BIG
+            * (USER if context.advice and not context.advice.working else 1)
+        )
 
     def _rank(self, context: Context, now: float) -> None:
         if (rank := context.rank_at(now)) != context.rank:
