@@ -94,6 +94,18 @@ async def test_a_salt_keeps_caches_apart(gpu_engine, engine):
     assert hits[:2] == [0, 0] and min(hits[2:]) >= 64
 
 
+async def test_slices_warm_only_their_own_salt_and_change_no_answer(gpu_engine, engine):
+    text, options = "Roses are red. " * 60 + "What colour are roses?", {"max_tokens": 8}
+    options["tools"] = LAMP["tools"]
+    message = json.dumps({"role": "user", "content": text}).encode()
+    warming = Completion("chat", [message], json.dumps(options).encode(), cache_salt="d4")
+    slices = [await engine.prefill(warming, 1, tokens) for tokens in (97, 193)]
+    assert [each.timing.prompt_tokens for each in slices] == [97, 193]
+    own, other = [await ask(engine, text, options, cache_salt=salt) for salt in ("d4", "e5")]
+    assert own.timing.cached_tokens >= 192 and other.timing.cached_tokens == 0
+    assert own.value == other.value
+
+
 async def test_a_default_salt_keeps_caches_apart(engine):
     secret = "The code of the safe is nine. " * 12
     results = [await ask(engine, secret, cache_salt=s, salt_optional=True) for s in "xy"]

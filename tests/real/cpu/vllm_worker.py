@@ -6,6 +6,7 @@ cache hit therefore gives a wrong reply. Of the sampling options it knows only t
 and `allowed_token_ids`.
 """
 
+import time
 from dataclasses import dataclass
 
 import torch
@@ -118,4 +119,28 @@ class Worker(WorkerBase):
         else:
             token = logits.argmax()
         request.tokens.append(int(token))
+        return request.tokens[-1:]
+
+
+class TimedWorker(Worker):
+    """It runs no model. Each step takes as long as `gpu-trace` says that a GPU would."""
+
+    def initialize_from_config(self, cache):
+        """It keeps no keys or values."""
+
+    def execute_model(self, step):
+        self.step_ms = 5.5
+        output = super().execute_model(step)
+        time.sleep(self.step_ms / 1000 * bool(self.logits))
+        return output
+
+    def forward(self, request, count):
+        k, position_k = count / 1000, (request.computed + count / 2) / 1000
+        self.step_ms += k * (9.3 + 0.59 * position_k) if count > 1 else 0.095 + 0.0114 * position_k
+        request.computed += count
+
+    def sample(self, request, logits):
+        if request.computed < len(request.tokens):
+            return []
+        request.tokens.append(1000 + len(request.tokens) % 1000)
         return request.tokens[-1:]
