@@ -51,13 +51,8 @@ class Office:
         async def bash(command: str) -> None:
             await asyncio.sleep(float(command.split()[1]))
 
-        @app.tool
-        async def terminal(command: str) -> None:
-            await asyncio.sleep(float(command.split()[-1]))
-
-        def type_in(seconds):
-            program = "pytest" if seconds > 2 else "cat"
-            return terminal(f"cd repo && {program} file_{stoker.now()}.py {seconds}")
+        def declared(seconds):
+            return shell.options(duration="long" if seconds > 2 else "short")(seconds)
 
         async def generate(seconds):
             await model.ask("go on", max_tokens=round(seconds * TOKENS_A_S))
@@ -70,7 +65,7 @@ class Office:
 
         uses = {"shell": shell, "tests": tests, "model": generate, "served": beside_a_server}
         uses["script"] = lambda seconds: bash(f"sleep {seconds}")
-        uses["terminal"] = type_in
+        uses["declared"] = declared
 
         @app.agent
         async def lane(tenant: str, use: str, times: list[float], steps: int) -> None:

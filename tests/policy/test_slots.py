@@ -70,7 +70,7 @@ async def test_long_steps_take_only_a_share_from_a_stream_of_short_ones(office):
     assert office.p99("user") <= 3 and office.done("batch") >= 12 + 4
 
 
-@pytest.mark.parametrize("use", ["shell", "model"])
+@pytest.mark.parametrize("use", ["declared", "model"])
 @in_office(slots=16)
 async def test_sessions_that_mix_short_and_long_steps_do_not_take_the_kept_slots(office, use):
     askers, builders = await office.admitted("team", 4), await office.admitted("team", 8)
@@ -165,6 +165,43 @@ async def ask_beside_a_chatty_session(office, long_calls, agents=1):
     return office.done("user")
 
 
+@pytest.mark.parametrize(("long_calls", "agents"), [(6, 1), (7, 1), (6, 3)])
 @in_office(slots=8, model_slots=8)
-async def test_a_lone_first_call_gets_a_kept_slot(office):
-    assert await ask_beside_a_chatty_session(office, 6) == 3
+async def test_first_calls_get_a_kept_slot(office, long_calls, agents):
+    assert await ask_beside_a_chatty_session(office, long_calls, agents) == 3 * agents
+
+
+@pytest.mark.parametrize(("use", "other"), [("shell", "tests"), ("shell",) * 2, ("model",) * 2])
+@in_office(slots=8, model_slots=8)
+async def test_a_user_who_comes_now_and_then_finds_a_slot_beside_long_calls(office, use, other):
+    user, batch = await office.admitted("user"), await office.admitted("batch")
+    await office.work(user, use, 0.5, steps=1)
+    await asyncio.sleep(120)
+    await office.work(batch, other, 600, agents=12)
+    await asyncio.sleep(30)
+    await office.work(user, use, 0.5, steps=2)
+    await asyncio.sleep(3)
+    assert office.done("user") == 3
+
+
+@in_office(slots=8, model_slots=8)
+async def test_kept_slots_are_there_when_short_steps_come_back(office):
+    users, batch = await office.admitted("user", 4), await office.admitted("batch")
+    await office.work(users, "model", 0.5, steps=20)
+    await asyncio.sleep(12)
+    await office.work(batch, "model", 600, agents=7)
+    await asyncio.sleep(5)
+    await office.work(users, "model", 0.5)
+    await asyncio.sleep(20)
+    assert office.p99("user") <= 3
+
+
+@in_office(slots=8)
+async def test_declared_short_commands_stay_prompt_beside_long_ones_of_the_same_tool(office):
+    for n, session in enumerate(await office.admitted("team", 12)):
+        await office.work([session], "declared", [0.5] * 6 + [20 + 1.7 * n])
+    await asyncio.sleep(90)
+    office.steps.clear()
+    await asyncio.sleep(100)
+    ratios = office.ratios("team", 0.5)
+    assert len(ratios) > 80 and ratios[-1] <= 3

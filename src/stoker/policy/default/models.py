@@ -8,10 +8,13 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from math import inf, log2
 
+from msgspec.structs import replace
+
 from stoker.policy.base import BaseScheduler
 from stoker.policy.default import SHORT_S
 from stoker.policy.default.estimates import Mean, Rate
 from stoker.policy.default.fit import SETTLED, Engine, Work
+from stoker.policy.default.moves import better_peer
 from stoker.policy.default.options import Options
 from stoker.policy.default.shadow import Context, ShadowCache
 from stoker.policy.default.slots import Slots
@@ -34,6 +37,8 @@ AHEAD_S = 0.1
 """It is behind already if one more slice would make it so."""
 STALL_MIN = 0.2
 """Where decoding hardly waits for prefills, nobody gains by another's yielding."""
+STILL_S = 8.0
+"""However many young turns come, a step that yields sends something this often."""
 POLL_S = 0.1
 REVIEW_S = 2.0
 """Ranking every chat is too dear for each tick, and ranks change more slowly than this."""
@@ -42,7 +47,7 @@ WHOLE = 1.0
 DUE = 2.0
 LOST_S = 0.5
 """A job may move when its server would have to prefill this much of what it once had."""
-HORIZON = 1400
+_LEFT = Advice(ranks=((0.0, 0.0),), working=False)
 
 
 @dataclass(slots=True, eq=False)
@@ -81,7 +86,7 @@ class ModelScheduler(BaseScheduler):
         self._cache = ShadowCache(instance, ranked)
         self._engine = Engine()
         self._fit = self._engine.fit
-        self._plan = PoolPlan()
+        self._plan, self._last_load = PoolPlan(), Load(instance.name)
         self._paced: list[Job] = []
         """They have a slot and have not been sent, youngest turn first."""
         self._young: dict[Job, None] = {}
@@ -158,7 +163,7 @@ class ModelScheduler(BaseScheduler):
             harms = self._engine.owed_s + intake_s + (slice_s if sliced else todo_s) > slack_s
             harms = harms and job.hint.floor_s + todo_s + 0.1 > OLDER * frail_s
             harms |= sliced and self._engine.owed_s > SERIAL and job.hint.floor_s > 1
-            if harms and now < request.yields_until_s:
+            if harms and now < min(request.yields_until_s, request.sent_s + STILL_S):
                 self.wake_s = now + POLL_S
                 continue
             # Smith's rule: the least work goes first, weighted by how much its turn can bear.
@@ -202,7 +207,7 @@ class ModelScheduler(BaseScheduler):
             1 if self.instance.host_cache_tokens else REFRESHES_MAX
         )  # A tier loads one at a time.
         while self._refreshes and self._refreshing < min(most, self._slots.free):
-            if not (context := cache.to_refresh(self._fit.costs)):
+            if not (context := cache.to_refresh(self._fit.costs, now)):
                 break
             assert context.transcript is not None
             done_k = cache.whole(min(context.held_k, context.k - 0.001))
@@ -247,7 +252,7 @@ class ModelScheduler(BaseScheduler):
         settled = fit.samples >= SETTLED
         if self._reviewed_s == now or fit.samples < 5 * SETTLED:
             self._engine.review()
-        return Load(
+        self._last_load = Load(
             self.instance.name,
             running=self.instance.slots - slots.free,
             queued=slots.queued,
@@ -267,6 +272,7 @@ class ModelScheduler(BaseScheduler):
             evict_age_s=cache.evict_age_s,
             recompute=self._recompute.update(now),
         )
+        return self._last_load
 
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         self._peers = peers
@@ -284,6 +290,11 @@ class ModelScheduler(BaseScheduler):
     def accepts(self, job: Job, now: float) -> bool:
         return self._slots.has_room(job)
 
+    def check_invariants(self) -> None:
+        self._cache.check_invariants()
+        slots = self._slots
+        assert self._jobs == self.instance.slots - slots.free + slots.queued + len(self._leaving)
+
     def _urgency(self, job: Job) -> float:
         return min(job.hint.floor_s, YOUNG_S) * self._options.priority
 
@@ -293,7 +304,7 @@ class ModelScheduler(BaseScheduler):
         request: _Request = job.notes
         reply_s = self._plan.short_reply_tokens * self._token_s.value
         request.yields_until_s = inf if job.hint.new_s > SHORT_S else request.came_s + DUE * reply_s
-        request.context.used_s = now
+        request.context.used_s = request.sent_s = now
         self._cache.fill(request.context, request.transcript, request.k)
         unfinished_k = request.k - self._cache.block_k  # The last block is always computed again.
         extra_s = self._fit.costs.prefill(request.done_k, unfinished_k) - job.hint.new_s
@@ -379,35 +390,15 @@ class ModelScheduler(BaseScheduler):
         return self._engine.owed_s + sum(prefill(j.notes.done_k, j.notes.k) for j in self._paced)
 
     def _better_peer(self, job: Job) -> str | None:
-        """A host places a chat where it was, and cannot know that its context has been lost."""
-        request, costs = job.notes, self._fit.costs
+        """Only a job that is badly placed here is worth comparing."""
+        request, costs, mine = job.notes, self._fit.costs, self._last_load
         lost = costs.prefill(request.done_k, request.context.prompt_k) > LOST_S
-        if self._slots.free and not lost:
+        waits = not self._slots.free or mine.backlog_s > 2 * SHORT_S
+        may_move = job.movable and not job.moves and self._options.migration and self._peers
+        if not (may_move and (lost or waits or mine.instance in self._plan.slow)):
             return None
-        if job.moves or not (job.movable and self._options.migration and self._peers):
-            return None
-        slots, cache = self.instance.slots, self._cache
-        reply_s = 300 * self._token_s.value
-
-        def cost_s(pace: float, decode_s: float, prefill_s: float, jobs: int, fill: float) -> float:
-            own_s = HORIZON * (costs.step_s + decode_s) + prefill_s
-            return (pace or 1.0) * own_s + max(jobs / slots - 0.9, 0) * reply_s * 10 + 5 * fill
-
-        kept_s = 10 * self._plan.slowness * costs.prefill(0.0, request.done_k)
-        fill = cache.working_k / cache.capacity_k
-        best, least_s = (
-            None,
-            cost_s(self._fit.pace, self._decode_s(), self._backlog_s(), self._jobs, fill)
-            - kept_s
-            - LOST_S,
+        mine = replace(
+            mine, running=self.instance.slots - self._slots.free, queued=self._slots.queued
         )
-        for peer in self._peers.values():
-            decode_s, jobs = peer.decode_s + costs.decode(request.k), peer.running + peer.queued + 1
-            if (
-                there_s := cost_s(peer.pace, decode_s, peer.backlog_s, jobs, peer.cache_fill)
-            ) < least_s:
-                best, least_s = peer.instance, there_s
-        return best
-
-
-_LEFT = Advice(ranks=((0.0, 0.0),), working=False)
+        kept_s = costs.prefill(self._cache.common_k(request.transcript), request.done_k)
+        return better_peer(mine, self._peers.values(), self._plan, self.instance.slots, kept_s)

@@ -22,6 +22,8 @@ MARGIN = 0.04
 """A context is refreshed when this share of the cache is left to go before it."""
 KEEP = 0.9
 """The share of the cache that is worth refreshing. Refreshes double from 0.88 to 0.92."""
+REFRESH_GAP_S = 3.0
+"""Without it, refreshes could go round and round a cache that is too small."""
 CORRECTION = 0.02
 """A surprise moves the capacity this far, since stated sizes have been wrong."""
 UNADVISED = Advice(ranks=((0.0, 1.0), (8.0, 0.06), (30.0, 0.015), (120.0, 0.002), (900.0, 0.0003)))
@@ -103,6 +105,11 @@ class ShadowCache:
         heads = transcript.digests[1 : min(HEADS + 1, len(transcript))]
         return sum(self._head_k.get(digest, 0.0) for digest in heads)
 
+    def common_k(self, transcript: Transcript) -> float:
+        """Its first message, if that is a system prompt which any server is likely to have."""
+        digest = transcript.digests[min(len(transcript), 1)]
+        return self._head_k[digest] if self._holders[digest] > 1 else 0.0
+
     def whole(self, k: float) -> float:
         """Engines keep only whole blocks."""
         return (k + 1e-6) // self.block_k * self.block_k
@@ -166,14 +173,15 @@ class ShadowCache:
         """The engine had a context that was taken for lost."""
         self.capacity_k *= 1 + CORRECTION
 
-    def to_refresh(self, costs: Costs) -> Context | None:
+    def to_refresh(self, costs: Costs, now: float) -> Context | None:
         """The next context that the engine would soon evict, and should not."""
         while self._idle and self._used_k - self._doomed_k > (1 - MARGIN) * self.capacity_k:
+            if now < self._idle.peek()[0] + REFRESH_GAP_S:
+                break
             context = self._idle.pop()
             self._doomed[context] = self._own_k(context)
             self._doomed_k += self._doomed[context]
             if self._worth(context, costs) > self._price:
-                context.rank = 0.0  # Until the next review, or refreshes could go round for ever.
                 return context
         return None
 
@@ -206,7 +214,7 @@ class ShadowCache:
 
     def _worth(self, context: Context, costs: Costs) -> float:
         """The prefill that it is expected to save, for each k and second that it is held."""
-        return (
+        return float(
             context.rank
             * (costs.prefill_s_per_k + costs.prefill_s_per_k2 * context.k / 2) ** BIG
             * (USER if context.advice and not context.advice.working else 1)

@@ -1,0 +1,31 @@
+"""When a model server offers a waiting step to a peer.
+
+A host sends a chat back to where it was. Only that server knows, in time, that the context has been
+lost or that the step would wait.
+"""
+
+from collections.abc import Iterable
+
+from stoker.protocol.signals import Load, PoolPlan
+
+HORIZON_TOKENS = 1400
+"""A chat's time on a server is reckoned over a few replies."""
+TOLL = 10
+"""Prefill that is done twice delays about so many other requests."""
+GAIN_S = 0.5
+"""A move must gain this much, since reports are a little old."""
+
+
+def better_peer(
+    mine: Load, peers: Iterable[Load], plan: PoolPlan, slots: int, kept_s: float
+) -> str | None:
+    """`mine` leaves the step out. `kept_s` is the prefill that a peer would have to do again."""
+
+    def cost_s(load: Load) -> float:
+        replies_s = HORIZON_TOKENS * (plan.costs.step_s + load.decode_s)
+        crowding = 2 * max((load.running + load.queued) / slots - 0.9, 0.0) + load.cache_fill / 4
+        return (plan.slow.get(load.instance, 1.0) + crowding) * replies_s + load.backlog_s
+
+    best = min(peers, key=cost_s)
+    gain_s = cost_s(mine) - cost_s(best) - TOLL * plan.slowness * kept_s
+    return best.instance if gain_s > GAIN_S else None
