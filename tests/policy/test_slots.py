@@ -59,7 +59,7 @@ async def test_a_session_with_one_long_tool_running_gets_a_slot_for_a_second(off
 
 
 @in_office(slots=16)
-async def test_long_steps_take_only_a_share_from_a_stream_of_short_ones(office):
+async def test_long_steps_take_only_their_share_from_a_stream_of_short_ones(office):
     user, batch = await office.admitted("user"), await office.admitted("batch")
     await office.work(batch, "tests", 5, agents=12, steps=1)
     await asyncio.sleep(10)
@@ -67,7 +67,7 @@ async def test_long_steps_take_only_a_share_from_a_stream_of_short_ones(office):
     await asyncio.sleep(6)
     await office.work(batch, "tests", 90, agents=16, steps=1)
     await asyncio.sleep(100)
-    assert office.p99("user") <= 3 and office.done("batch") >= 12 + 4
+    assert office.done("user") >= 100 * 8 / 0.5 and office.done("batch") >= 12 + 7
 
 
 @pytest.mark.parametrize("use", ["declared", "model"])

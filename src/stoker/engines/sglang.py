@@ -23,6 +23,7 @@ class _ServerInfo(Struct):
     max_total_num_tokens: int | None = None
     page_size: int | None = None
     reasoning_parser: str | None = None
+    tool_call_parser: str | None = None
     enable_priority_scheduling: bool = False
     schedule_low_priority_values_first: bool = False
     priority_scheduling_preemption_threshold: int = 10
@@ -104,6 +105,7 @@ class SGLangEngine(TokenIdEngine):
         )
         self._note_version(info.version, _SALTS_SINCE)
         self._info, self._reasoning_parser = info, info.reasoning_parser or ""
+        self._tool_parser = info.tool_call_parser or ""
 
     def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
         info = self._info
