@@ -13,6 +13,22 @@ EDITS = {
     "epochs": [("host/shards/heads.py", "_decode(value).taken_by(me)", "_UNBORN.taken_by(me)")],
     "owner-versions": [("host/storage/owner_versions.py", "in last.items()]", "in ()]")],
     "early-listing": [("host/serving/overview.py", "await ownership.prove(LIST_WAIT_S)", "[True]")],
+    "blobs-first": [
+        (
+            "host/storage/spilling.py",
+            "await blobs.put(parts)",
+            "asyncio.create_task(blobs.put(parts))",
+        )
+    ],
+    "chunks-first": [
+        (
+            "host/shards/compaction.py",
+            "await self._blobs.put(unsent)",
+            "asyncio.create_task(self._blobs.put(unsent))",
+        )
+    ],
+    "blobs-under-way": [("host/storage/blobs.py", " - self._under_way", "")],
+    "blob-epochs": [("host/storage/blobs.py", " and int(found[1]) <= self._epoch", "")],
     "early-ack": [
         (
             "host/serving/service.py",
@@ -54,7 +70,14 @@ EDITS = {
     ],
 }
 _THRESHOLDS = {
-    "host/shards/manager.py": {"COMPACT_EVERY_S": 2.0, "EVICT_AFTER_S": 1.0, "SLICE_BYTES": 2000},
+    "host/shards/manager.py": {
+        "COMPACT_EVERY_S": 2.0,
+        "EVICT_AFTER_S": 1.0,
+        "SLICE_BYTES": 2000,
+        "SWEEP_EVERY_S": 2.0,
+    },
+    "host/storage/log.py": {"SPILL_BYTES": 1000},
+    "host/storage/chunks.py": {"INLINE_BYTES_MAX": 400},
     "host/shards/recovery.py": {"SLICE_BYTES": 10_000, "SLICE_GAP_S": 0.05, "READ_SESSIONS": 1},
     "host/shards/compaction.py": {"TRIM_KEYS": 10, "CHUNKS_MAX": 4},
     "host/shards/owned.py": {"PACED_SESSIONS_MIN": 2, "UNLOAD_SESSIONS": 1, "UNLOAD_GAP_S": 0.3},
@@ -73,6 +96,27 @@ HURRY = [
     for name, value in values.items()
 ]
 """Takes a small, short run down the paths that otherwise need a large or a long one."""
+
+
+def _sleep_before(file, line, seconds):
+    indent = line[: len(line) - len(line.lstrip())]
+    return file, f"\n{line}", f"\n{indent}await __import__('asyncio').sleep({seconds})\n{line}"
+
+
+DAWDLE = [
+    _sleep_before("host/storage/blobs.py", "            await self._store.put(", 1),
+    _sleep_before("host/storage/spilling.py", "                    return log.on_spilled(", 1),
+    _sleep_before("host/storage/blobs.py", "        listed = await", 2),
+    (
+        "host/shards/owned.py",
+        "self._tasks.pop(number).cancel()",
+        "self._rt.clock.call_later(3, self._tasks.pop(number).cancel)",
+    ),
+    ("blobs/interface.py", "\nKEEP_S = ", "\nKEEP_S = 0.1  # "),
+    ("blobs/server.py", "\n_ERASE_EVERY_S = ", "\n_ERASE_EVERY_S = 0.2  # "),
+]
+"""Makes seconds of the moments around a blob's write, and of a deposed host's last sweep. Members
+erase what is deleted at once, so that a wrong deletion shows."""
 
 
 def changed(edits, source):

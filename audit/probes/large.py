@@ -1,8 +1,10 @@
 """Values near the limit, down every path that a value takes, among overlapping faults."""
 
 import asyncio
+import os
 import random
 
+from audit import sabotage
 from audit.probes.app import fingerprint, large_text
 
 STORM_S = 50
@@ -56,4 +58,59 @@ async def large_values_in_a_storm(lab):
         lab.expect("  and are whole in events, journals and snapshots after a blackout", wrongs, [])
 
 
-PROBES = [large_values_in_a_storm]
+async def hosts_and_their_blobs(lab):
+    """Hosts are deposed while they write and sweep, and die between a blob and its commit."""
+    nodes, done = lab.nodes("ledger", "host"), asyncio.Event()
+
+    async def restart_with(source):
+        for node in nodes:
+            node.source = source
+        await lab.restart("ledger", "host")
+        await lab.wire.ready()
+
+    async def feed(id, size):
+        while not done.is_set():
+            if await lab.send(id, text := os.urandom(size // 2).hex()) == 200:
+                sent[id].append(text)
+            await asyncio.sleep(0.3)
+
+    async def is_whole(id):
+        readable = (await lab.call("GET", f"/v1/sessions/{id}/events")).status == 200
+        return readable and await lab.events(id, len(sent[id])) == sent[id]
+
+    def files():
+        return {path.name for node in lab.nodes("ledger") for path in node.disk.glob("blobs/*/h*")}
+
+    await restart_with(
+        sabotage.changed(sabotage.HURRY + sabotage.DAWDLE, lab.plan.folder / lab.name())
+    )
+    try:
+        before, sent = files(), {await lab.open("echo"): [] for _ in range(16)}
+        feeding = asyncio.gather(*map(feed, sent, [800, 40_000] * 8))
+        await asyncio.sleep(6)
+        for host in lab.nodes("host"):
+            async with host.paused():
+                await asyncio.sleep(6)
+            await asyncio.sleep(5)
+        for _ in range(3):
+            await lab.restart("host")
+            await lab.wire.ready()
+            await asyncio.sleep(random.uniform(4, 8))
+        done.set()
+        await feeding
+        await lab.restart("host")
+        lost = [id for id in sent if not await is_whole(id)]
+        lab.expect("every confirmed value is whole", lost, [])
+        lab.expect(
+            f"  the {sum(map(len, sent.values()))} are in blobs", bool(files() - before), True
+        )
+        if not lost:
+            for id in sent:
+                await lab.call("DELETE", f"/v1/sessions/{id}")
+            gone = await lab.until(lambda: files() <= before)
+            lab.expect("  deleting their sessions leaves no blob on any disk", gone, True)
+    finally:
+        await restart_with("")
+
+
+PROBES = [large_values_in_a_storm, hosts_and_their_blobs]

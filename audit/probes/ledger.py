@@ -176,7 +176,9 @@ async def quota(lab):
     (ledger,) = lab.setting("ledgers")
     async with emptied(lab):
         pass
-    async with lab.configured(ledgers=[{**ledger, "quota_bytes": 256 << 20}]):
+    async with lab.configured(
+        ledgers=[{**ledger, "quota_bytes": 256 << 20, "blob_quota_bytes": 256 << 20}]
+    ):
         ids, reply = [await lab.open("echo")], None
         for number in range(200):
             reply = await lab.call("PUT", f"/v1/sessions/quota{number}", {"agent": "echo"})
@@ -196,7 +198,9 @@ async def hard_quota(lab):
     (ledger,) = lab.setting("ledgers")
     async with emptied(lab):
         pass
-    async with lab.configured(ledgers=[{**ledger, "quota_bytes": 128 << 20}]):
+    async with lab.configured(
+        ledgers=[{**ledger, "quota_bytes": 128 << 20, "blob_quota_bytes": 128 << 20}]
+    ):
         taken = {await lab.open("echo"): [] for _ in range(8)}
         with contextlib.suppress(TimeoutError):
             for id in itertools.islice(itertools.cycle(taken), 400):

@@ -24,9 +24,6 @@ class Custody:
         self.deleted.update(names)
         self._evidence.expect("lost_blob", "deleted", [n for n in names if self.named[n]], [])
 
-    def garbage(self):
-        return sorted(self.confirmed - self.deleted - set(+self.named))
-
     def _applying(self, guards, writes, reads=()):
         outcome = self._apply(guards, writes, reads)
         for write in writes if outcome.ok else ():

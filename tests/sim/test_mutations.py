@@ -7,6 +7,7 @@ import pytest
 
 from stoker.host.core.sessions import Sessions
 from stoker.host.shards.compaction import Compactor
+from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.committer import Committer
 from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.sandbox.state import SandboxState
@@ -88,6 +89,39 @@ def trim_the_log_without_compaction(patch):
     patch.setattr(Compactor, "_replace_row", lambda *_: None)
 
 
+def name_blobs_before_they_are_written(patch):
+    put = ShardBlobs.put
+
+    async def put_the_last_ones(self, blobs):
+        self.last, last = blobs, getattr(self, "last", {})
+        await put(self, last)
+
+    patch.setattr(ShardBlobs, "put", put_the_last_ones)
+
+
+def delete_blobs_that_the_log_names(patch):
+    collect = ShardBlobs.collect
+    patch.setattr(ShardBlobs, "collect", lambda self, _: collect(self, float("inf")))
+
+
+def delete_blobs_before_the_commit_that_frees_them(patch):
+    async def queue(log, writes):
+        for write in writes:
+            log.add_background_write(write)
+
+    patch.setattr("stoker.host.shards.compaction.commit_background_writes", queue)
+
+
+def sweep_blobs_that_are_under_way(patch):
+    name = ShardBlobs.name
+
+    def name_and_forget(self, uid, data):
+        self.keep([made := name(self, uid, data)])
+        return made
+
+    patch.setattr(ShardBlobs, "name", name_and_forget)
+
+
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(
     ("mutate", "kind"),
@@ -95,6 +129,10 @@ def trim_the_log_without_compaction(patch):
         (break_the_fence, "two_values"),
         (acknowledge_before_the_commit, "two_values"),
         (trim_the_log_without_compaction, "lost_value"),
+        (name_blobs_before_they_are_written, "early_name"),
+        (delete_blobs_that_the_log_names, "lost_blob"),
+        (delete_blobs_before_the_commit_that_frees_them, "lost_blob"),
+        (sweep_blobs_that_are_under_way, "lost_blob"),
         (forget_message_ids, "double_delivery"),
         (start_before_a_dependency, "early_start"),
         (skip_the_lease_wait, "two_holders"),

@@ -366,10 +366,10 @@ class Compactor:
         be named by something that is not in memory."""
         shard = self._shard
         damaged = any(found.damage for found in shard.unreadable.values())
-        if damaged or self._copied or self.trimmed < first_seq(shard.epoch):
+        if damaged or not shard.owned or self._copied or self.trimmed < first_seq(shard.epoch):
             return 0
-        suspects = await self._blobs.suspects()
         rows = [*shard.rows.values(), *(session.row for session in shard.sessions.values())]
+        suspects = await self._blobs.suspects()
         for row in filter(None, rows if suspects else ()):
             suspects.difference_update(row.blob_names())
             await breathe(SWEPT_ROW_BYTES)
