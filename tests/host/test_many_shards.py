@@ -10,13 +10,15 @@ from msgspec.structs import replace
 from stoker import sim
 from stoker.host.cluster.heartbeat import Heartbeat
 from stoker.host.shards.heads import Heads
+from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.records import Head, head_key
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.protocol import requests as rq
 from stoker.protocol import stored
+from stoker.protocol.sharding import shard_of
 from stoker.protocol.steps import Sync
-from tests.host.rig import reach, simulated
+from tests.host.rig import crash_hosts, reach, simulated
 
 SHARDS = 4096
 
@@ -75,6 +77,29 @@ async def test_idle_shards_cost_nothing_and_a_lost_hosts_move_in_bulk(c):
         assert [await s.result() for s in sessions] == [f"{n}@1" for n in range(16)]
     assert moved["syncs"] == 3 * 2 and moved["ranges"] < 1000
     assert moved["wrote owners"] <= 20 and set(c.runs.values()) == {1}
+
+
+@simulated(shards=256, hosts=1)
+async def test_quiet_shards_are_all_swept_and_then_seldom(c, monkeypatch):
+    sweeps, suspects = Counter(), ShardBlobs.suspects
+    monkeypatch.setattr(ShardBlobs, "suspects", lambda it: sweeps.update([it]) or suspects(it))
+    for name in ("SWEEP_EVERY_S", "COMPACT_EVERY_S"):
+        monkeypatch.setattr(f"stoker.host.shards.manager.{name}", 2)
+    await crash_hosts(c)
+    await asyncio.sleep(30)
+    assert len(sweeps) == sweeps.total() == 256
+    await reach(lambda: min(sweeps.values()) > 1)
+
+
+@simulated(shards=200, hosts=1, policy="blind")
+async def test_a_slow_ledger_takes_more_shards_at_once_than_one_transaction_holds(c):
+    ids = {shard_of(id, 200): id for id in map(str, range(3000))}.values()
+    sessions = await asyncio.gather(*(c.user.open("mirror", id=id) for id in ids))
+    await asyncio.sleep(1)
+    c.weather.commit_s, now = 0.1, asyncio.get_running_loop().time
+    began_s = now()
+    await asyncio.gather(*(session.send(1) for session in sessions))
+    assert now() - began_s < 4.1 * c.weather.commit_s, "two rounds, each of up to twice that"
 
 
 def test_a_head_that_changes_meanwhile_is_left_and_the_rest_of_its_batch_is_taken():

@@ -40,6 +40,8 @@ COMPACT_EVERY_S = 60.0
 PRESSED_COMPACT_S = 2.0
 """The same, while a tenant is held back for lack of space."""
 SWEEP_EVERY_S = 600.0
+QUIET_SWEEPS_SKIPPED = 15
+"""By a shard that has written and freed nothing since its last. Each would ask every member."""
 MOVE_BYTES_PER_S = 10_000_000
 """How fast a host moves the chunks of earlier formats to blobs."""
 EVICT_AFTER_S = 60.0
@@ -86,6 +88,7 @@ class ShardManager:
         self.recovery = Recovery(shard, ledger, self._compactor)
         self._tended_s = runtime.now()
         self._due_s, self._sweep_s = self._after(COMPACT_EVERY_S), self._after(SWEEP_EVERY_S)
+        self._sweeps_to_skip = 0
         self._expires_s = -inf
         """The uptime before which no row is due to be closed or deleted."""
         self._moved = False
@@ -116,7 +119,10 @@ class ShardManager:
             self.shard.log.on_large = lambda spill: None
 
     def tick(self, now: float, pressed: bool) -> None:
-        """Called every second. It wakes the shard's task only if that has something to do."""
+        """It wakes the shard's task only if that has something to do."""
+        if self._sweeps_to_skip and now >= self._sweep_s:
+            self._sweeps_to_skip -= 1
+            self._sweep_s = self._after(SWEEP_EVERY_S)
         if self._doomed or self._compactor.overdue:
             self._poked.set()
         elif now >= self._due_s or (pressed and now > self._tended_s + PRESSED_COMPACT_S):
@@ -250,6 +256,7 @@ class ShardManager:
     async def _tend(self, compact: bool) -> None:
         """What the blob store or the ledger cannot do now is left for the next pass."""
         await self._uptime.known.wait()
+        self._sweeps_to_skip, quiet = 0, not self.shard.sessions
         await self._evict()
         if compact:
             with self._putting_off():
@@ -258,12 +265,14 @@ class ShardManager:
             await self._compactor.confirm([])
             await self._evict()  # or an ended session that is read now and then would never expire
         await self._expire()
+        quiet = quiet and not self.blobs.freed
         with self._putting_off():
             await self._compactor.collect()
             if self._rt.now() >= self._sweep_s:
                 self._sweep_s = self._after(SWEEP_EVERY_S)
                 swept = await self._compactor.sweep(self._breathe)
                 self._rt.counters["blobs_swept"] += swept
+                self._sweeps_to_skip = QUIET_SWEEPS_SKIPPED * (quiet and not swept)
             self._moved = self._moved or await self._move_chunks()
             await self._compactor.collect()
         self._tended_s = self._rt.now()

@@ -3,9 +3,11 @@
 import asyncio
 from collections.abc import Mapping
 from functools import partial
+from itertools import count
 from typing import Protocol
 
 from stoker.context import NodeContext
+from stoker.host.shards.shard import Shard
 from stoker.host.shards.space import SpaceMonitor
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.spilling import Spiller
@@ -13,9 +15,12 @@ from stoker.host.storage.uptime import Uptime
 from stoker.ledger.interface import ledger_of
 
 TICK_S = 1.0
+QUIET_SHARDS_A_TICK = 100
+"""Shards with no session in memory have nothing urgent to do, so they take turns."""
 
 
 class Tended(Protocol):
+    shard: Shard
     blobs: ShardBlobs
 
     def tick(self, now: float, pressed: bool) -> None: ...
@@ -40,14 +45,17 @@ class Upkeep:
             group.create_task(self.space.run())
             for uptime in self.uptimes:
                 group.create_task(uptime.run(partial(serves, uptime)))
-            while True:
+            for serial in count():
                 await asyncio.sleep(TICK_S)
-                self._tick(managers)
+                self._tick(managers, serial)
 
-    def _tick(self, managers: Mapping[int, Tended]) -> None:
+    def _tick(self, managers: Mapping[int, Tended], serial: int) -> None:
         now, pressed = asyncio.get_running_loop().time(), self.space.quotas.pressed
         self._warnings.pop("blobs", None)
-        for manager in managers.values():
+        period = 1 + len(managers) // QUIET_SHARDS_A_TICK
+        for turn, manager in enumerate(managers.values(), serial):
+            if turn % period and not manager.shard.sessions:
+                continue
             manager.tick(now, pressed)
             if trouble := manager.blobs.trouble:
                 self._warnings["blobs"] = (

@@ -1,4 +1,4 @@
-"""Group commit: one transaction at a time for all of a host's shards in one ledger cluster."""
+"""Group commit: one round at a time for all of a host's shards in one ledger cluster."""
 
 import asyncio
 from collections import Counter, deque
@@ -20,7 +20,11 @@ from stoker.ledger.interface import (
 from stoker.net.commit_tick import CommitTick
 
 RETRY_S = 0.02
+TXNS_A_ROUND_MAX = 4
+"""A transaction has room for the guards of 50 shards. More go in others, side by side."""
 _URGENT = attrgetter("urgent")
+
+Batch = list[tuple[ShardLog, Commit]]
 
 
 class Committer:
@@ -64,17 +68,23 @@ class Committer:
                 await self._due
             else:
                 await asyncio.sleep(0)  # What the last commit has set going comes first.
-            batch, behind = self._next_batch()
-            if not batch:
+            batches, behind = self._next_batches()
+            if len(batches) > 1:
+                await asyncio.gather(*map(self._send, batches))
+            elif batches[0]:
+                await self._send(batches[0])
+            else:
                 continue
-            began = loop.time()
-            if await self._commit(batch):
-                self.latencies_s.append(loop.time() - began)
-            for log, _ in batch:
-                if log.pending:
-                    self._waiting[log] = None
-            self._after_commit()
             behind = behind or loop.time() > self._next_tick_s
+
+    async def _send(self, batch: Batch) -> None:
+        began = self._loop.time()
+        if await self._commit(batch):
+            self.latencies_s.append(self._loop.time() - began)
+        for log, _ in batch:
+            if log.pending:
+                self._waiting[log] = None
+        self._after_commit()
 
     def _await_tick(self, behind: bool) -> bool:
         """Set a timer for the next tick, unless the commit must not wait for it."""
@@ -91,23 +101,28 @@ class Committer:
         if not self._due.done():
             self._due.set_result(None)
 
-    def _next_batch(self) -> tuple[list[tuple[ShardLog, Commit]], bool]:
+    def _next_batches(self) -> tuple[list[Batch], bool]:
         """The shards that have waited longest, and whether any were left for lack of room."""
-        batch: list[tuple[ShardLog, Commit]] = []
+        batches: list[Batch] = [[]]
         size = ops = 0
         room = ROOM_BYTES // (len(self._waiting) or 1)
         for log in list(self._waiting):
             if log.pending:
                 commit = log.next_commit(room)
-                size += commit.size
-                ops += max(len(commit.writes) + (not commit.head.owner), len(commit.guards))
-                if batch and (size > TXN_BYTES_MAX * 0.9 or ops > TXN_OPS_MAX):
-                    return batch, True
-                batch.append((log, commit))
+                needed = max(len(commit.writes) + (not commit.head.owner), len(commit.guards))
+                size, ops = size + commit.size, ops + needed
+                if batches[0] and size > TXN_BYTES_MAX * 0.9:
+                    return batches, True
+                if ops > TXN_OPS_MAX:
+                    if len(batches) == TXNS_A_ROUND_MAX:
+                        return batches, True
+                    batches.append([])
+                    ops = needed
+                batches[-1].append((log, commit))
             self._waiting.pop(log, None)
-        return batch, False
+        return batches, False
 
-    async def _commit(self, batch: list[tuple[ShardLog, Commit]]) -> bool:
+    async def _commit(self, batch: Batch) -> bool:
         guards: list[Guard] = []
         writes: list[Write] = []
         for _, commit in batch:
