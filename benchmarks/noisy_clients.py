@@ -420,7 +420,11 @@ async def run_case(case, seconds):
         model = InstanceConfig(name="m", pool="m", url=f"http://127.0.0.1:{model_port}", slots=64)
         config = plan(base, [*sandboxes, [model]], hosts=2, globals=1)
         if case in SMALL_LEDGER:
-            ledger = replace(config.ledgers[0], quota_bytes=SMALL_LEDGER_BYTES)
+            ledger = replace(
+                config.ledgers[0],
+                quota_bytes=SMALL_LEDGER_BYTES,
+                blob_quota_bytes=SMALL_LEDGER_BYTES,
+            )
             config = replace(config, ledgers=[ledger])
         async with LocalCluster(config) as cluster, AsyncExitStack() as stack:
             clients = {

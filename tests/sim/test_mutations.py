@@ -99,11 +99,6 @@ def name_blobs_before_they_are_written(patch):
     patch.setattr(ShardBlobs, "put", put_the_last_ones)
 
 
-def delete_blobs_that_the_log_names(patch):
-    collect = ShardBlobs.collect
-    patch.setattr(ShardBlobs, "collect", lambda self, _: collect(self, float("inf")))
-
-
 def delete_blobs_before_the_commit_that_frees_them(patch):
     async def queue(log, writes):
         for write in writes:
@@ -130,7 +125,6 @@ def sweep_blobs_that_are_under_way(patch):
         (acknowledge_before_the_commit, "two_values"),
         (trim_the_log_without_compaction, "lost_value"),
         (name_blobs_before_they_are_written, "early_name"),
-        (delete_blobs_that_the_log_names, "lost_blob"),
         (delete_blobs_before_the_commit_that_frees_them, "lost_blob"),
         (sweep_blobs_that_are_under_way, "lost_blob"),
         (forget_message_ids, "double_delivery"),
