@@ -125,10 +125,16 @@ async def measure(http, target, case, seconds):
         tokens = 0
         await asyncio.sleep(rng.random() * case.stream)
         while time.monotonic() < began_s + seconds:
-            tokens += await talk(http, target.urls, case, rng, began_s + seconds, times)
+            try:
+                tokens += await talk(http, target.urls, case, rng, began_s + seconds, times)
+            except aiohttp.ClientResponseError as error:
+                if error.status != 429:
+                    raise
+                refusals.append(error)
+                await asyncio.sleep(1)
         return tokens
 
-    times, before, began_s = [], target.cpu_s(), time.monotonic()
+    times, refusals, before, began_s = [], [], target.cpu_s(), time.monotonic()
     tokens = sum(await asyncio.gather(*(client(Random()) for _ in range(case.clients))))
     used, took_s = target.cpu_s() - before, time.monotonic() - began_s
     count, unit = (tokens, "token") if case.stream else (len(times), "request")
@@ -136,7 +142,7 @@ async def measure(http, target, case, seconds):
     return (
         f"{count / took_s:7.0f} {unit}s/s  p50 {statistics.median(times):6.2f} ms"
         f"  p99 {sorted(times)[len(times) * 99 // 100]:6.1f} ms"
-        f"  CPU {1e6 * used.total() / count:7.1f} us  ({roles})"
+        f"  CPU {1e6 * used.total() / count:7.1f} us  ({roles})  {len(refusals)} refused"
     )
 
 
@@ -204,7 +210,7 @@ def main():
     for stream in (False, True):  # A model that does not stream takes no time.
         if names := [name for name in options.cases if CASES[name].stream == stream]:
             spec = ModelSpec(
-                slots=SLOTS, decode_ms_per_token=20, prefill_tokens_per_s=1e7, time_factor=+stream
+                slots=SLOTS, cache_tokens=10**8, decode_ms_per_token=20, prefill_tokens_per_s=1e7, time_factor=+stream
             )
             uvloop.run(run(options, names, spec))
 
