@@ -210,7 +210,11 @@ def main():
     for stream in (False, True):  # A model that does not stream takes no time.
         if names := [name for name in options.cases if CASES[name].stream == stream]:
             spec = ModelSpec(
-                slots=SLOTS, cache_tokens=10**8, decode_ms_per_token=20, prefill_tokens_per_s=1e7, time_factor=+stream
+                slots=SLOTS,
+                cache_tokens=10**8,
+                decode_ms_per_token=20,
+                prefill_tokens_per_s=1e7,
+                time_factor=+stream,
             )
             uvloop.run(run(options, names, spec))
 
