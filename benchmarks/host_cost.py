@@ -33,7 +33,7 @@ from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head, Opened
 from stoker.host.storage.stored import Stored
 from stoker.membership import Member
-from stoker.policy.aware.policy import Aware
+from stoker.policy.default.policy import POLICY
 from stoker.protocol import steps
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result, Status, Timing
@@ -55,7 +55,7 @@ class Rig:
         self.sent, self.due, self.order = [], [], itertools.count()
         config = sim.layout("bench", [])
         endpoint = SimpleNamespace(send=lambda _, message: self.sent.append(encode(message)))
-        ctx = NodeContext(config, config.nodes[0], "i", endpoint, [], Aware(), wall=self.time)
+        ctx = NodeContext(config, config.nodes[0], "i", endpoint, [], POLICY, wall=self.time)
         self.rt = rt = Runtime(ctx, self.app.versions())
         rt.now = self.time
         self.ended = []

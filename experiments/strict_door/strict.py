@@ -9,9 +9,9 @@ its best and not by how well it would learn that. See journal/strict-door.md.
 
 import os
 
-from stoker.policy.aware.dispatcher import AwareDispatcher
-from stoker.policy.aware.door import Door
-from stoker.policy.aware.policy import Aware
+from experiments.old_policy.door import Door
+from experiments.old_policy.policy import Aware
+from experiments.old_policy.policy import Dispatcher as AwareDispatcher
 
 OPEN_MAX = float(os.environ["OPEN_MAX"])
 
@@ -27,7 +27,7 @@ class StrictDispatcher(AwareDispatcher):
         self._line.advance(now)
         return super().summary(share, sessions, now)
 
-    def admit(self, tenant, waited_s, now):
+    def admit(self, tenant, root, waited_s, now):
         wait_s = self._line.admit(tenant, waited_s, now, self._places)
         self._places -= not wait_s
         return wait_s

@@ -1,7 +1,7 @@
 import re
 from pathlib import Path
 
-from tests.policy.rig import Host
+from tests.policy.hosts import Host
 
 
 def test_the_manuals_policy_keeps_a_tenant_together_and_serves_paying_ones_first():

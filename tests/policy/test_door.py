@@ -1,77 +1,81 @@
+"""What the dispatcher answers to new sessions. `test_opening.py` has whole clusters."""
+
 from heapq import heappop, heappush
-from statistics import median
 
 import pytest
 
-from stoker.policy.aware.door import Door
+from tests.policy.hosts import Host
 
 
-def play(arrivals, rate, until_s, patient=lambda number: True):
-    """Arrivals are (time, tenant). Returns the admitted ones' waits by number, and the tries."""
-    door, due, waits, tries = Door(), [], {}, 0
-    door.rate = rate
-    for number, (at, _) in enumerate(arrivals):
-        heappush(due, (at, number))
-    while due and due[0][0] < until_s:
-        now, number = heappop(due)
-        first_s, tenant = arrivals[number]
-        retry_s = door.admit(tenant, now - first_s, now)
-        tries += 1
-        assert 0 <= retry_s <= 60
-        if not retry_s:
-            waits[number] = now - first_s
-        elif patient(number):
-            heappush(due, (now + retry_s + 0.01, number))
-    door.advance(until_s + 61)
-    assert door.waiting == 0
-    return waits, tries
+def small_fleet():
+    host = Host(models=1, sandboxes=1, slots=9)
+    host.tick()
+    return host
 
 
-def test_an_open_door_refuses_nobody():
-    waits, tries = play([(0.0, "a")] * 100, None, 10)
-    assert len(waits) == tries == 100
+def serve(host, arrivals, until_s):
+    """Each session works for 5 s. Returns the order of admission, and the tries that it took."""
+    events, order, tries = [(at, n, None) for n, (at, _) in enumerate(arrivals)], [], 0
+    while events and host.now < until_s:
+        host.wait(0.25)
+        while events and events[0][0] <= host.now:
+            _, n, step = heappop(events)
+            first_s, tenant = arrivals[n]
+            tries += not step
+            if step:
+                host.finish(step)
+                host.end(step.agent)
+            elif retry_s := host.dispatcher.admit(tenant, "root", host.now - first_s, host.now):
+                heappush(events, (host.now + retry_s, n, None))
+            else:
+                order.append(n)
+                step = host.call(host.agent(host.turn(tenant=tenant)), "tool")
+                heappush(events, (host.now + 5, n, step))
+        host.limit(9, fair_share=4.5)
+    return order, tries
 
 
-def test_tickets_are_served_in_order_at_the_rate_with_few_tries():
-    arrivals = [(n / 20, "a") for n in range(2000)]
-    waits, tries = play(arrivals, 2.0, 1100)
-    assert len(waits) == 2000
-    for number, waited_s in waits.items():
-        assert arrivals[number][0] + waited_s == pytest.approx(number / 2, abs=25)
-    assert tries < 2000 * 20
+def test_tickets_are_served_about_in_order_with_few_tries():
+    order, tries = serve(small_fleet(), [(n / 100, "a") for n in range(200)], 300)
+    assert len(order) == 200
+    assert max(abs(place - n) for place, n in enumerate(order)) < 20
+    assert tries < 200 * 12
 
 
-def test_those_who_give_up_do_not_block_the_line():
-    waits, _ = play([(n / 20, "a") for n in range(2000)], 2.0, 200, lambda number: number % 10 == 0)
-    assert all(number in waits for number in range(0, 2000, 10))
+def test_a_crowd_of_one_tenant_does_not_keep_another_out():
+    order, _ = serve(small_fleet(), [*((n / 100, "a") for n in range(200)), (10, "b")], 20)
+    assert 200 in order
 
 
-def test_a_flood_from_one_tenant_does_not_starve_another():
-    flood = [(n / 100, "flood") for n in range(5000)]
-    waits, _ = play(flood + [(60.0 + 10 * n, "quiet") for n in range(30)], 2.0, 400)
-    assert median(waits[5000 + n] for n in range(30)) < 10
-    assert len(waits) > 0.95 * 2 * 400
+def test_those_who_give_up_do_not_keep_an_idle_door_shut():
+    host = small_fleet()
+    for _ in range(1000):
+        host.dispatcher.admit("tenant", "root", 100.0, host.now)
+    host.wait(9)
+    assert host.knock(3) == 3
 
 
-def test_a_shut_door_calls_the_head_of_its_line_back_soon():
-    door = Door()
-    door.rate = 0.0
-    retries = [door.admit("a", 0.0, n / 1000) for n in range(200)]
-    assert retries[0] == 1
-    assert retries[-1] == 60
+def test_sessions_that_open_and_stay_silent_soon_take_no_place():
+    host, admitted = small_fleet(), []
+    for _ in range(20):
+        admitted.append(0)
+        while admitted[-1] < 1000 and host.knock():
+            host.dispatcher.turn_ended(host.turn(), False, host.now)
+            admitted[-1] += 1
+        host.wait(1)
+    assert 9 <= sum(admitted[:5]) <= 18
+    assert sum(admitted) > 1000
 
 
-@pytest.mark.parametrize("rate", [None, 2.0])
-def test_tickets_left_by_impatient_clients_do_not_keep_an_idle_door_shut(rate):
-    door = Door()
-    door.rate = 0.0
-    for second in range(100):
-        assert all(door.admit("a", second - n / 100, second + 1, 0) for n in range(30))
-    door.rate, waiting = rate, list(range(30))
-    for tenth in range(1000, 1600):
-        if waiting and not door.admit("a", tenth / 10 - waiting[0] / 100, tenth / 10 + 1, 5):
-            waiting.pop(0)
-        waiting = waiting[1:] + waiting[:1]
-        if tenth == 1250:
-            assert len(waiting) < 5
-    assert not waiting
+def test_a_host_that_knows_no_instance_yet_does_not_let_in_the_whole_line():
+    assert 0 < Host(models=0, sandboxes=0).knock(80) < 9
+
+
+@pytest.mark.parametrize(("root", "admitted"), [("builder", 0), ("unseen", 0), ("talker", 1)])
+def test_a_full_pool_refuses_only_the_sessions_that_may_use_it(root, admitted):
+    host = small_fleet()
+    host.call(host.agent(host.turn(root="talker")))
+    for _ in range(12):
+        host.call(host.agent(host.turn(root="builder")), "tool")
+    host.limit(9)
+    assert host.knock(root=root, tenant="newcomer") == admitted

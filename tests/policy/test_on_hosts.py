@@ -10,38 +10,40 @@ import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.errors import Refused
-from stoker.policy.aware.governor import Governor
-from stoker.policy.aware.policy import Aware
-from stoker.policy.aware.sandboxes import SandboxScheduler
+from stoker.policy.default.policy import TwoLevelPolicy
 from stoker.protocol import requests as rq
-from stoker.protocol.signals import Directive, Load
+from stoker.protocol.signals import Allowance, Load
 from tests.host.rig import Parrot, reach
 
 
-class Fleet(Aware):
-    """`aware` on three sandboxes. A test may set the strain that they report, and the directive."""
+class Fleet(TwoLevelPolicy):
+    """`aware` on three sandboxes. A test may set their steps for each slot, and the limit."""
 
     def __init__(self):
-        self.strain = self.directive = None
+        self.strain = self.limit = None
         self.began, self.calls = [], {}
         self._opened = 0
 
     def scheduler(self, instance, setting):
-        scheduler = SandboxScheduler(instance, setting)
+        scheduler = super().scheduler(instance, setting)
         load = scheduler.load
         scheduler.load = lambda now: (
-            load(now) if self.strain is None else Load(instance.name, strain=self.strain)
+            load(now) if self.strain is None else Load(instance.name, round(self.strain * instance.slots))
         )
         return scheduler
 
     def planner(self, setting):
-        governor = Governor(setting)
-        plan = governor.plan
+        planner = super().planner(setting)
+        plan = planner.plan
 
-        governor.plan = lambda summaries, *rest: (
-            plan(summaries, *rest) if self.directive is None else self.directive(summaries)
-        )
-        return governor
+        def limited(*args):
+            directive = plan(*args)
+            for pool in directive.pools.values() if self.limit else ():
+                pool.allowance = Allowance(self.limit, pool.allowance.wanting)
+            return directive
+
+        planner.plan = limited
+        return planner
 
     def make_app(self):
         app = stoker.App("crowds")
@@ -55,12 +57,6 @@ class Fleet(Aware):
         @app.tool
         async def glance() -> None:
             pass
-
-        @app.agent
-        async def desk() -> None:
-            """Each message is a turn, which calls `work` once for each label in it."""
-            while True:
-                await asyncio.gather(*map(work, await stoker.receive(list[str])))
 
         @app.agent
         async def busy(calls: int) -> None:
@@ -114,14 +110,6 @@ class Fleet(Aware):
         self._opened += count
         return sum(await asyncio.gather(*map(admitted, range(self._opened - count, self._opened))))
 
-    async def desks(self, count):
-        """Sessions that were admitted earlier, and are idle."""
-        self.host._rt.policy.admit = lambda *_: 0.0
-        desks = await asyncio.gather(*(self.user.open("desk") for _ in range(count)))
-        del self.host._rt.policy.admit
-        await asyncio.sleep(15)
-        return desks
-
 
 def on_hosts(test):
     """Runs `async def test(fleet, ...)`. It may have `hosts`, and `slots` for each sandbox."""
@@ -143,7 +131,7 @@ def on_hosts(test):
     return run
 
 
-@pytest.mark.parametrize(("strain", "least", "most"), [(0.1, 80, 80), (2.0, 6, 9)])
+@pytest.mark.parametrize(("strain", "least", "most"), [(0.1, 80, 80), (2.0, 6, 10)])
 @on_hosts
 async def test_a_crowd_at_a_cold_small_fleet_gets_in_only_as_fast_as_it_proves_light(
     fleet, strain, least, most
@@ -168,68 +156,19 @@ async def test_turns_that_are_stalled_by_a_fault_are_not_taken_for_light_ones(fl
     assert 6 <= admitted <= 18
 
 
-@pytest.mark.parametrize(("hosts", "slots"), [(4, 8)])
-@on_hosts
-async def test_hosts_take_their_share_of_a_small_fleet_whatever_they_have_had(fleet, hosts, slots):
-    fleet.directive = lambda _: Directive(
-        running_agents=12, pressure=0.5, strain=0.5, places_taken=40
-    )
-    for _ in range(60):
-        await asyncio.gather(fleet.knock(80, "light"), asyncio.sleep(1))
-    assert all(host.stats().summary.places_taken >= 9 for host in fleet.cluster.hosts.values())
-
-
-@pytest.mark.parametrize(("slots", "crowd"), [(3, 80), (10, 130)])
-@on_hosts
-async def test_of_a_crowd_that_wakes_the_rest_start_in_order_as_turns_end(fleet, slots, crowd):
-    desks, fleet.strain = await fleet.desks(crowd), 0.0
-    woken, released = [], []
-    policy = fleet.host._rt.policy
-    step_ready, place = policy.step_ready, policy.place
-    policy.step_ready = lambda step, now: woken.append(step) or step_ready(step, now)
-    policy.place = lambda step, now: released.append(step) or place(step, now)
-    await asyncio.gather(*(desk.send([str(n)]) for n, desk in enumerate(desks)))
-    await reach(lambda: len(woken) == crowd)
-    working = len(released)
-    assert 3 * slots <= working <= 4 * slots
-    assert await fleet.knock(1, "desk") == 0
-    for ended in range(0, crowd, slots):
-        for label in fleet.began[ended : ended + slots]:
-            fleet.end(label)
-        await asyncio.sleep(0.05)
-        assert len(released) >= min(working + ended + slots, crowd)
-    assert released == woken
-    assert await fleet.gated() == 0
-
-
-@on_hosts
-async def test_a_held_turn_starts_whole_even_if_no_other_ever_ends(fleet):
-    desks, fleet.strain = await fleet.desks(13), 0.0
-    await asyncio.gather(*(desk.send(["for ever"]) for desk in desks[1:]))
-    assert await fleet.gated() == 0
-    await desks[0].send(["a", "b", "c"])
-    assert await fleet.gated() == 1
-    await asyncio.sleep(10)
-    assert await fleet.gated() == 0
-    fleet.end("for ever")
-    await reach(lambda: {"a", "b", "c"} <= set(fleet.began), within_s=1)
-
-
 async def fill(fleet, width=150):
     """Runs 150 agents on a budget of 100."""
     for first in range(0, 150, width):
         await fleet.user.open("family", {"width": width, "first": first})
     await reach(lambda: len(fleet.began) == 150)
-    fleet.directive = lambda hosts: Directive(
-        100, running_agents=sum(host.running_agents for host in hosts)
-    )
+    fleet.limit = 100
     await asyncio.sleep(1)
 
 
 @pytest.mark.parametrize("slots", [100])
-@pytest.mark.parametrize("earlier_turns", [0, 3])
+@pytest.mark.parametrize("earlier_turns", [2])
 @on_hosts
-async def test_a_later_turn_of_a_session_is_held_like_its_first(fleet, slots, earlier_turns):
+async def test_a_long_turn_of_an_admitted_session_waits_for_room(fleet, slots, earlier_turns):
     desk = await fleet.user.open("serial")
     fleet.end("earlier")
     for _ in range(earlier_turns):

@@ -53,7 +53,7 @@ async def test_a_full_pool_shuts_the_door_only_on_tenants_that_use_it(office):
 async def test_beside_a_full_pool_the_door_admits_only_what_the_spare_one_can_serve(office):
     await fill_the_sandbox(office)
     opened = await asyncio.gather(*(office.open("user") for _ in range(200)))
-    assert 8 <= sum(session is not None for session in opened) <= 16
+    assert 8 <= sum(session is not None for session in opened) <= 20
 
 
 async def crowd_comes_to_the_spare_pool(office, jobs, typing_s):

@@ -2,56 +2,45 @@
 
 import pytest
 
-from tests.policy.rig import Host, chat
+from tests.policy.hosts import Host
 
 
-def begin(host, system="system"):
-    agent = host.agent()
-    host.finish(host.call(agent, transcript=chat((system, 100), ("task", 10))), 1.0)
-    return agent
+def advice(host):
+    return [each.advice for each in host.dispatcher.advice(host.now)]
 
 
-def test_a_long_tool_ranks_its_agents_chat_and_a_short_one_sends_nothing():
+def test_a_chat_s_server_is_told_what_it_waits_for_unless_that_is_brief():
     host = Host()
-    host.teach("docs", 0.3)
-    host.teach("tests", 20.0)
-    agent = begin(host)
-    host.finish(host.call(agent, "docs"), 0.3)
-    assert not host.dispatcher.advice(host.now)
-    host.call(agent, "tests")
-    [advising] = host.dispatcher.advice(host.now)
-    assert advising.chat == "chat"
-    assert advising.advice.ranks[0] == (0, pytest.approx(1 / 20, rel=0.3))
-
-
-def test_one_name_may_be_short_in_one_family_and_long_in_another():
-    host, seconds, expected = Host(), {"quick": 0.2, "slow": 30.0}, {}
     for _ in range(20):
-        for system, run_s in seconds.items():
-            step = host.call(begin(host, system), "run")
-            expected[system] = host.send(step).expected_s
-            host.finish(step, run_s)
-    assert expected == pytest.approx(seconds, rel=0.05)
-
-
-def test_an_agent_that_has_waited_has_less_slack():
-    host, slack = Host(), []
-    host.teach("tests", 20.0)
-    for waited_s in (0.0, 25.0):
         agent = host.agent()
-        step = host.call(agent, "tests")
-        host.now += waited_s
-        host.finish(step, 20.0)
-        slack.append(host.send(host.call(agent, "tests")).priority)
-    assert slack[0] > 0
-    assert slack[0] - slack[1] == pytest.approx(25, abs=2)
+        for tool, seconds in [(None, 1), ("docs", 0.3), (None, 1), ("tests", 20), (None, 1)]:
+            host.finish(host.call(agent, tool), seconds)
+        host.end(agent)
+        host.wait(5)
+        told = advice(host)
+    tests, user = told
+    assert tests.working and not user.working
+    assert tests.wait_s == pytest.approx(20, rel=0.2)
+    assert tests.ranks[0] == (0, pytest.approx(1 / 20, rel=0.3))
 
 
-def test_times_scale_with_the_speed():
-    hints = []
-    for speed in (1, 10):
-        host = Host(speed=speed)
-        host.teach("tests", 20.0 / speed)
-        hints.append(host.send(host.call(host.agent(), "tests")))
-    assert hints[0].expected_s == pytest.approx(hints[1].expected_s)
-    assert hints[0].priority == pytest.approx(hints[1].priority)
+@pytest.mark.parametrize("speed", [1, 10])
+def test_a_step_carries_the_floor_of_what_it_depends_on_and_of_its_turn(speed):
+    host = Host(speed=speed)
+    root = host.agent()
+    host.finish(host.call(root, "plan"), 2 / speed)
+    quick, slow = host.agent(root.turn, root), host.agent(root.turn, root)
+    host.finish(host.call(slow, "tests"), 30 / speed)
+    host.finish(host.call(quick, "docs"), 1 / speed)
+    hint = host.send(step := host.call(quick, "docs"))
+    assert (hint.path_s, hint.floor_s, hint.age_s) == pytest.approx((3, 32, 33))
+    host.finish(step)
+    host.end(slow)
+    host.end(quick)
+    assert host.send(host.call(root, "plan")).path_s == pytest.approx(32)
+
+
+def test_a_request_to_the_gateway_is_as_old_as_the_replies_before_it():
+    host = Host()
+    fresh, late = (host.send(host.call(host.agent(host.turn(made_tokens=n)))) for n in (0, 5000))
+    assert fresh.floor_s < 1 < 20 < late.floor_s

@@ -4,19 +4,14 @@ import pytest
 
 from stoker.errors import ConfigError
 from stoker.policy.registry import load_policy
-from stoker.protocol.signals import Load
-from tests.policy.rig import Host, chat
+from tests.policy.hosts import Host
+from tests.policy.rig import chat
 
 POLICIES = ["aware", "sticky", "blind"]
 
 
 def report(host, **changes):
-    """Every instance reports an ordinary load, but for the changes, by name."""
-    usual = {"pace": 1.0, "prefill_s_per_byte": 1 / 80_000, "cache_fill": 0.5, "contexts": 40}
-    for instance in host.instances:
-        host.dispatcher.on_load(Load(instance.name, **usual | changes.get(instance.name, {})), 0.0)
-    host.now += 2
-    host.tick()
+    host.report({"pace": 1.0, "cache_fill": 0.5, "contexts": 40}, **changes)
 
 
 @pytest.mark.parametrize("name", POLICIES)
@@ -90,13 +85,15 @@ def test_hosts_that_bind_many_sessions_at_once_do_not_all_fill_one_empty_sandbox
         for _ in range(14):
             root = host.agent()
             children = [host.agent(root.turn, root) for _ in range(6)]
+            for child in children[1:]:
+                host.call(child)
             agents += 6 * (host.call(children[0], "tool", stateful=True).instance == "s0")
     assert 0 < agents <= 110
 
 
-def test_slow_instances_are_shunned_and_a_chat_leaves_one():
+def test_slow_instances_are_shunned_and_a_cold_chat_leaves_one():
     host = Host()
-    report(host, m0={"pace": 2.0, "cache_fill": 0.0, "contexts": 0}, s0={"pace": 2.0})
+    report(host, m0={"pace": 2.0, "cache_fill": 0.0, "contexts": 0, "evict_age_s": -1}, s0={"pace": 2.0})
     assert host.call(host.agent(), home="m0").instance != "m0"
     [advising] = host.dispatcher.advice(host.now)
     assert (advising.instance, advising.advice.release) == ("m0", True)

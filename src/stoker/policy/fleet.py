@@ -18,12 +18,6 @@ class Member:
     outstanding: int = 0
     """This host's steps that are there now."""
     outstanding_at_report: int = 0
-    slowness: float = 1.0
-    """How many times as long as its pool's other members it takes. `aware` keeps this and the
-    fields below."""
-    added: int = 0
-    """Chats that this host has put there since the report."""
-    lane_free_s: float = 0.0
     promised: float = 0.0
     """Steps soon to come from sessions that this host has just bound there."""
     usual_steps: float = 0.0

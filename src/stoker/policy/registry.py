@@ -7,7 +7,7 @@ from stoker.errors import ConfigError
 from stoker.policy.interface import Policy
 
 BUILT_IN = {
-    "aware": "stoker.policy.aware.policy:AWARE",
+    "aware": "stoker.policy.default.policy:POLICY",
     "blind": "stoker.policy.baselines:BLIND",
     "sticky": "stoker.policy.baselines:STICKY",
 }

@@ -40,31 +40,14 @@ class Length(IntEnum):
     LONG = 2
 
 
-class Record(IntEnum):
-    """What a session's last runs of a tool or model were like."""
-
-    LONG = -1
-    """The last with arguments like these was long."""
-    NONE = 0
-    MIXED = 1
-    """At least one was long."""
-    LIKELY_BRIEF = 2
-    """All were short, but none had arguments like these."""
-    BRIEF = 3
-    """Those with arguments like these were short."""
-
-
 class Hint(Struct, array_like=True, gc=False):
     """Host to local controller, with each step."""
 
     expected_s: float = 0.0
     """A tool's typical run time. 0: unknown."""
     priority: float = 0.0
-    """Lowest goes first. Under `aware`, the seconds that the step can wait at no harm."""
-    resuming: bool = False
-    """The agent has been waiting for a person or for other agents."""
+    """The plain scheduler starts the lowest first."""
     tenant: str = ""
-    record: Record = Record.NONE
     age_s: float = 0.0
     """Since its turn began."""
     path_s: float = 0.0
@@ -113,18 +96,8 @@ class Load(Struct, array_like=True, gc=False):
     """Chats that are expected back soon. `cache_fill` is the share of the cache that they need."""
     backlog_s: float = 0.0
     """Prefill that is under way or waiting."""
-    prefill_s_per_byte: float = 0.0
-    strain: float = 0.0
-    """The load on whatever runs out first there. 1 is all that it can take."""
-    late_per_s: float = 0.0
-    late_resuming_per_s: float = 0.0
-    """Short steps that took over three times their warm time, `resuming` ones apart."""
-    overdue_per_s: float = 0.0
-    """Those of both that also took over three times their service time."""
     refusing: bool = False
     """Send it no new steps. It goes on with those that it has started."""
-    cache_in_use: float = 0.0
-    """The share of the cache that the running requests hold."""
     costs: Costs | None = None
     """A model server's own fit, once it has one."""
     slowness: float = 1.0
@@ -138,6 +111,8 @@ class Load(Struct, array_like=True, gc=False):
     """How long an unused prefix lasts there."""
     recompute: float = 0.0
     """The share of its time that goes on prefill beyond each step's `Hint.new_s`."""
+    extra: tuple[float, ...] = ()
+    """For a user's own policy."""
 
 
 class Tally(Struct):
@@ -181,6 +156,8 @@ class Demand(Struct):
     tenants: int = 0
     largest: dict[str, float] = {}
     """The tenants that have the most of `wanting`."""
+    steps: int = 0
+    """Those that have passed the gate, and have yet to commit."""
     replies: Histogram | None = None
     """Their lengths in tokens. It comes with the tallies."""
 
@@ -212,6 +189,8 @@ class PoolPlan(Struct):
     """Routing weights: how many times as long as usual each slow instance takes."""
     pressure: float = 0.0
     """The load on whatever runs out first. 1 is all that the pool should take."""
+    limit: float = inf
+    """The agents that may run."""
     allowance: Allowance = Allowance(inf, 0.0)
     """For all tenants together, but those in `floods`."""
     floods: dict[str, Allowance] = {}
@@ -230,21 +209,13 @@ class Summary(Struct):
     gated_agents: int = 0
     waiting_sessions: int = 0
     """Refused at the door, and expected back."""
-    admissions_per_s: float | None = None
     share: float = 0.0
     """Of the shards."""
-    short_per_s: float = 0.0
-    gated_short_per_s: float = 0.0
-    """Short steps, and those of them that the gate made late."""
-    long_share: float = 1.0
-    """Of the steps, those in turns that are long enough to bear a wait at the gate."""
-    places_taken: float = 0.0
-    """Working turns, and idle sessions that will soon begin one."""
-    repairing: bool = False
-    """It has just seen a fleet that was coping lose instances."""
     pools: dict[str, Demand] = {}
     tallies: dict[str, Tally] = {}
     """By kind. They come only every few seconds."""
+    extra: tuple[float, ...] = ()
+    """For a user's own policy."""
 
 
 class Directive(Struct):
@@ -252,17 +223,9 @@ class Directive(Struct):
 
     running_agents_max: float | None = None
     admissions_per_s: float | None = None
-    running_agents: int = 0
-    pressure: float = 0.0
-    """The busiest pool's load over what it can bear."""
+    """These two are only shown to the operator."""
     extra: dict[str, float] = {}
     """For a user's own policy."""
-    strain: float = 1.0
-    """The busiest pool's load over all that it can take."""
-    places_taken: float = 0.0
-    """On all hosts."""
-    repairing: bool = False
-    """The load is high only while lost contexts are made again, so no host holds turns."""
     pools: dict[str, PoolPlan] = {}
     tables: dict[str, Table] = {}
     """By kind. Each directive renews only some."""

@@ -26,6 +26,8 @@ DIRECTIVE_LIFE_S = 3.0
 """In real seconds. A host that has had no directive for so long plans by its own figures."""
 TALLIES_EVERY_S = 2.0
 REPLIES_REMEMBERED = 4000
+LIGHT_STEPS, LIGHT_SESSIONS_MAX = 20, 65_536
+"""After a turn of fewer steps, a session is judged by that and not by its kind."""
 HELD = Advice(ranks=((0.0, 0.004),), wait_s=250.0, working=False)
 """A wait at the gate tends to last minutes."""
 _UNSEEN = Wait()
@@ -42,6 +44,7 @@ class HostDispatcher(StickyDispatcher):
         self._tallies = Tallies()
         self._tables: OrderedDict[str, Table] = OrderedDict()
         self._replies: defaultdict[str, Histogram] = defaultdict(Histogram)
+        self._light: OrderedDict[str, float] = OrderedDict()
         self._own_planner: GlobalPlanner | None = None
         self._share = 1.0
         self._directed_s = self._tallied_s = -inf
@@ -95,8 +98,12 @@ class HostDispatcher(StickyDispatcher):
         progress.booked = 0
         self._gate.recount(progress)
         self._door.turn_ended(turn, bool(progress.kind), now)
+        if progress.kind:
+            progress.tally.turns += 0.5
         if finished and progress.steps and not turn.recovered:
             progress.tally.floors.add(progress.floor_s)
+            if progress.steps < LIGHT_STEPS < progress.table.steps:
+                remember(self._light, turn.session, progress.steps, LIGHT_SESSIONS_MAX)
 
     def agent_began(self, agent: AgentInfo, now: float) -> None:
         parent: AgentProgress | None = agent.parent.notes if agent.parent else None
@@ -142,7 +149,7 @@ class HostDispatcher(StickyDispatcher):
             if step.chat and step.home:
                 self._advice.append(Advising(step.home, step.chat, HELD))
             return False
-        gate.start(agent)
+        gate.start(step)
         return True
 
     def place(self, step: StepInfo, now: float) -> str | None:
@@ -220,6 +227,7 @@ class HostDispatcher(StickyDispatcher):
             turn.inherited_s = turn.floor_s = (now - turn.began_s) / plan.slowness
         else:
             turn.booked = min(round(turn.table.width), WIDE)
+            turn.expected_steps = self._light.pop(info.session, turn.table.steps)
         for pool in turn.table.pools:
             self._gate.join(turn, pool)
         if info.idle_s and step.home:

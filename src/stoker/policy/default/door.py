@@ -22,7 +22,7 @@ SPARE_DEVIATIONS = 1.2
 """Short steps are prompt while this many standard deviations of the load fit under the limit."""
 TYPING_S, THINKING_S = 5.0, 10.0
 """How long a session is expected after it has opened, and after it has been answered."""
-TYPING_WEIGHT = 0.4
+TYPING_WEIGHT = 0.6
 """Many silent sessions stay so. If all of them do speak, equal steps still take under 3x."""
 MEMORY_S = 15.0
 """Longer than a pause, so that the means span whole rounds of work and thought."""

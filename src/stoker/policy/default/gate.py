@@ -59,6 +59,7 @@ class PoolUse:
     running: dict[str, float] = field(default_factory=dict)
     wanting: dict[str, float] = field(default_factory=dict)
     """By tenant."""
+    steps: int = 0
 
     def line(self, tenant: str) -> Line:
         return self.floods.get(tenant, self.common)
@@ -95,6 +96,7 @@ class Gate:
             wanting=sum(line.wanting for line in use.lines()),
             tenants=len(use.wanting),
             largest={tenant: use.wanting[tenant] for tenant in largest},
+            steps=use.steps,
         )
 
     def follow(self, plans: Mapping[str, PoolPlan], share: float, now: float) -> None:
@@ -155,8 +157,9 @@ class Gate:
                 return True
         return False
 
-    def start(self, agent: AgentProgress) -> None:
-        """One of its steps has passed."""
+    def start(self, step: StepInfo) -> None:
+        agent: AgentProgress = step.agent.notes
+        self.pools[step.pool].steps += 1
         turn = agent.turn
         if turn.booked and turn.steps:
             turn.booked = 0
@@ -174,6 +177,7 @@ class Gate:
         if turn.held and step in self.held:
             self._withdraw(step)
             return
+        self.pools[step.pool].steps -= 1
         agent.outstanding -= 1
         turn.outstanding -= 1
         if agent.outstanding:
@@ -213,7 +217,7 @@ class Gate:
                     turn = step.agent.notes.turn
                     for each in list(islice(turn.held, max(WIDE - turn.running, 1))):
                         self._withdraw(each)
-                        self.start(each.agent.notes)
+                        self.start(each)
                         yield each
 
     def _is_swamped(self, use: PoolUse, line: Line, turn: TurnProgress) -> bool:

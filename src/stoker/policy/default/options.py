@@ -29,11 +29,10 @@ class Options:
     span: float = 100
     g_box: float = 1
     g_slots: float = 0.9
-    g_fill: float = 0.95
+    g_fill: float = 1.3
     g_slow: float = 8
     g_waste: float = 0.17
-    g_busy: float = 0.9
-    g_backlog: float = 4
+    g_busy: float = 0.85
 
     priority: float = 1
     migration: float = 1

@@ -22,6 +22,8 @@ PROBE_EVERY = 50
 """A slow sandbox still gets one in so many of its share of tools, to show when it recovers."""
 SETTLING_S = 8.0
 """About how long a newly bound turn takes to show in its sandbox's load."""
+AGENT_DUTY = 0.7
+"""The share of its time that a coding agent spends in its workspace."""
 HOSTS_MAX = 16
 
 
@@ -93,7 +95,7 @@ class Placement:
         )
         if best is not None:
             # Other hosts see the same loads, and after a failure all bind many sessions at once.
-            best.promised += ROOMY * agents * self._hosts
+            best.promised += AGENT_DUTY * agents * self._hosts
         return best
 
     def _cheapest(

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from math import inf
 from statistics import fmean
 
 from stoker.policy.default.estimates import Average
@@ -39,25 +40,25 @@ class PoolLimit:
         self._o = options
         self._running, self._pressure = Average(options.span), Average(options.span)
 
-    def pressure(self, loads: Sequence[Load], slots: int, plan: PoolPlan) -> float:
+    def pressure(self, loads: Sequence[Load], sent: float, slots: int, plan: PoolPlan) -> float:
         o = self._o
-        steps = sum(load.running + load.queued for load in loads)
+        # Steps that a fault has stalled are in no instance, and must not be taken for light ones.
+        steps = max(sum(load.running + load.queued for load in loads), sent / 2)
         if not plan.cached:
             return steps / slots / o.g_box
         self.gauges = (
             steps / slots / o.g_slots,
             plan.cache_fill / o.g_fill,
-            (plan.slowness - 1) / (o.g_slow - 1),
-            fmean([load.recompute for load in loads]) / o.g_waste,
+            ((plan.slowness - 1) / (o.g_slow - 1)),
+            (fmean([load.recompute for load in loads]) * (0.4 + 0.6 * min(2 * plan.costs.stall, 1)) / o.g_waste) ** 0.33,
             fmean([load.prefill_busy for load in loads]) / o.g_busy,
-            fmean([load.backlog_s for load in loads]) / o.g_backlog,
         )
         return max(self.gauges)
 
     def update(self, running: float, pressure: float, slots: int, now: float) -> float:
         """A new agent's load takes time to show, so each may need a slot until it has."""
         usual, load = self._running.update(running, now), self._pressure.update(pressure, now)
-        limit = usual / load if usual and load else slots
+        limit = usual / load if usual and load else inf
         size = max(slots, usual)
         if pressure < 0.5:
             limit = max(limit, running + (0.5 - pressure) * size, slots)
@@ -90,6 +91,8 @@ class GlobalPlanner:
         self._learn(summaries, directive)
         for name, members in pools.items():
             directive.pools[name] = self._plan_pool(name, members, summaries, now)
+        limits = (plan.limit for plan in directive.pools.values() if plan.pressure > 0.5)
+        directive.running_agents_max = min(limits, default=None)
         return directive
 
     def _learn(self, summaries: Sequence[Summary], directive: Directive) -> None:
@@ -141,8 +144,8 @@ class GlobalPlanner:
         # A host that is not heard is taken to be like the others.
         scale = 1 / min(sum(each.share for each in summaries) or 1.0, 1.0)
         running = scale * sum(demand.running for demand in demands)
-        plan.pressure = self._limits[name].pressure(loads, slots, plan)
-        limit = self._limits[name].update(running, plan.pressure, slots, now)
+        plan.pressure = self._limits[name].pressure(loads, scale * sum(d.steps for d in demands), slots, plan)
+        plan.limit = limit = self._limits[name].update(running, plan.pressure, slots, now)
         _share_out(plan, limit, demands, scale, self._weights)
         return plan
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from stoker.policy.interface import StepInfo
 from stoker.protocol.signals import Table, Tally
 
-HOLD_STEPS = 80
+HOLD_STEPS = 70
 """A hold makes at most one step late. One in so many steps keeps that under the promise's 1%,
 since a turn's first step is no likelier to be short than its others."""
 REST_SHARE = 0.3
@@ -28,6 +28,7 @@ class TurnProgress:
     used: list[str] = field(default_factory=list)
     """The pools that it has called."""
     steps: int = 0
+    expected_steps: float = 0.0
     outstanding: int = 0
     widest: int = 0
     pools: list[str] = field(default_factory=list)
@@ -47,7 +48,7 @@ class TurnProgress:
     @property
     def holds_earned(self) -> float:
         """A turn is taken to be at most half done."""
-        return max(self.table.steps, 2 * self.steps) / HOLD_STEPS
+        return max(self.expected_steps, 2 * self.steps) / HOLD_STEPS
 
 
 @dataclass(slots=True, eq=False)

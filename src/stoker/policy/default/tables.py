@@ -57,7 +57,7 @@ class Tallies:
         tally = remember(self.by_kind, kind, self.by_kind.get(kind) or Tally(), KINDS_MAX)
         if tally.turns >= TURNS_REMEMBERED:
             _add(tally, tally, -0.5)
-        tally.turns += 1
+        tally.turns += 0.5  # The other half comes at its end, so its steps so far are typical.
         return kind, tally
 
 
@@ -73,11 +73,11 @@ def tabulate(tallies: Iterable[Tally]) -> Table:
     total = Tally()
     for tally in tallies:
         _add(total, tally, 1.0)
-    turns = max(total.turns, 1.0)
+    turns, begun = max(total.turns, 1.0), max([*total.pools.values(), 1.0])
     return Table(
         steps=total.steps / turns,
-        width=max(total.width / turns, 1.0),
-        pools=tuple(pool for pool, used in total.pools.items() if used >= POOL_SHARE * turns),
+        width=max(total.width / begun, 1.0),
+        pools=tuple(pool for pool, used in total.pools.items() if used >= POOL_SHARE * begun),
         floor_s=total.floors.quantile(LOW_QUANTILE),
         waits={
             name: Wait(waits.mean, waits.quantile(0.5), ranks_by_age(waits))

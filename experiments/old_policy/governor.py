@@ -9,9 +9,9 @@ from __future__ import annotations
 from collections.abc import Sequence
 from math import exp
 
+from experiments.old_policy.signals import Directive, Instance, Load, Summary
 from stoker.config import SANDBOX_POOL
 from stoker.policy.interface import Setting
-from stoker.protocol.signals import Directive, Instance, Load, Summary
 
 AGENTS_MIN = 64
 """So many may always run."""

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from stoker.policy.aware.estimates import Histogram, Least, Mean, Rate
+from experiments.old_policy.estimates import Histogram, Least, Mean, Rate
 
 SAMPLES_MIN = 16
 DECODE_TRUST = 0.85

@@ -2,11 +2,11 @@
 
 from __future__ import annotations
 
-from stoker.policy.aware import SHORT_S
-from stoker.policy.aware.estimates import Mean, Rate
-from stoker.policy.aware.keeper import Keeper
-from stoker.policy.aware.lane import Lane
-from stoker.protocol.signals import Instance, Load
+from experiments.old_policy import SHORT_S
+from experiments.old_policy.estimates import Mean, Rate
+from experiments.old_policy.keeper import Keeper
+from experiments.old_policy.lane import Lane
+from experiments.old_policy.signals import Instance, Load
 
 BACKLOG_SPAN_S = 40.0
 """A backlog counts as load that is to be served within this time."""

@@ -1,4 +1,6 @@
-"""The default policy. It learns durations, sizes and speeds by watching.
+"""The default policy of release 0.4.0. See journal/policy-two-levels.md.
+
+    PYTHONPATH=. stoker bench peak --rig --scale 0.02 --policy experiments.old_policy.policy:POLICY
 
 On a host, `dispatcher` follows each turn's `progress` and `waits`, and consults `admission` (the
 `door`, its `window` and the `gate`) and `routing`. The window counts sessions' `pauses`, a small

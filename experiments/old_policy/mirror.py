@@ -7,10 +7,10 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from math import inf
 
-from stoker.policy.aware.estimates import Mean
-from stoker.policy.aware.waits import Ranks
+from experiments.old_policy.estimates import Mean
+from experiments.old_policy.signals import Instance
+from experiments.old_policy.waits import Ranks
 from stoker.policy.queues import KeyedHeap
-from stoker.protocol.signals import Instance
 from stoker.protocol.transcript import Transcript
 
 MESSAGE_BYTES = 30

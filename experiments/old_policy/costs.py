@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Collection, Iterable
 
-from stoker.protocol.signals import Load
+from experiments.old_policy.signals import Load
 
 PACE_NOISE = 1.1
 """An instance within this factor of its pool's pace is not slow."""

@@ -4,19 +4,20 @@ from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Sequence
 
-from stoker.policy.aware import SHORT_S
-from stoker.policy.aware.admission import Admission
-from stoker.policy.aware.gate import Stop
-from stoker.policy.aware.progress import AgentNotes, Sessions, TurnNotes
-from stoker.policy.aware.records import Records
-from stoker.policy.aware.room import kind_of
-from stoker.policy.aware.routing import Router
-from stoker.policy.aware.switches import Switches
-from stoker.policy.aware.waits import Ranks, Waits
+from experiments.old_policy import SHORT_S
+from experiments.old_policy.admission import Admission
+from experiments.old_policy.fleet import Fleet
+from experiments.old_policy.gate import Stop
+from experiments.old_policy.progress import AgentNotes, Sessions, TurnNotes
+from experiments.old_policy.records import Records
+from experiments.old_policy.room import kind_of
+from experiments.old_policy.routing import Router
+from experiments.old_policy.signals import Advice, Directive, Hint, Load, Summary
+from experiments.old_policy.switches import Switches
+from experiments.old_policy.waits import Ranks, Waits
 from stoker.policy.baselines import StickyDispatcher
 from stoker.policy.interface import Advising, AgentInfo, Setting, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Result, Status
-from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary
 
 LONG_S = 2 * SHORT_S
 LAST_AGENTS, HEAD_START_S = 2, 30.0
@@ -33,6 +34,7 @@ HELD_RANKS: Ranks = ((0.0, 0.004),)
 class AwareDispatcher(StickyDispatcher):
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
+        self.fleet = Fleet(setting.rng)
         self._speed = setting.speed
         self._switches = Switches.read(setting.options)
         self._admission = Admission(setting, self.fleet)
@@ -128,14 +130,14 @@ class AwareDispatcher(StickyDispatcher):
             family.children.ended(now * self._speed - agent.children_since_s)
             agent.children_since_s, resuming = None, True
         if step.transcript is not None:
-            step.notes = Hint(0.0, 0.0, resuming)
+            step.notes = Hint(resuming=resuming)
         elif (waits := family.tools.get(step.name) or family.tool(step.name)).unwatched:
             waits.unwatched -= 1
             step.notes = waits
         else:
             waits.began()
             expected_s = waits.typical_s * waits.factor(turn.session.habits.get(step.name))
-            step.notes = Hint(expected_s, 0.0, resuming)
+            step.notes = Hint(expected_s, resuming=resuming)
             if expected_s > LONG_S:
                 stop = stop or Stop.LONG_TOOL
         if step.instance is not None:

@@ -4,17 +4,17 @@ from __future__ import annotations
 
 from math import inf, sqrt
 
-from stoker.policy.aware.door import Door
-from stoker.policy.aware.estimates import Mean, Rate
-from stoker.policy.aware.gate import Gate
-from stoker.policy.aware.governor import AGENTS_MIN, Governor
-from stoker.policy.aware.population import Population
-from stoker.policy.aware.progress import TurnNotes
-from stoker.policy.aware.switches import Switches
-from stoker.policy.aware.window import OPENING_S, THINKING_S, Window
-from stoker.policy.fleet import Fleet
+from experiments.old_policy.door import Door
+from experiments.old_policy.estimates import Mean, Rate
+from experiments.old_policy.fleet import Fleet
+from experiments.old_policy.gate import Gate
+from experiments.old_policy.governor import AGENTS_MIN, Governor
+from experiments.old_policy.population import Population
+from experiments.old_policy.progress import TurnNotes
+from experiments.old_policy.signals import Directive, Summary
+from experiments.old_policy.switches import Switches
+from experiments.old_policy.window import OPENING_S, THINKING_S, Window
 from stoker.policy.interface import Setting, TurnInfo
-from stoker.protocol.signals import Directive, Summary
 
 DIRECTIVE_LIFE_S = 3.0
 """In real seconds."""

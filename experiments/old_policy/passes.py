@@ -9,9 +9,9 @@ from __future__ import annotations
 from collections import OrderedDict, defaultdict
 from math import inf
 
-from stoker.policy.aware import TRICKLE_S
-from stoker.policy.aware.room import SPARE
-from stoker.policy.fleet import Fleet
+from experiments.old_policy import TRICKLE_S
+from experiments.old_policy.fleet import Fleet
+from experiments.old_policy.room import SPARE
 from stoker.policy.interface import StepInfo, TurnInfo
 
 LIGHT_PER_SLOT = 0.75

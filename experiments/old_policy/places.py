@@ -6,8 +6,8 @@ from __future__ import annotations
 from math import inf, sqrt
 from typing import NamedTuple
 
-from stoker.policy.aware.estimates import Average, FleetAverage
-from stoker.protocol.signals import Directive
+from experiments.old_policy.estimates import Average, FleetAverage
+from experiments.old_policy.signals import Directive
 
 HANDFUL = 6
 """So many turns may always work, and new sessions join them unless short steps are late."""

@@ -5,9 +5,9 @@ from __future__ import annotations
 from collections import Counter
 from collections.abc import Iterator
 
+from experiments.old_policy.signals import Record
 from stoker.policy.interface import Job
 from stoker.policy.queues import KeyedHeap
-from stoker.protocol.signals import Record
 
 IN_ORDER_EVERY = 16
 """One start in so many ignores the shares, so that no job is passed over for ever."""

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from itertools import repeat
 from math import log
 
-from stoker.policy.aware.progress import remember
+from experiments.old_policy.progress import remember
 from stoker.policy.interface import StepInfo
 
 OPENING_BYTES = 256

@@ -5,11 +5,11 @@ from __future__ import annotations
 from dataclasses import dataclass, field
 from math import exp, inf, sqrt
 
-from stoker.policy.aware import SHORT_S
-from stoker.policy.aware.estimates import Rate
-from stoker.policy.aware.slots import FairQueue, Holdings
+from experiments.old_policy import SHORT_S
+from experiments.old_policy.estimates import Rate
+from experiments.old_policy.signals import Record
+from experiments.old_policy.slots import FairQueue, Holdings
 from stoker.policy.interface import Job
-from stoker.protocol.signals import Record
 
 DEVIATIONS = 1.5
 """The slots kept for short steps are their mean use, and so many standard deviations."""

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 from math import exp, log
 
-from stoker.policy.aware import SHORT_S
-from stoker.policy.aware.estimates import BINS, EDGES, Histogram, Mean
+from experiments.old_policy import SHORT_S
+from experiments.old_policy.estimates import BINS, EDGES, Histogram, Mean
 
 Ranks = tuple[tuple[float, float], ...]
 

@@ -9,9 +9,9 @@ from __future__ import annotations
 
 from math import inf
 
-from stoker.policy.aware.estimates import Average, FleetAverage
-from stoker.policy.aware.governor import CALM
-from stoker.policy.aware.places import HANDFUL
+from experiments.old_policy.estimates import Average, FleetAverage
+from experiments.old_policy.governor import CALM
+from experiments.old_policy.places import HANDFUL
 
 AVERAGING_S = 60.0
 

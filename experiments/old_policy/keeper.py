@@ -9,13 +9,13 @@ from __future__ import annotations
 from collections import OrderedDict
 from collections.abc import Iterable
 
-from stoker.policy.aware.estimates import Mean
-from stoker.policy.aware.mirror import MESSAGE_BYTES, Context, Mirror
-from stoker.policy.aware.switches import Switches
-from stoker.policy.aware.waits import RANK_MAX, Ranks
+from experiments.old_policy.estimates import Mean
+from experiments.old_policy.mirror import MESSAGE_BYTES, Context, Mirror
+from experiments.old_policy.signals import Instance
+from experiments.old_policy.switches import Switches
+from experiments.old_policy.waits import RANK_MAX, Ranks
 from stoker.policy.interface import CacheOrder, Evict, Rank
 from stoker.policy.queues import KeyedHeap
-from stoker.protocol.signals import Instance
 from stoker.protocol.transcript import Transcript
 
 CONTEXTS_MAX = 8192

@@ -8,11 +8,11 @@ from __future__ import annotations
 
 from collections import Counter
 
-from stoker.policy.aware import SHORT_S
-from stoker.policy.aware.estimates import Average, Rate
-from stoker.policy.aware.places import prompt_load
-from stoker.policy.aware.waits import Waits
-from stoker.policy.fleet import Fleet, Member
+from experiments.old_policy import SHORT_S
+from experiments.old_policy.estimates import Average, Rate
+from experiments.old_policy.fleet import Fleet, Member
+from experiments.old_policy.places import prompt_load
+from experiments.old_policy.waits import Waits
 from stoker.policy.interface import StepInfo
 
 AVERAGING_S = 2.0

@@ -8,16 +8,16 @@ from dataclasses import dataclass
 from itertools import islice
 from math import exp, inf, log, sqrt
 
-from stoker.policy.aware import MOVES_MAX, SHORT_S
-from stoker.policy.aware.estimates import Mean
-from stoker.policy.aware.reserve import SHARE_MAX, Reserve, Tool
-from stoker.policy.aware.slots import FairQueue, Holdings, Place
-from stoker.policy.aware.switches import Switches
+from experiments.old_policy import MOVES_MAX, SHORT_S
+from experiments.old_policy.estimates import Mean
+from experiments.old_policy.reserve import SHARE_MAX, Reserve, Tool
+from experiments.old_policy.signals import Instance, Load, Record
+from experiments.old_policy.slots import FairQueue, Holdings, Place
+from experiments.old_policy.switches import Switches
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import Job, Setting
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.outcomes import Result, Status
-from stoker.protocol.signals import Instance, Load, Record
 
 BEARABLE_SLOTS, BEARABLE_QUEUE = 0.91, 0.43
 """Short steps need free slots. A queue of long ones wastes none, and is ordered by slack."""

@@ -5,11 +5,11 @@ from __future__ import annotations
 
 from collections import OrderedDict
 
-from stoker.policy.aware import SHORT_S
-from stoker.policy.aware.progress import IDLE_SESSIONS_MAX, PATIENT_TURN_STEPS, remember
-from stoker.policy.aware.words import OPENING_BYTES, Words
+from experiments.old_policy import SHORT_S
+from experiments.old_policy.progress import IDLE_SESSIONS_MAX, PATIENT_TURN_STEPS, remember
+from experiments.old_policy.signals import Record
+from experiments.old_policy.words import OPENING_BYTES, Words
 from stoker.policy.interface import StepInfo
-from stoker.protocol.signals import Record
 
 RUNS = 8
 """A long run is forgotten after so many short ones."""

@@ -14,10 +14,10 @@ from collections.abc import Callable
 from enum import Enum
 from math import inf
 
-from stoker.policy.aware.estimates import Mean
-from stoker.policy.aware.passes import Passes, trickles
-from stoker.policy.aware.progress import WIDE_TURN_AGENTS, AgentNotes, TurnNotes
-from stoker.policy.aware.shares import Shares
+from experiments.old_policy.estimates import Mean
+from experiments.old_policy.passes import Passes, trickles
+from experiments.old_policy.progress import WIDE_TURN_AGENTS, AgentNotes, TurnNotes
+from experiments.old_policy.shares import Shares
 from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
 

@@ -8,21 +8,21 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import islice
 
-from stoker.policy.aware import MOVES_MAX, SHORT_S
-from stoker.policy.aware.costs import better_peer
-from stoker.policy.aware.estimates import Mean
-from stoker.policy.aware.gauges import Gauges
-from stoker.policy.aware.keeper import UNADVISED, Keeper
-from stoker.policy.aware.lane import Lane
-from stoker.policy.aware.mirror import Context
-from stoker.policy.aware.reserve import Reserve
-from stoker.policy.aware.slots import FairQueue, Place
-from stoker.policy.aware.switches import Switches
+from experiments.old_policy import MOVES_MAX, SHORT_S
+from experiments.old_policy.costs import better_peer
+from experiments.old_policy.estimates import Mean
+from experiments.old_policy.gauges import Gauges
+from experiments.old_policy.keeper import UNADVISED, Keeper
+from experiments.old_policy.lane import Lane
+from experiments.old_policy.mirror import Context
+from experiments.old_policy.reserve import Reserve
+from experiments.old_policy.signals import Advice, Instance, Load, Record
+from experiments.old_policy.slots import FairQueue, Place
+from experiments.old_policy.switches import Switches
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import CacheOrder, Cut, Job, Setting, Warm
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.outcomes import Result, Status
-from stoker.protocol.signals import Advice, Instance, Load, Record
 from stoker.protocol.transcript import Transcript
 
 PATIENCE = 8.0

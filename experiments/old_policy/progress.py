@@ -6,8 +6,8 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from stoker.policy.aware.estimates import Histogram, Mean
-from stoker.policy.aware.waits import Habit, Waits
+from experiments.old_policy.estimates import Histogram, Mean
+from experiments.old_policy.waits import Habit, Waits
 from stoker.policy.interface import StepInfo
 from stoker.protocol.transcript import Transcript
 

@@ -7,10 +7,10 @@ from math import exp
 
 from xxhash import xxh3_64_intdigest
 
-from stoker.policy.aware.costs import crowding_s, slowness, usual_pace
-from stoker.policy.aware.mirror import prefix_counts
-from stoker.policy.aware.progress import remember
-from stoker.policy.fleet import Fleet, Member
+from experiments.old_policy.costs import crowding_s, slowness, usual_pace
+from experiments.old_policy.fleet import Fleet, Member
+from experiments.old_policy.mirror import prefix_counts
+from experiments.old_policy.progress import remember
 from stoker.policy.interface import StepInfo
 from stoker.protocol.transcript import Transcript
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import OrderedDict
 from collections.abc import Hashable
 
-from stoker.policy.aware.estimates import Mean
+from experiments.old_policy.estimates import Mean
 
 
 class Pauses:

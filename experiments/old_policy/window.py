@@ -11,15 +11,15 @@ from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Collection
 from math import inf, sqrt
 
-from stoker.policy.aware.door import Door
-from stoker.policy.aware.estimates import Average, Rate
-from stoker.policy.aware.passes import Passes
-from stoker.policy.aware.pauses import Pauses
-from stoker.policy.aware.places import CALM, HANDFUL, Places, Use
-from stoker.policy.aware.room import Kind, Room, kind_of
-from stoker.policy.fleet import Fleet
+from experiments.old_policy.door import Door
+from experiments.old_policy.estimates import Average, Rate
+from experiments.old_policy.fleet import Fleet
+from experiments.old_policy.passes import Passes
+from experiments.old_policy.pauses import Pauses
+from experiments.old_policy.places import CALM, HANDFUL, Places, Use
+from experiments.old_policy.room import Kind, Room, kind_of
+from experiments.old_policy.signals import Directive
 from stoker.policy.interface import StepInfo, TurnInfo
-from stoker.protocol.signals import Directive
 
 SETTLING_S = 2.0
 """How long a turn's load takes to show. It takes longer for a turn that fans out."""

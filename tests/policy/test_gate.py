@@ -1,0 +1,129 @@
+"""Which steps a host holds while a pool is at its limit, and when it lets them go."""
+
+from random import Random
+
+import pytest
+
+from stoker.protocol.signals import Allowance
+from tests.policy.hosts import Host
+
+
+def full_host(limit=10, weighs=None, **plan):
+    """Turns of `job` are long, those of `marathon` longer, and those of `root` short."""
+    host = Host(weighs=weighs)
+    host.teach("tool", 1.0, 100, "job")
+    host.teach("tool", 10.0, 100, "marathon")
+    host.teach("tool", 1.0, 3)
+    running = [host.call(host.agent(), "tool") for _ in range(10)]
+    host.limit(limit, **plan)
+    return host, running
+
+
+def begin(host, root="job", tool="tool", **fields):
+    return host.call(host.agent(host.turn(root=root, **fields)), tool)
+
+
+def end(host, step):
+    host.finish(step)
+    host.end(step.agent)
+    return host.release()
+
+
+SWAMPED = {"limit": 6, "cache_fill": 1.0, "fair_share": 5.0}
+
+
+@pytest.mark.parametrize(
+    ("plan", "turn", "held"),
+    [
+        ({}, {}, True),
+        ({"limit": 11}, {}, False),
+        ({}, {"root": "root"}, False),
+        ({}, {"recovered": True}, False),
+        ({}, {"tool": None}, False),
+        ({"limit": 6}, {"root": "root"}, False),
+        (SWAMPED, {"root": "root"}, True),
+        (SWAMPED, {"root": "root", "tenant": "modest"}, False),
+        ({"floods": {"tenant": Allowance(9, 10)}}, {}, True),
+        ({"floods": {"tenant": Allowance(9, 10)}}, {"tenant": "modest"}, False),
+    ],
+)
+def test_whether_a_new_turn_is_held(plan, turn, held):
+    host, _ = full_host(**plan)
+    assert (begin(host, **turn).instance is None) is held
+
+
+@pytest.mark.parametrize(("weight", "order"), [(1, [1, 0]), (100, [0, 1])])
+def test_turns_go_as_others_end_by_their_weighted_slowdown(weight, order):
+    host, running = full_host(weighs={"paying": weight})
+    held = [begin(host, "marathon", tenant="paying"), begin(host)]
+    assert not host.release()
+    assert [end(host, step) for step in running[:2]] == [[held[n]] for n in order]
+
+
+@pytest.mark.parametrize(("cache_fill", "every_s"), [(0.0, 1), (1.0, 10)])
+def test_held_turns_go_whole_even_if_no_other_ever_ends(cache_fill, every_s):
+    host, _ = full_host(cache_fill=cache_fill)
+    turns = [[step := begin(host), host.call(step.agent, "tool")] for _ in range(3)]
+    for steps in turns:
+        host.now += 0.9 * every_s
+        assert not host.release()
+        host.now += 0.2 * every_s
+        assert host.release() == steps
+
+
+def test_an_endless_turn_waits_at_under_one_step_in_thirty():
+    host, _ = full_host()
+    agent, holds = host.agent(), 0
+    for _ in range(1000):
+        if (step := host.call(agent, "tool")).instance is None:
+            holds += 1
+            host.now += 1.1
+            host.release()
+        host.finish(step)
+    assert 5 < holds < 33
+
+
+def test_a_turn_under_way_is_held_only_in_its_agents_beyond_32():
+    host, _ = full_host()
+    root = host.agent()
+    steps = [host.call(host.agent(root.turn, root), "tool") for _ in range(40)]
+    assert [bool(step.instance) for step in steps] == [True] * 32 + [False] * 8
+    host.limit(42)
+    assert end(host, steps[0]) == [steps[32]]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_under_any_limits_every_step_is_let_go_and_the_counts_return_to_zero(seed):
+    (host, steps), rng = full_host(), Random(seed)
+    agents = [step.agent for step in steps]
+    for _ in range(1500):
+        draw = rng.random()
+        if draw < 0.25:
+            parent = rng.choice(agents) if draw < 0.2 else None
+            turn = parent.turn if parent else host.turn(root="job", tenant=rng.choice("ab"))
+            agents.append(host.agent(turn, parent))
+            steps.append(host.call(agents[-1], rng.choice([None, "tool"])))
+        elif draw < 0.55:
+            steps.append(host.call(rng.choice(agents), rng.choice([None, "tool"])))
+        elif draw < 0.9 and steps:
+            step = steps.pop(rng.randrange(len(steps)))
+            if step.instance:
+                host.finish(step, rng.random())
+            else:
+                host.dispatcher.step_ended(step, None, host.now)
+        else:
+            floods = rng.choice([{}, {"a": Allowance(5, 500)}])
+            host.limit(rng.choice([1, 1, 100]), rng.choice(["model", "sandbox"]), floods=floods)
+        host.release()
+    while steps:
+        for step in [step for step in steps if step.instance]:
+            steps.remove(step)
+            host.finish(step)
+        host.now += 100
+        host.release()
+    for agent in reversed(agents):
+        host.end(agent)
+    summary = host.tick()
+    assert (summary.running_agents, summary.gated_agents) == (0, 0)
+    assert not any(pool.wanting or pool.running or pool.tenants for pool in summary.pools.values())
+    assert not any(member.outstanding for member in host.dispatcher.fleet.members.values())
