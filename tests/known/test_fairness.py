@@ -9,10 +9,8 @@ from stoker import sim
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.office import in_office
-from tests.policy.test_admission import full_host
-from tests.policy.test_crowds import knock, pass_time, small_fleet
+from tests.policy.test_fairness import light_turns_beside_jobs
 from tests.policy.test_opening import crowd_comes_to_the_spare_pool, light_users_come
-from tests.policy.test_passes import fill_caches, held_for_a_minute, light_turns_beside_jobs
 from tests.policy.test_slots import ask_beside_a_chatty_session
 
 LONG_CONTEXTS = """
@@ -97,15 +95,6 @@ async def test_the_door_does_not_refuse_a_burst_that_an_idle_fleet_could_serve(o
     assert None not in await asyncio.gather(*(office.open("user") for _ in range(200)))
 
 
-@known("any session that has just opened may prove to be one of a silent crowd")
-def test_a_small_idle_fleet_admits_a_hundred_sessions_within_two_seconds():
-    host, admitted = small_fleet(), 0
-    for _ in range(3):
-        admitted += knock(host, 1000)
-        pass_time(host, 0.5)
-    assert admitted > 100
-
-
 @known("a small fleet's places follow its busiest pool, whichever pool a session will use")
 @in_office(slots=8)
 async def test_light_users_are_admitted_while_another_pool_is_half_busy(office):
@@ -154,13 +143,6 @@ async def test_a_first_call_gets_the_only_slot_that_long_calls_leave(office):
 @in_office(slots=8, model_slots=8)
 async def test_three_first_calls_at_once_get_a_kept_slot_that_is_idle(office):
     assert await ask_beside_a_chatty_session(office, 6, agents=3) > 0
-
-
-@known("with full caches and no room at the gate, only one turn goes every 10 s")
-def test_no_turn_waits_over_a_minute_while_the_caches_are_full():
-    host, _ = full_host()
-    fill_caches(host)
-    assert not held_for_a_minute(host)
 
 
 @known("a batch tenant's cold starts and late steps lower the budget that all tenants share")

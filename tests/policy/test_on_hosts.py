@@ -28,7 +28,9 @@ class Fleet(TwoLevelPolicy):
         scheduler = super().scheduler(instance, setting)
         load = scheduler.load
         scheduler.load = lambda now: (
-            load(now) if self.strain is None else Load(instance.name, round(self.strain * instance.slots))
+            load(now)
+            if self.strain is None
+            else Load(instance.name, round(self.strain * instance.slots))
         )
         return scheduler
 

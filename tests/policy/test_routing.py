@@ -93,7 +93,11 @@ def test_hosts_that_bind_many_sessions_at_once_do_not_all_fill_one_empty_sandbox
 
 def test_slow_instances_are_shunned_and_a_cold_chat_leaves_one():
     host = Host()
-    report(host, m0={"pace": 2.0, "cache_fill": 0.0, "contexts": 0, "evict_age_s": -1}, s0={"pace": 2.0})
+    report(
+        host,
+        m0={"pace": 2.0, "cache_fill": 0.0, "contexts": 0, "evict_age_s": -1},
+        s0={"pace": 2.0},
+    )
     assert host.call(host.agent(), home="m0").instance != "m0"
     [advising] = host.dispatcher.advice(host.now)
     assert (advising.instance, advising.advice.release) == ("m0", True)

@@ -50,7 +50,12 @@ class PoolLimit:
             steps / slots / o.g_slots,
             plan.cache_fill / o.g_fill,
             ((plan.slowness - 1) / (o.g_slow - 1)),
-            (fmean([load.recompute for load in loads]) * (0.4 + 0.6 * min(2 * plan.costs.stall, 1)) / o.g_waste) ** 0.33,
+            (
+                fmean([load.recompute for load in loads])
+                * (0.4 + 0.6 * min(2 * plan.costs.stall, 1))
+                / o.g_waste
+            )
+            ** 0.33,
             fmean([load.prefill_busy for load in loads]) / o.g_busy,
         )
         return max(self.gauges)
@@ -144,7 +149,9 @@ class GlobalPlanner:
         # A host that is not heard is taken to be like the others.
         scale = 1 / min(sum(each.share for each in summaries) or 1.0, 1.0)
         running = scale * sum(demand.running for demand in demands)
-        plan.pressure = self._limits[name].pressure(loads, scale * sum(d.steps for d in demands), slots, plan)
+        plan.pressure = self._limits[name].pressure(
+            loads, scale * sum(d.steps for d in demands), slots, plan
+        )
         plan.limit = limit = self._limits[name].update(running, plan.pressure, slots, now)
         _share_out(plan, limit, demands, scale, self._weights)
         return plan
