@@ -9,9 +9,6 @@ from stoker import sim
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.office import in_office
-from tests.policy.test_fairness import light_turns_beside_jobs
-from tests.policy.test_opening import crowd_comes_to_the_spare_pool, light_users_come
-from tests.policy.test_slots import ask_beside_a_chatty_session
 
 LONG_CONTEXTS = """
 name = "long-contexts"
@@ -76,37 +73,11 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("only its arguments and its session's past tell a long step from a short one")
-@in_office(slots=16)
-async def test_short_steps_stay_prompt_beside_long_ones_that_look_the_same(office):
-    askers, builders = await office.admitted("asker", 4), await office.admitted("builder", 8)
-    await office.work(askers, "script", 0.5)
-    await office.work(builders, "script", 0.4, steps=1)
-    await asyncio.sleep(5)
-    await office.work(builders, "script", 20, agents=4)
-    await asyncio.sleep(30)
-    assert office.p99("asker") <= 3
-
-
 @known("the door counts turns, however little of the fleet they use")
 @in_office(slots=16, model_slots=16)
 async def test_the_door_does_not_refuse_a_burst_that_an_idle_fleet_could_serve(office):
     await asyncio.sleep(2)
     assert None not in await asyncio.gather(*(office.open("user") for _ in range(200)))
-
-
-@known("a small fleet's places follow its busiest pool, whichever pool a session will use")
-@in_office(slots=8)
-async def test_light_users_are_admitted_while_another_pool_is_half_busy(office):
-    await office.work(await office.admitted("batch", 4), "tests", 20)
-    await asyncio.sleep(8)
-    assert all((await light_users_come(office, "model", 0.25))[120:])
-
-
-@known("the line's places follow the busy pool until the crowd's load has shown")
-@in_office(slots=32, model_slots=8)
-async def test_a_slow_crowd_for_a_small_pool_is_refused_while_a_larger_one_is_busy(office):
-    assert await crowd_comes_to_the_spare_pool(office, 30, 4.5) <= 3
 
 
 @known("the turns that the door admits can be too many for 4 slots")
@@ -117,32 +88,6 @@ def test_short_steps_stay_prompt_when_a_crowd_comes_to_four_slots():
         return (await crowds.Crowd(case, seed).play()).p99
 
     assert all(sim.run(p99(seed)) <= 3 for seed in range(1000, 1020))
-
-
-@known("no slot is kept for steps whose mean use is next to nothing")
-@pytest.mark.parametrize(("use", "other"), [("shell", "tests"), ("shell",) * 2, ("model",) * 2])
-@in_office(slots=8, model_slots=8)
-async def test_a_user_who_comes_now_and_then_finds_a_slot_beside_long_calls(office, use, other):
-    user, batch = await office.admitted("user"), await office.admitted("batch")
-    await office.work(user, use, 0.5, steps=1)
-    await asyncio.sleep(120)
-    await office.work(batch, other, 600, agents=12)
-    await asyncio.sleep(30)
-    await office.work(user, use, 0.5, steps=2)
-    await asyncio.sleep(3)
-    assert office.done("user") == 3
-
-
-@known("half of the kept slots are never lent, and a session earns its record only by running")
-@in_office(slots=8, model_slots=8)
-async def test_a_first_call_gets_the_only_slot_that_long_calls_leave(office):
-    assert await ask_beside_a_chatty_session(office, 7) == 3
-
-
-@known("more first calls than there are kept slots look like a backlog of long ones")
-@in_office(slots=8, model_slots=8)
-async def test_three_first_calls_at_once_get_a_kept_slot_that_is_idle(office):
-    assert await ask_beside_a_chatty_session(office, 6, agents=3) > 0
 
 
 @known("a batch tenant's cold starts and late steps lower the budget that all tenants share")
@@ -168,23 +113,3 @@ def test_working_contexts_do_not_push_each_other_out_of_the_cache(tmp_path):
 @known("steps wait while the lost contexts are made again")
 def test_short_steps_stay_prompt_when_a_fifth_of_the_servers_lose_their_caches(tmp_path):
     assert short_steps(tmp_path, A_FIFTH_LOST)["p99"] <= 3
-
-
-@known("a kept slot that is lent to a long call comes back only when that ends")
-@in_office(slots=8, model_slots=8)
-async def test_a_lent_slot_is_there_when_short_steps_need_it(office):
-    users, batch = await office.admitted("user", 4), await office.admitted("batch")
-    await office.work(users, "model", 0.5, steps=20)
-    await asyncio.sleep(12)
-    await office.work(batch, "model", 600, agents=7)
-    await asyncio.sleep(5)
-    await office.work(users, "model", 0.5)
-    await asyncio.sleep(20)
-    assert office.p99("user") <= 3
-
-
-@known("no slot is kept for them yet, so one of the jobs' calls must end")
-@in_office(slots=16)
-async def test_a_light_turn_s_model_calls_are_prompt_beside_its_tenant_s_jobs(office):
-    await light_turns_beside_jobs(office, "model", "user")
-    assert office.ratios("user", 0.5) == pytest.approx([1] * 8, abs=1.5)

@@ -74,7 +74,6 @@ async def light_turns_beside_jobs(office, use, tenant):
 @in_office(slots=16)
 async def test_a_light_turn_passes_the_jobs_of_its_own_tenant_or_of_many(office, use, tenant):
     await light_turns_beside_jobs(office, use, tenant)
-    if use == "shell":  # For a model this is a known issue.
-        assert office.ratios("user", 0.5) == pytest.approx([1] * 8, abs=1.5)
+    assert office.ratios("user", 0.5) == pytest.approx([1] * 8, abs=1.5)
     await asyncio.sleep(2)
     assert sum(s == 0.5 and end is not None for _, s, end in office.steps["user"]) == 8

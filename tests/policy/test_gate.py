@@ -71,8 +71,8 @@ def test_held_turns_go_whole_even_if_no_other_ever_ends(cache_fill, every_s):
         assert host.release() == steps
 
 
-def test_an_endless_turn_waits_at_under_one_step_in_thirty():
-    host, _ = full_host()
+def test_an_endless_turn_waits_at_under_one_step_in_sixty():
+    host, _ = full_host(cached=True)
     agent, holds = host.agent(), 0
     for _ in range(1000):
         if (step := host.call(agent, "tool")).instance is None:
@@ -80,7 +80,7 @@ def test_an_endless_turn_waits_at_under_one_step_in_thirty():
             host.now += 1.1
             host.release()
         host.finish(step)
-    assert 5 < holds < 33
+    assert 5 < holds < 17
 
 
 def test_a_turn_under_way_is_held_only_in_its_agents_beyond_32():

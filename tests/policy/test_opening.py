@@ -101,3 +101,15 @@ async def light_users_come(office, use, seconds):
 @in_office(slots=8)
 async def test_users_who_type_first_are_admitted_once_their_load_has_proved_light(office):
     assert all((await light_users_come(office, "shell", 0.05))[120:])
+
+
+@in_office(slots=8)
+async def test_light_users_are_admitted_while_another_pool_is_half_busy(office):
+    await office.work(await office.admitted("batch", 4), "tests", 20)
+    await asyncio.sleep(8)
+    assert all((await light_users_come(office, "model", 0.25))[120:])
+
+
+@in_office(slots=32, model_slots=8)
+async def test_a_slow_crowd_for_a_small_pool_is_refused_while_a_larger_one_is_busy(office):
+    assert await crowd_comes_to_the_spare_pool(office, 30, 4.5) <= 3

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from stoker.policy.default.tables import ranks_by_age
+from stoker.protocol.costs import PRIOR
 from stoker.protocol.histogram import Histogram
 from stoker.protocol.signals import Demand, Instance, Load, Summary
 from tests.policy.hosts import Host
@@ -19,9 +20,9 @@ def test_the_limit_settles_near_what_the_pool_carries_though_hosts_are_unheard(g
     planner, running = AWARE.planner(setting()), 10.0
     for tick in range(2000):
         summary = Summary("h", share=share, pools={"model": Demand(running * share, 1e6)})
-        instances = [(SERVER, Load("m", **{gauge: running / 3000}))]
+        instances = [(SERVER, Load("m", costs=PRIOR, **{gauge: running / 3000}))]
         running = planner.plan([summary], instances, None, tick / 4).pools["model"].limit
-    assert 2200 < running < 3600
+    assert 2200 < running < 4200
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,8 @@ TYPING_WEIGHT = 0.6
 """Many silent sessions stay so. If all of them do speak, equal steps still take under 3x."""
 MEMORY_S = 15.0
 """Longer than a pause, so that the means span whole rounds of work and thought."""
+TURNS_MIN = 3
+"""So many may always work. Even on one slot, their equal steps take under 3x."""
 PLACES_UNPLANNED = 8.0
 """While no instance has reported."""
 PATIENCE_S, MOMENT_S = 0.5, 0.04
@@ -57,6 +59,7 @@ class Door:
         self._gate = gate
         self._weights = weights
         self._share = 1.0
+        self._turns = 0
         self._pools: OrderedDict[tuple[str, str], frozenset[str]] = OrderedDict()
         self._entrances: defaultdict[tuple[frozenset[str], str], Entrance] = defaultdict(Entrance)
         self._thinking: OrderedDict[str, float] = OrderedDict()
@@ -100,6 +103,7 @@ class Door:
 
     def turn_opened(self, turn: TurnInfo) -> None:
         """It has a step, so from now on the gate counts it."""
+        self._turns += 1
         self._thinking.pop(turn.session, None)
         for entrance in self._entrances.values():
             entrance.typing.pop(turn.session, None)
@@ -108,6 +112,7 @@ class Door:
 
     def turn_ended(self, turn: TurnInfo, worked: bool, now: float) -> None:
         if worked:
+            self._turns -= 1
             self._thinking[turn.session] = now
         elif turn.first:
             self._opened(turn).typing[turn.session] = now
@@ -162,7 +167,8 @@ class Door:
         load = (
             max(line.wanting + opening, expected + duty * opening) + TYPING_WEIGHT * duty * typing
         )
-        return max(limit - 0.5, 0.5) - load
+        few = max(TURNS_MIN * self._share, 1.0) - self._turns - opening - typing / 2
+        return max(limit - 0.5 - load, few)
 
     def _is_modest(self, tenant: str, pools: frozenset[str]) -> bool:
         """It has under half of its share, so another tenant's crowd must not keep it out."""

@@ -136,6 +136,7 @@ class Gate:
         turn = agent.turn
         if agent.running:
             whole = turn.widest == 1 and not (turn.outstanding or agent.gathering)
+            whole = whole and self.pools[step.pool].plan.cached
         else:
             whole = not turn.running and not (turn.steps or step.agent.turn.recovered)
         if not whole and (agent.running or step.agent.steps_done or turn.running < WIDE):

@@ -17,6 +17,7 @@ class Options:
     dependencies: float = 1
     consumers: float = 1
     directives: float = 1
+    cold: float = 3
     horizon: float = 1400
     toll: float = 10
     scarce: float = 0

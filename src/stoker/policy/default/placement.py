@@ -66,7 +66,11 @@ class Placement:
     ) -> Member | None:
         best = self._fleet.members.get(step.home or "") if step.home != step.instance else None
         prefixes = _prefixes(step, transcript)
-        if best is None or not step.home_count or idle_s > best.load.evict_age_s:
+        if (
+            best is None
+            or not step.home_count
+            or idle_s > self._options.cold * best.load.evict_age_s
+        ):
             best = self._cheapest(step, transcript, prefixes, best, plan, now)
         if best is not None:
             for _, key in prefixes:

@@ -46,19 +46,18 @@ class PoolLimit:
         steps = max(sum(load.running + load.queued for load in loads), sent / 2)
         if not plan.cached:
             return steps / slots / o.g_box
+        fitted = [load for load in loads if load.costs] or [Load("")]
+        waste = fmean([load.recompute for load in fitted]) * (
+            0.4 + 0.6 * min(2 * plan.costs.stall, 1)
+        )
         self.gauges = (
             steps / slots / o.g_slots,
             plan.cache_fill / o.g_fill,
-            ((plan.slowness - 1) / (o.g_slow - 1)),
-            (
-                fmean([load.recompute for load in loads])
-                * (0.4 + 0.6 * min(2 * plan.costs.stall, 1))
-                / o.g_waste
-            )
-            ** 0.33,
-            fmean([load.prefill_busy for load in loads]) / o.g_busy,
+            (fmean([load.slowness for load in fitted]) - 1) / (o.g_slow - 1),
+            (waste / o.g_waste) ** (1 / 3),
+            fmean([load.prefill_busy for load in fitted]) / o.g_busy,
         )
-        return max(self.gauges)
+        return float(max(self.gauges))
 
     def update(self, running: float, pressure: float, slots: int, now: float) -> float:
         """A new agent's load takes time to show, so each may need a slot until it has."""

@@ -47,8 +47,8 @@ class TurnProgress:
 
     @property
     def holds_earned(self) -> float:
-        """A turn is taken to be at most half done."""
-        return max(self.expected_steps, 2 * self.steps) / HOLD_STEPS
+        """By the steps that it has taken, and some that it is likely to."""
+        return max(self.expected_steps, self.steps + min(self.steps, HOLD_STEPS / 2)) / HOLD_STEPS
 
 
 @dataclass(slots=True, eq=False)
