@@ -1,9 +1,10 @@
 """What a tool call costs between a local controller and its workers, on both sides together.
 
-python benchmarks/tool_calls.py
+python benchmarks/tool_calls.py [ROUTINE...]
 """
 
 import asyncio
+import sys
 import time
 from itertools import count
 
@@ -81,6 +82,8 @@ class Driver:
             )
 
     async def measure(self, name, at_once, size, sleep_s=0.0):
+        if sys.argv[1:] and name not in sys.argv:
+            return
         args = b'{"text":"%s","sleep_s":%f}' % (b"x" * size, sleep_s)
         self.going = True
         for number in range(at_once):
@@ -100,7 +103,15 @@ class Driver:
 
 
 def cpu_s():
-    return time.process_time(), sum(sum(p.cpu_times()[:2]) for p in psutil.Process().children(True))
+    """Of the node, and of all below it, living or dead."""
+    return time.process_time(), sum(map(cpu_s_of, psutil.Process().children(True)))
+
+
+def cpu_s_of(process):
+    try:
+        return sum(process.cpu_times()[:4])
+    except psutil.NoSuchProcess:
+        return 0.0
 
 
 async def main():

@@ -7,9 +7,11 @@ import psutil
 import pytest
 
 from stoker.protocol.outcomes import Retry
-from stoker.sandbox.pool import blame, crew
+from stoker.sandbox.pool import blame, crew, runner
 from stoker.sandbox.pool import shared as sharing
 from tests.sandbox.rig import failure, forker_of, pids_in, sandboxes, step, until, value
+from tests.sandbox.test_import_and_objects import write_app
+from tests.sandbox.test_plain_objects import series
 from tests.sandbox.test_tenants_apart import app_in, ask
 
 SLOTS = 4
@@ -159,3 +161,11 @@ async def test_a_sigkill_counts_twice_only_against_a_call_that_the_worker_had_re
         for worker in idle:
             worker.kill()
         assert (await answer).retry is Retry.FREE
+
+
+async def test_a_plain_call_takes_one_fork_once_reapers_are_free(tmp_path, monkeypatch):
+    monkeypatch.setattr(runner, "TEND_S", 600)  # So none is ended for being idle.
+    async with sandboxes(app=write_app(tmp_path, "", "return os.getpid(), os.getppid()")) as rig:
+        rig.bind()
+        workers, reapers = zip(*map(value, await series(rig, "Plain.add", 30)), strict=True)
+    assert len(set(workers)) == 30 and len(set(reapers)) <= crew.SPARES + 2

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from collections.abc import Callable
+from functools import cache
 from itertools import chain
 from typing import Any, ClassVar, Generic, TypeVar, cast
 
@@ -12,6 +13,11 @@ from stoker.net.bulk import Weighers
 from stoker.net.frames import PIECE_BYTES, Buffer, FrameDecoder, LargeMessage, batch_frame, encode
 
 T = TypeVar("T")
+
+
+@cache
+def decoder_of(kind: Any) -> "msgspec.msgpack.Decoder[list[Any]]":
+    return msgspec.msgpack.Decoder(list[kind])
 
 
 class Pipe(asyncio.Protocol, Generic[T]):
@@ -24,7 +30,7 @@ class Pipe(asyncio.Protocol, Generic[T]):
     ) -> None:
         self._socket = sock
         self._transport: asyncio.Transport | None = None
-        self._frames: FrameDecoder[T] = FrameDecoder(msgspec.msgpack.Decoder(list[kind]))
+        self._frames: FrameDecoder[T] = FrameDecoder(decoder_of(kind))
         self._receive, self._lost = receive, lost
         self._loop = asyncio.get_running_loop()
         self._unwritten: list[Buffer] = []

@@ -38,5 +38,5 @@ async def _ask_a_worker(config: ClusterConfig) -> Catalog:
         worker.kill()
 
     with closing(Forker(config, hidden=(), silent=True)) as forker:
-        await Worker(forker.fork, False, False, None, hear).live()
+        await Worker(forker, False, False, None, hear).live()
     return catalog

@@ -101,7 +101,7 @@ class Routine:
         self.signature.prepare()
         if self.cls is not None and self.constructor is not None:
             self.constructor.prepare()
-            self.lifecycle()
+            self.lifecycle().prepare()
 
     async def call(
         self, args: bytes, held: Any = None, returned: Callable[[], None] | None = None

@@ -214,9 +214,9 @@ class RemoteRun:
     def _take(self, report: wire.Report) -> None:
         if report.job != self.number:
             return
+        if isinstance(report, wire.Part):  # Nearly all are, and `match` is slow.
+            return self._take_part(report)
         match report:
-            case wire.Part():
-                self._take_part(report)
             case wire.Fetch():
                 assert self.worker is not None
                 self._send_entries(self.worker)

@@ -50,7 +50,8 @@ class _Job:
 
     def __init__(self, worker: "Worker", begin: wire.Begin, program: Program) -> None:
         self._worker, self._begin = worker, begin
-        self._reporter = Reporter(begin.job, begin.keep_messages, self._send)
+        send = self._send_unless_seen if begin.events_seen else worker.send
+        self._reporter = Reporter(begin.job, begin.keep_messages, send)
         start = begin.start._replace(args=begin.args)
         order = StartAgent(AgentTask(start, begin.version), [], begin.replaying)
         queue = worker.queue.hold(start.tenant, start.uid)
@@ -81,7 +82,7 @@ class _Job:
             playback.halted = True
             self._on_parked(AgentParked(playback.task, strayed(begin.start.name, how)))
 
-    def _send(self, part: wire.Part) -> None:
+    def _send_unless_seen(self, part: wire.Part) -> None:
         if self.playback.events > self._begin.events_seen:
             self._worker.send(part)
 
@@ -148,10 +149,11 @@ class Worker:
 
     def _obey(self, order: wire.Order) -> None:
         self._orders += 1
+        if type(order) is wire.Feed:  # Nearly all are, and `match` is slow.
+            if (job := self._jobs.get(order.job)) is not None:
+                self._feed(job, order)
+            return
         match order:
-            case wire.Feed():
-                if (job := self._jobs.get(order.job)) is not None:
-                    self._feed(job, order)
             case wire.Begin():
                 self._begin(order)
             case wire.Stop():

@@ -5,6 +5,7 @@ import time
 
 _TIMER_ABSTIME = 1
 _SIGEV_THREAD_ID = 4
+_LIBC, _Setting = ctypes.CDLL(None), ctypes.c_long * 4
 
 
 def watchdog_clock() -> float:
@@ -26,8 +27,7 @@ class KernelTimer:
     """Sends a signal to this process, or to one of its threads, at a time of `watchdog_clock`."""
 
     def __init__(self, number: int, thread: int = 0) -> None:
-        libc = ctypes.CDLL(None)
-        self._libc = libc if hasattr(libc, "timer_create") else ctypes.CDLL("librt.so.1")
+        self._libc = _LIBC if hasattr(_LIBC, "timer_create") else ctypes.CDLL("librt.so.1")
         self._id = ctypes.c_void_p()
         event = _SignalEvent(signal=number, notify=_SIGEV_THREAD_ID if thread else 0, thread=thread)
         if self._libc.timer_create(
@@ -37,6 +37,6 @@ class KernelTimer:
 
     def ring_at(self, deadline: float) -> None:
         seconds, fraction = divmod(deadline, 1)
-        setting = (ctypes.c_long * 4)(0, 0, int(seconds), int(fraction * 1e9))
+        setting = _Setting(0, 0, int(seconds), int(fraction * 1e9))
         if self._libc.timer_settime(self._id, _TIMER_ABSTIME, setting, None):
             raise OSError("the kernel refused a deadline")

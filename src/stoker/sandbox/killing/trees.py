@@ -5,7 +5,7 @@ import ctypes
 import os
 import signal
 import sys
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 import psutil
 
@@ -17,6 +17,33 @@ def adopt_orphans() -> None:
     """Keep daemons below this process, where they can be found."""
     if sys.platform == "linux":
         ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+
+
+def may_have_children() -> bool:
+    """The quickest way to learn that this process has none, living or dead."""
+    try:
+        if sys.platform == "linux":
+            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return False
+    return True
+
+
+def only_child_test(parent: int) -> Callable[[], bool]:
+    """Tells with one system call that its parent, which has one thread, has no other child."""
+    try:
+        listing = os.open(f"/proc/{parent}/task/{parent}/children", os.O_RDONLY)
+    except OSError:
+        return bool
+    alone = b"%d " % os.getpid()
+
+    def is_only_child() -> bool:
+        try:
+            return os.pread(listing, 64, 0) == alone
+        except OSError:
+            return False
+
+    return is_only_child
 
 
 def children_of(pid: int) -> list[int]:

@@ -7,12 +7,21 @@ import signal
 import socket
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from typing import NamedTuple
 
 from stoker.config import ClusterConfig
 from stoker.sandbox.killing.kill_switch import KillSwitch
 from stoker.sandbox.pipe import FORK_SHARED, FORK_SOLO
 from stoker.workflow.filestore import nameless_file
+
+FREE_REAPERS_MAX = 16
+
+
+class Reaper(NamedTuple):
+    fate: socket.socket
+    forker: object
+    """The process whose import it is a copy of."""
 
 
 class Forker:
@@ -26,13 +35,39 @@ class Forker:
         self._sources: int | None = None
         """The file in which the first process leaves the app's source for those after it."""
         self._process: subprocess.Popen[bytes] | None = None
+        self._free: list[Reaper] = []
+        self._free_since_last_round: list[Reaper] = []
 
-    def fork(self, shared: bool, descriptors: list[int]) -> None:
+    def fork(self, shared: bool, descriptors: list[int]) -> Reaper:
         """The caller closes its copies of the descriptors. Raises `OSError`."""
         if self._process is None or (self._process.poll() is not None and not self.is_the_last):
             self.stop()
             self._start()
-        socket.send_fds(self._socket, [FORK_SHARED if shared else FORK_SOLO], descriptors)
+        kind = [FORK_SHARED if shared else FORK_SOLO]
+        while free := self._free or self._free_since_last_round:
+            try:
+                socket.send_fds((reaper := free.pop()).fate, kind, descriptors)
+                return reaper
+            except OSError:
+                reaper.fate.close()
+        fate, theirs = socket.socketpair()
+        with theirs, ExitStack() as on_failure:
+            on_failure.enter_context(fate)
+            socket.send_fds(self._socket, kind, [theirs.fileno(), *descriptors])
+            on_failure.pop_all()
+        return Reaper(fate, self._process)
+
+    def reuse(self, reaper: Reaper) -> None:
+        """Its worker is dead, and has left nothing. The caller closes its own socket."""
+        if reaper.forker is self._process and len(self._free) < FREE_REAPERS_MAX:
+            with suppress(OSError):
+                self._free.append(reaper._replace(fate=reaper.fate.dup()))
+
+    def end_idle_reapers(self) -> None:
+        """Those that have been free since this was last called."""
+        for reaper in self._free_since_last_round:
+            reaper.fate.close()
+        self._free_since_last_round, self._free = self._free, []
 
     @property
     def is_the_last(self) -> bool:
@@ -57,6 +92,8 @@ class Forker:
 
     def stop(self) -> int | None:
         """Gives its exit code, if it had been started."""
+        while self._free or self._free_since_last_round:
+            self.end_idle_reapers()
         process, self._process = self._process, None
         if process is None:
             return None

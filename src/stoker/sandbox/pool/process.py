@@ -29,6 +29,7 @@ from stoker.sandbox.pipe import (
     Pipe,
     ToWorker,
 )
+from stoker.sandbox.pool.forker import Forker
 
 
 class Caller(NamedTuple):
@@ -41,13 +42,13 @@ class Caller(NamedTuple):
 class Worker:
     def __init__(
         self,
-        fork: Callable[[bool, list[int]], None],
+        forker: Forker,
         stateful: bool,
         shared: bool,
         watchdog: LeaseWatchdog | None,
         receive: Callable[["Worker", FromWorker], None],
     ) -> None:
-        self.stateful, self.shared = stateful, shared
+        self.stateful, self.shared, self._forker = stateful, shared, forker
         self.ready = False
         self.killed = False
         """By the node, on purpose."""
@@ -74,16 +75,16 @@ class Worker:
         self._ending = asyncio.Event()
         with ExitStack() as theirs:
             pipe, their_pipe = socket.socketpair()
-            self._fate, their_fate = socket.socketpair()
             theirs.enter_context(their_pipe)
-            theirs.enter_context(their_fate)
-            given = [their_fate.fileno(), their_pipe.fileno()]
+            given = [their_pipe.fileno()]
             self._slot = memoryview(bytearray(SLOT_BYTES)).cast("Q")
             if shared:
                 given.append(slot := shared_memory(SLOT_BYTES))
                 theirs.callback(os.close, slot)
                 self._slot = memoryview(mmap.mmap(slot, SLOT_BYTES)).cast("Q")
-            fork(shared, [*given, *(watchdog.for_workers if watchdog else ())])
+            self._reaper = forker.fork(
+                shared, [*given, *(watchdog.for_workers if watchdog else ())]
+            )
         self.pipe: Pipe[FromWorker] = Pipe(
             pipe, FromWorker, partial(receive, self), self._ending.set
         )
@@ -127,7 +128,7 @@ class Worker:
         # Out of descriptors, it cannot be tethered. It ends by itself when its pipe closes.
         with suppress(OSError), ExitStack() as stack:
             stack.callback(self.pipe.close)
-            fate, writer = await asyncio.open_unix_connection(sock=self._fate)
+            fate, writer = await asyncio.open_unix_connection(sock=self._reaper.fate)
             stack.callback(writer.close)
             if not (line := await _read_line(fate)).startswith(b"pid"):
                 return _exit_code(line)
@@ -141,7 +142,9 @@ class Worker:
             if self.killed and not death.done() and children_of(pid):
                 await asyncio.to_thread(kill_tree, pid)
             kill_switch.cut()
-            return _exit_code(await death)
+            if (line := await death).startswith(b"free"):
+                self._forker.reuse(self._reaper)
+            return _exit_code(line)
         return -signal.SIGKILL
 
 

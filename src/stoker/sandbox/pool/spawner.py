@@ -78,6 +78,7 @@ class Spawner:
         self._forker.resume()
         if self._watchdog:
             self._watchdog.resume()
+        self._forker.end_idle_reapers()
         self._give_up_slow_starts(now)
         self._ctx.warnings.pop("workers", None)
         self._may_retry = self._may_squeeze_in = not any(crew.starting for crew in self._crews)
@@ -168,9 +169,7 @@ class Spawner:
             return False
         self._may_retry = False
         try:
-            worker = Worker(
-                self._forker.fork, crew.stateful, crew.shared, watchdog, self._pool.receive
-            )
+            worker = Worker(self._forker, crew.stateful, crew.shared, watchdog, self._pool.receive)
         except OSError as error:
             if isinstance(error, FileNotFoundError) and error.filename == sys.executable:
                 self.fatal = (

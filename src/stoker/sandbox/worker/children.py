@@ -13,7 +13,6 @@ import inspect
 import os
 import signal
 import subprocess
-import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -27,7 +26,7 @@ import psutil
 from stoker.sandbox.killing.interpreter import PYTHON
 from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES, KillSwitch
 from stoker.sandbox.killing.lease import Lease
-from stoker.sandbox.killing.trees import children_of, kill_tree
+from stoker.sandbox.killing.trees import children_of, kill_tree, may_have_children, only_child_test
 from stoker.sandbox.worker import gate
 
 _MARK = "STOKER_CALL"
@@ -39,6 +38,7 @@ _posix_spawn = os.posix_spawn
 _POSITIONAL = list(inspect.signature(subprocess.Popen).parameters)
 _reaper = 0
 """Set in a worker."""
+_is_only_child: Callable[[], bool] = bool
 _shared = False
 _lease: Lease | None = None
 _with_kill_switch: WeakValueDictionary[int, KillSwitch] = WeakValueDictionary()
@@ -143,17 +143,15 @@ def _environment(pid: int) -> dict[str, str] | None:
 
 def _children_and_orphans() -> list[int]:
     """In that order, since a process can move from the first to the second."""
-    own = []
-    with contextlib.suppress(ChildProcessError):
-        if sys.platform == "linux":  # The quickest way to learn that there are none.
-            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        own = children_of(os.getpid())
+    own = children_of(os.getpid()) if may_have_children() else []
     return own + [pid for pid in children_of(_reaper) if pid != os.getpid()]
 
 
 def living() -> dict[int, str | None]:
     """This worker's children and their orphans, each with its mark."""
-    found = {}
+    found: dict[int, str | None] = {}
+    if not may_have_children() and _is_only_child():
+        return found
     seen: set[int] = set()
     for _ in range(_LOOKS_MAX):  # One that has just ended may have left an orphan.
         if not (fresh := set(_children_and_orphans()) - seen):
@@ -171,8 +169,9 @@ class Patrol(threading.Thread):
 
 
 def enter_worker(shared: bool, lease: Lease | None) -> None:
-    global _reaper, _shared, _lease
+    global _reaper, _is_only_child, _shared, _lease
     _reaper, _shared = os.getppid(), shared
+    _is_only_child = only_child_test(_reaper)
     if _lease := lease:
         gate.install(_lease)
 

@@ -4,7 +4,7 @@ Its arguments are the app, the hosts' commit period, the folders to hide, the no
 the file of the app's source, the place in the app's import at which to fork, and `Import.held`.
 A request says whether the worker is shared. It brings a socket for the worker's fate, which gets
 the line `pid N` and later `exit N`, and then the worker's descriptors. Each worker has a reaper
-between it and the forker.
+between it and the forker. One that says `free N` for `exit N` takes a request on that socket.
 """
 
 import contextlib
@@ -33,7 +33,7 @@ from stoker.sandbox.worker.chance import Generators
 from stoker.sandbox.worker.draws import Draws
 from stoker.sandbox.worker.hazards import Hazards, descriptors
 from stoker.sandbox.worker.preload import END, START, Preloader
-from stoker.sandbox.worker.reaper import STOPPED_S, fork_reaper, fork_worker, refuse
+from stoker.sandbox.worker.reaper import STOPPED_S, Request, fork_reaper, fork_workers, refuse
 from stoker.system.hiding import Covers
 from stoker.workflow.sources import Sources
 
@@ -94,9 +94,9 @@ class _Forker:
             importlib.invalidate_caches()
             gc.freeze()  # Or a worker's first collection would copy every page that has objects.
             _stand_by()
-            shared, (fate, *given) = self._serve()
-            fork_worker(fate, given)
-            _lead_a_group(shared, fate)
+            kind, (fate, *given) = self._serve()
+            kind, given = fork_workers(fate, (kind, given), self._catch_up)
+            _lead_a_group(shared := kind == FORK_SHARED, fate)
             self._covers.seal()
             self._generators.renew()
             self.link = become_worker(shared, given)
@@ -104,7 +104,11 @@ class _Forker:
             traceback.print_exc()
             os._exit(1)
 
-    def _serve(self) -> tuple[bool, list[int]]:
+    def _catch_up(self) -> None:
+        self._covers.renew()
+        self._sources.store.refresh()
+
+    def _serve(self) -> Request:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
         woken, wake = os.pipe()
         os.set_blocking(wake, False)
@@ -129,8 +133,8 @@ class _Forker:
                     os.close(descriptor)
                 return request
 
-    def _take_request(self) -> tuple[bool, list[int]] | None:
-        """In the new reaper, whether its worker is shared, and the descriptors."""
+    def _take_request(self) -> Request | None:
+        """None but in the new reaper."""
         kind, received, _, _ = socket.recv_fds(self._node, 1, 5)
         if not kind:
             os._exit(0)  # The node has gone.
@@ -138,7 +142,7 @@ class _Forker:
             self._sources.store.refresh()  # Or each worker would read all that others have added.
             try:
                 if not (pid := fork_reaper()):
-                    return kind == FORK_SHARED, received
+                    return kind, received
                 self._spared.add(pid)
             except OSError as error:
                 refuse(received.pop(0), error)
@@ -209,8 +213,8 @@ def _give_way() -> None:
     """Where Linux shares the CPU between sessions first, it is the session's niceness that counts.
     It refuses to set that more than ten times a second, so each worker tries."""
     os.nice(NICENESS)
-    with contextlib.suppress(OSError), open("/proc/self/autogroup", "w") as session:
-        session.write(str(NICENESS))
+    with contextlib.suppress(OSError), open("/proc/self/autogroup", "wb", buffering=0) as session:
+        session.write(b"%d" % NICENESS)
 
 
 def _redact_logs() -> None:

@@ -13,9 +13,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, NoReturn, Protocol
 
-import msgspec
-
 from stoker.errors import ConfigError
+from stoker.net.pipe import decoder_of
 from stoker.sandbox.pipe import ToWorker
 from stoker.sandbox.worker.hazards import Hazards
 from stoker.workflow.app import App
@@ -75,7 +74,7 @@ class Preloader:
 
 def _warm_up(app: App) -> None:
     """Read the annotations once, where each worker would copy about 1 MB of pages to do so."""
-    msgspec.msgpack.Decoder(ToWorker)
+    decoder_of(ToWorker)
     for code in app.versions().values():
         for routine in code.routines.values():
             with suppress(Exception):  # The call that needs it will say what is wrong.

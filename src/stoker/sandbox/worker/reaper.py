@@ -2,7 +2,8 @@
 
 It adopts and reaps the orphans of the worker's tools, so the worker has no children but those that
 its tools started. It runs none of the app's code and has no kill switch. So it outlives the worker,
-whatever ended that, and kills what is left.
+whatever ended that, and kills what is left. If nothing was, the node may ask it for another worker,
+which saves one of that worker's two forks.
 """
 
 import contextlib
@@ -10,16 +11,30 @@ import ctypes
 import os
 import posix
 import signal
+import socket
 import sys
 import time
-from typing import NoReturn
+from collections.abc import Callable
 
 from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES, signal_on_event
-from stoker.sandbox.killing.trees import adopt_orphans, kill_children, resume_tree
+from stoker.sandbox.killing.trees import (
+    adopt_orphans,
+    kill_children,
+    may_have_children,
+    resume_tree,
+)
 
 STOPPED_S = 1.0
 """A process that a signal has stopped is resumed after this long, since calls wait for it."""
 _POLL_S = 0.02
+_OWN_HANDLERS = {
+    signal.SIGCHLD: signal.SIG_DFL,
+    signal.SIGHUP: signal.SIG_IGN,
+    signal.SIGINT: signal.SIG_IGN,
+}
+
+Request = tuple[bytes, list[int]]
+"""The kind of worker that the node wants, and its descriptors."""
 
 _fork = ctypes.PyDLL(None, use_errno=True).fork
 
@@ -31,26 +46,31 @@ def fork_reaper() -> int:
     return pid
 
 
-def fork_worker(fate: int, given: list[int]) -> None:
-    """In a new reaper. It returns only in the worker, which gets the descriptors."""
+def fork_workers(fate: int, request: Request, prepare: Callable[[], None]) -> Request:
+    """In a new reaper. It returns only in a worker. `prepare` is called before each later one."""
     os.setpgid(0, 0)  # The forker's group dies with the node.
     adopt_orphans()
-    on_child, reaper = signal.signal(signal.SIGCHLD, signal.SIG_DFL), os.getpid()
+    reaper = os.getpid()
+    handlers = {number: signal.signal(number, own) for number, own in _OWN_HANDLERS.items()}
+    while worker := _fork_or_exit(fate):
+        for descriptor in request[1]:
+            os.close(descriptor)
+        request = _outlive(worker, fate)
+        prepare()
+    for number, handler in handlers.items():
+        signal.signal(number, handler or signal.SIG_DFL)
+    # Like a kill switch, this pipe signals when the worker dies. A paused node's reaper then wakes.
+    for end in os.pipe() if KERNEL_KILL_SWITCHES else ():
+        signal_on_event(end, reaper, signal.SIGCONT)
+    return request
+
+
+def _fork_or_exit(fate: int) -> int:
     try:
-        worker = posix.fork()
+        return posix.fork()
     except OSError as error:
         refuse(fate, error)
         os._exit(0)
-    if not worker:
-        signal.signal(signal.SIGCHLD, on_child or signal.SIG_DFL)
-        # Like a kill switch, this pipe signals when the worker dies. A paused node's reaper then
-        # wakes.
-        for end in os.pipe() if KERNEL_KILL_SWITCHES else ():
-            signal_on_event(end, reaper, signal.SIGCONT)
-        return
-    for descriptor in given:
-        os.close(descriptor)
-    _outlive(worker, fate)
 
 
 def refuse(fate: int, error: OSError) -> None:
@@ -58,12 +78,21 @@ def refuse(fate: int, error: OSError) -> None:
     _report(fate, 1)
 
 
-def _outlive(worker: int, fate: int) -> NoReturn:
-    for number in (signal.SIGHUP, signal.SIGINT):
-        signal.signal(number, signal.SIG_IGN)
+def _outlive(worker: int, fate: int) -> Request:
+    """Returns only with the node's next request."""
     exit_code = _wait_for(worker)
-    kill_children()
-    _report(fate, exit_code)
+    if may_have_children():
+        kill_children()
+        _report(fate, exit_code)
+        os._exit(0)
+    node = socket.socket(fileno=fate)
+    with contextlib.suppress(OSError):
+        node.setblocking(True)  # Whatever default timeout the app has set.
+        node.send(b"free %d\n" % exit_code)
+        kind, given, _, _ = socket.recv_fds(node, 1, 4)
+        if given:
+            node.detach()
+            return kind, given
     os._exit(0)
 
 

@@ -71,8 +71,9 @@ class Commons(Guard):
 
     def _compare(self) -> None:
         """Also before a step, since a thread or a callback may have changed something."""
-        for complaint in self._changes():
-            _stop_sharing(complaint)
+        if self._settings.changed() or self._imported.changed():
+            for complaint in self._changes():
+                _stop_sharing(complaint)
 
 
 @cache

@@ -17,7 +17,7 @@ from contextvars import ContextVar
 from enum import Enum
 from functools import _lru_cache_wrapper, cached_property
 from itertools import chain
-from operator import is_
+from operator import is_, itemgetter
 from types import BuiltinMethodType, CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -31,7 +31,7 @@ from stoker.workflow.objects.kinds import (
     is_transparent,
     library_of,
 )
-from stoker.workflow.objects.surfaces import Surface, are_alike, surface_of
+from stoker.workflow.objects.surfaces import Surfaces, surface_of
 
 _LEAD_ON = (staticmethod, classmethod, property, cached_property, ContextVar, BuiltinMethodType)
 _OF_A_MODULE = frozenset(
@@ -78,7 +78,7 @@ class Imported:
         self.named: set[str] = set()
         """The names that the app's code uses."""
         self._holders: list[Holder] = []
-        self._surfaces: list[tuple[str, Surface, list[Any]]] = []
+        self._surfaces = Surfaces()
         self._waiting: deque[tuple[Any, str]] = deque()
         self.add(*roots)
 
@@ -108,7 +108,7 @@ class Imported:
             if type(value) is not _lru_cache_wrapper:
                 self.opaque.append((value, title))
             if read := surface_of(value, self.named):
-                self._surfaces.append((title, read, read()))
+                self._surfaces.add(title, read)
         self._values = [holder.value for holder in self._holders]
         self._dicts = [each for each in self._values if issubclass(type(each), dict)]
         self._sized = [each for each in self._values if type(each) in (list, dict, set, deque)]
@@ -199,8 +199,7 @@ class Imported:
 
     def changed(self) -> list[str]:
         """The variables that are not as they were listed."""
-        found = [title for title, read, first in self._surfaces if not are_alike(first, read())]
-        return [title for title, _ in self.changed_holders()] + found
+        return [*map(itemgetter(0), self.changed_holders()), *self._surfaces.changed()]
 
     def changed_holders(self) -> list[tuple[str, Holder]]:
         """All are compared at once, by identity. Only a mismatch is looked into."""
@@ -235,7 +234,7 @@ class Imported:
         """Take things as they are now for what the import made."""
         if self.changed_holders():
             return self._list(self._roots)
-        self._surfaces = [(title, read, read()) for title, read, _ in self._surfaces]
+        self._surfaces.accept()
 
 
 def names_in(code: CodeType) -> list[str]:

@@ -98,6 +98,12 @@ class Lifecycle:
         kinds = set(map(inspect.iscoroutinefunction, public_methods(cls).values()))
         self._has_plain_methods, self._has_async_methods = False in kinds, True in kinds
 
+    def prepare(self) -> None:
+        """Fill the caches that each call's new process would otherwise fill for itself."""
+        for each, _ in self.imported.made.values():
+            if issubclass(type(each), type) and self.imported.is_the_apps(each.__module__):
+                constructors.digest_of(each)
+
     async def open(self, state: bytes | None, arguments: Arguments) -> Held:
         """The object as of `state`, or a new one for None."""
         guard = self._guard()

@@ -14,6 +14,7 @@ import sys
 import time
 from collections.abc import Callable, Iterable
 from functools import wraps
+from operator import call
 from types import ModuleType
 from typing import Any
 
@@ -114,6 +115,8 @@ class Settings:
             self.accept([_DRAWS])
 
     def changed(self) -> list[str]:
+        if [*map(call, map(self._readers.__getitem__, self.first))] == [*self.first.values()]:
+            return []
         return [name for name, first in self.first.items() if self._readers[name]() != first]
 
     def accept(self, names: Iterable[str]) -> None:

@@ -32,7 +32,7 @@ def surface_of(value: Any, named: Collection[str]) -> Surface | None:
     """`named` has the names that the app's code uses."""
     cls, sqlite = type(value), sys.modules.get("sqlite3")
     if issubclass(cls, ModuleType | type):
-        return _variables(vars(value), named)
+        return Variables(value, named)
     if issubclass(cls, Enum):
         return lambda: [each for each in vars(value).items() if each[0][-1:] != "_"]
     if library_of(cls) in _NO_STATE or value is vars(random)["_inst"]:
@@ -56,20 +56,59 @@ def surface_of(value: Any, named: Collection[str]) -> Surface | None:
     return partial(_read, value, names) if names else None
 
 
-def _variables(space: Mapping[str, Any], named: Collection[str]) -> Surface:
+class Variables:
     """Of a library's module or class. One with `__getattr__` may add to them by itself."""
-    first, is_lazy = set(space), "__getattr__" in space
-    names = [name for name in space if name in named and name[:1] != "_"]
 
-    def is_the_apps(name: str) -> bool:
-        is_data = type(space[name]) in (*SCALARS, list, dict, set, tuple)
-        return is_data and name in named and name[:1] != "_"
+    def __init__(self, owner: Any, named: Collection[str]) -> None:
+        space = vars(owner)
+        self.space: dict[str, Any] = space if type(space) is dict else gc.get_referents(space)[0]
+        self.names = [name for name in space if name in named and name[:1] != "_"]
+        self._named, self._first = named, set(space)
 
-    def read() -> list[Any]:
-        added = () if is_lazy or len(space) == len(first) else space.keys() - first
-        return [*map(space.get, names), *(n for n in added if is_the_apps(n))]
+    def __call__(self) -> list[Any]:
+        space, first = self.space, self._first
+        added = () if "__getattr__" in first or len(space) == len(first) else space.keys() - first
+        return [*map(space.get, self.names), *filter(self._is_the_apps, added)]
 
-    return read
+    def _is_the_apps(self, name: str) -> bool:
+        is_data = type(self.space[name]) in (*SCALARS, list, dict, set, tuple)
+        return is_data and name in self._named and name[:1] != "_"
+
+
+class Surfaces:
+    """Each as it was when it was added. Most are `Variables`, which are all compared at once."""
+
+    def __init__(self) -> None:
+        self._variables: list[tuple[str, Surface, list[Any]]] = []
+        self._others: list[tuple[str, Surface, list[Any]]] = []
+        self._spaces: list[dict[str, Any]] = []
+        self._owners: list[dict[str, Any]] = []
+        self._names: list[str] = []
+        self._unchanged: list[Any] = []
+
+    def add(self, title: str, read: Surface) -> None:
+        if not isinstance(read, Variables):
+            return self._others.append((title, read, read()))
+        self._variables.append((title, read, read()))
+        self._spaces.append(read.space)
+        self._owners += [read.space] * len(read.names)
+        self._names += read.names
+
+    def changed(self) -> list[str]:
+        now = [*map(dict.get, self._owners, self._names), *map(len, self._spaces)]
+        found = [] if are_alike(self._unchanged, now) else _changed(self._variables)
+        if not found:
+            self._unchanged = now
+        return found + _changed(self._others) if self._others else found
+
+    def accept(self) -> None:
+        self._unchanged = []
+        for _, read, first in (*self._variables, *self._others):
+            first[:] = read()
+
+
+def _changed(surfaces: list[tuple[str, Surface, list[Any]]]) -> list[str]:
+    return [title for title, read, first in surfaces if not are_alike(first, read())]
 
 
 def _is_an_iterator(value: Any) -> bool:

@@ -19,6 +19,7 @@ from stoker.workflow.replay.futures import Future, Work, is_done
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.timings import shown_timing
 from stoker.workflow.replay.unhandled import Unhandled
+from stoker.workflow.rules import CONTRACT_RULES
 
 _FAILURE = msgspec.json.Decoder(Failure)
 _EMIT = Kind.EMIT
@@ -167,7 +168,9 @@ class PendingCalls:
 
     def deliver(self, work: Work, entry: Entry) -> None:
         future = work.future
-        future.timing = entry.timing and shown_timing(entry.timing)
+        future.timing = timing = entry.timing
+        if self._loop.rules < CONTRACT_RULES and timing is not None:
+            future.timing = shown_timing(timing, self._loop.rules)
         if is_done(future):
             work.abandon(entry)
             self._settle(work)

@@ -45,6 +45,11 @@ class ReceiveFuture(Future[Any]):
             self._receive.inbox.on_read(self._receive)
         return super().result()
 
+    def _awaited_result(self) -> Any:
+        if self._receive is not None and is_done(self):
+            self._receive.inbox.on_read(self._receive)
+        return super()._awaited_result()
+
     def exception(self) -> BaseException | None:
         if (error := super().exception()) is not None and self._receive is not None:
             self._receive.inbox.close(self._receive)

@@ -5,14 +5,12 @@ from typing import Any
 from msgspec import defstruct, structs
 
 from stoker.protocol.outcomes import Timing
-from stoker.workflow.rules import current_rules
 
 _FIELDS = [(each.name, each.type, each.default) for each in structs.fields(Timing)]
 _UNTIL_2, _OF_3 = (defstruct("Timing", _FIELDS[:n], array_like=True, gc=False) for n in (10, 11))
 
 
-def shown_timing(timing: Timing) -> Any:
-    if (rules := current_rules()) > 3:
-        return timing
+def shown_timing(timing: Timing, rules: int) -> Any:
+    """For rules up to 3."""
     earlier = _OF_3 if rules == 3 else _UNTIL_2
     return earlier(*structs.astuple(timing)[: len(earlier.__struct_fields__)])

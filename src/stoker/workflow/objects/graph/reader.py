@@ -113,12 +113,16 @@ class Reader:
             node = nodes[number]
             parts = node.items if made[number] is ABSENT else [*node.items, *node.attributes]
             missing = {v[0] for v in parts if type(v) is list and made[v[0]] is ABSENT}
+            rank = _rank(node)
+            if not (missing or rank or made[number] is ABSENT):
+                self._fill(number)  # It hashes nothing and waits for nothing, as with most.
+                continue
             for part in missing:
                 needed_by.setdefault(part, []).append(number)
             needs[number] = len(missing)
             if not missing:
-                ready.append((_rank(node), -number))
-            if made[number] is not ABSENT and (missing or _rank(node)):
+                ready.append((rank, -number))
+            if made[number] is not ABSENT:
                 self._set_attributes(number)  # Its hash may be needed before it is whole.
         heapq.heapify(ready)
         late = []

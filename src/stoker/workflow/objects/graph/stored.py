@@ -115,6 +115,9 @@ class Snapshot(Struct, omit_defaults=True):
     """For each class of the app: a digest of its constructor when the object first held one."""
 
 
+_decode = msgspec.msgpack.Decoder(Snapshot).decode
+
+
 def encode(snapshot: Snapshot) -> bytes:
     """A graph of small records is several times the size of their JSON, which format 2 held to
     the same limit. So it is compressed if only its structure takes it past that."""
@@ -136,7 +139,7 @@ def decode(data: bytes) -> Snapshot | None:
     if data.startswith((_PACKED, _PACKED_3)):
         data = _GRAPH + zstandard.decompress(data[len(_PACKED) :])
     if data.startswith((_GRAPH, _GRAPH_3)):
-        return msgspec.msgpack.decode(memoryview(data)[len(_GRAPH) :], type=Snapshot)
+        return _decode(memoryview(data)[len(_GRAPH) :])
     if data.startswith(b"\x03stoker:") and not data.startswith(OWN_BYTES):
         raise BadRequest("a later release wrote this object's snapshot: upgrade Stoker")
     return None

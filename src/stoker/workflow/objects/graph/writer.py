@@ -76,6 +76,8 @@ class Writer:
         """Each variable, the number of nodes once it was written, and its size if it is text."""
         self._waiting: deque[tuple[Any, int, bool]] = deque()
         self._spaces: dict[int, list[tuple[Node, Any]]] = {}
+        self._copied: dict[type, Layout] = {}
+        """The classes that have turned out to be data."""
         self._notes: set[int] = set()
         """What libraries keep in the app's values, such as the set of a model's given fields."""
         finalizers = list(vars(weakref.finalize)["_registry"].values())
@@ -156,10 +158,16 @@ class Writer:
         return [len(self.met) - 1]
 
     def _values(self, values: Iterable[Any]) -> list[Any]:
-        return list(map(self._value, values))
+        write = self._value
+        return [each if type(each) is str and each.isascii() else write(each) for each in values]
 
     def _node(self, value: Any, key: int) -> Node:
         cls, imported = type(value), self._imported
+        layout = self._copied.get(cls)
+        if layout and not (key in imported.made or key in self._finalized):
+            if cls is dict or cls is list:
+                return Node(layout.name, self._values(layout.items(value)))
+            return self._copy(value, key, layout)
         if cls is Lost:
             lost: Node = value._lost_node
             if lost.kind == stored.IMPORTED:
@@ -191,6 +199,8 @@ class Writer:
         if key in imported.made:
             self._check_imported(value, layout)
         self._refuse_a_finalizer(value, key)
+        if cls is not object and can_be_copied(cls, imported.package):
+            self._copied[cls] = layout
         return self._copy(value, key, layout)
 
     def _why_not(self, value: Any) -> str:
