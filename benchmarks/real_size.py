@@ -9,11 +9,8 @@ Each session of 2 MB takes about 0.5 MB of disk on each member. Every answer is 
 
 import asyncio
 import contextlib
-import sysconfig
 import tempfile
 import time
-from functools import cache
-from pathlib import Path
 from random import Random
 from zlib import crc32
 
@@ -21,6 +18,7 @@ import click
 import psutil
 
 import stoker
+from stoker.bench.workload.source import source
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
@@ -31,20 +29,6 @@ app = stoker.App("real-size")
 MB = 1_000_000
 SESSION_BYTES, LARGE_BYTES = 2 * MB, 15_900_000
 """With its escapes, the large text is just under the limit of 16 MiB."""
-
-
-@cache
-def corpus() -> str:
-    root = Path(sysconfig.get_path("stdlib"))
-    paths = sorted([*root.glob("*.py"), *root.glob("*/*.py")])
-    return "".join(path.read_text("ascii", "ignore") for path in paths)
-
-
-def source(seed: int, size: int) -> str:
-    made = corpus()[(start := Random(seed).randrange(len(corpus()))) : start + size]
-    while len(made) < size:
-        made += corpus()[: size - len(made)]
-    return made
 
 
 @app.tool(shared=True)

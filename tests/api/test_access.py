@@ -22,7 +22,8 @@ def bearer(name):
 
 
 def path_of(route):
-    return route.path.format(id="s", message_id="m", name="box-0")
+    query = "?through=0" * (route.handler.__name__ == "drop_events")
+    return route.path.format(id="s", message_id="m", name="box-0") + query
 
 
 @pytest.fixture

@@ -217,6 +217,7 @@ async def test_every_route_answers_as_the_openapi_document_says(http):
     operations.sort(key=lambda each: each[2]["operationId"] == "delete_session")
     for method, path, operation in operations:
         url = path.format(id="s", message_id="m", name="global-0")
+        url += "?through=0" * (operation["operationId"] == "drop_events")
         async with http.request(method, url, json=bodies.get(operation["operationId"])) as response:
             assert response.status == 200, await response.text()
             content = operation["responses"]["200"]["content"][response.content_type]

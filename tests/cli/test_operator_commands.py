@@ -47,6 +47,17 @@ def test_a_conversation(stoker):
     assert last["result"] == json.loads(stoker("result", id)) == 3
 
 
+def test_dropping_events(stoker):
+    id = stoker("start", "echo").strip()
+    stoker("send", id, "one")
+    stoker("send", id, "two")
+    assert "has no event 9" in stoker("drop-events", id, "9", code=1)
+    stoker("drop-events", id, "1")
+    stoker("send", id, "bye")
+    assert stoker("follow", id) == "two\n2\n"
+    assert "after=1" in stoker("follow", id, "--after", "0", code=1)
+
+
 def test_arguments_are_text_or_json(stoker):
     assert stoker("start", "same", "value=a:=b", "-f") == "a:=b\n"
     assert stoker("start", "same", "value:=[1]", "-f") == "[1]\n"

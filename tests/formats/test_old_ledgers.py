@@ -20,7 +20,7 @@ from stoker.gateway.agent import app as gateway_app
 from stoker.host.storage import chunks, log
 from stoker.ledger.interface import Put
 from tests.formats.app import app
-from tests.host.rig import Parrot, blobs, turn
+from tests.host.rig import Parrot, blobs, crash_hosts, reach, stored, turn
 
 FOLDER = Path(__file__).parent
 NUMBERS = sorted(int(path.stem.partition("-")[2]) for path in FOLDER.glob("ledger-*.json"))
@@ -75,7 +75,7 @@ async def record(name, served, fill):
 
 
 @asynccontextmanager
-async def restarted(name, served):
+async def restarted(name, served, moving=False):
     await asyncio.sleep(RECORDED_BY_S)
     c = cluster(served, seed=2)
     for key, value in json.loads((FOLDER / name).read_text()).items():
@@ -84,11 +84,16 @@ async def restarted(name, served):
         else:
             c.ledgers[0].store.apply([], [Put(key.encode(), bytes.fromhex(value))])
     async with c, asyncio.timeout(7200):
+        if moving:  # Its hosts are killed while they move its chunks to blobs, and afterwards.
+            await reach(lambda: c.counters()["sessions_moved_to_blobs"], within_s=100)
+            await crash_hosts(c)
+            await reach(lambda: not stored(c, b"chunk/"), within_s=600)
+            await crash_hosts(c)
         yield c.client()
 
 
-async def carry_on(name, prefix):
-    async with restarted(name, app) as client:
+async def carry_on(name, prefix, moving=False):
+    async with restarted(name, app, moving) as client:
         talker = client.session(f"{prefix}-talker")
         await talker.send("two", id="repeated")
         await talker.send("three")
@@ -113,6 +118,12 @@ async def chat_on(name):
 @pytest.mark.parametrize("number", NUMBERS)
 def test_sessions_carry_on(number, prefix):
     sim.run(carry_on(f"ledger-{number}.json", prefix))
+
+
+@pytest.mark.parametrize("number", [1, 2, 3])
+def test_chunks_move_to_blobs_by_themselves(monkeypatch, number):
+    monkeypatch.setattr(chunks, "INLINE_BYTES_MAX", 0)
+    sim.run(carry_on(f"ledger-{number}.json", "folded", moving=True))
 
 
 @pytest.mark.parametrize("number", NUMBERS)

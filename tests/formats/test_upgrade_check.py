@@ -15,7 +15,7 @@ from stoker.ledger.memory import MemoryLedger
 from stoker.protocol import stored
 from stoker.workflow.tooling import Routine
 from tests.formats import odd
-from tests.formats.test_old_ledgers import FOLDER, NUMBERS, restarted
+from tests.formats.test_old_ledgers import BLOB, FOLDER, NUMBERS, restarted
 
 APP = "tests.formats.app"
 ENDING = "logged-cancelled"
@@ -27,6 +27,9 @@ def backup_of(tmp_path):
     def make(name, damaged=b"nothing"):
         ledger = MemoryLedger()
         for key, value in json.loads((FOLDER / name).read_text()).items():
+            if key.startswith(BLOB):
+                ledger.blobs.items[key.removeprefix(BLOB)] = bytes.fromhex(value)
+                continue
             is_damaged = key.encode().startswith(damaged)
             ledger.items[key.encode()] = b"\x01\x01" if is_damaged else bytes.fromhex(value)
         ledger.items[SHAPE_KEY] = stored.encode(Shape(2, 1, 0))

@@ -1,29 +1,15 @@
 """Limits and pauses of hosts that are still not as promised."""
 
 import asyncio
-import contextlib
 
 import pytest
 
-import stoker
-from tests.host.rig import make_app, simulated, turn
+from tests.host.rig import make_app, simulated
 from tests.host.test_absent_nodes import restart_all_on
 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("a restart sheds no events")
-@simulated()
-async def test_a_session_that_restarts_can_live_for_ever(c):
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("stoker.host.core.proposals.SESSION_BYTES_MAX", 5000)
-        session = await c.user.open("talker", {"shed": True})
-        with contextlib.suppress(stoker.SessionFailed):
-            for number in range(100):
-                await turn(session, str(number))
-        assert (await session.status()).state != "failed"
 
 
 @known("the hosts that were rolled back count as having missed the deploy for another 60 s")

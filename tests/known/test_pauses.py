@@ -8,13 +8,9 @@ import time
 import pytest
 
 import stoker
-from stoker.config import TenantConfig
 from stoker.host.execution.executor import WorkerSpec
-from stoker.ledger.interface import Put
-from stoker.sim.ledger import LedgerClient
 from tests.execution.agents import burn
 from tests.execution.rig import running
-from tests.host.rig import simulated
 from tests.sandbox.rig import pids_in, sandboxes
 
 TOOLS = """
@@ -36,7 +32,6 @@ async def block(started: str) -> None:
     time.sleep(6)
 """
 STEPS, STEP_S = 120, 0.02
-LEDGER_BYTES_A_S = 5e6
 
 app = stoker.App("pauses")
 
@@ -118,33 +113,3 @@ async def test_a_run_goes_on_within_a_second_when_its_worker_crashes():
         core.answer(task, core.of[task][-1].calls[0])
         took_s = await seconds_for(core.settled(task))
     assert took_s <= 1
-
-
-@pytest.fixture
-def one_disk(monkeypatch):
-    """The simulated ledger writes one transaction at a time, at a finite speed."""
-    txn, free_at = LedgerClient.txn, [0.0]
-
-    async def slowed(self, guards, writes, reads=()):
-        size = sum(len(write.value) for write in writes if isinstance(write, Put))
-        now = asyncio.get_running_loop().time()
-        free_at[0] = max(free_at[0], now) + size / LEDGER_BYTES_A_S
-        await asyncio.sleep(free_at[0] - now)
-        return await txn(self, guards, writes, reads)
-
-    monkeypatch.setattr(LedgerClient, "txn", slowed)
-
-
-@known("a small commit waits for the large ones that the ledger has been sent")
-@pytest.mark.usefixtures("one_disk")
-@simulated(tenants={"noisy": TenantConfig(), "quiet": TenantConfig()})
-async def test_a_tenant_that_fills_the_ledger_does_not_delay_anothers_steps(c):
-    async def once(tenant, **args):
-        began = asyncio.get_running_loop().time()
-        await (await c.user.open("once", args, tenant=tenant)).result()
-        return asyncio.get_running_loop().time() - began
-
-    filling = asyncio.gather(*(once("noisy", label=f"{n}", size=2_000_000) for n in range(12)))
-    took_s = [await once("quiet", seconds=0.2) for _ in range(10)]
-    await filling
-    assert max(took_s) <= 0.6

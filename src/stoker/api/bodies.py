@@ -54,6 +54,7 @@ class Status(Struct, gc=False):
     notes: Raw | UnsetType = UNSET
     unread: int = 0
     unhandled: tuple[Failure, ...] = ()
+    events_dropped: int = 0
 
     @property
     def stopped(self) -> bool:
@@ -175,6 +176,7 @@ def present_status(status: requests.SessionStatus) -> Status:
         status.id, status.tenant, status.agent, status.version, status.state, status.created_at,
         status.updated_at, status.turns, status.events, status.turn_s, status.pending, result,
         status.error, status.generation, notes, status.unread, status.unhandled,
+        status.events_dropped,
     )  # fmt: skip
 
 

@@ -78,7 +78,8 @@ def _parameters(route: Route) -> list[dict[str, Any]]:
     query = msgspec.json.schema(route.query)["$defs"][route.query.__name__]
     for name, schema in query["properties"].items():
         given = schema.get("anyOf", [schema])[0]  # A query has no null; it leaves the name out.
-        parameters.append({"name": name, "in": "query", "schema": given})
+        required = name in query["required"]
+        parameters.append({"name": name, "in": "query", "required": required, "schema": given})
     if route.reply is None:
         cursor = {"type": "string", "pattern": "^[0-9]+(@[0-9a-f]+)?$"}
         parameters.append({"name": "Last-Event-ID", "in": "header", "schema": cursor})

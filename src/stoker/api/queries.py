@@ -61,6 +61,10 @@ class Paging(OfSession):
     after: Cursor = 0
 
 
+class Dropping(OfSession, kw_only=True):
+    through: Cursor
+
+
 class Following(OfSession):
     after: Cursor = 0
     tokens: Annotated[bool, Meta(description="Also send provisional model output.")] = False

@@ -224,6 +224,14 @@ async def poll_events(request: web.Request, query: queries.Polling) -> web.Strea
     return await _answer(request, _pinned(request, question, query))
 
 
+@_route("DELETE /v1/sessions/{id}/events", queries.Dropping, bodies.Status)
+async def drop_events(request: web.Request, query: queries.Dropping) -> web.StreamResponse:
+    """Forget the events up to `through`, so that they no longer count towards the session's size.
+    Later events keep their numbers, and reading from an earlier cursor is a conflict."""
+    question = requests.DropEvents(*_session(request, query), query.through)
+    return await _answer(request, _pinned(request, question, query))
+
+
 @_route("GET /v1/sessions/{id}/messages", queries.Paging, bodies.EventPage)
 async def get_messages(request: web.Request, query: queries.Paging) -> web.StreamResponse:
     """Read the messages that the session still holds, oldest first, until a page is empty.

@@ -13,6 +13,7 @@ from weakref import ref
 from msgspec import Struct
 
 from stoker.bench.records import Recorder, Seen
+from stoker.bench.workload.source import source
 from stoker.standins.spec import Record
 from stoker.standins.text import text
 
@@ -30,6 +31,7 @@ class Setup(Struct):
     records: str
     shared: bool | Literal["all"] = "all"
     """That option of the tools and the workspace."""
+    source_text: bool = False
 
 
 @contextmanager
@@ -75,6 +77,8 @@ class Kit:
         self._restamp()
         os.register_at_fork(after_in_child=partial(_restamp_if_alive, ref(self)))
         text(0, 1)  # Builds the corpus now, so that no step waits for it.
+        if setup.source_text:
+            source(0, 1)
 
     def _restamp(self) -> None:
         self._stamp = SystemRandom().getrandbits(30) << 32

@@ -125,12 +125,22 @@ def start(
 
 @click.command()
 @_SESSION
-@click.option("--after", type=click.IntRange(min=0), default=0, help="Skip this many events.")
+@click.option("--after", type=click.IntRange(min=0), help="Skip this many events.")
 @click.option("--tokens", is_flag=True, help="Show model output as it comes, on stderr.")
 @connected
-def follow(client: Client, as_json: bool, session_id: str, after: int, tokens: bool) -> None:
+def follow(client: Client, as_json: bool, session_id: str, after: int | None, tokens: bool) -> None:
     """Print a session's events as they come, and last its result."""
-    _follow(client.session(session_id), after, tokens, as_json)
+    session = client.session(session_id)
+    _follow(session, session.status().events_dropped if after is None else after, tokens, as_json)
+
+
+@click.command("drop-events")
+@_SESSION
+@click.argument("through", type=click.IntRange(min=0))
+@connected
+def drop_events(client: Client, as_json: bool, session_id: str, through: int) -> None:
+    """Forget a session's events up to the number THROUGH."""
+    _echo_state(client.session(session_id).drop_events(through), as_json)
 
 
 def _follow(session: Session, after: int, tokens: bool, as_json: bool) -> None:
@@ -269,7 +279,7 @@ def _echo_state(status: Status, as_json: bool) -> None:
 
 
 COMMANDS = [
-    *(start, follow, send, result, list_sessions, show),
+    *(start, follow, send, result, list_sessions, show, drop_events),
     _steering("cancel", "Cancel a session's agent, and let it clean up."),
     _steering("close", "End a session now, running none of its code."),
     _steering("resume", "Replay a parked session again."),

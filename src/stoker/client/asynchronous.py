@@ -307,6 +307,12 @@ class AsyncSession:
         """As `events`, with the uncommitted tokens of turns that were started with `stream`."""
         return self._follow(returns, after, 0)
 
+    async def drop_events(self, through: int | None = None) -> Status:
+        """Forget the events up to `through` (or `cursor`), so that they no longer count towards the
+        session's size. Nobody can read them afterwards."""
+        through = self.cursor if through is None else through
+        return await self._change(requests.DropEvents(self.id, self.tenant, through))
+
     async def result(self, returns: type[T] = ANY) -> T:
         """Wait for what the agent returns. Raises `SessionFailed` if it will not."""
         return await self._result(returns, inf)

@@ -151,6 +151,7 @@ class Session(_Blocking):
     cancel = _blocking(AsyncSession.cancel)
     close = _blocking(AsyncSession.close)
     delete = _blocking(AsyncSession.delete)
+    drop_events = _blocking(AsyncSession.drop_events)
     resume = _blocking(AsyncSession.resume)
 
     def result(self, returns: type[T] = ANY, *, timeout_s: float | None = None) -> T:

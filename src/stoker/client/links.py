@@ -154,6 +154,8 @@ def _call_for(request: Request) -> _Call:
             return _Call("DELETE", path, bodies.Status, query)
         case requests.ReadMessages(after=after):
             return _Call("GET", f"{path}/messages", bodies.EventPage, query | {"after": after})
+        case requests.DropEvents(through=through):
+            return _Call("DELETE", f"{path}/events", bodies.Status, query | {"through": through})
         case requests.ReadTimeline():
             return _Call("GET", f"{path}/timeline", bodies.Timeline, query)
     return _Call("POST", f"{path}/{_VERBS[type(request)]}", bodies.Status, query)

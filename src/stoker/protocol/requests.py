@@ -85,6 +85,12 @@ class Resume(SessionRequest):
     """Replay a parked session again."""
 
 
+class DropEvents(SessionRequest):
+    """Forget the events up to this number. A session that has ended keeps those that it has."""
+
+    through: int
+
+
 class Describe(SessionRequest):
     """Replies with `SessionStatus`, after waiting up to `wait_s` for the session to end or park."""
 
@@ -161,6 +167,7 @@ class SessionStatus(Struct, tag=True, tag_field="type"):
     """The messages that no agent has read."""
     unhandled: tuple[Failure, ...] = ()
     """The first few failures that its agents have not awaited, read, cancelled or passed on."""
+    events_dropped: int = 0
 
 
 class Generation(Struct, tag=True, tag_field="type"):
@@ -308,7 +315,7 @@ class Oversize(Struct, tag=True, tag_field="type"):
 
 OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
-    | ReadMessages
+    | DropEvents | ReadMessages
 )  # fmt: skip
 Request = OfSession | ListSessions | ReadStats | Drain | Forget
 Reply = (

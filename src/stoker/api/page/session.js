@@ -19,7 +19,7 @@ export function sessionView(id, redraw) {
       ({ status, turn } = await get(`sessions/${id}/timeline`, parseSparingValues));
       if (status.generation !== shown) latest = undefined;
       timeline.show(turn);
-      if (status.events > (latest?.seq ?? 0)) {
+      if (status.events > Math.max(latest?.seq ?? 0, status.events_dropped ?? 0)) {
         const path = `sessions/${id}/events?after=${status.events - 1}`;
         const page = await get(`${path}&generation=${status.generation}`, parseSparingValues);
         latest = page.events.at(-1);

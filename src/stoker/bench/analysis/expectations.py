@@ -53,7 +53,9 @@ def expect(plan: Plan, asked: Array, answers: bool = True) -> Expectations:
     warm_s, demand, spec = array("d"), array("f"), plan.scenario.models.spec()
     for number, ids in groupby(asked.tolist(), lambda step: step >> SESSION_SHIFT):
         session, planned = plan.session(number)
-        reference = Reference(session, plan.scenario.models.bytes_per_token)
+        reference = Reference(
+            session, plan.scenario.models.bytes_per_token, plan.scenario.sandboxes.source_text
+        )
         prefixes[step_id(number, 0)] = shared_prefixes(session)
         for opening, turn in zip(ids, planned, strict=False):
             answer = digest(reference.answer(turn)) if answers else 0

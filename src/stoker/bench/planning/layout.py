@@ -144,7 +144,16 @@ def setup_for(plan: Plan, speed: float, records: str) -> Setup:
     scenario = plan.scenario
     slow = {sandbox_name(n): f for n, f in enumerate(plan.sandbox_factors()) if f != 1}
     bytes_per_token, boxes = scenario.models.bytes_per_token, scenario.sandboxes
-    return Setup(plan.tools(), bytes_per_token, speed, boxes.restore_s, slow, records, boxes.shared)
+    return Setup(
+        plan.tools(),
+        bytes_per_token,
+        speed,
+        boxes.restore_s,
+        slow,
+        records,
+        boxes.shared,
+        boxes.source_text,
+    )
 
 
 def _sample(plan: Plan) -> list[Turn]:

@@ -101,6 +101,8 @@ class Plan:
         for index in range(session.turns):
             rng = self._rng(session.number, index)
             brief, agents = kind.brief(rng), kind.agents(rng, factors)
+            if not index:
+                kind.add_planner_steps(agents, rng, factors)
             yield Turn(session.number, index, brief, agents, self._think(rng))
 
     def _traced(
@@ -152,6 +154,15 @@ class _KindSampler:
             depends = siblings > 0 and rng.random() < self.kind.depends_share
             agents.append(Agent(steps, 0, rng.randint(1, siblings) if depends else None))
         return agents
+
+    def add_planner_steps(
+        self, agents: list[Agent], rng: Random, factors: dict[str, float]
+    ) -> None:
+        """Those that it takes before its first plan. They stay in its chat."""
+        count, loop = self.kind.planner_steps, self.kind.planner_loop or self.kind.loop
+        agents[0].steps[:0] = [self._step(loop[n % len(loop)], rng, factors) for n in range(count)]
+        for agent in agents[1:]:
+            agent.after_step = count
 
     def _step(self, name: str, rng: Random, factors: dict[str, float]) -> Step:
         if name == MODEL:

@@ -130,6 +130,7 @@ class Sandboxes(_Table, kw_only=True):
     shared: bool | Literal["all"] = "all"
     """The stand-in tools only sleep, so they share workers, and a whole fleet fits one machine.
     True gives each tenant its own workers, and false each call."""
+    source_text: bool = False
     slow: Slow | None = None
 
 
@@ -179,13 +180,15 @@ class Kind(_Table, kw_only=True):
     loop: Annotated[list[str], Meta(min_length=1)]
     output_tokens: Distribution
     depends_share: Share = 0.0
+    planner_steps: Annotated[int, Meta(ge=0, le=1000)] = 0
+    planner_loop: list[str] = []
     tools: dict[str, Tool] = {}
 
     def __post_init__(self) -> None:
         self._check_distributions("brief_tokens", "task_tokens", "agents", "steps", "output_tokens")
         if MODEL in self.tools:
             raise ValueError(f"a tool cannot be named `{MODEL}`")
-        for name in self.loop:
+        for name in self.loop + self.planner_loop:
             if name != MODEL and name not in self.tools:
                 raise ValueError(f"`loop` names `{name}`, which is not in `tools`")
 

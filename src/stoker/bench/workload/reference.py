@@ -7,9 +7,10 @@ from stoker.standins.text import Conversation, find_instruction
 
 
 class Reference(Actor):
-    def __init__(self, session: Session, bytes_per_token: int) -> None:
+    def __init__(self, session: Session, bytes_per_token: int, source_text: bool = False) -> None:
         super().__init__(session, bytes_per_token)
         self._chat = Conversation(bytes_per_token)
+        self._source_text = source_text
         self._workspace = 0
 
     def answer(self, turn: Turn) -> str:
@@ -21,7 +22,7 @@ class Reference(Actor):
         raise AssertionError("nothing in a sequential run waits")
 
     def child(self) -> "Reference":
-        return Reference(self.session, self._bytes_per_token)
+        return Reference(self.session, self._bytes_per_token, self._source_text)
 
     async def ask(self, step: int, messages: list[str], reset: bool) -> str:
         if reset:
@@ -33,7 +34,9 @@ class Reference(Actor):
         return self._chat.reply(told.reply_tokens)
 
     async def use(self, tool: str, stateful: bool, order: Order) -> str:
-        result, state = work_out(order, self._workspace if stateful else 0, self._bytes_per_token)
+        result, state = work_out(
+            order, self._workspace if stateful else 0, self._bytes_per_token, self._source_text
+        )
         if stateful:
             self._workspace = state
         return result

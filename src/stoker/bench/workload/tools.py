@@ -6,6 +6,7 @@ from zlib import crc32
 from msgspec import Struct
 
 from stoker.bench.kit import Kit, instance_index
+from stoker.bench.workload.source import source
 from stoker.standins.text import text
 
 
@@ -23,9 +24,11 @@ class Outcome(Struct, array_like=True, gc=False):
     """Differs between attempts, so that two values of one step can be told apart."""
 
 
-def work_out(order: Order, state: int, bytes_per_token: int) -> tuple[str, int]:
+def work_out(order: Order, state: int, bytes_per_token: int, source_text: bool) -> tuple[str, int]:
     """The result, and the workspace's next state. A stateless tool starts from 0."""
     state = crc32(order.input.encode(), state)
+    if source_text:
+        return source(order.step ^ state, order.tokens * bytes_per_token), state
     return text(order.step ^ state, order.tokens, bytes_per_token), state
 
 
@@ -47,5 +50,5 @@ async def run_tool(
         recorder.ends.add(
             order.step, instance, holder, finished, 0, 0, 0.0, slept_s, 0.0, started_at, at
         )
-    result, state = work_out(order, state, setup.bytes_per_token)
+    result, state = work_out(order, state, setup.bytes_per_token, setup.source_text)
     return Outcome(result, order.step, kit.stamp()), state

@@ -128,6 +128,13 @@ class Unpark(Struct):
     session: Session
 
 
+class DropEvents(Struct):
+    """If it is parked, nothing of it may be on the way to the ledger."""
+
+    session: Session
+    through: int
+
+
 class Listen(Struct):
     """A client wants its provisional output."""
 
@@ -217,7 +224,7 @@ class Flush(Struct):
 Event = (
     ShardTaken | ShardRead | ShardLost | Unload | Committed
     | Open | Loaded | Recovered | ReadFailed | Evict | Deleted
-    | Wake | Post | Cancel | Close | Unpark | Listen | ReleaseSandbox | Resume
+    | Wake | Post | Cancel | Close | Unpark | DropEvents | Listen | ReleaseSandbox | Resume
     | AgentRan | AgentParked
     | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released
     | Reported | Claimed | RoundBegan | MembershipChanged | Directed | TenantsPaused

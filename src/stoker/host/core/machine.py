@@ -71,6 +71,7 @@ class HostCore:
             ev.Cancel: lambda e: sessions.cancel(e.session),
             ev.Close: lambda e: sessions.close(e.session, "closed"),
             ev.Unpark: lambda e: sessions.unpark(e.session),
+            ev.DropEvents: lambda e: sessions.drop_events(e.session, e.through),
             ev.Listen: lambda e: sessions.listen(e.session),
             ev.ReleaseSandbox: lambda e: bindings.release(e.session),
             ev.Resume: self._on_resume,

@@ -18,6 +18,7 @@ from stoker.host.storage.records import (
     ROOT,
     Adopted,
     Delivered,
+    Dropped,
     Emitted,
     Ending,
     Finished,
@@ -363,6 +364,12 @@ class Sessions:
                 session.holding.clear()
             self._proposals.propose(session, Finished(state, value, self._proposals.wall(session)))
             session.finishing = True
+
+    def drop_events(self, session: Session, through: int) -> None:
+        if through > session.history.events_dropped:
+            self.wake(session)  # No replay may begin while a record is on its way.
+            if not session.finishing:
+                self._proposals.propose(session, Dropped(through))
 
     def listen(self, session: Session) -> None:
         session.listened_s = self._state.now

@@ -135,6 +135,8 @@ class Service:
                 self._rt.handle(events.Close(session))
             case rq.Resume():
                 await self._resume(shard, session)
+            case rq.DropEvents():
+                await self._drop_events(shard, session, request.through)
             case rq.ReadTimeline():
                 await self._await_replay(shard, session)
         await self._barrier(shard, session.id)
@@ -352,10 +354,19 @@ class Service:
             await self._await_news(shard, session.id, left_s)
         await self._barrier(shard, session.id)
 
-    async def _resume(self, shard: Shard, session: Session) -> None:
+    async def _settle_if_parked(self, shard: Shard, session: Session) -> None:
         while session.parked and session.unsettled:
             await self._barrier(shard, session.id)
         _require_resident(shard, session)
+
+    async def _drop_events(self, shard: Shard, session: Session, through: int) -> None:
+        await self._settle_if_parked(shard, session)
+        if through > (count := session.history.event_count):
+            raise Conflict(f"session {session.name!r} has no event {through}: its last is {count}")
+        self._rt.handle(events.DropEvents(session, through))
+
+    async def _resume(self, shard: Shard, session: Session) -> None:
+        await self._settle_if_parked(shard, session)
         if session.parked:
             self._rt.handle(events.Unpark(session))
         await self._await_replay(shard, session)
@@ -394,7 +405,7 @@ class Service:
                 await self._await_replay(shard, found)
             page = rq.Events([], status_of(self._rt, id, found), [], request.tokens_after or 0)
             if isinstance(found, Session):
-                page.events = _page_of(found.history.events, request.after)
+                page.events = _events_of(found, request.after)
                 self._add_tokens(page, found, request)
             left_s, parked = deadline_s - now(), found.state == "parked"
             over = found.state in _OVER  # Even an end needs proof: its id may have been reused.
@@ -472,9 +483,17 @@ def _check_size(value: bytes) -> None:
         raise TooLarge(f"a value may have {VALUE_BYTES_MAX} bytes, and this has {len(value)}")
 
 
-def _page_of(values: list[tuple[float, bytes]], after: int) -> list[rq.Event]:
-    page, size, after = list[rq.Event](), 0, max(after, 0)
-    for seq, (at, value) in enumerate(values[after : after + PAGE_EVENTS_MAX], after + 1):
+def _events_of(session: Session, after: int) -> list[rq.Event]:
+    if max(after, 0) < (dropped := session.history.events_dropped):
+        raise Conflict(
+            f"session {session.name!r} has dropped its first events: read with `after={dropped}`"
+        )
+    return _page_of(session.history.events, after, dropped)
+
+
+def _page_of(values: list[tuple[float, bytes]], after: int, dropped: int = 0) -> list[rq.Event]:
+    page, size, start = list[rq.Event](), 0, max(after, 0) - dropped
+    for seq, (at, value) in enumerate(values[start : start + PAGE_EVENTS_MAX], dropped + start + 1):
         page.append(rq.Event(seq, at, value))
         if (size := size + len(value)) > PAGE_BYTES:
             break

@@ -34,15 +34,16 @@ def status_of(
         return SessionStatus(
             id, found.tenant, found.agent, found.version, found.state, found.created_at,
             found.updated_at, found.turns, found.events, found.turn_s, generation=found.generation,
-            unread=loose.unread, unhandled=loose.unhandled,
+            unread=loose.unread, unhandled=loose.unhandled, events_dropped=found.events_dropped,
         )  # fmt: skip
     history, tree, loose = found.history, found.tree, found.loose_ends()
     opened, finished = history.opened, history.finished
     status = SessionStatus(
         id, opened.tenant, opened.agent, opened.version, found.state, opened.at,
-        history.updated_at, history.turns, len(history.events), _turn_s(found, runtime.now()),
+        history.updated_at, history.turns, history.event_count, _turn_s(found, runtime.now()),
         pending=tree.steps + tree.calls_waiting if tree else 0, error=found.parked,
         generation=generation_of(found.uid), unread=loose.unread, unhandled=loose.unhandled,
+        events_dropped=history.events_dropped,
     )  # fmt: skip
     if finished is not None and finished.state == "failed":
         status.error = _failure_in(finished.value)

@@ -290,7 +290,7 @@ class Compactor:
             history.updated_at, history.turns, history.event_count, session.turn_s,
             session.wake_at(), seq, (), chunk.stored_bytes, 0, self._uptime_s(),
             generation_of(opened.uid), held=_if_any(session.held()),
-            loose_ends=_if_any(session.loose_ends()),
+            loose_ends=_if_any(session.loose_ends()), events_dropped=history.events_dropped,
         )  # fmt: skip
         writes: list[Write] = []
         key = chunk_key(number, session.id, seq, 0)

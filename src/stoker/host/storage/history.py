@@ -2,7 +2,7 @@
 
 from contextlib import suppress
 from decimal import Decimal
-from itertools import chain
+from itertools import chain, islice
 from operator import attrgetter
 
 import msgspec
@@ -14,6 +14,7 @@ from stoker.host.storage.records import (
     ROOT,
     Adopted,
     Delivered,
+    Dropped,
     Emitted,
     Finished,
     Halted,
@@ -36,6 +37,8 @@ from stoker.workflow.calls import Call, Start
 
 RECORD_BYTES = 96
 """What a record is taken to weigh besides its values."""
+MESSAGE_IDS_KEPT = 10_000
+"""Dropping events forgets older ones, or they alone would fill a session in the end."""
 LONG_JOURNAL = 50_000
 """Emptying more entries would hold the event loop, so their memory waits for the next
 compaction."""
@@ -203,6 +206,8 @@ class History(Struct):
                 self.adopted = record
             case Left(agent, loose_ends):
                 self.leaving[agent] = loose_ends
+            case Dropped(through):
+                self._drop_events(through)
             case Spilled():
                 raise AssertionError("a large record must be read before it is applied")
         return None
@@ -211,6 +216,15 @@ class History(Struct):
         """A later snapshot of the same object has committed, so replay never needs this one."""
         self.size -= len(entry.state or b"")
         entry.state = b""
+
+    def _drop_events(self, through: int) -> None:
+        count = max(through - self.events_dropped, 0)
+        self.size -= sum(RECORD_BYTES + len(value) for _, value in self.events[:count])
+        del self.events[:count]
+        self.events_dropped += count
+        for id in list(islice(self.message_ids, max(len(self.message_ids) - MESSAGE_IDS_KEPT, 0))):
+            del self.message_ids[id]
+            self.size -= RECORD_BYTES
 
     def _postpone(self, at: float) -> None:
         """A step that has never run takes the time of the resume, or its timers would be spent."""

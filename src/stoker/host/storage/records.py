@@ -271,6 +271,7 @@ class Row(Struct, array_like=True, gc=False):
     spilled: tuple[str, ...] = ()
     """The blobs that those records name."""
     blob_bytes: int = 0
+    events_dropped: int = 0
 
     def blob_names(self) -> list[str]:
         return list(chain(self.base, *self.tails, self.spilled))
