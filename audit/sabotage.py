@@ -119,11 +119,14 @@ DAWDLE = [
 erase what is deleted at once, so that a wrong deletion shows."""
 
 
+_installed = []
+
+
 def changed(edits, source):
     """Makes the folder `source`, which holds a changed copy."""
     copy = source / "stoker"
     shutil.copytree(Path(stoker.__file__).parent, copy)
-    for file, old, new in edits:
+    for file, old, new in [*_installed, *edits]:
         text = (copy / file).read_text()
         assert old in text, f"{file} has changed: it no longer has {old!r}"
         (copy / file).write_text(text.replace(old, new))
@@ -135,3 +138,4 @@ def install(edits, folder):
     os.environ["STOKER_ETCD"] = find_etcd()
     paths = [changed(edits, folder / "sabotaged"), os.environ.get("PYTHONPATH")]
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+    _installed.extend(edits)  # A probe's own copies must lack the safeguard too.
