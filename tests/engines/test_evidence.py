@@ -133,6 +133,49 @@ async def test_reasoning_is_proved_or_ends_the_stream_before_any_text(kind, pars
     assert joined(shown) == [Reasoning("hm")] * proved + ["103"] and len(mock.chats) == 2 - proved
 
 
+async def parse_function_call(request):
+    """As SGLang's parser of Qwen's tool calls does."""
+    asked = await request.json()
+    assert (asked["tool_call_parser"], asked["tools"][0]["function"]["name"]) == ("qwen", "log")
+    text, *made = asked["text"].replace("</tool_call>", "").split("<tool_call>")
+    calls = [{"name": "log", "parameters": json.dumps(json.loads(each))} for each in made]
+    return web.json_response({"normal_text": text.strip(), "calls": calls})
+
+
+def sglang_with(**parsers):
+    pages = pages_of("sglang", **parsers) | {"/parse_function_call": parse_function_call}
+    return engine_on(kind="sglang", pages=pages, stream="checked")
+
+
+async def test_sglang_s_own_parser_proves_a_stream_of_tool_calls():
+    made = b'<think>hm</think>So\n<tool_call>{"n":103}</tool_call><tool_call>{}</tool_call>'
+    pieces = [{"reasoning_content": it} for it in "hm"] + [{"content": it} for it in ("S", "o\n")]
+    for index, arguments in enumerate(['{"n":103}', "{}"]):
+        first = {"id": f"c{index}", "function": {"name": "log"}}
+        calls = [first, *({"function": {"arguments": it}} for it in arguments)]
+        pieces += [{"tool_calls": [call | {"index": index}]} for call in calls]
+    chunks = [delta(**it) | {"usage": {"completion_tokens": n}} for n, it in enumerate(pieces, 1)]
+    end = delta("tool_calls"), {"choices": [], "sglext": {"output_ids": [[*made]]}}, DONE
+    for lost in range(len(chunks) + 1):
+        async with sglang_with(reasoning_parser="qwen3", tool_call_parser="qwen") as (engine, mock):
+            mock.answers = [streamed(*chunks[:lost], *chunks[lost + 1 :], *end), said("again")]
+            result = await ask(engine, TOOLS, on_text=len)
+        assert json.loads(result.value)["content"] == ("again" if lost < len(chunks) else "So\n")
+
+
+@pytest.mark.parametrize(
+    ("tools", "reasoning", "choice"),
+    [("mistral", "", "auto"), ("qwen", "kimi", "auto"), ("qwen", "", "required")],
+)
+async def test_sglang_is_not_asked_for_a_stream_that_its_parsers_may_not_prove(
+    tools, reasoning, choice
+):
+    options = json.dumps(json.loads(TOOLS) | {"tool_choice": choice}).encode()
+    async with sglang_with(reasoning_parser=reasoning, tool_call_parser=tools) as (engine, mock):
+        await ask(engine, options, on_text=len)
+    assert [chat["stream"] for chat in mock.chats] == [False]
+
+
 @pytest.mark.parametrize("kind", VERSIONS)
 async def test_a_stream_whose_counts_a_proxy_strips_ends_before_any_text(kind):
     answer = counting("103", lambda _: [delta(content=digit) for digit in "13"])

@@ -10,6 +10,7 @@ import mcp
 import pydantic
 import pydantic_ai
 from langchain.agents import create_agent
+from langchain_core.messages import convert_to_openai_messages
 
 import stoker
 from stoker.integrations import langgraph, openai_agents
@@ -24,6 +25,7 @@ class Verdict(pydantic.BaseModel):
 class Sdk:
     integration = openai_agents
     own_tool = staticmethod(agents.function_tool)
+    dump = load = list
 
     def __init__(self, model, tools=(), output=None):
         self.history = []
@@ -45,6 +47,7 @@ class Sdk:
 class Pydantic:
     integration = for_pydantic
     own_tool = pydantic_ai.Tool
+    dump, load = for_pydantic.dump_messages, pydantic_ai.ModelMessagesTypeAdapter.validate_json
 
     def __init__(self, model, tools=(), output=str):
         self.history = []
@@ -62,6 +65,7 @@ class Pydantic:
 class Graph:
     integration = langgraph
     own_tool = staticmethod(lambda function: function)
+    dump, load = convert_to_openai_messages, list
 
     def __init__(self, model, tools=(), output=None):
         self.history = []

@@ -1,6 +1,8 @@
 """What only one framework has."""
 
 import operator
+import select
+import socket
 from contextlib import suppress
 from random import Random
 from typing import Annotated, TypedDict
@@ -8,6 +10,7 @@ from unittest.mock import Mock
 
 import agents
 import langsmith.utils
+import openai
 import pydantic_ai
 from agents.tracing.provider import DefaultTraceProvider
 from langchain_core.output_parsers import StrOutputParser
@@ -174,3 +177,15 @@ def test_langgraph_s_functional_api(play):
         return await essay.ainvoke(["a", "b"])
 
     assert play(Graph, main, lambda request: request.text.upper()).result == ["A", "B"]
+
+
+def test_a_model_that_is_not_stoker_s_parks_the_session_before_it_connects(play):
+    async def main():
+        return await Sdk(agents.OpenAIChatCompletionsModel("other", client)).ask("?")
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        url = f"http://127.0.0.1:{server.getsockname()[1]}"
+        client = openai.AsyncOpenAI(base_url=url, api_key="unused")
+        with pytest.raises(Exception, match="tried I/O"):
+            play(Sdk, main)
+        assert not select.select([server], [], [], 0)[0]

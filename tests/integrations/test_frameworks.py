@@ -176,3 +176,17 @@ def test_an_agent_that_is_not_durable_is_told_so(rehearse, kind):
         _ = rehearse(other, main).result
     with pytest.raises(stoker.ConfigError, match=r"below @app\.agent"):
         kind.integration.durable(main)
+
+
+def test_a_history_can_be_emitted_and_carried_through_a_restart(play, kind):
+    async def main(saved=None):
+        agent = kind(kind.model, [kind.look_up])
+        if saved:
+            agent.history = kind.load(saved)
+            return await agent.ask("two")
+        await agent.ask("one")
+        stoker.emit(saved := kind.dump(agent.history))
+        stoker.restart(saved)
+
+    session = play(kind, main, [calls("a"), "first", "second"])
+    assert session.result == "second" and len(session.requests[-1].messages) == 6

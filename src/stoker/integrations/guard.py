@@ -29,8 +29,10 @@ _EVENTS = _READS | {
     "sqlite3.connect", "subprocess.Popen",
 }  # fmt: skip
 _WRITES = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
-_PYTHONS_OWN = frozenset({"importlib", "linecache", "logging", "mimetypes", "platform", "zoneinfo"})
-"""Their I/O loads code and the system's tables, or writes the log."""
+_PYTHONS_OWN = frozenset(
+    {"bdb", "importlib", "linecache", "logging", "mimetypes", "platform", "weakref", "zoneinfo"}
+)
+"""Their I/O loads code and the system's tables, writes the log, or tidies others' garbage."""
 _INSTALLED = tuple(
     f"{folder}{os.sep}"
     for folder in (

@@ -17,7 +17,7 @@ from stoker.integrations.scope import F, make_durable
 from stoker.integrations.tools import Offerable, describe, use
 from stoker.workflow.chats import Model
 
-__all__ = ["durable", "model", "tool"]
+__all__ = ["durable", "dump_messages", "model", "tool"]
 
 _UNSAMPLED = NonRecordingSpan(SpanContext(trace_id=1, span_id=1, is_remote=False))
 
@@ -54,3 +54,11 @@ def tool(offered: Offerable, **options: Any) -> pydantic_ai.Tool[Any]:
             raise pydantic_ai.ModelRetry(str(error)) from error
 
     return pydantic_ai.Tool.from_schema(invoke, *describe(offered), **options)
+
+
+def dump_messages(messages: list[pydantic_ai.ModelMessage]) -> str:
+    """A history as JSON, without the times and random ids that would differ on a replay.
+    `ModelMessagesTypeAdapter.validate_json` reads it."""
+    unstable: dict[str, Any] = dict.fromkeys(("timestamp", "run_id", "conversation_id"), True)
+    exclude = {"__all__": unstable | {"parts": {"__all__": {"timestamp"}}}}
+    return pydantic_ai.ModelMessagesTypeAdapter.dump_json(messages, exclude=exclude).decode()
