@@ -12,6 +12,7 @@ import agents
 import langsmith.utils
 import openai
 import pydantic_ai
+import pytest
 from agents.tracing.provider import DefaultTraceProvider
 from langchain_core.output_parsers import StrOutputParser
 from langgraph.checkpoint.memory import InMemorySaver
@@ -131,7 +132,6 @@ class State(TypedDict):
 
 def test_a_graph_with_branches_jittered_retries_and_an_interrupt(play):
     async def write(topic):
-        assert not langsmith.utils.tracing_is_enabled()
         return {"notes": [str(await (Graph.model | StrOutputParser()).ainvoke(topic))]}
 
     async def judge(state):
@@ -189,3 +189,14 @@ def test_a_model_that_is_not_stoker_s_parks_the_session_before_it_connects(play)
         with pytest.raises(Exception, match="tried I/O"):
             play(Sdk, main)
         assert not select.select([server], [], [], 0)[0]
+
+
+def test_langsmith_is_off_though_the_process_has_it_on(play):
+    async def main():
+        return langsmith.utils.tracing_is_enabled()
+
+    langsmith.configure(enabled=True)
+    try:
+        assert langsmith.utils.tracing_is_enabled() and play(Graph, main).result is False
+    finally:
+        langsmith.configure(enabled=None)

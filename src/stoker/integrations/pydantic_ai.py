@@ -17,7 +17,7 @@ from stoker.integrations.scope import F, make_durable
 from stoker.integrations.tools import Offerable, describe, use
 from stoker.workflow.chats import Model
 
-__all__ = ["durable", "dump_messages", "model", "tool"]
+__all__ = ["dump_messages", "durable", "model", "tool"]
 
 _UNSAMPLED = NonRecordingSpan(SpanContext(trace_id=1, span_id=1, is_remote=False))
 
