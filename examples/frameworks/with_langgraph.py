@@ -1,7 +1,7 @@
 """A help desk on LangGraph.
 
 stoker dev examples/frameworks/with_langgraph.py
-stoker start answer question="Where is order A1?" --tokens
+stoker start answer question="Where is order A1?" --follow --tokens
 """
 
 from langgraph.graph import START, MessagesState, StateGraph

@@ -1,7 +1,7 @@
 """A chat that uses the tools of an MCP server.
 
 stoker dev examples/frameworks/with_mcp.py
-stoker start answer question="Where is order A1?" --tokens
+stoker start answer question="Where is order A1?" --follow --tokens
 """
 
 import sys

@@ -1,7 +1,7 @@
 """A help desk on the OpenAI Agents SDK, with a hand-off.
 
 stoker dev examples/frameworks/with_openai_agents.py
-stoker start answer question="Where is order A1?" --tokens
+stoker start answer question="Where is order A1?" --follow --tokens
 """
 
 from agents import Agent, Runner

@@ -1,7 +1,7 @@
 """A help desk on Pydantic AI, with structured output.
 
 stoker dev examples/frameworks/with_pydantic_ai.py
-stoker start answer question="Where is order A1?" --tokens
+stoker start answer question="Where is order A1?" --follow --tokens
 """
 
 from pydantic import BaseModel

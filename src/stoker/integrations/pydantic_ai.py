@@ -19,6 +19,7 @@ from stoker.workflow.chats import Model
 
 __all__ = ["dump_messages", "durable", "model", "tool"]
 
+_STAMPS = "conversation_id", "duration", "request_timestamp", "run_id", "timestamp"
 _UNSAMPLED = NonRecordingSpan(SpanContext(trace_id=1, span_id=1, is_remote=False))
 
 anyio.get_available_backends()  # It imports them now, so that each worker need not.
@@ -59,6 +60,6 @@ def tool(offered: Offerable, **options: Any) -> pydantic_ai.Tool[Any]:
 def dump_messages(messages: list[pydantic_ai.ModelMessage]) -> str:
     """A history as JSON, without the times and random ids that would differ on a replay.
     `ModelMessagesTypeAdapter.validate_json` reads it."""
-    unstable: dict[str, Any] = dict.fromkeys(("timestamp", "run_id", "conversation_id"), True)
-    exclude = {"__all__": unstable | {"parts": {"__all__": {"timestamp"}}}}
+    unstable: dict[str, Any] = dict.fromkeys(_STAMPS, True)
+    exclude = {"__all__": unstable | {"parts": {"__all__": unstable}}}
     return pydantic_ai.ModelMessagesTypeAdapter.dump_json(messages, exclude=exclude).decode()
