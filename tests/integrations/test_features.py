@@ -200,3 +200,11 @@ def test_langsmith_is_off_though_the_process_has_it_on(play):
         assert langsmith.utils.tracing_is_enabled() and play(Graph, main).result is False
     finally:
         langsmith.configure(enabled=None)
+
+
+def test_the_sdk_s_hosted_tools_are_refused(play):
+    async def main():
+        return await Sdk(Sdk.model, [agents.WebSearchTool()]).ask("?")
+
+    with pytest.raises(stoker.CallFailed, match="UserError"):
+        _ = play(Sdk, main).result

@@ -190,3 +190,20 @@ def test_a_history_can_be_emitted_and_carried_through_a_restart(play, kind):
 
     session = play(kind, main, [calls("a"), "first", "second"])
     assert session.result == "second" and len(session.requests[-1].messages) == 6
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_cancelled_session_cleans_up_and_ends(play, kind, stream):
+    async def confirm() -> str:
+        """Ask the user."""
+        return await stoker.receive(str)
+
+    async def main():
+        try:
+            await kind(kind.model, [kind.own_tool(confirm)]).ask("?", stream)
+        finally:
+            await stoker.emit("bye")
+
+    session = play(kind, main, [tool_call("confirm")])
+    session.cancel()
+    assert (session.state, session.events) == ("cancelled", ["bye"])

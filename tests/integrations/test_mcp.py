@@ -2,8 +2,9 @@ import mcp
 import pytest
 
 import stoker
-from stoker.integrations.mcp import mcp_server
+from stoker.integrations.mcp import RESTARTED, mcp_server
 from stoker.testing import tool_call
+from stoker.testing.clock import living_children
 from tests.integrations.app import FRAMEWORKS, Sdk, notes
 
 
@@ -42,3 +43,14 @@ def test_a_server_that_cannot_start_says_why(rehearse, tmp_path):
 
     with pytest.raises(stoker.CallFailed, match="absent failed: FileNotFoundError"):
         _ = rehearse(app, main).result
+
+
+def test_a_rehearsal_restarts_the_server_and_leaves_none_running(play):
+    async def main():
+        note = (await notes.connect())["note"]
+        return [await note(text="a"), await note(text="b")]
+
+    before = living_children()
+    with play(Sdk, main) as session:
+        assert session.result == ["default a", RESTARTED + "default b"]
+    assert living_children() <= before
