@@ -8,6 +8,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
+from itertools import islice
 from math import inf
 from typing import NamedTuple, Protocol
 
@@ -29,6 +30,8 @@ BALANCE_GAP_S = 1.0
 gone, for this long."""
 DRAIN_GAP_MAX_S = 2.0
 """A round of a drain waits only for the replays, and at most this long."""
+TAKES_AT_ONCE = 12
+"""Transactions. What is left waits for the next beat, and a new plan."""
 
 
 class Holder(Protocol):
@@ -198,14 +201,14 @@ class Ownership:
     async def _take(self, heads: Heads, shards: Collection[int]) -> None:
         owners = {shard: heads.owner(shard) for shard in shards}
         taken: dict[int, Head] = {}
-        deadline_s = self._now() + BEAT_S  # by when the plan is out of date
-        with suppress(LedgerUnavailable):
-            for batch in batches(shards):
-                taken |= await heads.take({n: owners[n] for n in batch}, self._ctx.incarnation)
-                if self._now() > deadline_s:
-                    break
+
+        async def take(batch: list[int]) -> None:
+            with suppress(LedgerUnavailable):
+                taken.update(await heads.take({n: owners[n] for n in batch}, self._ctx.incarnation))
+
+        await asyncio.gather(*map(take, islice(batches(shards), TAKES_AT_ONCE)))
         if taken:
-            self._holder.acquire(taken)
+            self._holder.acquire(dict(sorted(taken.items())))
         for owner, count in Counter(filter(None, map(owners.get, taken))).items():
             self._ctx.counters["takeovers"] += count
             logger.info("took %d shards over from %s", count, owner)

@@ -48,9 +48,8 @@ class Takeovers:
         began_s = self._rt.now()
         async with asyncio.TaskGroup() as group:
             claims = group.create_task(self._await_claims([each.shard for each in taken]))
-            for start in range(0, len(taken), READ_SHARDS):
-                some = taken[start : start + READ_SHARDS]
-                await self.replayer.in_slices(self._sort(some, await self._read(some)))
+            starts = range(0, len(taken), READ_SHARDS)
+            await asyncio.gather(*(self._fill(taken[at : at + READ_SHARDS]) for at in starts))
             if count := sum(len(each.shard.backlog.sessions) for each in taken):
                 logger.info(
                     "read %d shards in %.1f s, with %d sessions to replay",
@@ -60,6 +59,9 @@ class Takeovers:
                 claims.cancel()
         for each in taken:
             self.replayer.add(each)
+
+    async def _fill(self, taken: list[Recovery]) -> None:
+        await self.replayer.in_slices(self._sort(taken, await self._read(taken)))
 
     async def _read(self, taken: list[Recovery]) -> dict[int, list[Items]]:
         """The heads have moved, so nothing that an earlier owner sent can change what is read. But
