@@ -1,10 +1,9 @@
 """How long a full-size host's sessions pause when its shards move, on real processes.
 
-    python benchmarks/takeover.py [--fault kill|pause|drain] [--hosts 4] [--seed N]
+    python benchmarks/takeover.py [--fault kill|pause|drain] [--hosts 4] [--scale 0.1] [--seed N]
 
-The victim has one shard for each other host, and each holds a third of what a host has in `peak`.
-The other hosts take as many steps a second as they do in `peak`, in sessions with short journals.
-With `--hosts 2` there is one such shard and one survivor, which fits in four cores.
+The victim holds what a host has in `peak`. The other hosts take as many steps a second as they do
+in `peak`, in sessions with short journals. `--scale` multiplies both, and 0.1 fits in four cores.
 
 A wait is the time from the end of a step to the start of its agent's next. A session's pause is
 its longest wait after the fault.
@@ -38,7 +37,7 @@ from stoker.ledger.interface import Range
 from stoker.standins.text import text
 
 VICTIM = "host-0"
-WORKING_A_SHARD, IDLE_A_SHARD = 700, 2600
+WORKING, IDLE = 2100, 7800
 STEPS_A_SECOND = 1450
 RESULT_TOKENS = 500
 STEP_S = (3.0, 0.6, 3.0, 17.0)
@@ -128,7 +127,7 @@ async def owners(config):
 async def spread_evenly(config, hosts):
     while True:
         found = await owners(config)
-        if sorted(found) == sorted([f"host-{n}" for n in range(hosts)] * (hosts - 1)):
+        if all(found.count(f"host-{n}") >= config.shards // hosts for n in range(hosts)):
             return found
         await asyncio.sleep(0.2)
 
@@ -137,7 +136,7 @@ async def counted(client, name):
     return sum(host.counters.get(name, 0) for host in (await client.stats()).hosts)
 
 
-async def populate(client, owned_by, rng):
+async def populate(client, owned_by, scale, rng):
     """Returns the victim's working sessions and its idle ones."""
     serial, shards = itertools.count(), len(owned_by)
 
@@ -159,17 +158,15 @@ async def populate(client, owned_by, rng):
     def seeded(**arguments):
         return {"seed": rng.getrandbits(48), **arguments}
 
-    survivors = owned_by.count(VICTIM)
-    idle = await open_all(True, "mirror", IDLE_A_SHARD * survivors, lambda _: {})
-    working = await open_all(
-        True, "planner", WORKING_A_SHARD * survivors, lambda n: seeded(session=n)
-    )
+    survivors = len(set(owned_by)) - 1
+    idle = await open_all(True, "mirror", round(IDLE * scale), lambda _: {})
+    working = await open_all(True, "planner", round(WORKING * scale), lambda n: seeded(session=n))
     while True:  # until the rush is over
         before = await counted(client, "steps")
         await asyncio.sleep(2)
-        if 0 < await counted(client, "steps") - before < 2 * 800 * survivors:
+        if 0 < await counted(client, "steps") - before < 2 * 2400 * scale:
             break
-    await open_all(False, "ticker", STEPS_A_SECOND * survivors, lambda _: seeded())
+    await open_all(False, "ticker", round(STEPS_A_SECOND * survivors * scale), lambda _: seeded())
     return working, idle
 
 
@@ -216,7 +213,7 @@ def report(folder, struck_at, messages_s):
 async def main(options, folder):
     hosts, waits = options.hosts, folder / "waits"
     waits.mkdir()
-    base = ClusterConfig(app=__file__, data=str(folder), policy="blind", shards=hosts * (hosts - 1))
+    base = ClusterConfig(app=__file__, data=str(folder), policy="blind", shards=options.shards)
     boxes = [
         [InstanceConfig(name=f"box-{node}-{n}", slots=1000) for n in range(16)]
         for node in range(max(hosts - 2, 1))
@@ -229,13 +226,17 @@ async def main(options, folder):
         stoker.AsyncClient(cluster.urls[1:]) as client,
     ):
         rng = Random(options.seed)
-        working, idle = await populate(client, await spread_evenly(config, hosts), rng)
+        working, idle = await populate(
+            client, await spread_evenly(config, hosts), options.scale, rng
+        )
         polls = [asyncio.create_task(session.next_event()) for session in working]
-        survivor = psutil.Process(cluster.pids("host-1")[0])
+        survivor = [psutil.Process(pid) for pid in cluster.pids("host-1")]
         await asyncio.sleep(options.settle_s)
-        survivor.cpu_percent()
+        for process in survivor:
+            process.cpu_percent()
         await asyncio.sleep(5)
-        print(f"seed {options.seed}: a survivor is {survivor.cpu_percent():.0f}% busy", flush=True)
+        busy = sum(process.cpu_percent() for process in survivor)
+        print(f"seed {options.seed}: a survivor and its workers are {busy:.0f}% busy", flush=True)
         struck_at, messages = time.time(), []
         await strike(cluster, client, options.fault)
         for session in rng.sample(idle, 100):
@@ -254,6 +255,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--fault", choices=("kill", "pause", "drain"), default="kill")
     parser.add_argument("--hosts", type=int, default=4)
+    parser.add_argument("--shards", type=int, default=4096)
+    parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--seed", type=int, default=Random().getrandbits(16))
     parser.add_argument("--settle-s", type=float, default=15, help="of steady load, beforehand")
     parser.add_argument("--watch-s", type=float, default=30, help="from the fault to the end")
