@@ -31,7 +31,7 @@ from stoker.standins.server import Fleet, Served
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import Conversation, instruction
 
-MODEL, SERVERS, SLOTS, CALLS_A_CHAT = "standin", 2, 256, 8
+MODEL, SERVERS, SLOTS, CALLS_A_CHAT = "standin", 8, 256, 8
 SOURCE = "".join(
     path.read_text(errors="ignore") for path in sorted(Path(os.__file__).parent.glob("*.py"))
 ).replace("<<", "")
@@ -56,6 +56,7 @@ CASES = {
     "2MB-8": Case(2000, 8),
     "streams-1": Case(2, 1, stream=True),
     "streams-200": Case(2, 200, stream=True),
+    "streams-1000": Case(2, 1000, stream=True),
 }
 
 

@@ -22,6 +22,7 @@ ESCAPE_BYTES, ITEM_BYTES = 8, 256
 PARSED_CONTAINERS_MAX = 1_000_000
 """A value with more is checked without being built, which could take 600 MB."""
 
+_PLAIN_BYTES = bytes(set(range(256)) - set(b",[{\\"))
 _NAME = re.compile(NAME_PATTERN)
 _STRING = rb'"[^"\\]*+(?:\\.[^"\\]*+)*+"'
 _MODEST_NUMBER = rb"\d{1,200}+(?:\.\d{1,200}+)?+(?:[eE][-+]?\d\d?+)?+(?![\d.eE])"
@@ -64,8 +65,10 @@ def too_large(what: str) -> TooLarge:
 def is_quick_to_parse(json: bytes) -> bool:
     if len(json) > QUICK_BYTES_MAX:
         return False
-    items = len(json) - len(json.translate(None, b",[{"))
-    return len(json) + ESCAPE_BYTES * json.count(b"\\") + ITEM_BYTES * items <= QUICK_BYTES_MAX
+    marks = json.translate(None, _PLAIN_BYTES)
+    escapes = marks.count(b"\\")
+    weight = len(json) + ESCAPE_BYTES * escapes + ITEM_BYTES * (len(marks) - escapes)
+    return weight <= QUICK_BYTES_MAX
 
 
 def check_message(body: bytes) -> bytes:
