@@ -43,6 +43,9 @@ PROBE_S = 1.0
 IDLE_PROBE_S = 5.0
 FAILURE_PROBE_S = 0.1
 """The least time between probes, however many requests fail."""
+GATHER_S = 0.01
+"""After a stream's first piece, the pieces of all streams leave together at multiples of this. Each
+write wakes a host, which costs more than the pieces do. See journal/gateway-direct-calls.md."""
 WARM_TIMEOUT_S = 120.0
 IDLE_SIGN_S = 60.0
 """How long a stuck server that has no requests left may take over a sign of work."""
@@ -127,7 +130,7 @@ class EngineDriver:
         self._stalls = StallDetector()
         self._sign: asyncio.Task[None] | None = None
         self._count: asyncio.Task[None] | None = None
-        self._up = False
+        self._up = self._gathering = False
         self._probed_s = self._stays_until_s = self._hung_s = -inf
 
     # Requests
@@ -278,12 +281,22 @@ class EngineDriver:
         return result
 
     def _on_text(self, run: Run, text: Delta) -> None:
+        now, is_first = self._now(), True
         if (request := self._requests.get(run.key)) is not None:
-            self._stalls.on_output(request.silence, True, self._now())
+            self._stalls.on_output(request.silence, True, now)
+            is_first = not request.heard
             request.heard |= bool(text)
         if text:
             self._board.controllers[self._name].on_text(run, text)
-            self._flush()
+            if is_first:
+                self._flush()
+            elif not self._gathering:
+                self._gathering = True
+                asyncio.get_running_loop().call_later(-now % GATHER_S, self._send_gathered)
+
+    def _send_gathered(self) -> None:
+        self._gathering = False
+        self._flush()
 
     def _on_reset(self, run: Run) -> None:
         self._board.controllers[self._name].on_text_withdrawn(run)
