@@ -36,8 +36,9 @@ def test_an_entry_reads_the_same_whether_or_not_it_is_shared(content, shared):
     assert unpack(pack(entry), Entry) == plain
 
 
+@pytest.mark.parametrize("source", ["tool", "child", "client"])
 @pytest.mark.parametrize("crash", [False, True])
-def test_shared_results_are_replayed_from_memory_and_from_the_ledger(crash):
+def test_shared_results_are_replayed_from_memory_and_from_the_ledger(crash, source):
     app = stoker.App("rig")
     model = app.model("model")
 
@@ -46,10 +47,16 @@ def test_shared_results_are_replayed_from_memory_and_from_the_ledger(crash):
         return noise(name, 2000)
 
     @app.agent
+    async def child(name: str) -> str:
+        return noise(name, 2000)
+
+    sources = {"tool": read, "child": child, "client": lambda _: stoker.receive(str)}
+
+    @app.agent
     async def reader() -> list[str]:
         chat, texts = model.chat(), []
         for name in "ab":
-            texts.append(await read(name))
+            texts.append(await sources[source](name))
             await chat.ask(texts[-1])
         await stoker.receive()
         return texts
@@ -58,6 +65,8 @@ def test_shared_results_are_replayed_from_memory_and_from_the_ledger(crash):
         instances = [[InstanceConfig(name="m", pool="model"), InstanceConfig(name="box")]]
         async with sim.SimCluster(sim.layout("rig", instances, shards=4), app, Parrot, 0) as c:
             session = await c.client(timeout_s=60).open("reader")
+            for name in "ab" * (source == "client"):
+                await session.send(noise(name, 2000))
             await reach_state(session, "waiting")
             if crash:
                 await asyncio.sleep(90)  # for a compaction

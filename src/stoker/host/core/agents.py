@@ -192,10 +192,8 @@ class Agents:
             span.committed_at = entry.at
             if entry.at >= tree.spans_from and len(spans) < TURN_SPANS_MAX:
                 spans.append(span)
-        if entry.timing is None:
-            return
         if call.chat is not None:
-            if entry.status is OK:
+            if entry.status is OK and entry.timing is not None:
                 _note_home(future, entry.timing.instance)
         elif len(entry.value) >= excerpts.VALUE_BYTES_MIN:
             entry.value = bytes(entry.value)  # After a replay it points into the earlier chat.

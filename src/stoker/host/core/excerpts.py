@@ -1,11 +1,11 @@
-"""A tool's result usually goes into a chat. Its journal entry then points at the chat's copy."""
+"""A result or a message usually goes into a chat. Its journal entry then points at that copy."""
 
 from typing import cast
 
 from stoker.protocol.outcomes import Entry
 
 VALUE_BYTES_MIN = 768
-ENTRIES_MAX = 8
+ENTRIES_MAX = 32
 """How many of an agent's latest results are looked for in its next prompt."""
 _EDGE_BYTES = 96
 """At each end of a value. They hold its other fields, which the message seldom has."""
@@ -36,7 +36,8 @@ def share(entries: list[Entry], messages: list[bytes]) -> None:
         value = entry.value
         probe = value[_EDGE_BYTES : _EDGE_BYTES + _PROBE_BYTES]
         for message in messages:
-            if len(message) < 2 * len(value) and (start := message.find(probe)) >= 0:
+            end = max(len(message) - len(value) + 2 * _EDGE_BYTES + _PROBE_BYTES, 0)
+            if len(message) < 2 * len(value) and (start := message.find(probe, 0, end)) >= 0:
                 middle = value[_EDGE_BYTES:-_EDGE_BYTES]
                 if message.startswith(middle, start):
                     entry.value = cast(bytes, Excerpt(value, message, start))
