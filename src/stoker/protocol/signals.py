@@ -4,13 +4,14 @@ Durations are in the workload's seconds: real ones times the cluster's `speed`.
 """
 
 from enum import IntEnum
-from math import inf
 
 from msgspec import Struct, field
 
 from stoker.protocol.costs import PRIOR, Costs
 from stoker.protocol.histogram import Histogram
 
+UNLIMITED = 1e9
+"""JSON has no infinity."""
 Ranks = tuple[tuple[float, float], ...]
 """(Seconds from now, hits expected per second held from then on). The first is at 0."""
 
@@ -189,9 +190,9 @@ class PoolPlan(Struct):
     """Routing weights: how many times as long as usual each slow instance takes."""
     pressure: float = 0.0
     """The load on whatever runs out first. 1 is all that the pool should take."""
-    limit: float = inf
+    limit: float = UNLIMITED
     """The agents that may run."""
-    allowance: Allowance = Allowance(inf, 0.0)
+    allowance: Allowance = Allowance(UNLIMITED, 0.0)
     """For all tenants together, but those in `floods`."""
     floods: dict[str, Allowance] = {}
     """The share of each tenant that alone wants more than the whole pool."""
