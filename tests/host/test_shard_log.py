@@ -206,22 +206,23 @@ def test_each_session_keeps_its_order_and_its_barriers(actions):
     assert read_back(ledger) == confirmed
 
 
-async def test_shards_share_a_transactions_room():
+@pytest.mark.parametrize(("shards", "records"), [(4, 30), (60, 2)])
+async def test_shards_share_a_transactions_room(shards, records):
     ledger, confirmed, sizes, done = MemoryLedger(), [], [], asyncio.Event()
 
     def after_commit():
         sizes.append(ledger.used_bytes)
-        for log in logs[2:]:
+        for log in logs[2:4]:
             append(log, ("chatty", Posted("m", b"1")))
-        if sum(id == "heavy" for id, _ in confirmed) == 30 * len(logs):
+        if sum(id == "heavy" for id, _ in confirmed) == shards * records:
             done.set()
 
     committer, logs = Committer(ledger, Counter(), CommitTick(0.01), lambda: 0, after_commit), []
-    for shard in range(4):
+    for shard in range(shards):
         ledger.apply([], [Put(head_key(shard), stored.encode(Head(1, "a", 1)))])
         logs.append(ShardLog(shard, Head(1, "a", 1), committer.wake))
         logs[-1].on_items = lambda items, _: confirmed.extend(items)
-        for record in BACKLOGS["medium"]()[:30]:
+        for record in BACKLOGS["medium"]()[:records]:
             append(logs[-1], ("heavy", record))
     running = asyncio.create_task(committer.run())
     await done.wait()

@@ -107,6 +107,8 @@ class Committer:
         size = ops = 0
         room = ROOM_BYTES // (len(self._waiting) or 1)
         for log in list(self._waiting):
+            if size >= ROOM_BYTES and log.can_wait:
+                continue  # It keeps its place for the next round.
             if log.pending:
                 commit = log.next_commit(room)
                 needed = max(len(commit.writes) + (not commit.head.owner), len(commit.guards))
@@ -120,7 +122,7 @@ class Committer:
                     ops = needed
                 batches[-1].append((log, commit))
             self._waiting.pop(log, None)
-        return batches, False
+        return batches, bool(self._waiting)
 
     async def _commit(self, batch: Batch) -> bool:
         guards: list[Guard] = []

@@ -177,6 +177,11 @@ class ShardLog:
         return self._commit is not None or not self.queues.empty
 
     @property
+    def can_wait(self) -> bool:
+        """It has only bulk to write, so a full round of commits may leave it out."""
+        return self._commit is None and not self.queues.has_small
+
+    @property
     def unbuilt(self) -> int:
         """Once `applied` reaches this, a commit that was made after now has landed."""
         return (self._commit.seq if self._commit else self.applied) + 1

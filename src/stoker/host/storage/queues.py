@@ -8,7 +8,7 @@ is still being written to blobs is passed over.
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from itertools import takewhile
+from itertools import chain, takewhile
 
 from msgspec import Struct
 
@@ -16,6 +16,8 @@ from stoker.host.storage.records import Item, Rebound, Record, Spilled
 
 LIGHT_BYTES = 32_000
 """What each shard may add to any transaction, besides its part of the shared room."""
+SMALL_BYTES = 8_000
+"""A session with no more waiting is never left out of a round of commits."""
 RECORD_COST_MIN = 1_200
 """Applying a record holds the event loop for about 40 microseconds, however small it is."""
 BINDINGS_MAX = 6
@@ -77,6 +79,12 @@ class RecordQueues:
         if self.arrived.items or self._barriers:
             return True
         return bool(self.backlog) and any(queue.ready for queue in self.backlog.values())
+
+    @property
+    def has_small(self) -> bool:
+        queued = (queue.weight for queue in self.backlog.values() if queue.ready)
+        weights = chain(self.arrived.weights, queued)
+        return bool(self._barriers) or any(weight <= SMALL_BYTES for weight in weights)
 
     @property
     def empty(self) -> bool:
