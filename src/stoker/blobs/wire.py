@@ -6,6 +6,7 @@ A message is a length, that much MessagePack, and then the bytes of the blobs th
 """
 
 import asyncio
+import io
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
@@ -67,8 +68,16 @@ class _Connection:
         if sum(sizes.values()) > BLOB_BYTES_MAX:
             raise ValueError("the message is too large")
         for name, size in sizes.items():
-            message.blobs[name] = await self._reader.readexactly(size)
+            message.blobs[name] = await self._receive_blob(size)
         return message
+
+    async def _receive_blob(self, size: int) -> bytes:
+        """`readexactly` would fill three buffers of this size, and two of them in one turn."""
+        whole = io.BytesIO(bytes(size))
+        while left := size - whole.tell():
+            if not whole.write(await self._reader.read(left)):
+                raise EOFError
+        return whole.getvalue()
 
     def close(self) -> None:
         self._writer.transport.abort()

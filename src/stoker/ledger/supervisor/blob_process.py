@@ -6,6 +6,7 @@ blobs, and a deletion that was safe for one etcd's log never reaches the files o
 
 import asyncio
 import logging
+import os
 import secrets
 import signal
 import socket
@@ -33,6 +34,8 @@ from stoker.system.parent_death import dying_with_parent
 log = logging.getLogger(__name__)
 
 _ETCD_LOG_BYTES = 3 << 29
+_HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+"""A large blob's buffer otherwise costs more in page faults than in copying."""
 _RESTART_GAP_S = 0.5
 _THREADS = 64
 """Enough that reads find one while many writes wait for a slow disk."""
@@ -70,6 +73,7 @@ class BlobProcess:
             with theirs:
                 child = await asyncio.create_subprocess_exec(
                     *dying_with_parent(self._command),
+                    env=_HUGE_PAGES | dict(os.environ),
                     stdin=theirs.fileno(),
                     stderr=asyncio.subprocess.PIPE,
                 )

@@ -1,0 +1,190 @@
+"""The blob store on three local members, beside what the disk and the loopback alone can do.
+
+python benchmarks/blob_store.py [--tls] [sizes] [written] [faults]
+"""
+
+import asyncio
+import os
+import shutil
+import signal
+import socket
+import sys
+import tempfile
+import threading
+import time
+from itertools import count
+from pathlib import Path
+from random import Random
+
+import psutil
+import uvloop
+
+from stoker.blobs.names import name_blob
+from stoker.cluster.configuration import credentials
+from stoker.cluster.configuration.layout import plan
+from stoker.cluster.machine.local import LocalCluster
+from stoker.config import ClusterConfig
+from stoker.ledger.etcd import EtcdLedger
+
+SERIALS, RNG, NOISE = count(), Random(1), os.urandom(32 << 20)
+VICTIM = "ledger-0-2"
+
+
+def blob(size):
+    data = NOISE[(start := RNG.randrange(16 << 20)) : start + size]
+    return {name_blob(RNG.randrange(12), str(next(SERIALS)), data): data}
+
+
+def uneven_size():
+    """A median of 20 KB, a mean of 60 KB, and a few of megabytes."""
+    return min(int(RNG.lognormvariate(9.9, 1.5)), 16 << 20)
+
+
+def spread(times):
+    ms = sorted(1000 * each for each in times)
+    return f"p50 {ms[len(ms) // 2]:.1f}, p99 {ms[len(ms) * 99 // 100]:.1f}, max {ms[-1]:.1f} ms"
+
+
+async def timed(times, call):
+    began = time.perf_counter()
+    result = await call
+    times.append(time.perf_counter() - began)
+    return result
+
+
+def write_synced(path, data):
+    with path.open("wb", buffering=0) as file:
+        file.write(data)
+        os.fsync(file.fileno())
+    os.fsync(folder := os.open(path.parent, os.O_RDONLY))
+    os.close(folder)
+
+
+def loopback_s(data):
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as sender,
+        server.accept()[0] as receiver,
+    ):
+        began = time.perf_counter()
+        threading.Thread(target=sender.sendall, args=(data,)).start()
+        receiver.recv(len(data), socket.MSG_WAITALL)
+        return time.perf_counter() - began
+
+
+def blob_server(cluster):
+    processes = map(psutil.Process, cluster.pids("ledger-0-0"))
+    return next(each for each in processes if "blob_process" in " ".join(each.cmdline()))
+
+
+async def sizes(cluster, store):
+    async def watch_loop():
+        while True:
+            began = time.thread_time()
+            await asyncio.sleep(0.001)
+            stalls.append(time.thread_time() - began)
+
+    for size, repeats in ((16_000, 200), (600_000, 100), (16 << 20, 15)):
+        puts, gets, disk, wire, stalls, cpu_s = [], [], [], [], [], [0.0, 0.0]
+        server_s = sum(blob_server(cluster).cpu_times()[:2])
+        for _ in range(repeats):
+            ((name, data),) = blob(size).items()
+            paths = [cluster.data / f"plain-{next(SERIALS)}" for _ in range(3)]
+            copies = (asyncio.to_thread(write_synced, path, data) for path in paths)
+            await timed(disk, asyncio.gather(*copies))
+            wire.append(loopback_s(data))
+            watching, began = asyncio.create_task(watch_loop()), time.process_time()
+            await timed(puts, store.put({name: data}))
+            await asyncio.sleep(puts[-1])  # For the third copy.
+            cpu_s[0] += (between := time.process_time()) - began
+            found = await timed(gets, store.get([name]))
+            cpu_s[1] += time.process_time() - between
+            await asyncio.sleep(0.002)
+            watching.cancel()
+            assert found == [data]
+        server_s = sum(blob_server(cluster).cpu_times()[:2]) - server_s
+        put_ms, get_ms, server_ms = (1000 * each / repeats for each in (*cpu_s, server_s))
+        print(
+            f"{size:,} bytes\n  put {spread(puts)}; three plain synced files {spread(disk)}\n"
+            f"  get {spread(gets)}; a plain socket {spread(wire)}\n"
+            f"  CPU: put {put_ms:.2f}, get {get_ms:.2f}, one member {server_ms:.2f} ms; "
+            f"the client's longest turn {1000 * max(stalls):.1f} ms"
+        )
+
+
+async def written(cluster, store):
+    """As the kernel charges them to the process, which leaves out the file system's journal."""
+    for label, size in (("2 KB", lambda: 2000), ("8 KB", lambda: 8200), ("uneven", uneven_size)):
+        for at_once in (1, 32):
+            before, total, began = blob_server(cluster).io_counters().write_bytes, 0, time.time()
+            for _ in range(640 // at_once):
+                blobs = {k: v for _ in range(at_once) for k, v in blob(size()).items()}
+                total += sum(map(len, blobs.values()))
+                await store.put(blobs)
+            rate = 640 / (time.time() - began)
+            await store.await_copies()
+            ratio = (blob_server(cluster).io_counters().write_bytes - before) / total
+            print(f"{label}, {at_once} to a call: writes {ratio:.2f} times; {rate:.0f} blobs/s")
+
+
+async def faults(cluster, store):
+    """150 writes and 150 reads a second, which do not wait for each other."""
+    names, puts, gets = [], [], []
+
+    async def use():
+        await timed(puts, store.put(new := blob(uneven_size())))
+        names.extend(new)
+        await timed(gets, store.get([RNG.choice(names)]))
+
+    async def load():
+        while True:
+            tasks.create_task(use())
+            await asyncio.sleep(RNG.expovariate(150))
+
+    async def phase(label, until):
+        began = time.time()
+        await until
+        print(f"{label}, {time.time() - began:.1f} s: put {spread(puts)}; get {spread(gets)}")
+        del puts[:], gets[:]
+
+    async def caught_up():
+        while not ((state := (await store.members())[VICTIM]) and state.caught_up):  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+        print(f"it copied {state.copied:,} blobs, and holds {state.used_bytes / 1e6:.0f} MB")
+
+    for _ in range(60):
+        await store.put(new := {k: v for _ in range(100) for k, v in blob(uneven_size()).items()})
+        names.extend(new)
+    async with asyncio.TaskGroup() as tasks:
+        loading = tasks.create_task(load())
+        await phase("no fault", asyncio.sleep(5))
+        cluster.signal(VICTIM, signal.SIGSTOP)
+        await phase("one frozen", asyncio.sleep(7))
+        cluster.kill(VICTIM)
+        await phase("one lost", asyncio.sleep(5))
+        shutil.move(cluster.data / VICTIM, cluster.data / "lost")
+        cluster.start(VICTIM)
+        await phase("back empty", caught_up())
+        loading.cancel()
+
+
+async def main(words):
+    for part in (sizes, written, faults):
+        if part.__name__ in words or words <= {"--tls"}:
+            with tempfile.TemporaryDirectory() as folder:
+                config = plan(ClusterConfig(app="unused", data=folder))
+                if "--tls" in words:
+                    credentials.secure(config)
+                cluster, ledger = LocalCluster(config), EtcdLedger(config.ledgers[0], config.tls)
+                try:
+                    cluster.start(*cluster.members)
+                    await cluster.wait_ready()
+                    await ledger.blobs.space()
+                    await part(cluster, ledger.blobs)
+                finally:
+                    await ledger.close()
+                    await cluster.stop()
+
+
+if __name__ == "__main__":
+    uvloop.run(main(set(sys.argv[1:])))
