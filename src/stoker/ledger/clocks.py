@@ -1,16 +1,13 @@
 """Each member's supervisor writes its machine's time, for hosts to check their clocks against."""
 
-import asyncio
-import time
 from contextlib import suppress
 from math import isfinite
 
 from stoker.ledger import checksums
-from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put
+from stoker.ledger.interface import Items, Put
 from stoker.protocol import stored
 
 CLOCKS = b"ledger/clock/"
-_PERIOD_S = 1.0
 
 
 def clock_put(member: str, wall: float) -> Put:
@@ -24,10 +21,3 @@ def read_clocks(found: Items) -> dict[str, float]:
         with suppress(checksums.Damaged):
             walls[key[len(CLOCKS) :].decode(errors="replace")] = checksums.decode(key, value, float)
     return {name: wall for name, wall in walls.items() if isfinite(wall)}
-
-
-async def keep_telling_time(ledger: Ledger, member: str) -> None:
-    while True:
-        await asyncio.sleep(_PERIOD_S)
-        with suppress(LedgerUnavailable):
-            await ledger.txn([], [clock_put(member, time.time())])

@@ -6,7 +6,6 @@ import errno
 import os
 import sys
 from collections.abc import Iterator
-from pathlib import Path
 
 _PIDFD_OPEN, _PIDFD_GETFD = 434, 438
 """The same on every architecture that etcd runs on. Not every Python has `os.pidfd_open`."""
@@ -19,20 +18,24 @@ def _system_call(*arguments: int) -> int:
     return result
 
 
+def open_files(pid: int) -> Iterator[tuple[int, str]]:
+    """Each one's number, and what it leads to."""
+    for number in os.listdir(f"/proc/{pid}/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            yield int(number), os.readlink(f"/proc/{pid}/fd/{number}")
+
+
 class Descriptors:
     """Raises `OSError` where the system does not let a parent borrow its child's descriptors."""
 
     def __init__(self, pid: int) -> None:
         if sys.platform != "linux":
             raise OSError(errno.ENOSYS, "only Linux can")
-        self._folder = Path(f"/proc/{pid}/fd")
+        self._pid = pid
         self._process = _system_call(_PIDFD_OPEN, pid, 0)
 
     def named(self) -> Iterator[tuple[int, str]]:
-        """Each one's number, and what it leads to."""
-        for path in self._folder.iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                yield int(path.name), os.readlink(path)
+        return open_files(self._pid)
 
     def borrow(self, number: int) -> int | None:
         """A descriptor that shares the child's position and locks. None if it was just closed."""

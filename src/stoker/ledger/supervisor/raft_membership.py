@@ -54,12 +54,12 @@ class RaftMembership:
     async def aclose(self) -> None:
         await self.ledger.close()
 
-    async def record(self, index: int) -> None:
-        """The mark only ever rises, however late a write arrives."""
+    async def record(self, index: int, *beside: Put) -> None:
+        """The mark only ever rises, however late a write arrives. `beside` share its commit."""
         key, recorded, self._recorded = self._record_key, self._recorded, None
         while recorded is None or decode(key, recorded, int) < index:
             put = Put(key, stored.encode(index))
-            done = await self.ledger.txn([Guard(key, recorded)], [put], [Range.key(key)])
+            done = await self.ledger.txn([Guard(key, recorded)], [put, *beside], [Range.key(key)])
             recorded = dict(done.reads[0]).get(key)
         self._recorded = recorded
 

@@ -9,9 +9,16 @@ import os
 import socket
 from collections.abc import Callable
 
-from stoker.ledger.supervisor.descriptors import Descriptors
+from stoker.ledger.supervisor.descriptors import Descriptors, open_files
 
 SILENCE_S = 4
+
+
+def sockets_of(pid: int) -> set[str]:
+    """Empty if they cannot be listed."""
+    with contextlib.suppress(OSError):
+        return {name for _, name in open_files(pid) if name.startswith("socket:")}
+    return set()
 
 
 class Sockets:

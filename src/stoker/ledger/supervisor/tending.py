@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.ledger.binary import Version
-from stoker.ledger.clocks import keep_telling_time
+from stoker.ledger.clocks import clock_put
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.history import mark_term
 from stoker.ledger.interface import LedgerUnavailable
@@ -23,7 +24,7 @@ from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.maintenance import Maintenance
 from stoker.ledger.supervisor.member import etcd_environment, url
 from stoker.ledger.supervisor.raft_membership import RaftMembership
-from stoker.ledger.supervisor.sockets import Sockets
+from stoker.ledger.supervisor.sockets import Sockets, sockets_of
 from stoker.ledger.supervisor.tail import Tail
 from stoker.ledger.supervisor.wal_reclaimer import WalReclaimer
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -116,12 +117,11 @@ class Run:
             self._keep_checking,
             self._keep_abreast,
             self._time_commits,
-            self._watch_links,
+            partial(self._watch_links, etcd.pid),
             self._watch,
             partial(self._follow_log_once_voting, etcd),
             self._reclaim_wal,
             maintenance.keep_compacting,
-            partial(keep_telling_time, ledger, self._member.name),
         ]
         tend_sockets = partial(_tend_sockets, etcd.pid)
         if version.series >= (3, 5):
@@ -204,7 +204,7 @@ class Run:
                     await membership.own.commit_nothing()
                     self._folder.drop_override()
                 await maintenance.step(status)
-                await membership.record(index)
+                await membership.record(index, clock_put(self._member.name, time.time()))
             except LedgerUnavailable as error:
                 log.debug("maintenance failed", extra={"cause": str(error)})
             if await maintenance.needs_restart(self._ledger.members.index(self._member)):
@@ -258,13 +258,15 @@ class Run:
         """A damaged guard fails on one member alone, which then skips writes that the others make.
         It shows in a revision that is too low after a commit."""
         async with self._own_connections() as ledger:
-            own = ledger.channels[self._ledger.members.index(self._member)]
+            own = ledger.channels[position := self._ledger.members.index(self._member)]
             while len(ledger.channels) > 1:
                 await asyncio.sleep(MAINTENANCE_S)
                 if not self.checked:
                     continue
                 statuses = await ledger.statuses()
                 newest = max((each.header.revision for each in statuses if each), default=0)
+                if (mine := statuses[position]) and mine.header.revision == newest:
+                    continue
                 with contextlib.suppress(LedgerUnavailable):
                     if (await own.commit_nothing()).revision < newest:
                         await reports.ask_to_check(self._ledger, self._tls)
@@ -284,14 +286,20 @@ class Run:
                 with contextlib.suppress(LedgerUnavailable):
                     await self._leadership.step(leading, clock() - began)
 
-    async def _watch_links(self) -> None:
-        clock = asyncio.get_running_loop().time
+    async def _watch_links(self, pid: int) -> None:
+        """Its metrics cost an idle etcd more than all its other calls. No link has broken while it
+        has the same sockets, so they are read only from then until the links are steady."""
+        clock, sockets, metrics = asyncio.get_running_loop().time, set[str](), None
         await self._votes.wait()
         while len(self._ledger.members) > 1:
-            try:
-                self.links.note(await reports.fetch(self._member.client, "/metrics", self._tls))
-            except reports.NO_ANSWER:
-                self.links.note(None)
+            before, sockets = sockets, sockets_of(pid)
+            unbroken = bool(before) and before <= sockets and self._silent_s <= MAINTENANCE_S
+            if not (unbroken and self.links.steady):
+                try:
+                    metrics = await reports.fetch(self._member.client, "/metrics", self._tls)
+                except reports.NO_ANSWER:
+                    metrics = None
+            self.links.note(metrics)
             due = clock() + MAINTENANCE_S
             with contextlib.suppress(LedgerUnavailable):
                 if self.links.flaky and self._leading:
