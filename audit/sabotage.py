@@ -61,6 +61,15 @@ EDITS = {
         ("workflow/objects/lifecycle.py", "state = snap", "state = held.state or snap")
     ],
     "tenants": [("host/serving/service.py", "request.tenant not in (None, found.tenant)", "False")],
+    "blob-majority": [("blobs/quorum.py", "len(members) // 2 + 1", "1")],
+    "blob-sync": [("blobs/store.py", "files.sync(draft)", "pass")],
+    "blob-folder-sync": [("blobs/store.py", "files.sync(folder)", "pass")],
+    "blob-root-sync": [("blobs/store.py", 'files.sync("")', "pass")],
+    "blob-next-member": [("blobs/quorum.py", "self._members[::-1]", "self._members[:1]")],
+    "blob-checksum": [("blobs/names.py", "return name.endswith(", "return True or name.endswith(")],
+    "blob-catch-up": [("blobs/server.py", "wanted := await self._compare(peer)", "wanted")],
+    "blob-scrub": [("blobs/server.py", "self._keep_scrubbing, ", "")],
+    "blob-own-log": [("blobs/quorum.py", "await self._settle(member.name)", "pass")],
     "supervisor": [
         (
             "ledger/supervisor/shell.py",

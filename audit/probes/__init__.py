@@ -6,6 +6,7 @@ import traceback
 from audit.machine import Machine
 from audit.probes import (
     agents,
+    blobs,
     client,
     door,
     guards,
@@ -26,6 +27,7 @@ from audit.runs import BOOT_S, beside, open_wire
 
 _MODULES = (
     ledger,
+    blobs,
     space,
     guards,
     client,

@@ -126,9 +126,12 @@ async def test_room_and_copies_are_judged_by_the_majority():
         await store.put(rig.blob())
 
 
-@pytest.mark.parametrize(("reserve", "fitting"), [(200, 8), (900, 5)])
+@pytest.mark.parametrize(("least", "reserve", "fitting"), [(0, 200, 8), (0, 900, 5), (700, 900, 3)])
 @simulated
-async def test_blobs_leave_the_reserve_or_half_and_deleted_ones_give_way(reserve, fitting):
+async def test_blobs_leave_the_reserve_or_half_and_deleted_ones_give_way(
+    monkeypatch, least, reserve, fitting
+):
+    monkeypatch.setattr("stoker.blobs.store.FREE_BYTES_MIN", least)
     rig, disk = Rig(), SimDisk()
     disk.free_bytes = lambda: 1000 - sum(len(disk.read(path)) for path in disk.scan())
     store = Store(disk, reserve)

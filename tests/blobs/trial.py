@@ -49,6 +49,8 @@ async def _use(rig, storm, expect):
             freed = rng.sample([*mine], 2) if len(mine) > 12 else []
             storm.note_commit(list(new), freed)
             mine = {name: data for name, data in (mine | new).items() if name not in freed}
+            if rng.random() < 0.1:
+                mine.popitem()  # It stays named, and nobody reads it.
             await store.delete(freed)
         if name := mine and rng.choice([*mine]):
             try:

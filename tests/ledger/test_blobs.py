@@ -5,18 +5,23 @@ import os
 import re
 import shutil
 import signal
+from asyncio import create_subprocess_exec as spawn
+from asyncio.subprocess import PIPE
+from collections import Counter
 from functools import partial
+from itertools import count
 from random import Random
 
 import psutil
 import pytest
 
-from stoker.blobs.interface import BlobMissing, BlobsUnavailable
+from stoker.blobs.interface import BlobMissing, BlobsFull, BlobsUnavailable
 from stoker.blobs.names import name_blob
 from stoker.cluster import members
 from stoker.cluster.configuration import credentials
 from stoker.cluster.configuration.layout import free_port
 from stoker.ledger.retry import patiently
+from tests.ledger.test_supervisor import give_small_disk
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
 
@@ -162,3 +167,61 @@ async def test_another_clusters_server_is_no_copy(make_members):
     with pytest.raises(BlobsUnavailable, match="another cluster"):
         await store(ours, "astray")
     assert not on_disk(theirs, A)
+
+
+async def test_blobs_leave_etcd_room_to_write_and_to_start(make_members):
+    await give_small_disk(single := make_members(1), A, size_mb=420)
+    await single.bring_up()
+    names = []
+    with pytest.raises(BlobsFull, match="kept for the ledger"):
+        while True:
+            names += await store(single, str(len(names)))
+    await single.write(5, size=500_000)
+    assert shutil.disk_usage(f"/proc/{single.pids(A)[0]}/root{single.data / A}").free > 160 << 20
+    await single.client.blobs.delete(names)
+    await store(single, "again")
+
+
+def drop_unsynced(folder, traces):
+    """Only a file that was synced, renamed, and then had its folder synced, stays."""
+    safe = set()
+    for thread in traces.iterdir():
+        synced, renamed = set(), []
+        for line in re.findall(r"(?m)^.*\) += 0", thread.read_text()):
+            if line.startswith("fsync"):
+                synced.add(path := re.search("<(.*)>", line)[1])
+                safe.update(each for each in renamed if os.path.dirname(each) == path)
+            elif (paths := re.findall('"(.*?)"', line))[0] in synced:
+                renamed.append(paths[1])
+    dropped = [path for path in folder.glob("*/*") if str(path) not in safe]
+    for path in dropped:
+        path.unlink()
+    return len(dropped)
+
+
+async def test_a_power_cut_everywhere_leaves_each_confirmed_blob_on_a_majority(
+    trio, tmp_path, until
+):
+    await trio.client.blobs.await_copies()
+    tracers, confirmed = [], {}
+    for name in trio.members:
+        (tmp_path / name).mkdir()
+        calls = "-e", "trace=fsync,/^rename", "-e", "inject=fsync:delay_enter=20000"
+        where = "-o", tmp_path / name / "thread", "-p", str(blob_server(trio, name).pid)
+        tracers.append(await spawn("strace", "-ff", "-y", *calls, *where, stderr=PIPE))
+        assert b"attached" in await tracers[-1].stderr.readline()
+
+    async def write(writer):
+        for n in count():
+            await trio.client.blobs.put(blobs := some_blobs(f"{writer}.{n}", (100, 5000)))
+            confirmed.update(blobs)
+
+    writers = asyncio.gather(*map(write, range(8)), return_exceptions=True)
+    await until(lambda: len(confirmed) > 100)
+    trio.crash(*trio.members)
+    await asyncio.gather(writers, *(tracer.communicate() for tracer in tracers))
+    assert sum(drop_unsynced(trio.data / name / "blobs", tmp_path / name) for name in trio.members)
+    copies = Counter(blob for name in trio.members for blob in on_disk(trio, name))
+    assert min(copies[blob] for blob in confirmed) >= 2
+    await trio.bring_up()
+    assert await trio.client.blobs.get([*confirmed]) == [*confirmed.values()]

@@ -359,10 +359,10 @@ async def start_and_fill_a_disk(trio, until):
     return await fill_disk(trio, until, B)
 
 
-async def give_small_disk(trio, name):
+async def give_small_disk(trio, name, size_mb=400):
     disk = trio.data / name
     disk.mkdir(parents=True)
-    script = 'mount -t tmpfs -o size=400m none "$0" && exec "$@"'
+    script = f'mount -t tmpfs -o size={size_mb}m none "$0" && exec "$@"'
     on_small_disk = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(disk)]
     if not shutil.which("unshare") or await (await spawn(*on_small_disk, "true")).wait():
         cannot_run("this user cannot have a mount of its own")
@@ -397,6 +397,7 @@ async def test_a_member_with_a_full_disk_waits_for_room_and_keeps_its_seat(make_
 async def test_a_member_that_the_majority_needs_resumes_once_its_disk_has_room(make_members, until):
     trio = make_members()
     filler = await start_and_fill_a_disk(trio, until)
+    await trio.copy_of(B)  # An etcd that dies before its first check leaves no proof.
     trio.crash(C)
     await trio.write(5)
 

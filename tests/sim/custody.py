@@ -18,6 +18,7 @@ class Custody:
         self.confirmed, self.deleted, self.named = set(), set(), Counter()
         self._evidence, self._store, self._apply = evidence, ledger.store, ledger.store.apply
         self._by_key = {}
+        self.on_commit = lambda named, freed: None
         ledger.store.apply = self._applying
 
     def on_delete(self, names):
@@ -35,6 +36,8 @@ class Custody:
         return outcome
 
     def _name(self, key, names):
+        if names or key in self._by_key:
+            self.on_commit(names, self._by_key.get(key, ()))
         self.named.subtract(self._by_key.pop(key, ()))
         if names:
             self._by_key[key] = names

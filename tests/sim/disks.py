@@ -26,7 +26,10 @@ class DiskStorm:
 
     def note_commit(self, named, freed):
         self.named.update(named)
-        self.named -= Counter(freed)
+        for name in freed:
+            self.named[name] -= 1
+            if not self.named[name]:
+                del self.named[name]
         self.check(named)
 
     def check(self, names=None):

@@ -19,6 +19,7 @@ from stoker.protocol.requests import Provisional
 from stoker.sim.ledger import LEDGER
 from tests.sim.app import SPEC, Sampler, make_app
 from tests.sim.custody import watch_blobs
+from tests.sim.disks import DiskStorm
 from tests.sim.evidence import Evidence
 from tests.sim.fickle import FICKLE
 
@@ -45,6 +46,7 @@ KNOBS = {
     "stoker.host.shards.recovery.SLICE_BYTES": 10_000,
     "stoker.host.shards.recovery.SLICE_GAP_S": 0.2,
     "stoker.host.shards.recovery.READ_SESSIONS": 1,
+    "stoker.blobs.server.KEEP_S": 1.0,
 }
 NO_TRACEBACKS = SimpleNamespace(format_exception=lambda error: [repr(error)])
 
@@ -85,11 +87,19 @@ class Trial:
             torn_reads=rng.random() < 0.5,
             skew_s=rng.choice((0, 0, 3)),
             copying=True,
+            member_disks=seed % 3 == 2,
         )
         self.lasting = ExitStack()
         app = make_app(self.evidence)
         self.cluster = sim.SimCluster(config, app, self._engine, seed, policy, weather)
         self.custodies = watch_blobs(self.cluster, self.evidence)
+        self.disk_storms = []
+        for ledger, custody in zip(self.cluster.ledgers, self.custodies, strict=True):
+            if disks := ledger.disks:
+                self.disk_storms.append(
+                    DiskStorm(disks, disks.rng, self.evidence.expect, self.note)
+                )
+                custody.on_commit = self.disk_storms[-1].note_commit
 
     def _engine(self, config):
         self.engines[config.name] = Sampler(config, self.evidence)
@@ -159,6 +169,8 @@ class Trial:
             setattr(weather, knob, rng.choice((0, 0, 0.01, 0.1)))
         gap_s, until_s = rng.choice((0.7, 2, 5)), self.now() + STORM_S
         async with asyncio.TaskGroup() as faults:
+            for each in self.disk_storms:
+                faults.create_task(each.storm(STORM_S))
             while self.now() < until_s:
                 await asyncio.sleep(rng.expovariate(1 / gap_s))
                 for_s = rng.choice((0.05, 0.5, 1.5, 4, 8)) * rng.uniform(0.7, 1.4)
@@ -257,6 +269,7 @@ class Trial:
         async with self.cluster:
             rngs = {f"s{n}": Random(self.rng.random()) for n in range(SESSIONS)}
             clients = {asyncio.create_task(self.converse(*each)): each[0] for each in rngs.items()}
+            watches = [asyncio.create_task(each.watch()) for each in self.disk_storms]
             yield
             with self.lasting:
                 finished = await self._finish(clients)
@@ -265,6 +278,9 @@ class Trial:
                 async with asyncio.timeout(60):
                     await self.reread()
                 await self._expect_no_bindings()
+            for each, watch in zip(self.disk_storms, watches, strict=True):
+                await each.expect_whole()
+                watch.cancel()
 
     async def _finish(self, clients):
         healed_s, pending = self.now(), clients

@@ -1,14 +1,15 @@
 """One call to one member: how much it may carry, and how long it may take."""
 
 import asyncio
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
-from stoker.blobs.interface import BlobsFull, BlobsUnavailable
+from stoker.blobs.interface import BlobsFull, BlobsUnavailable, Names
 from stoker.blobs.messages import Answer, Get, Member, Request
 from stoker.blobs.names import is_whole, parse_name
 
 BATCH_BYTES = 4 << 20
 BATCH_BLOBS = 64
+_BATCHES_AT_ONCE = 4
 _DEADLINE_S = 5.0
 _SLOWEST_BYTES_PER_S = 2e6
 _SLOWEST_SYNC_S = 0.2
@@ -27,6 +28,23 @@ def batches(names: Iterable[str], scale: int = 1) -> Iterator[list[str]]:
         total += size
     if batch:
         yield batch
+
+
+async def in_batches(names: Iterable[str], handle: Callable[[Names], Awaitable[None]]) -> None:
+    waiting = list(batches(names))[::-1]
+    if len(waiting) == 1:
+        return await handle(waiting[0])
+
+    async def work() -> None:
+        while waiting:
+            await handle(waiting.pop())
+
+    workers = [asyncio.create_task(work()) for _ in waiting[:_BATCHES_AT_ONCE]]
+    try:
+        await asyncio.gather(*workers)
+    finally:
+        for worker in workers:
+            worker.cancel()
 
 
 def bytes_moved(request: Request) -> int:

@@ -1,6 +1,7 @@
 """The few things that the store asks of a file system. The simulator has its own."""
 
 import os
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Protocol
@@ -49,6 +50,9 @@ class DiskFiles:
         flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
         with open(os.open(f"{self._root}/{path}", flags, 0o600), "wb") as file:
             file.write(data)
+            file.flush()
+            if sys.platform == "linux":  # Starts the disk on it, so that several syncs overlap.
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def sync(self, path: str) -> None:
         descriptor = os.open(f"{self._root}/{path}", os.O_RDONLY)

@@ -13,7 +13,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
 
-from stoker.blobs.calls import ask, batches, bytes_moved
+from stoker.blobs.calls import ask, bytes_moved, in_batches
 from stoker.blobs.interface import (
     BlobMissing,
     BlobsFull,
@@ -30,7 +30,6 @@ LAG_BYTES_MAX = 64 << 20
 """Of calls that go on to a slow member after a majority has answered. It copies the rest later."""
 _CALL_BYTES = 64 << 10
 """What a call counts for beside its blobs."""
-_BATCHES_AT_ONCE = 4
 _DELETES_AT_ONCE = 10_000
 _HEDGE_S = 0.05
 _HEDGE_BYTES_PER_S = 50e6
@@ -59,11 +58,11 @@ class QuorumBlobs:
             request = Put(blobs={name: blobs[name] for name in names})
             await self._from_majority(partial(ask, request=request), bytes_moved(request))
 
-        await _in_batches(blobs, write)
+        await in_batches(blobs, write)
 
     async def get(self, names: Sequence[str]) -> list[bytes]:
         found: dict[str, bytes] = {}
-        await _in_batches(dict.fromkeys(names), partial(self._read, found))
+        await in_batches(dict.fromkeys(names), partial(self._read, found))
         return [found[name] for name in names]
 
     async def _read(self, found: dict[str, bytes], wanted: Names) -> None:
@@ -215,20 +214,3 @@ def _no_majority(attempts: Iterable[_Attempt]) -> BlobsUnavailable:
     errors = [each for each in outcomes if isinstance(each, Unavailable)]
     kind = BlobsFull if any(isinstance(each, BlobsFull) for each in errors) else BlobsUnavailable
     return kind(f"no majority of the blob store confirmed: {'; '.join(map(str, errors))}")
-
-
-async def _in_batches(names: Iterable[str], handle: Callable[[Names], Awaitable[None]]) -> None:
-    waiting = list(batches(names))[::-1]
-    if len(waiting) == 1:
-        return await handle(waiting[0])
-
-    async def work() -> None:
-        while waiting:
-            await handle(waiting.pop())
-
-    workers = [asyncio.create_task(work()) for _ in waiting[:_BATCHES_AT_ONCE]]
-    try:
-        await asyncio.gather(*workers)
-    finally:
-        for worker in workers:
-            worker.cancel()

@@ -10,7 +10,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Protocol, TypeVar
 
-from stoker.blobs.calls import ask, batches, bytes_moved
+from stoker.blobs.calls import ask, batches, bytes_moved, in_batches
 from stoker.blobs.index import BUCKETS
 from stoker.blobs.interface import KEEP_S, BlobsUnavailable, MemberState
 from stoker.blobs.messages import (
@@ -82,6 +82,8 @@ class BlobServer:
         except ValueError as error:
             return Answer(error=str(error))
         except OSError as error:
+            if isinstance(error, FileNotFoundError):  # A folder has been removed.
+                self._scrub_soon.set()
             return Answer(error=error.strerror or repr(error), full=error.errno in NO_ROOM)
 
     async def _answer(self, request: Request) -> Answer:
@@ -173,13 +175,15 @@ class BlobServer:
         return wanted
 
     async def _copy(self, peer: Member, wanted: list[str]) -> None:
-        wanted = sorted(await self._offload(partial(self._store.lacking, wanted)))
-        self._lacking.update(wanted)
-        for batch in batches(wanted):
+        async def copy(batch: list[str]) -> None:
             found = (await ask(peer, Get(self._store.lacking(batch)))).blobs
             await self._offload(partial(self._store.write, found))
             self._copied += len(found)
             self._lacking.difference_update(found)
+
+        wanted = sorted(await self._offload(partial(self._store.lacking, wanted)))
+        self._lacking.update(wanted)
+        await in_batches(wanted, copy)
 
     async def _keep_scrubbing(self) -> None:
         """At the start too, since the disk may have been through anything."""

@@ -15,6 +15,8 @@ from stoker.system.shortages import is_shortage
 
 log = logging.getLogger(__name__)
 
+FREE_BYTES_MIN = 256 << 20
+"""More than etcd needs to start."""
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 _DRAFT = ".partial"
 
@@ -165,7 +167,8 @@ class Store:
     def space(self) -> BlobSpace:
         """Blobs leave the reserve free, or on a small disk as much as they take."""
         room = self._files.free_bytes() + self._stored_bytes
-        return BlobSpace(self._held.size_bytes, max(room - self._reserve_bytes, room // 2))
+        left_free = max(FREE_BYTES_MIN, min(self._reserve_bytes, room // 2))
+        return BlobSpace(self._held.size_bytes, max(0, room - left_free))
 
     def __contains__(self, name: str) -> bool:
         return name in self._held
