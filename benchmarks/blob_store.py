@@ -13,7 +13,6 @@ import tempfile
 import threading
 import time
 from itertools import count
-from pathlib import Path
 from random import Random
 
 import psutil

@@ -43,7 +43,6 @@ class DiskFiles:
 
     def make_folder(self, path: str) -> None:
         self._root.mkdir(0o700, exist_ok=True)
-        self.sync("..")
         (self._root / path).mkdir(0o700, exist_ok=True)
 
     def write(self, path: str, data: bytes) -> None:
@@ -55,6 +54,8 @@ class DiskFiles:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def sync(self, path: str) -> None:
+        if not path:
+            self.sync("..")  # The root may be new too.
         descriptor = os.open(f"{self._root}/{path}", os.O_RDONLY)
         try:
             os.fsync(descriptor)

@@ -33,7 +33,7 @@ class Store:
         self._reserve_bytes = reserve_bytes
         self._lock = threading.Lock()
         self._held = Index()
-        self._damaged: set[str] = set()
+        self._damaged = Index()
         """Their files stay until they are replaced or deleted, in case they are the last ones."""
         self._deleted: dict[str, float] = {}
         """When each was deleted, oldest first. Their files are still there."""
@@ -128,10 +128,13 @@ class Store:
         return None
 
     def starting_with(self, prefixes: Sequence[str]) -> list[str]:
-        shards, starts = set(map(shard_of_prefix, prefixes)), tuple(prefixes)
-        with self._lock:
-            groups = [sorted(self._damaged), *map(self._held.in_shard, shards)]
-        return [name for names in groups for name in names if name.startswith(starts)]
+        found: list[str] = []
+        for prefix in prefixes:
+            shard = shard_of_prefix(prefix)
+            with self._lock:
+                names = self._held.in_shard(shard) + self._damaged.in_shard(shard)
+            found += (name for name in names if name.startswith(prefix))
+        return found
 
     def delete(self, names: Iterable[str], now: float) -> None:
         for name in names:
