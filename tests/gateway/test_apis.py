@@ -298,3 +298,11 @@ async def test_errors_have_anthropics_shape(gateway):
             body = error.value.body
             assert (error.value.status_code, body["error"]["type"]) == (status, kind)
             assert body["type"] == "error"
+
+
+@pytest.mark.parametrize(("engine", "rest"), [("llamacpp", "1]"), ("openai", "[1]")])
+async def test_a_begun_answer_is_continued_and_not_repeated(gateway, engine, rest):
+    async with mocked(said("[1]")) as mock, gateway(mock.url, engine=engine) as cluster:
+        for stream in (False, True):
+            got = await answer(cluster, MESSAGES, stream, [{"role": "assistant", "content": "["}])
+            assert got.content[0].text == rest and mock.chats[-1]["continue_final_message"]

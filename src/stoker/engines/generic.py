@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from math import inf
 from typing import NamedTuple, TypeVar
 
@@ -18,6 +19,7 @@ from stoker.engines.addresses import locate, unlike_an_api
 from stoker.engines.backoff import Backoff, retry_after_s
 from stoker.engines.calls import NO_SALT, SHARE_CACHE, Call
 from stoker.engines.deltas import Fields
+from stoker.engines.echo import remove_echo
 from stoker.engines.evidence import Evidence, evidence_of
 from stoker.engines.failures import (
     BAD_GATEWAY,
@@ -34,7 +36,7 @@ from stoker.engines.failures import (
 )
 from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge, Response
 from stoker.engines.models import IGNORE_NAMES, Model, ModelCheck, WrongModel, listed_in
-from stoker.engines.options import offered_tools
+from stoker.engines.options import offered_tools, refuses_echo
 from stoker.engines.releases import LLAMACPP, OWNERS, SGLANG, VLLM, VLLM_SALTS_SINCE, at_least
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
@@ -200,6 +202,13 @@ class OpenAIEngine:
         else:
             if completion.timeout_s is None and self._config.timeout_s > 0:
                 completion = replace(completion, timeout_s=self._config.timeout_s)
+            if (
+                completion.verbatim
+                and self._engine == LLAMACPP
+                and refuses_echo(completion.options)
+            ):
+                completion = replace(completion, on_text=None, on_progress=None, on_reset=None)
+                call.add_done_callback(partial(remove_echo, completion.messages[-1]))
             call.start(self, completion, now)
         return call
 
@@ -506,8 +515,8 @@ class OpenAIEngine:
             self.endings.note_vllm("" if owner == VLLM else None)
         self._model.note(models, self._engine)
         for model in models:
-            if model.id == self._model.name:
-                self.context_tokens = model.max_model_len or 0
+            if model.id == self._model.name or (self.ignores_names and len(models) == 1):
+                self.context_tokens = model.context_tokens
 
     async def _read_vllm_version(self) -> str:
         return (await self._ask("version", _Build) or _Build()).version

@@ -27,6 +27,14 @@ class Model(msgspec.Struct):
     parent: object = None
     """The base model of an adapter."""
     aliases: object = None
+    meta: object = None
+
+    @property
+    def context_tokens(self) -> int:
+        match self.meta:
+            case {"n_ctx": int(tokens)}:  # llama.cpp's, for each slot
+                return tokens
+        return self.max_model_len or 0
 
 
 class _Models(msgspec.Struct):

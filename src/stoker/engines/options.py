@@ -23,6 +23,10 @@ def hides_reasoning(options: bytes) -> bool:
     return _option(options, "include_reasoning") is False
 
 
+def refuses_echo(options: bytes) -> bool:
+    return _option(options, "echo") is False
+
+
 def chooses_freely(options: bytes) -> bool:
     """Whether the model decides if it calls a tool."""
     return _option(options, "tool_choice") in (None, "auto")

@@ -179,7 +179,7 @@ def translate(fields: Json) -> Json:
         if choice.disable_parallel_tool_use:
             fields["parallel_tool_calls"] = False
     if request.messages and request.messages[-1].role == "assistant":
-        fields.update(continue_final_message=True, add_generation_prompt=False)
+        fields.update(continue_final_message=True, add_generation_prompt=False, echo=False)
     return {}
 
 
