@@ -1,7 +1,6 @@
 """The sessions that a host has taken over and has yet to replay, and which of them comes next."""
 
 from collections.abc import Callable, Hashable, Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import count
 from math import inf
@@ -59,11 +58,9 @@ class Backlog:
         del self.sessions[id]
         return self._heard.pop(id, Heard())
 
-    @contextmanager
-    def asked_for(self, id: str) -> Iterator[None]:
+    def ask_for(self, id: str) -> None:
         if self.on_awaited is not None:
             self.on_awaited(id, 0.0)
-        yield
 
     # A step that is not in the table is unwanted, unless one of these keeps the news of it.
 

@@ -25,7 +25,6 @@ from stoker.host.runtime import Runtime
 from stoker.host.serving import naming
 from stoker.host.serving.door import Door
 from stoker.host.serving.views import (
-    Listing,
     as_output,
     listed,
     messages_of,
@@ -48,9 +47,6 @@ REPLAY_WAIT_S = 20.0
 STATUS_WAIT_S = 1.0
 """How long any other request does. After that the session is shown as working."""
 DELETE_WAIT_S = 20.0
-LIST_WAIT_S = 1.0
-LIST_SLICE = 1000
-"""How many sessions a listing looks at before the event loop gets a turn."""
 PAGE_EVENTS_MAX = 1000
 PAGE_BYTES = 4 * MIB
 _NO_EVENTS = 1 << 62
@@ -89,28 +85,6 @@ class Service:
         if isinstance(status, rq.SessionStatus):
             status.id = request.session
         return reply
-
-    def served(self) -> list[Shard]:
-        shards = self._rt.shards.values()
-        return [s for s in shards if self._peers.confirms(s.number) and not s.recovering]
-
-    async def list_sessions(self, query: rq.ListSessions) -> rq.SessionList:
-        """Of the shards that prove to be ours, which the reply names."""
-        shards = self.served()
-        proofs = await asyncio.gather(
-            *(shard.wait(BARRIER, LIST_WAIT_S, commit=True) for shard in shards)
-        )
-        listing, covered, looked_at = Listing(self._rt, query), [], 0
-        for shard, proved in zip(shards, proofs, strict=True):
-            if proved and shard.owned:
-                listing.add_shard(shard)
-                covered.append(shard.number)
-                looked_at += len(shard.rows) + len(shard.sessions)
-            if looked_at > LIST_SLICE:
-                looked_at = 0
-                await asyncio.sleep(0)
-        unreadable = [shard.number for shard in self._rt.shards.values() if shard.damage]
-        return rq.SessionList(listing.page, shards=covered + unreadable, unreadable=unreadable)
 
     async def _serve(self, manager: ShardManager, request: rq.SessionRequest) -> rq.Reply:
         if isinstance(request, rq.Open):
@@ -192,8 +166,8 @@ class Service:
         while id in shard.backlog:
             if shard.damage:
                 raise Unreadable(shard.damage)
-            with shard.backlog.asked_for(id):
-                await self._await_news(shard, id, COMMIT_WAIT_S)
+            shard.backlog.ask_for(id)
+            await self._await_news(shard, id, COMMIT_WAIT_S)
         if id in shard.unreadable and not shard.rows[id].agent:  # It may be any tenant's.
             raise Unreadable(shard.unreadable[id].failure)
         while True:
