@@ -237,7 +237,9 @@ class ModelScheduler(BaseScheduler):
         cached_k = self._check(request, timing, order.cut.size, now)
         # Slices are of use only while each goes further, and finds the last one's work.
         request.sliced = reached_k > request.done_k and bool(first or 2 * cached_k > request.done_k)
-        request.stride = 4 * request.stride if cached_k >= reached_k - 1e-3 else 1.0
+        # It may be cached after all, as a fork is, or the engine be faster than we have yet learnt.
+        haste = self._fit.costs.prefill(request.done_k, reached_k) / (now - request.sent_s + 1e-6)
+        request.stride = min(haste, 4 * request.stride) if haste > 2 else 1.0
         request.done_k = min(reached_k, request.k)
 
     def load(self, now: float) -> Load:
