@@ -34,7 +34,7 @@ def test_no_replies_however_odd_make_a_cost_or_a_speed_negative(replies):
     fit = Fit()
     for k, tokens, seconds in replies * 5:
         own = Work(tokens, tokens, tokens * k, k, k * k / 2, 1, k, k)
-        fit.learn(own, Work(prefilled_k=k), seconds, k)
+        fit.learn(own, Work(prefilled_k=k), seconds)
     assert all(0 < value < 1e3 for value in astuple(fit.costs)) and fit.pace > 0
 
 

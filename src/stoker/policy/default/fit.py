@@ -1,10 +1,10 @@
 """What a model server is doing, and what that costs, inferred from its controller's requests."""
 
 from math import exp, log, sqrt
-from operator import mul
+from operator import add, mul, sub
 from typing import NamedTuple
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from stoker.policy.default.estimates import Mean
 from stoker.protocol.costs import PRIOR, Costs
@@ -18,6 +18,8 @@ RANGE = 1000
 """A coefficient stays within this factor of its prior, from where it can still come back."""
 SETTLED = 40
 """With fewer requests than this, the pool's costs are better than a server's own."""
+TEMPLATE_BYTES = 150
+"""About what a chat template adds to a prompt."""
 _PRIOR = astuple(PRIOR)[:-1]
 
 
@@ -34,7 +36,22 @@ class Work(NamedTuple):
     text_k: float = 0.0
 
 
-def _prefill(start_k: float, end_k: float) -> tuple[float, float, float, float]:
+class Sent(NamedTuple):
+    """A request in the engine."""
+
+    at_s: float
+    behind_s: float = 0.0
+    prefill_s: float = 0.0
+    """The prefill that was ahead of it, and its own."""
+    decoding_k: float = 0.0
+    before: Work = Work()
+    """All that the engine had been given by then."""
+
+
+_Prefill = tuple[float, float, float, float]
+
+
+def _prefill(start_k: float, end_k: float) -> _Prefill:
     return end_k - start_k, (end_k * end_k - start_k * start_k) / 2, 1.0, end_k
 
 
@@ -56,7 +73,7 @@ class Fit:
         each = range(len(_PRIOR))
         self._covariance = [[DOUBT * (a == b) for b in each] for a in each]
         self._log_pace = Mean(50)
-        self._k_per_byte = Mean(50)
+        self._k, self._bytes = 1.0, 1 / PRIOR.k_per_byte
 
     @property
     def pace(self) -> float:
@@ -68,9 +85,13 @@ class Fit:
         if self.samples < SETTLED and pool != PRIOR:
             self.costs = pool
 
-    def learn(self, own: Work, others: Work, took_s: float, k_per_byte: float) -> None:
+    def count(self, k: float, size: int) -> None:
+        """A prompt of `size` bytes had `k`. Long ones count most, since a template adds to each."""
+        self._k, self._bytes = 0.99 * self._k + k, 0.99 * self._bytes + size + TEMPLATE_BYTES
+        self.costs = replace(self.costs, k_per_byte=self._k / self._bytes)
+
+    def learn(self, own: Work, others: Work, took_s: float) -> None:
         self.samples += 1
-        self._k_per_byte.add(min(max(k_per_byte, 2e-5), 1e-3))  # 1 to 50 bytes a token
         terms = _terms(self.costs, own, others)
         expected_s = sum(terms[:-1])
         pool_s = sum(_terms(self._pool, own, others)[:-1])
@@ -87,7 +108,7 @@ class Fit:
             row[n] += DRIFT * (row[n] < DOUBT)
             value = astuple(self.costs)[n] * exp(gain * error)
             values.append(min(max(value, _PRIOR[n] / RANGE), _PRIOR[n] * RANGE))
-        values[-1:] = min(values[-1], 1.0), self._k_per_byte.value
+        values[-1:] = min(values[-1], 1.0), self.costs.k_per_byte
         self.costs = Costs(*values)
 
 
@@ -102,8 +123,8 @@ class Engine:
         self._decoders, self._decoding_k = 0, 0.0
         self._decoded = self._decoded_k = 0.0
         self._prefilled: tuple[float, ...] = (0.0,) * 4
-        self._at_s = 0.0
-        self._lesson: tuple[Work, Work, float, float] | None = None
+        self._at_s = self._unanswered_s = 0.0
+        self._lesson: tuple[Sent, Work, _Prefill, int, float] | None = None
 
     def advance(self, now: float) -> None:
         costs, passed_s, self._at_s = self.fit.costs, now - self._at_s, now
@@ -115,37 +136,42 @@ class Engine:
         self._decoded += steps * self._decoders
         self._decoded_k += steps * self._decoding_k
 
-    def prefill(self, start_k: float, end_k: float, now: float) -> Work:
-        """A request has been sent. Returns all the work so far, for `ended`."""
+    def send(self, start_k: float, end_k: float, decodes: bool, now: float) -> Sent:
+        """A request is to prefill from `start_k` to `end_k`."""
         self.advance(now)
-        self.owed_s += self.fit.costs.prefill(start_k, end_k) + self.fit.costs.request(end_k)
-        more = _prefill(start_k, end_k)
-        self._prefilled = tuple([a + b for a, b in zip(self._prefilled, more, strict=True)])
-        return self._total()
+        prefill_s = self.fit.costs.prefill(start_k, end_k) + self.fit.costs.request(end_k)
+        behind_s, self.owed_s = self.owed_s, self.owed_s + prefill_s
+        self._unanswered_s += prefill_s
+        self._prefilled = tuple(map(add, self._prefilled, _prefill(start_k, end_k)))
+        self._decoders += decodes
+        self._decoding_k += decodes * end_k
+        return Sent(now, behind_s, prefill_s, decodes * end_k, self._total())
 
-    def count_decoder(self, change: int, k: float, now: float) -> None:
+    def ended(self, sent: Sent, now: float) -> None:
         self.advance(now)
-        self._decoders += change
-        self._decoding_k = max(self._decoding_k + change * k, 0.0)
+        self._unanswered_s -= sent.prefill_s
+        self.owed_s = max(min(self.owed_s, self._unanswered_s), 0.0)
+        self._decoders -= bool(sent.decoding_k)
+        self._decoding_k = max(self._decoding_k - sent.decoding_k, 0.0)
 
-    def ended(
-        self, before: Work, start_k: float, end_k: float, tokens: int, took_s: float, size: int
-    ) -> None:
-        """A request of `size` bytes, which did not wait for others' prefills, made `tokens`."""
-        during = Work(*(new - old for new, old in zip(self._total(), before, strict=True)))
-        steps = tokens + 0.5 * bool(self._decoders)  # It came in the middle of one.
-        scale = steps / during.steps if during.steps >= 1 else 0.0
-        decoders = during.decoders * scale or self._decoders * steps
-        decoded_k = during.decoded_k * scale or self._decoding_k * steps
-        own = Work(steps, decoders, decoded_k, *_prefill(start_k, end_k), end_k * (tokens > 1))
-        if tokens > 1 or not during.requests:  # Others may or may not have shared a slice's step.
-            self._lesson = own, Work(0.0, 0.0, 0.0, *during[3:]), took_s, end_k / size
+    def note(self, sent: Sent, start_k: float, end_k: float, tokens: int) -> None:
+        """What the request that has just ended did. One that waited long would teach nothing."""
+        if (took_s := self._at_s - sent.at_s - sent.behind_s) > 5 * sent.behind_s:
+            self._lesson = sent, self._total(), _prefill(start_k, end_k), tokens, took_s
 
     def review(self) -> None:
-        """Learn from the last request. Once a tick is enough, and keeps it off a step's path."""
-        if self._lesson:
-            self.fit.learn(*self._lesson)
-            self._lesson = None
+        """Learn from the last request that was noted, off any step's path."""
+        if self._lesson is None:
+            return
+        (sent, total, prefill, tokens, took_s), self._lesson = self._lesson, None
+        during = Work(*map(sub, total, sent.before))
+        steps = tokens + 0.5 * bool(self._decoders)  # It came in the middle of one.
+        batch: tuple[float, float] = self._decoders, self._decoding_k
+        if during.steps >= 1:
+            batch = during.decoders / during.steps, during.decoded_k / during.steps
+        own = Work(steps, steps * batch[0], steps * batch[1], *prefill, prefill[-1] * (tokens > 1))
+        if tokens > 1 or not during.requests:  # Others may or may not have shared a slice's step.
+            self.fit.learn(own, Work(0.0, 0.0, 0.0, *during[3:]), took_s)
 
     def _total(self) -> Work:
         return Work(self.steps, self._decoded, self._decoded_k, *self._prefilled)

@@ -5,7 +5,7 @@ that. So a long prompt is sent in slices, and older turns' steps yield while a y
 """
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from math import inf, log2
 
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from stoker.policy.base import BaseScheduler
 from stoker.policy.default import SHORT_S
 from stoker.policy.default.estimates import Mean, Rate
-from stoker.policy.default.fit import SETTLED, Engine, Work
+from stoker.policy.default.fit import SETTLED, Engine, Sent
 from stoker.policy.default.moves import better_peer
 from stoker.policy.default.options import Options
 from stoker.policy.default.shadow import Context, ShadowCache
@@ -31,7 +31,7 @@ OLDER = 2.0
 """A step yields to a turn whose floor is this many times smaller than its own."""
 CALM = 3.0
 """A turn is not behind until it has taken this many times its floor, however idle the fleet."""
-SERIAL = 1e9
+SERIAL = 0.5
 TARGET = 1.0
 AHEAD_S = 0.1
 """It is behind already if one more slice would make it so."""
@@ -47,6 +47,7 @@ WHOLE = 1.0
 DUE = 2.0
 LOST_S = 0.5
 """A job may move when its server would have to prefill this much of what it once had."""
+_UNSENT = Sent(0.0)
 _LEFT = Advice(ranks=((0.0, 0.0),), working=False)
 
 
@@ -65,13 +66,10 @@ class _Request:
     yields_until_s: float = -inf
     sliced: bool = True
     slicing: bool = False
-    decoding: bool = False
     stride: float = 1.0
     """How many slices long the next one is."""
-    sent_s: float = 0.0
-    behind_s: float = 0.0
-    """The prefill that was ahead of it then."""
-    before: Work = field(default_factory=Work)
+    sent: Sent = _UNSENT
+    """Its last slice, or the step itself."""
 
 
 class ModelScheduler(BaseScheduler):
@@ -158,12 +156,13 @@ class ModelScheduler(BaseScheduler):
                 costs.request(request.done_k),
             )
             slice_s = request.stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
-            in_time = now < request.yields_until_s + WHOLE * todo_s
-            sliced = request.sliced and in_time and todo_s > 1.5 * slice_s
+            large = request.sliced and todo_s > 1.5 * slice_s
+            queues = large and self._engine.owed_s > SERIAL * slice_s
+            sliced = large and (queues or now < request.yields_until_s + WHOLE * todo_s)
             harms = self._engine.owed_s + intake_s + (slice_s if sliced else todo_s) > slack_s
             harms = harms and job.hint.floor_s + todo_s + 0.1 > OLDER * frail_s
-            harms |= sliced and self._engine.owed_s > SERIAL and job.hint.floor_s > 1
-            if harms and now < min(request.yields_until_s, request.sent_s + STILL_S):
+            yields = queues or (harms and now < request.yields_until_s)
+            if yields and now < request.sent.at_s + STILL_S:
                 self.wake_s = now + POLL_S
                 continue
             # Smith's rule: the least work goes first, weighted by how much its turn can bear.
@@ -174,20 +173,19 @@ class ModelScheduler(BaseScheduler):
                 self._slice(request, slice_s, job.engine_priority, now)
             else:
                 self._paced.remove(job)
-                self._send(request, request.k, now)
-                self._engine.count_decoder(1, request.k, now)
-                request.decoding = True
+                request.sent = self._engine.send(request.done_k, request.k, True, now)
                 return job
         return None
 
     def finished(self, job: Job, result: Result | None, now: float) -> None:
         request: _Request = job.notes
         context, transcript, costs = request.context, request.transcript, self._fit.costs
-        self._engine.count_decoder(-1, request.k, now)
+        self._engine.ended(request.sent, now)
         timing = result.timing if result and result.status is OK else None
         if timing:
             k, tokens = timing.prompt_tokens / 1000 or request.k, max(timing.output_tokens, 0)
-            cached_k = self._check(request, timing, transcript.sizes[-2], now)
+            cached_k = self._check(request, timing)
+            self._fit.count(k, transcript.sizes[-2])
             lost_s = costs.prefill(cached_k, self._cache.whole(context.prompt_k))
             timing.recompute_s = min(lost_s, timing.service_s)
             context.count, context.digest = len(transcript) - 1, transcript.digests[-2]
@@ -228,18 +226,21 @@ class ModelScheduler(BaseScheduler):
         self._refreshing -= not request.slicing
         request.slicing = False
         self._cache.unpin(request.context, now)
-        assert order.cut is not None
+        self._engine.ended(request.sent, now)
         if result.status is not OK or not timing.prompt_tokens:
             request.sliced = False
             return
         first, reached_k = request.idle, self._cache.whole(timing.prompt_tokens / 1000)
-        self._engine.advance(now)
-        cached_k = self._check(request, timing, order.cut.size, now)
+        cached_k = self._check(request, timing)
         # Slices are of use only while each goes further, and finds the last one's work.
         request.sliced = reached_k > request.done_k and bool(first or 2 * cached_k > request.done_k)
         # It may be cached after all, as a fork is, or the engine be faster than we have yet learnt.
-        haste = self._fit.costs.prefill(request.done_k, reached_k) / (now - request.sent_s + 1e-6)
+        haste = self._fit.costs.prefill(request.done_k, reached_k) / (
+            now - request.sent.at_s + 1e-6
+        )
         request.stride = min(haste, 4 * request.stride) if haste > 2 else 1.0
+        if reached_k <= request.done_k:  # The prompt is shorter than its bytes had suggested.
+            request.k = timing.prompt_tokens / 1000
         request.done_k = min(reached_k, request.k)
 
     def load(self, now: float) -> Load:
@@ -306,7 +307,7 @@ class ModelScheduler(BaseScheduler):
         request: _Request = job.notes
         reply_s = self._plan.short_reply_tokens * self._token_s.value
         request.yields_until_s = inf if job.hint.new_s > SHORT_S else request.came_s + DUE * reply_s
-        request.context.used_s = request.sent_s = now
+        request.context.used_s, request.sent = now, Sent(now)
         self._cache.fill(request.context, request.transcript, request.k)
         unfinished_k = request.k - self._cache.block_k  # The last block is always computed again.
         extra_s = self._fit.costs.prefill(request.done_k, unfinished_k) - job.hint.new_s
@@ -321,11 +322,12 @@ class ModelScheduler(BaseScheduler):
         self._engine.advance(now)
         for job in list(self._young):
             request: _Request = job.notes
-            tokens = (self._engine.steps - request.before.steps) * request.decoding
+            decodes = bool(request.sent.decoding_k)
+            tokens = (self._engine.steps - request.sent.before.steps) * decodes
             floor_s = job.hint.floor_s + costs.alone(request.k, 0.0, tokens)
             if floor_s >= YOUNG_S or costs.stall < STALL_MIN:
                 del self._young[job]
-            elif request.decoding or request.slicing:
+            elif decodes or request.slicing:
                 age_s = job.hint.age_s + now - request.came_s
                 least = min(least, (target * floor_s - age_s - AHEAD_S, floor_s))
         return least
@@ -346,14 +348,9 @@ class ModelScheduler(BaseScheduler):
         self._warming[id(order)] = request
         self._cache.pin(request.context)
         self._cache.orders.append(order)
-        self._send(request, end_k, now)
+        request.sent = self._engine.send(request.done_k, end_k, False, now)
 
-    def _send(self, request: _Request, end_k: float, now: float) -> None:
-        self._engine.advance(now)
-        request.sent_s, request.behind_s = now, self._engine.owed_s
-        request.before = self._engine.prefill(request.done_k, end_k, now)
-
-    def _check(self, request: _Request, timing: Timing, size: int, now: float) -> float:
+    def _check(self, request: _Request, timing: Timing) -> float:
         """Learn from a reply. Returns how much of its prompt was cached."""
         cache, k = self._cache, timing.prompt_tokens / 1000
         cached_k = min(
@@ -370,12 +367,10 @@ class ModelScheduler(BaseScheduler):
             elif min(cached_k, had_k) > request.done_k + error_k:
                 cache.hit()
         first, request.idle = request.idle, None
-        took_s = now - request.sent_s - request.behind_s
         # A first slice is also tokenised, and an idle context may be loaded from the host tier.
         loaded = first and self.instance.host_cache_tokens and request.came_s > first[0] + YOUNG_S
-        plain = timing.output_tokens > bool(first) and not loaded
-        if k and plain and took_s > 5 * request.behind_s:
-            self._engine.ended(request.before, cached_k, k, timing.output_tokens, took_s, size or 1)
+        if k and timing.output_tokens > bool(first) and not loaded:
+            self._engine.note(request.sent, cached_k, k, timing.output_tokens)
         return cached_k
 
     def _forget(self, job: Job, now: float) -> None:

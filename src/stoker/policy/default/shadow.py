@@ -14,7 +14,7 @@ from stoker.protocol.costs import Costs
 from stoker.protocol.signals import Advice, Instance
 from stoker.protocol.transcript import Transcript
 
-BIG = USER = 1.0
+BIG, USER = 2.5, 3.0
 HEADS = 3
 """Chats may share their first messages: a system prompt, a tenant's text and a turn's brief."""
 CHATS_MAX = 2048
@@ -28,6 +28,8 @@ CORRECTION = 0.02
 """A surprise moves the capacity this far, since stated sizes have been wrong."""
 UNADVISED = Advice(ranks=((0.0, 1.0), (8.0, 0.06), (30.0, 0.015), (120.0, 0.002), (900.0, 0.0003)))
 """Without word from the host: the longer a chat has been away, the longer it will stay away."""
+UNADVISED_S = 8.0
+"""Hosts tell of every long wait, so a chat that is silent for longer is probably over."""
 WORKING_RANK = 0.005
 """A chat that is expected back less often than this a second is not counted as working."""
 
@@ -191,7 +193,8 @@ class ShadowCache:
         self.working, self.working_k, self._price = 0, 0.0, 0.0
         for context in self._chats.values():
             self._rank(context, now)
-            waits_for_tool = context.advice is None or context.advice.working
+            advice = context.advice
+            waits_for_tool = advice.working if advice else now < context.used_s + UNADVISED_S
             if context.users or (waits_for_tool and context.rank > WORKING_RANK):
                 heads.update(context.heads)
                 self.working += 1
