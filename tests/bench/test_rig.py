@@ -162,7 +162,7 @@ class Slicing(BaseScheduler):
         if job.chat is None:
             return super().enqueue(job, now)
         self.waiting[job.chat] = job
-        self.due.append(Warm(job.chat, job.transcript, 0, Cut(100, 400)))
+        self.due.append(Warm(job.chat, job.transcript, 0, Cut(600, 2400)))
 
     def orders(self, now):
         due, self.due = self.due, []

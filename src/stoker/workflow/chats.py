@@ -56,6 +56,11 @@ _SAID = earlier.codec_for(_Said)
 _MESSAGE = earlier.codec_for(dict[str, Any])
 
 
+def _stored(limits: Limits) -> Any:
+    """With no declared duration they are a pair, as in the fingerprints of older journals."""
+    return limits if limits.length else limits[:2]
+
+
 class Model:
     """A pool of model servers, with the options that its chats start from."""
 
@@ -243,9 +248,11 @@ def _add(log: _Log, drafts: list[Draft], values: list[bytes]) -> None:
 def _pack(model: Model, log: _Log, run: Run, values: list[bytes]) -> bytes:
     messages = [message.decode() for message in log.read(run).messages]
     if not is_checked():
-        return msgspec.json.encode(_Packed(model.pool, model._limits, model._options, messages))
+        return msgspec.json.encode(
+            _Packed(model.pool, _stored(model._limits), model._options, messages)
+        )
     options = msgspec.json.decode(model._request()[0])
-    data = msgspec.json.encode(_Packed(model.pool, model._limits, options, messages))
+    data = msgspec.json.encode(_Packed(model.pool, _stored(model._limits), options, messages))
     read = partial(checked_codec(Chat).decode, data, "a chat", sealed=True)
     return outcome(data, read, mutable=False)
 
