@@ -2,7 +2,8 @@
 
 A page's `python` blocks are one file, in order. Its `test_` functions are run by pytest. If it
 connects to port 7420, it gets `stoker dev` serving its own app, or else the example app. A fragment
-that cannot run is fenced as `py`, and only has to parse.
+that cannot run is fenced as `py`, and only has to parse. Variables that a page exports with
+that port are set too.
 """
 
 import ast
@@ -53,14 +54,17 @@ def serve(stack, app, folder, port):
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
-def test_a_page_s_examples_run(page, tmp_path):
+def test_a_page_s_examples_run(page, tmp_path, monkeypatch):
     for fragment in blocks(page, "py"):
         ast.parse(fragment)
     source, port = "\n\n".join(blocks(page, "python")), free_port()
     script = tmp_path / "page.py"
     script.write_text(source.replace(f":{DEFAULT_PORT}", f":{port}"))
+    exports = " ".join(re.findall(rf"^export (.*:{DEFAULT_PORT}.*)$", page.read_text(), re.M))
+    for variable in exports.replace(f":{DEFAULT_PORT}", f":{port}").split():
+        monkeypatch.setenv(*variable.split("="))
     with ExitStack() as stack:
-        if f":{DEFAULT_PORT}" in source:
+        if f":{DEFAULT_PORT}" in source + exports:
             app = EXAMPLE
             if "stoker.App(" in source:
                 app = tmp_path / "served.py"

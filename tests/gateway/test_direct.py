@@ -21,6 +21,7 @@ from stoker.host.serving import homes
 from stoker.protocol import requests as rq
 from stoker.protocol.direct import DirectCall
 from tests.engines.mock import mocked
+from tests.gateway.rig import asker
 from tests.gateway.test_gateway import user
 from tests.host.rig import Parrot
 
@@ -213,6 +214,13 @@ def test_a_shut_door_refuses_only_new_sessions(monkeypatch):
             await asyncio.sleep(8)
         assert waited == pytest.approx([0, 8], abs=0.1)
         await asyncio.gather(c.ask("a", "b", "c", host=1), c.ask("y", host=1, session="s"))
+        c.cluster.kill("host-2")
+        c.cluster.start("host-2")
+        await c.ask("a", "b", "c", "d", "e", host=2)
+        keyed, reply = asker(c.cluster), {"role": "assistant", "content": "b"}
+        assert (await keyed({"messages": [user("a"), reply, user("c")]}, "k")).finish_reason
+        with pytest.raises(Refused):
+            await keyed({"messages": [user("new")]}, "k", "another")
 
     run(scenario)
 

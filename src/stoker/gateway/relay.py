@@ -91,7 +91,7 @@ class Relay:
         due_s = now() + timeout_s + TIMEOUT_SLACK_S if timeout_s else None
         try:
             async with asyncio.timeout_at(due_s):
-                session, waiter = await self._session_of(who), Waiter(listener, on_stored)
+                session, waiter = await self._session_of(who, chat), Waiter(listener, on_stored)
                 return await self._call(session, who, id, chat, waiter, due_s)
         except TimeoutError:
             return Outcome(timed_out(id, timeout_s), 0.0)
@@ -172,10 +172,10 @@ class Relay:
             if not follower.waiters:
                 del self._followers[key]
 
-    async def _session_of(self, who: Identity) -> rq.SessionStatus:
+    async def _session_of(self, who: Identity, chat: ChatRequest) -> rq.SessionStatus:
         """Each request asks. A session that others here still follow may have been deleted."""
         name = session_id(who)
-        return await self._find(name, who) or await self._open(name, who.tenant)
+        return await self._find(name, who) or await self._open(name, who.tenant, bool(chat.replies))
 
     def _ids(self, name: str) -> Iterator[str]:
         return chain([name], spare_ids(name, self._shards))
@@ -189,11 +189,12 @@ class Relay:
                 return status
         return None
 
-    async def _open(self, name: str, tenant: str) -> rq.SessionStatus:
+    async def _open(self, name: str, tenant: str, under_way: bool) -> rq.SessionStatus:
         """Through the door, under the first id that is no other tenant's."""
         ticket, ids = self._tickets.pop(name, ""), self._ids(name)
         while True:
             opening = rq.Open(next(ids), tenant, AGENT, self._args, ticket, exclusive=True)
+            opening.under_way = under_way
             try:
                 status = await patiently(self._sessions, opening)
             except Conflict:

@@ -35,10 +35,11 @@ class DirectCall(Struct, gc=False):
 
 
 class Home(Struct, array_like=True, gc=False, frozen=True):
-    """Where a chat was last served, and under which name."""
+    """Where and when a chat was last served, and under which name."""
 
     chat: int
     instance: str
+    at: float
 
 
 class Homed(Wire):

@@ -56,6 +56,8 @@ class Open(SessionRequest):
     """Another tenant's session with this id is a `Conflict`, as it is with no `tenant`."""
     private: bool = False
     """Its tenant has `private_cache`. The first host to get the request sets this."""
+    under_way: bool = False
+    """Its gateway client has had replies that were not stored, so it is not refused for load."""
 
 
 class Send(SessionRequest):

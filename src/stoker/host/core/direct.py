@@ -65,7 +65,7 @@ class DirectSteps:
             session.provisional, session.listened_s = deque(), inf
         name = f"{-event.shard.number:x}-{next(self._numbers)}/{ROOT}"
         agent = Agent(history.first_start(opened.uid), "", session, name, None)
-        turn = TurnInfo(opened.uid, tenant, root_of(pool), now, event.first, 0.0)
+        turn = TurnInfo(opened.uid, tenant, root_of(pool), now, event.first, event.idle_s)
         turn.made_tokens = event.made_tokens
         info = AgentInfo(turn, None, turn.root, len(request.replies))
         state.policy.turn_began(turn, now)

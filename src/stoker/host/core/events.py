@@ -207,8 +207,9 @@ class DirectCalled(Struct, gc=False):
     call: DirectCall
     session: str
     first: bool
+    idle_s: float
     made_tokens: int
-    """These three are as in `TurnInfo`."""
+    """These four are as in `TurnInfo`."""
     chat_name: str
     chat: ChatState
 

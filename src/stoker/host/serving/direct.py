@@ -56,7 +56,7 @@ class DirectService:
         transcript.extend(call.messages)
         keys = Keys(call, transcript)
         home, count = self.homes.claim(call, keys)
-        if first := not (home or self.homes.is_admitted(tenant, keys)):
+        if first := not (call.replies or home or self.homes.is_admitted(tenant, keys)):
             await self._enter(call, f"{tenant} {keys.session or keys.whole:x}")
         self.homes.admit(tenant, keys)
         if first and keys.session:
@@ -69,7 +69,8 @@ class DirectService:
         rt.handle(
             DirectCalled(
                 rt.private_shard, caller, call, f"{tenant} {keys.session or number:x}", first,
-                made // BYTES_PER_TOKEN_GUESS, f"chat-{number:x}", chat,
+                max(rt.wall() - home.at, 0.0) if home else 0.0, made // BYTES_PER_TOKEN_GUESS,
+                f"chat-{number:x}", chat,
             )
         )  # fmt: skip
         try:
@@ -78,7 +79,7 @@ class DirectService:
             if caller.step is not None:
                 rt.handle(CallerLeft(caller))
             if instance := caller.instance or chat.home:
-                self.homes.settle(tenant, keys, Home(number, instance))
+                self.homes.settle(tenant, keys, Home(number, instance, rt.wall()))
                 self._tell_peers()
 
     async def _enter(self, call: DirectCall, name: str) -> None:

@@ -31,12 +31,15 @@ class Door:
         waited_s: float,
         root: str = "",
         stores: bool = True,
+        under_way: bool = False,
     ) -> float:
         """0, or a moment to wait before asking again. Raises `Refused`."""
         rt, wall = self._rt, self._rt.wall()
         first_try = min(self._first_try(session, tenant, ticket, wall), wall - waited_s)
         if stores and (reason := self._quotas.refusal(tenant)):
             wait_s = RETRY_AFTER_MAX_S
+        elif under_way:
+            return 0.0
         else:
             reason, wait_s = FULL, self._ask_policy(session, tenant, root, wall - first_try)
         if 0 < wait_s <= MOMENT_S and waited_s < WAIT_MAX_S:

@@ -19,7 +19,7 @@ EVICTED_AT_ONCE = 2000
 REPLIES_SEARCHED = 8
 """A chat is still found if its last few requests went unheard of."""
 
-_ADMITTED = Home(0, "")
+_ADMITTED = Home(0, "", 0.0)
 
 
 class Keys:

@@ -243,8 +243,9 @@ class Service:
                     break  # A copy of this request got there first.
                 key = naming.free_key(manager.shard, request)
             moment_s = self._door.admit(
-                request.session, tenant, request.ticket, waited_s, request.agent
-            )
+                request.session, tenant, request.ticket, waited_s, request.agent,
+                under_way=request.under_way,
+            )  # fmt: skip
             if moment_s:
                 await asyncio.sleep(moment_s)
                 waited_s += moment_s
