@@ -22,8 +22,7 @@ follow = _RULES.set
 
 def current_rules() -> int:
     """Those of the nearest `following`, else of the running agent, else the newest."""
-    origin = getattr(asyncio._get_running_loop(), "origin", None)
-    return _RULES.get() or (LOOP_RULES if origin is None else origin.loop_rules)
+    return _RULES.get() or getattr(asyncio._get_running_loop(), "rules", LOOP_RULES)
 
 
 @contextmanager

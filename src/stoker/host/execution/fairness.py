@@ -1,8 +1,8 @@
 """Shares one thread's time between tenants, and each tenant's time between its sessions.
 
 Tenants take turns by the time that they have used. Within a tenant, sessions that need little go
-first, in order of arrival. One that needs more than a quantum at a stretch is a bulk session, and
-those take turns by time used, a quantum in each slice. This is fair queueing with a priority for
+first, in order of arrival. One that needs much at a stretch is a bulk session.
+Those take turns by time used, a quantum in each slice. This is fair queueing with a priority for
 sparse flows, as in FQ-CoDel (RFC 8290).
 """
 
@@ -15,6 +15,9 @@ Work = Callable[[], object]
 """A short piece of work. If it returns True, it is called again before its session's next one."""
 
 QUANTUM_S = 0.001
+FREE_PIECES, FREE_PIECE_S = 32, 0.00025
+"""A commit can bring an ordinary session a step for each of its agents, which is more than a
+quantum. So a stretch of fewer pieces is bulk only if they are slower. See journal/step-cost.md."""
 SLICE_S = 0.02
 """Long enough for all that one commit brings to a busy host."""
 SHARED_SLICE_S = 0.002
@@ -44,7 +47,7 @@ class _Tenant:
 class SessionQueue:
     """One session's waiting work, in order."""
 
-    __slots__ = ("holders", "queued", "stretch_s", "tenant", "uid", "used_s", "work")
+    __slots__ = ("holders", "pieces", "queued", "stretch_s", "tenant", "uid", "used_s", "work")
 
     def __init__(self, tenant: _Tenant, uid: str) -> None:
         self.tenant = tenant
@@ -52,9 +55,15 @@ class SessionQueue:
         self.work: deque[Work] = deque()
         self.holders = 0
         self.queued = False
-        self.stretch_s = 0.0
+        self.stretch_s, self.pieces = 0.0, 0
         """Used since it last had nothing to do."""
         self.used_s = 0.0
+
+
+def _is_bulk(session: SessionQueue) -> bool:
+    """For one that has used more than a quantum."""
+    pieces = session.pieces
+    return pieces >= FREE_PIECES or session.stretch_s >= QUANTUM_S + pieces * FREE_PIECE_S
 
 
 class FairQueue:
@@ -95,11 +104,11 @@ class FairQueue:
             return
         session.queued = True
         tenant = session.tenant
-        if session.stretch_s < QUANTUM_S:
+        if session.stretch_s < QUANTUM_S or not _is_bulk(session):
             tenant.quick.append(session)
         else:
             self._add_bulk(session)
-        session.stretch_s = 0.0
+        session.stretch_s, session.pieces = 0.0, 0
         if not tenant.queued:
             tenant.queued = True
             tenant.used_s = max(tenant.used_s, self._floor_s)
@@ -143,12 +152,13 @@ class FairQueue:
             cost_s = now - before + WORK_COST_S
             spent_s += cost_s
             session.stretch_s += cost_s
+            session.pieces += 1
             if not work:
                 quick.popleft()
                 session.queued = False
                 if not session.holders:
                     self._forget(session)
-            elif session.stretch_s >= QUANTUM_S:
+            elif session.stretch_s >= QUANTUM_S and _is_bulk(session):
                 self._add_bulk(quick.popleft())
         if tenant.bulk:
             tenant.quick_s += spent_s
@@ -164,6 +174,7 @@ class FairQueue:
                 work.popleft()
             before, now = now, clock()
             spent_s += now - before + WORK_COST_S
+            session.pieces += 1
         session.stretch_s += spent_s
         session.used_s += spent_s
         if work:

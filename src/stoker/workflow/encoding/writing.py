@@ -324,7 +324,9 @@ def is_plain(value: Any, levels: int = DEPTH_MAX // 2) -> bool:
     elif kind is not list:
         return kind in SIMPLE or (kind is float and value - value == 0.0)
     for item in value:
-        if type(item) not in SIMPLE and not (levels and is_plain(item, levels - 1)):
+        if (kind := type(item)) in SIMPLE or (kind is float and item - item == 0.0):
+            continue
+        if not (levels and is_plain(item, levels - 1)):
             return False
     return True
 
