@@ -9,7 +9,6 @@ with its idle work, which the first line gives.
 import asyncio
 import sys
 import tempfile
-import time
 from collections import Counter
 from contextlib import suppress
 from typing import Any
