@@ -72,7 +72,7 @@ class Fit:
         self.samples = 0
         each = range(len(_PRIOR))
         self._covariance = [[DOUBT * (a == b) for b in each] for a in each]
-        self._log_pace = Mean(50)
+        self._log_pace = Mean(30)
         self._k, self._bytes = 1.0, 1 / PRIOR.k_per_byte
 
     @property
@@ -95,7 +95,8 @@ class Fit:
         terms = _terms(self.costs, own, others)
         expected_s = sum(terms[:-1])
         pool_s = sum(_terms(self._pool, own, others)[:-1])
-        self._log_pace.add(log(expected_s / pool_s) if self._pool != PRIOR else 0.0)
+        if self._pool != PRIOR:
+            self._log_pace.add(log(min(max(took_s / pool_s, self.pace / 2), 2 * self.pace)))
         shares = [seconds / expected_s for seconds in terms]
         spread = [sum(map(mul, row, shares)) for row in self._covariance]
         variance = sum(map(mul, spread, shares)) + NOISE

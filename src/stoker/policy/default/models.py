@@ -78,6 +78,7 @@ class ModelScheduler(BaseScheduler):
         self._options = options = Options.read(setting.options)
         # An engine of unknown cache may have none, or bill by the token.
         self._slices = bool(instance.cache_tokens and options.slicing)
+        self._yields = bool(instance.cache_tokens and options.yielding)
         ranked = bool(instance.hints and options.lifetime)
         self._refreshes = bool(instance.cache_tokens and options.refreshing and not ranked)
         self._slots = Slots(instance.slots, setting.weights)
@@ -167,7 +168,7 @@ class ModelScheduler(BaseScheduler):
                 continue
             # Smith's rule: the least work goes first, weighted by how much its turn can bear.
             job.engine_priority = round(log2(1 + 10 * todo_s * self._urgency(job)))
-            if job.hint.floor_s < YOUNG_S and self._plan.paced and self._options.yielding:
+            if job.hint.floor_s < YOUNG_S and self._plan.paced and self._yields:
                 self._young[job] = None
             if sliced:
                 self._slice(request, slice_s, job.engine_priority, now)
@@ -205,7 +206,7 @@ class ModelScheduler(BaseScheduler):
             1 if self.instance.host_cache_tokens else REFRESHES_MAX
         )  # A tier loads one at a time.
         while self._refreshes and self._refreshing < min(most, self._slots.free):
-            if not (context := cache.to_refresh(self._fit.costs, now)):
+            if not (context := cache.to_refresh(now)):
                 break
             assert context.transcript is not None
             done_k = cache.whole(min(context.held_k, context.k - 0.001))

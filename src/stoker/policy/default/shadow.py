@@ -10,7 +10,7 @@ from math import inf
 
 from stoker.policy.interface import CacheOrder, Evict, Rank
 from stoker.policy.queues import KeyedHeap
-from stoker.protocol.costs import Costs
+from stoker.protocol.costs import PRIOR, Costs
 from stoker.protocol.signals import Advice, Instance
 from stoker.protocol.transcript import Transcript
 
@@ -77,7 +77,7 @@ class ShadowCache:
         self.block_k = max(instance.block_tokens, 1) / 1000
         self.orders: list[CacheOrder] = []
         self.working, self.working_k, self.evict_age_s = 0, 0.0, 3600.0
-        self._ranked = ranked
+        self._ranked, self._costs = ranked, PRIOR
         self._chats: OrderedDict[str, Context] = OrderedDict()
         self._holders: Counter[int] = Counter()
         self._head_k: dict[int, float] = {}
@@ -175,7 +175,7 @@ class ShadowCache:
         """The engine had a context that was taken for lost."""
         self.capacity_k *= 1 + CORRECTION
 
-    def to_refresh(self, costs: Costs, now: float) -> Context | None:
+    def to_refresh(self, now: float) -> Context | None:
         """The next context that the engine would soon evict, and should not."""
         while self._idle and self._used_k - self._doomed_k > (1 - MARGIN) * self.capacity_k:
             if now < self._idle.peek()[0] + REFRESH_GAP_S:
@@ -183,14 +183,14 @@ class ShadowCache:
             context = self._idle.pop()
             self._doomed[context] = self._own_k(context)
             self._doomed_k += self._doomed[context]
-            if self._worth(context, costs) > self._price:
+            if self._worth(context) > self._price:
                 return context
         return None
 
     def review(self, costs: Costs, now: float) -> None:
         """Rank the chats again, count the working ones, and find what a kept one must be worth."""
         heads: dict[int, float] = {}
-        self.working, self.working_k, self._price = 0, 0.0, 0.0
+        self.working, self.working_k, self._price, self._costs = 0, 0.0, 0.0, costs
         for context in self._chats.values():
             self._rank(context, now)
             advice = context.advice
@@ -200,9 +200,9 @@ class ShadowCache:
                 self.working += 1
                 self.working_k += max(context.k, context.held_k) - sum(k for _, k in context.heads)
         self.working_k += sum(heads.values())
-        excess_k = self._used_k - KEEP * self.capacity_k
-        if excess_k > 0 and not self._ranked:
-            idle = [(self._worth(c, costs), self._own_k(c)) for c in (*self._doomed, *self._idle)]
+        excess_k = max(self._used_k, (1 - MARGIN) * self.capacity_k) - KEEP * self.capacity_k
+        if 2 * self._used_k > self.capacity_k and not self._ranked:
+            idle = [(self._worth(c), self._own_k(c)) for c in (*self._doomed, *self._idle)]
             for worth, own_k in sorted(idle):
                 self._price, excess_k = worth, excess_k - own_k
                 if excess_k <= 0:
@@ -215,8 +215,9 @@ class ShadowCache:
         assert self._holders.keys() == self._head_k.keys()
         assert abs(self._doomed_k - sum(self._doomed.values())) < 1e-3
 
-    def _worth(self, context: Context, costs: Costs) -> float:
+    def _worth(self, context: Context) -> float:
         """The prefill that it is expected to save, for each k and second that it is held."""
+        costs = self._costs
         return float(
             context.rank
             * (costs.prefill_s_per_k + costs.prefill_s_per_k2 * context.k / 2) ** BIG

@@ -131,7 +131,7 @@ class Slots:
 
     def has_room(self, job: Job) -> bool:
         """A short call may take any slot. Another leaves those that are kept, or half of them if
-        it is within its share: its tenant holds no slot, or its session none and each could."""
+        it is within its share: its session or its tenant holds none, though each could have one."""
         if job.hint.length is _SHORT or not self.free:
             return self.free > 0
         users = self._short_users.items()
@@ -139,7 +139,7 @@ class Slots:
         kept = min(max(ceil(self._short_peak - 0.5), expected), self._count // 4)
         tenant, session = self._tenants.get(job.hint.tenant), self._sessions.get(job.session)
         modest = not (session and session.held) and len(self._sessions) <= self._count
-        if modest or not (tenant and tenant.held):
+        if modest or (not (tenant and tenant.held) and len(self._tenants) <= self._count):
             kept //= 2
         return self.free + len(self._short_running) > kept
 
