@@ -190,7 +190,7 @@ async def sessions(count, hosts, members):
     async with running(hosts, members) as (cluster, client):
         for tenth in range(10):
             numbers = iter(range(len(made), count * (tenth + 1) // 10))
-            await asyncio.gather(*(fill(numbers) for _ in range(12 * hosts)))
+            await asyncio.gather(*(fill(numbers) for _ in range(40 * hosts)))
             await report(cluster, len(made))
         while await count_evicted() < count:  # noqa: ASYNC110
             await asyncio.sleep(2)
