@@ -51,3 +51,5 @@ the collector, and a sound agent would stray from its journal. So the count is u
 
 Work on values had 40 s for a whole step, so eight calls with one large value could park their agent. An allowance for each value would let
 a loop that only decodes, or only emits, run almost for ever. The allowance is now renewed when it runs out, if a call has come of it since.
+
+anyio's task groups and its spinning scope have since been settled: see `anyio-in-agents.md`.

@@ -43,3 +43,11 @@ Sixty sampled replies of up to 32 tokens from SmolLM2-135M on a CPU. Four of the
 
 `tests/engines/test_evidence.py` spoils 800 seeded streams, and requires 800 sound ones to need one request. `tests/real` drops each piece of a real stream in turn.
 SGLang's `<think>` tags are checked against its source and a mock only.
+
+## Reasoning and tool calls
+
+A listener used to get only the answer's text, so 50 s of reasoning looked like a hang. Pieces now have three types. On the wire each type has its own field, and not a `kind` beside `text`, so a client that prints `text` does not begin to show its users the reasoning. One offset counts them all, so one rule finds a lost piece.
+
+**SGLang** has `/parse_function_call`, which turns the detokenized reply into the calls that the stream must equal. I ran 1.0.1's own parsers outside a server, on replies that were cut into random pieces. For each of `qwen`, `hermes`, `qwen3_coder`, `glm` and `glm47`, all 200 sound streams were proved. Of 2,000 with a piece lost or repeated, none was proved with other calls or other trimmed text. The route itself has run only as a mock. If a model's tags are special tokens, the proof fails and the call is asked for again.
+
+**llama.cpp** gave nothing more. With `verbose` and `return_tokens`, a real server's stream had neither the raw text nor its tokens. So its calls with tools or reasoning still need `stream = "trusted"`.

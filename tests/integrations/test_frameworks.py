@@ -207,3 +207,7 @@ def test_a_cancelled_session_cleans_up_and_ends(play, kind, stream):
     session = play(kind, main, [tool_call("confirm")])
     session.cancel()
     assert (session.state, session.events) == ("cancelled", ["bye"])
+
+
+def test_a_host_knows_to_keep_it_apart_from_plain_agents(kind):
+    assert [app.is_heavy(name) for name in (kind.__name__, "relay", "gone")] == [True, False, False]

@@ -10,6 +10,7 @@ from typing import Any, TypeVar, cast
 from stoker.errors import ConfigError, StokerError
 from stoker.integrations.chats import Answer, Conversations, Fields
 from stoker.integrations.guard import guarded
+from stoker.workflow.app import HEAVY_MARK
 from stoker.workflow.chats import Model
 from stoker.workflow.replay.run import current
 from stoker.workflow.replay.seeding import Seeding
@@ -35,6 +36,7 @@ def make_durable(function: F, settings: Callable[[], AbstractContextManager[Any]
         finally:
             _CONVERSATIONS.reset(token)
 
+    setattr(durably, HEAVY_MARK, True)
     return cast(F, durably)
 
 

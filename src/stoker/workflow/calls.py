@@ -174,6 +174,9 @@ class Program(Protocol):
 
     def agent_names(self) -> list[str]: ...
 
+    def is_heavy(self, agent: str) -> bool:
+        """Whether it is known to compute too much to share a thread with ordinary agents."""
+
     def check_args(self, agent: str, args: bytes) -> None:
         """Raises `NotFound` or `BadRequest`."""
 

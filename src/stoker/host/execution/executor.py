@@ -66,7 +66,9 @@ class AgentExecutor(Slices):
         start = order.task.start
         if order.journal:
             self._counters["entries_replayed"] += len(order.journal)
-        place = Place.HEAVY if self.incidents.is_heavy(start) else place_for(start.args)
+        program = self._programs[order.task.version]
+        heavy = program.is_heavy(start.name) or self.incidents.is_heavy(start)
+        place = Place.HEAVY if heavy else place_for(start.args)
         self._runs[order.task] = RemoteRun(order, place, self.pool, self._queue, self._on_event)
 
     def feed(self, order: FeedAgent) -> None:

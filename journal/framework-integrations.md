@@ -1,0 +1,42 @@
+# Running other frameworks' agents
+
+## The problem
+
+A trial as a new user got three frameworks through a host's death with an HTTP transport and two patches of the loop. It could not stream, and it would have run any tool's I/O again at each replay.
+
+By their docs, Temporal, Restate and DBOS all replay the framework's loop and journal its model calls. Temporal needs a plugin on the worker and the client, and `activity_as_tool` for each tool. The other two wrap the agent. Stoker replays the loop too, and needs a model, a wrapper for each tool, and a decorator. None of the three was run.
+
+## Decisions
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where to plug in | A subclass of OpenAI's client for the Agents SDK and Pydantic AI, so both keep their own converters. A `BaseChatModel` for LangChain | An HTTP transport, which encodes and decodes the whole history for each call. `ChatOpenAI`, whose stream has a timeout that a long reply would pass |
+| Which chat a request continues | The idle one that shares the most messages, beyond the instructions. A reply counts as shared if its text and calls are the same | One chat for each model, which parallel conversations would cut back in turn. Exact comparison, which loses signatures and the cache at each reply, since frameworks rewrite replies |
+| Plain functions, which frameworks send to threads | Call them directly, but only where an audit hook catches I/O | Refusing them: LangGraph's own routers are plain. Allowing them everywhere, which would let `asyncio.to_thread(requests.post)` repeat in silence |
+| What caught I/O does | It parks the session | An exception, which a framework shows to the model before going on |
+| Where those rules hold | Inside `@durable` | Wherever an integration is imported. That saves a line, but changes the app's other agents |
+| MCP | A stateful object with `restore` for each connection, so the sandbox already isolates, ends and restarts it | A server for each tenant, which would mix its sessions' state |
+
+## Surprises
+
+- An alarm's fingerprint holds its time, so LangGraph's default jitter would park any session that retried a node. `random` now has a seed for each step there.
+- Pydantic AI's messages hold five fields of times and ids. I had guessed three.
+- `rehearse` missed a park that came with a commit, and reported `waiting`. It also broke any tool that wrote to a process's input through asyncio. Both are fixed.
+- A parked step dropped its other callbacks, so LangGraph's generators were left to the garbage collector. They now unwind.
+- Python 3.11.7 has no audit event for a new thread.
+
+## Cost
+
+`docs/frameworks.md` has the table. A plain round costs the agent 0.3 ms, which is the floor. The frameworks cost 4 to 25 ms. In profiles of the 2 MB history, Stoker's client and chats were 4% of the Agents SDK's time, and its chats 8% of LangGraph's. Converting LangChain's messages was another 15%.
+
+**Starting in a heavy worker** was the gap that Stoker could close. A framework's run passed its CPU budget after a few rounds, and was replayed in a heavy worker. `@durable` now marks it, so it starts there. These are seconds for 20 sessions of 10 rounds at once. They come from three alternating runs of three crowds each, with the `sticky` policy, on a fully busy machine.
+
+| | Moved when found heavy | Started there |
+|---|---|---|
+| Pydantic AI | 1.46 (1.09 to 2.50) | 0.83 (0.79 to 0.91) |
+| LangGraph | 1.32 (1.04 to 1.51) | 0.53 (0.49 to 0.87) |
+| Agents SDK | 0.60 (0.49 to 1.30) | 0.56 (0.51 to 1.18) |
+
+**Doing first-use work at import** takes 55 ms of loading certificates out of each worker's first step with the SDK. I also expected it to mend Pydantic AI's slow first crowd, of 3.0 s. One run gave 1.7 s, but the next gave 3.1 s.
+
+**Not mended:** a replay costs as much as the live run, up to 2.3 s for 100 rounds. Pydantic AI spends an eighth of its time breaking special tokens in the whole history. That guards against injected ones, so it stays on.
