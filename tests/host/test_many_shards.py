@@ -106,9 +106,10 @@ def test_a_head_that_changes_meanwhile_is_left_and_the_rest_of_its_batch_is_take
     ledger, written = MemoryLedger(), Head(3, "old", 99)
     ledger.apply([], [Put(head_key(n), stored.encode(Head(3, "old", 1))) for n in range(9)])
 
-    async def txn(guards, writes):
-        ledger.apply([], [Put(head_key(4), stored.encode(written))])
-        return ledger.apply(guards, writes)
+    async def txn(guards, writes, reads=()):
+        if writes:
+            ledger.apply([], [Put(head_key(4), stored.encode(written))])
+        return ledger.apply(guards, writes, reads)
 
     async def main():
         heads = Heads(ledger, range(9), lambda moved: None)

@@ -59,8 +59,9 @@ class Backlog:
         return self._heard.pop(id, Heard())
 
     def ask_for(self, id: str) -> None:
+        """A request may have waited at other hosts ever since the fault."""
         if self.on_awaited is not None:
-            self.on_awaited(id, 0.0)
+            self.on_awaited(id, inf)
 
     # A step that is not in the table is unwanted, unless one of these keeps the news of it.
 
@@ -89,9 +90,9 @@ class _Place(NamedTuple):
 class ReplayQueue(Generic[S]):
     """The backlogs of all a host's shards, as pairs of a shard and an id.
 
-    First come the sessions that a result or a request waits for, by how long it has. Then come
-    those of which no controller holds a step, and last those whose steps are all running. Within
-    each of the last two, the smallest goes first.
+    First come the sessions that a request waits for, and then those that a result does, the oldest
+    first. Then come those of which no controller holds a step, and last those whose steps are all
+    running. Among equals the smallest goes first.
     """
 
     def __init__(self) -> None:

@@ -1,5 +1,6 @@
 """A host's copy of the heads in one ledger, and the transactions that take them."""
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import groupby
@@ -20,6 +21,16 @@ def batches(shards: Iterable[int]) -> Iterator[list[int]]:
         numbers = list(block)
         for start in range(0, len(numbers), TAKE_SHARDS_MAX):
             yield numbers[start : start + TAKE_SHARDS_MAX]
+
+
+async def read_heads(ledger: Ledger, shards: Iterable[int]) -> dict[int, bytes]:
+    """These and the ones between them, in one round trip. A new owner's sessions wait for it."""
+    reads = (ledger.txn([], [], [_span(batch)]) for batch in batches(shards))
+    return _by_shard(reply.reads[0] for reply in await asyncio.gather(*reads))
+
+
+def _by_shard(pages: Iterable[Items]) -> dict[int, bytes]:
+    return {int(key[len(HEADS) :]): value for page in pages for key, value in page}
 
 
 def _stage(head: Head) -> tuple[int, bool]:
@@ -52,10 +63,11 @@ class Heads:
         await self.catch_up((await self._ledger.txn([], [], [VERSIONS])).reads[0])
 
     async def catch_up(self, versions: Items) -> None:
-        found = dict.fromkeys(self._blocks, b"") | dict(versions)
-        stale = {key: found[key] for key in self._blocks if found[key] != self._versions.get(key)}
+        now = dict.fromkeys(self._blocks, b"") | dict(versions)
+        stale = {key: now[key] for key in self._blocks if now[key] != self._versions.get(key)}
         if stale:
-            await self._read([self._blocks[key] for key in stale])
+            found = _by_shard(await self._ledger.read([self._blocks[key] for key in stale]))
+            self._observe({shard: _decode(value) for shard, value in found.items()})
             self._versions |= stale
 
     async def take(self, owners: dict[int, str], me: str) -> dict[int, Head]:
@@ -64,8 +76,7 @@ class Heads:
         One failed guard fails the transaction. It is then sent again without the heads that have
         changed, so that an old owner who still writes to a few cannot hold up the rest.
         """
-        span = _span(list(owners))
-        found = await self._read([span])
+        found = await self._read(owners)
         old = {n: found.get(n) for n, owner in owners.items() if self.owner(n) == owner}
         while old:
             new = {n: _decode(value).taken_by(me) for n, value in old.items()}
@@ -74,13 +85,12 @@ class Heads:
             if (await self._ledger.txn(guards, puts + new_versions(new.items()))).ok:
                 self._observe(new)
                 return new
-            found = await self._read([span])
+            found = await self._read(owners)
             old = {n: value for n, value in old.items() if found.get(n) == value}
         return {}
 
-    async def _read(self, spans: list[Range]) -> dict[int, bytes]:
-        pages = await self._ledger.read(spans)
-        found = {int(key[len(HEADS) :]): value for page in pages for key, value in page}
+    async def _read(self, shards: Iterable[int]) -> dict[int, bytes]:
+        found = await read_heads(self._ledger, shards)
         self._observe({shard: _decode(value) for shard, value in found.items()})
         return found
 

@@ -8,11 +8,12 @@ from contextlib import suppress
 from stoker.host.core.events import ShardRead
 from stoker.host.runtime import Runtime
 from stoker.host.shards.contents import Contents, ranges_of
+from stoker.host.shards.heads import read_heads
 from stoker.host.shards.reading import read_shards
 from stoker.host.shards.recovery import RETRY_S, Recovery, Replayer
 from stoker.host.shards.shard import Shard
-from stoker.host.storage.records import Head, head_key
-from stoker.ledger.interface import Items, LedgerUnavailable, Range
+from stoker.host.storage.records import Head
+from stoker.ledger.interface import Items, LedgerUnavailable
 from stoker.protocol import stored
 
 logger = logging.getLogger(__name__)
@@ -71,11 +72,9 @@ class Takeovers:
             with suppress(LedgerUnavailable):
                 ranges = {s.number: [*ranges_of(s.number), s.tombstones.keys] for s in shards}
                 found = await read_shards(ledger, ranges, stride)
-                keys = {number: [Range.key(head_key(number))] for number in ranges}
-                heads = await read_shards(ledger, keys, stride)
+                heads = await read_heads(ledger, ranges)
                 for shard in shards:
-                    (((_, value),),) = heads[shard.number]
-                    if stored.decode(value, Head).epoch != shard.epoch:
+                    if stored.decode(heads[shard.number], Head).epoch != shard.epoch:
                         shard.log.lost()
                 return found
             await asyncio.sleep(RETRY_S)
