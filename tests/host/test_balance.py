@@ -45,8 +45,8 @@ async def test_a_dead_hosts_shards_move_at_once_on_every_ledger(c, monkeypatch):
     calls, call = [], c.ledgers[1].call
     monkeypatch.setattr(c.ledgers[1], "call", lambda *a, **k: calls.append(a[0]) or call(*a, **k))
     await asyncio.sleep(10)
-    for name in c.hosts:  # Five beats a second, and now and then the shards' use of space.
-        assert 45 <= calls.count(name) <= 60
+    for name in c.hosts:  # Five beats and the uptime each second, and now and then the space.
+        assert 55 <= calls.count(name) <= 70
     c.kill("host-1")
     await reach(lambda: sum(host.stats().shards for host in c.hosts.values()) == 8, within_s=1.6)
     await reach(lambda: all(host.ready for host in c.hosts.values()), within_s=0.3)

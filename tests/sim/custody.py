@@ -10,7 +10,8 @@ from collections import Counter
 
 from stoker.ledger.interface import Put
 
-_NAME = re.compile(rb"\d/h[0-9a-f]{8}\.\d+\.[0-9a-f]+-\d+-[0-9a-f]{32}")
+_NAME = re.compile(rb"(?s)\xd9.(\d+/h[0-9a-f]{8}\.\d+\.[0-9a-f]+-\d+-[0-9a-f]{32})")
+"""As a MessagePack string, whose length may itself look like a digit."""
 
 
 class Custody:

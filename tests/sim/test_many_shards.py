@@ -4,7 +4,6 @@ from functools import partial
 
 import pytest
 
-from stoker import sim
 from stoker.host.storage.records import Head
 from stoker.ledger.memory import MemoryLedger
 from stoker.protocol import stored
@@ -39,14 +38,13 @@ def apply_and_check(apply, faults, ledger, guards, writes, reads=()):
 
 
 def violations(seed):
-    faults, layout = {}, sim.layout
+    faults = {}
     check = partial(apply_and_check, MemoryLedger.apply, faults)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(sim, "layout", lambda *a, **k: layout(*a, **k | {"shards": SHARDS}))
         patch.setattr(MemoryLedger, "apply", lambda *arguments: check(*arguments))
         for name, value in KNOBS.items():
             patch.setattr(name, value)
-        return run_trial(seed).violations | faults
+        return run_trial(seed, shards=SHARDS).violations | faults
 
 
 @pytest.mark.parametrize("seed", range(1000, 1008))

@@ -67,7 +67,7 @@ def instances(n):
 
 
 class Trial:
-    def __init__(self, seed, policy=None, hosts=None):
+    def __init__(self, seed, policy=None, hosts=None, shards=4):
         self.rng = rng = Random(seed)
         self.now = asyncio.get_running_loop().time
         self.evidence = Evidence(self.now)
@@ -77,7 +77,7 @@ class Trial:
             [instances(n) for n in range(3)],
             hosts=hosts or rng.randint(2, 3),
             globals_=2,
-            shards=4,
+            shards=shards,
             ledgers=[LedgerConfig(members=[])] * rng.choice((1, 1, 2)),
         )
         policy = policy or rng.choice((FICKLE, FICKLE, load_policy("aware")))
