@@ -116,13 +116,13 @@ def test_a_reply_that_comes_back_changed_does_not_mean_a_lost_cache(reply):
     assert server.warms == warms and server.load.cache_k == (1 << 20) / 1000
 
 
-def test_one_miss_shows_that_all_older_contexts_are_lost_too():
-    server, chats = Server(), {f"{n}": chat((n, 80_000)) for n in range(3)}
+def test_three_misses_show_that_all_older_contexts_are_lost_too():
+    server, chats = Server(), {f"{n}": chat((n, 80_000)) for n in range(5)}
     for name, transcript in chats.items():
         server.answer(name, transcript)
     server.engine.drop_cache()
-    waits = [server.answer(name, chats[name]).queued_s > 0 for name in "201"]
-    assert waits == [False, True, True]
+    waits = [server.answer(name, chats[name]).queued_s > 0 for name in "43201"]
+    assert waits == [False, False, False, True, True]
 
 
 def test_a_cache_that_is_larger_than_it_says_is_found_out():

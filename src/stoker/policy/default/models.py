@@ -358,15 +358,11 @@ class ModelScheduler(BaseScheduler):
             request.done_k if timing.cached_tokens < 0 else timing.cached_tokens / 1000, k
         )
         self._prefill.add(self._fit.costs.prefill(cached_k, k))
-        had_k, error_k = request.context.prompt_k, 2 * cache.block_k + k / 8
-        if request.idle and timing.cached_tokens >= 0 and k:
+        if request.idle is not None and timing.cached_tokens >= 0 and k:
             self._predicted.add(min(request.done_k / k, 1.0))
             self._observed.add(cached_k / k)
-            if cached_k < min(request.done_k, had_k) - error_k:
-                self._recompute.add(self._fit.costs.prefill(cached_k, request.done_k))
-                cache.missed(*request.idle)
-            elif min(cached_k, had_k) > request.done_k + error_k:
-                cache.hit()
+            self._recompute.add(self._fit.costs.prefill(cached_k, min(request.done_k, k)))
+            cache.check(request.context, request.done_k, cached_k, request.idle[0])
         first, request.idle = request.idle, None
         # A first slice is also tokenised, and an idle context may be loaded from the host tier.
         loaded = first and self.instance.host_cache_tokens and request.came_s > first[0] + YOUNG_S

@@ -26,6 +26,8 @@ REFRESH_GAP_S = 3.0
 """Without it, refreshes could go round and round a cache that is too small."""
 CORRECTION = 0.02
 """A surprise moves the capacity this far, since stated sizes have been wrong."""
+EMPTIED = 0.25
+"""With this share of the last steps missing unexpectedly, three at least, the cache was emptied."""
 UNADVISED = Advice(ranks=((0.0, 1.0), (8.0, 0.06), (30.0, 0.015), (120.0, 0.002), (900.0, 0.0003)))
 """Without word from the host: the longer a chat has been away, the longer it will stay away."""
 UNADVISED_S = 8.0
@@ -53,6 +55,8 @@ class Context:
     """The digest and the size of each message that it may share."""
     held_k: float = 0.0
     """How much of it is cached, or is being computed. 0: it is lost."""
+    evicted: bool = False
+    """It is taken to have been pushed out, wholly or in part."""
     users: int = 0
     used_s: float = 0.0
     advice: Advice | None = None
@@ -74,6 +78,7 @@ class ShadowCache:
     def __init__(self, instance: Instance, ranked: bool) -> None:
         self._stated_k = max(instance.cache_tokens, instance.host_cache_tokens) / 1000
         self.capacity_k = self._stated_k or 32.0 * instance.slots
+        self._most_k = self.capacity_k if ranked else inf  # Others may have a tier that is not told.
         self.block_k = max(instance.block_tokens, 1) / 1000
         self.orders: list[CacheOrder] = []
         self.working, self.working_k, self.evict_age_s = 0, 0.0, 3600.0
@@ -81,7 +86,7 @@ class ShadowCache:
         self._chats: OrderedDict[str, Context] = OrderedDict()
         self._holders: Counter[int] = Counter()
         self._head_k: dict[int, float] = {}
-        self._used_k = self._doomed_k = self._price = 0.0
+        self._used_k = self._doomed_k = self._price = self._misses = 0.0
         self._idle: KeyedHeap[Context] = KeyedHeap()
         """In the order of eviction."""
         self._doomed: dict[Context, float] = {}
@@ -143,6 +148,7 @@ class ShadowCache:
         self._used_k += k - context.held_k
         context.held_k = k
         while (excess_k := self._used_k - self.capacity_k) > 0 and (victim := self._next_to_go()):
+            victim.evicted = True
             if self._own_k(victim) > excess_k + self.block_k:  # A context goes from its tail.
                 victim.held_k -= excess_k
                 self._used_k = self.capacity_k
@@ -163,17 +169,20 @@ class ShadowCache:
         if context := self._chats.pop(chat, None):
             self._bury(context)
 
-    def missed(self, used_s: float, rank: float) -> None:
-        """The engine lacked a context of this last use and rank. Then it also lacks all that were
-        to go before it, whether its cache is smaller than we thought or has been emptied."""
-        self.capacity_k = max(self.capacity_k * (1 - CORRECTION), self._stated_k * KEEP or 1.0)
-        for context in [*self._doomed, *self._idle]:
-            if context.used_s <= used_s and not (self._ranked and context.rank > rank):
-                self._drop(context)
-
-    def hit(self) -> None:
-        """The engine had a context that was taken for lost."""
-        self.capacity_k *= 1 + CORRECTION
+    def check(self, context: Context, expected_k: float, cached_k: float, used_s: float) -> None:
+        """Correct the picture by what the engine had of a context that was idle since `used_s`."""
+        error_k = 2 * self.block_k + context.k / 8
+        missed = cached_k < min(expected_k, context.prompt_k) - error_k
+        self._misses += (missed - self._misses) / 8
+        if missed:
+            self.capacity_k = max(self.capacity_k * (1 - CORRECTION), self._stated_k * KEEP, 1.0)
+        elif context.evicted and min(cached_k, context.prompt_k) > expected_k + error_k:
+            self.capacity_k = min(self.capacity_k * (1 + CORRECTION), self._most_k)
+        if missed and self._misses > EMPTIED:
+            for other in [*self._doomed, *self._idle]:
+                if other.used_s <= used_s:
+                    self._drop(other)
+        context.evicted = False
 
     def to_refresh(self, now: float) -> Context | None:
         """The next context that the engine would soon evict, and should not."""
