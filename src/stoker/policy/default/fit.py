@@ -157,7 +157,9 @@ class Engine:
 
     def note(self, sent: Sent, start_k: float, end_k: float, tokens: int) -> None:
         """What the request that has just ended did. One that waited long would teach nothing."""
-        if (took_s := self._at_s - sent.at_s - sent.behind_s) > 5 * sent.behind_s and self.owed_s < took_s:
+        if (
+            took_s := self._at_s - sent.at_s - sent.behind_s
+        ) > 5 * sent.behind_s and self.owed_s < took_s:
             self._lesson = sent, self._total(), _prefill(start_k, end_k), tokens, took_s
 
     def review(self) -> None:

@@ -1,100 +1,67 @@
-"""A model server's queue, and the pacing of its prefills.
+"""A model server's scheduler.
 
-A prefill delays every request on the server, and a turn that has only just begun can least afford
-that. So a long prompt is sent in slices, and older turns' steps yield while a young one is behind.
+A job with much to prefill is cold, and one such at a time is sliced. Then, like any other, it waits
+for a slot, and for the `Pacer`'s leave to go. So cold work goes last, and thrash cannot feed itself.
 """
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
-from math import inf, log2
+from math import inf
 
 from msgspec.structs import replace
 
 from stoker.policy.base import BaseScheduler
-from stoker.policy.default import SHORT_S
 from stoker.policy.default.estimates import Mean, Rate
 from stoker.policy.default.fit import SETTLED, Engine, Sent
-from stoker.policy.default.moves import better_peer
+from stoker.policy.default.moves import better_peer, is_crowded
 from stoker.policy.default.options import Options
-from stoker.policy.default.shadow import Context, ShadowCache
+from stoker.policy.default.pacing import AHEAD_S, Pacer, Request
+from stoker.policy.default.shadow import ShadowCache
 from stoker.policy.default.slots import Slots
 from stoker.policy.interface import CacheOrder, Cut, Job, Setting, Warm
+from stoker.policy.queues import KeyedHeap
 from stoker.protocol.outcomes import OK, Result, Timing
-from stoker.protocol.signals import Advice, Directive, Instance, Length, Load, PoolPlan
+from stoker.protocol.signals import Advice, Directive, Hint, Instance, Length, Load
 from stoker.protocol.transcript import Transcript
 
-SLICE_REQUESTS, SLICE_MIN_S = 15, 0.15
-"""A slice is so many times as long as taking in its request, and no shorter than this."""
-YOUNG_S = 20.0
-"""A turn with a floor above this hardly notices one prefill. 5 to 100 s do alike."""
-OLDER = 2.0
-"""A step yields to a turn whose floor is this many times smaller than its own."""
-CALM = 3.0
-"""A turn is not behind until it has taken this many times its floor, however idle the fleet."""
-SERIAL = 0.5
-TARGET = 1.0
-AHEAD_S = 0.1
-"""It is behind already if one more slice would make it so."""
-STALL_MIN = 0.2
-"""Where decoding hardly waits for prefills, nobody gains by another's yielding."""
-STILL_S = 8.0
-"""However many young turns come, a step that yields sends something this often."""
-POLL_S = 0.1
+HEAD_START_S = 30.0
+"""Shared among a turn's outstanding steps, since the whole turn waits for its last ones."""
 REVIEW_S = 2.0
 """Ranking every chat is too dear for each tick, and ranks change more slowly than this."""
 REFRESHES_MAX = 4
-WHOLE = 1.0
-DUE = 2.0
-LOST_S = 0.5
-"""A job may move when its server would have to prefill this much of what it once had."""
-_UNSENT = Sent(0.0)
+"""At once. A host tier loads one context at a time, and steps wait behind it, so it gets one."""
+LOADED_S = 20.0
+"""A context that has been idle for longer may have to be loaded from the host tier."""
+STILL_THERE = 0.2
+"""About this share of what the shadow cache has evicted turns out to be cached."""
 _LEFT = Advice(ranks=((0.0, 0.0),), working=False)
 
 
-@dataclass(slots=True, eq=False)
-class _Request:
-    """A job's prompt, or one that is being refreshed."""
-
-    context: Context
-    transcript: Transcript
-    k: float
-    done_k: float
-    """How much of it the engine should have."""
-    came_s: float
-    idle: tuple[float, float] | None
-    """Its context's last use and rank, until a reply has shown whether the engine had that."""
-    yields_until_s: float = -inf
-    sliced: bool = True
-    slicing: bool = False
-    stride: float = 1.0
-    """How many slices long the next one is."""
-    sent: Sent = _UNSENT
-    """Its last slice, or the step itself."""
-
-
 class ModelScheduler(BaseScheduler):
+    """A job's notes are its `Request`."""
+
     def __init__(self, instance: Instance, setting: Setting) -> None:
         super().__init__(instance, setting)
         self._options = options = Options.read(setting.options)
-        # An engine of unknown cache may have none, or bill by the token.
-        self._slices = bool(instance.cache_tokens and options.slicing)
-        self._yields = bool(instance.cache_tokens and options.yielding)
+        own = bool(instance.cache_tokens)  # Any other engine may be a hosted API.
         ranked = bool(instance.hints and options.lifetime)
-        self._refreshes = bool(instance.cache_tokens and options.refreshing and not ranked)
+        self._slices = own and bool(options.slicing)
+        self._refreshes_left = 0
+        if own and options.refreshing and not ranked:
+            self._refreshes_left = 1 if instance.host_cache_tokens else REFRESHES_MAX
         self._slots = Slots(instance.slots, setting.weights)
         self._cache = ShadowCache(instance, ranked)
         self._engine = Engine()
         self._fit = self._engine.fit
-        self._plan, self._last_load = PoolPlan(), Load(instance.name)
-        self._paced: list[Job] = []
-        """They have a slot and have not been sent, youngest turn first."""
-        self._young: dict[Job, None] = {}
-        """The running jobs of young turns."""
-        self._warming: dict[int, _Request] = {}
-        """By the `id` of the order, since two may be equal."""
-        self._refreshing = 0
+        self._pacer = Pacer(self._engine, own and bool(options.yielding))
+        self._cold: KeyedHeap[Job] = KeyedHeap()
+        self._ready: dict[Job, None] = {}
+        """They have a slot."""
         self._leaving: dict[Job, str] = {}
+        self._slicing: Job | None = None
+        self._warming: dict[int, Request] = {}
+        """By the `id` of the order, since two may be equal."""
         self._peers: Mapping[str, Load] = {}
+        self._last_load = Load(instance.name)
         self._jobs, self._jobs_k, self._reviewed_s = 0, 0.0, -inf
         self._token_s, self._slowness = Mean(10, 0.02), Mean(10, 1.0)
         self._predicted, self._observed = Mean(200), Mean(200)
@@ -102,7 +69,7 @@ class ModelScheduler(BaseScheduler):
 
     def on_directive(self, directive: Directive, now: float) -> None:
         if plan := directive.pools.get(self.instance.pool):
-            self._plan = plan
+            self._pacer.plan = plan
             self._fit.follow(plan.costs)
 
     def on_advice(
@@ -114,86 +81,60 @@ class ModelScheduler(BaseScheduler):
             self._cache.advise(chat, advice, now)
 
     def enqueue(self, job: Job, now: float) -> None:
-        cache, transcript, costs = self._cache, job.transcript, self._fit.costs
+        cache, transcript, hint = self._cache, job.transcript, job.hint
         assert job.chat is not None and transcript is not None
         context, declined = cache.find(job.chat, transcript), job.notes is not None
-        k = context.k + (transcript.sizes[-1] - context.size) * costs.k_per_byte + 1e-6
+        k = context.size_k(transcript, self._fit.costs.k_per_byte)
         done_k = cache.whole(min(cache.cached_k(context, transcript), k))
-        idle = context.used_s, context.rank
-        job.notes = _Request(context, transcript, k, done_k, now, idle, sliced=self._slices)
+        due_s = self._pacer.due_s(hint, self._token_s.value, now)
+        job.notes = Request(context, transcript, hint, k, done_k, now, context.used_s, due_s)
+        job.notes.may_slice, job.notes.sent = self._slices, Sent(now)
         self._jobs, self._jobs_k = self._jobs + 1, self._jobs_k + k
         cache.pin(context)
         cache.advise(job.chat, None, now)
         if not self._options.priority:
-            job.hint.length = Length.UNKNOWN
+            hint.length = Length.UNKNOWN
         if not declined and (peer := self._better_peer(job)):
             self._leaving[job] = peer
-        elif self._slots.take(job, now):
-            self._admit(job, now)
         else:
-            self._slots.wait(job, now + self._urgency(job) - 30 / job.hint.width)
+            self._queue(job, now)
 
     def remove(self, job: Job, now: float) -> None:
-        if job in self._paced:
-            self._paced.remove(job)
+        if job in self._ready:
+            del self._ready[job]
             self._slots.release(job, None)
-        elif not self._leaving.pop(job, None):
+        elif not (self._cold.discard(job) or self._leaving.pop(job, None)):
             self._slots.withdraw(job)
         self._forget(job, now)
 
     def next_job(self, now: float) -> Job | None:
+        pacer, self.wake_s = self._pacer, None
+        if self._cold and not self._slicing:
+            self._serve_cold(self._cold.peek()[1], now)
         while job := self._slots.next(now):
-            self._admit(job, now)
-        self.wake_s = None
-        if not self._paced:
-            return None
-        costs, (slack_s, frail_s) = self._fit.costs, self._frailest(now)
-        for job in self._paced:
-            request: _Request = job.notes
-            if request.slicing:
-                continue
-            todo_s, intake_s = (
-                costs.prefill(request.done_k, request.k),
-                costs.request(request.done_k),
-            )
-            slice_s = request.stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
-            large = request.sliced and todo_s > 1.5 * slice_s
-            queues = large and self._engine.owed_s > SERIAL * slice_s
-            sliced = large and (queues or now < request.yields_until_s + WHOLE * todo_s)
-            harms = self._engine.owed_s + intake_s + (slice_s if sliced else todo_s) > slack_s
-            harms = harms and job.hint.floor_s + todo_s + 0.1 > OLDER * frail_s
-            yields = queues or (harms and now < request.yields_until_s)
-            if yields and now < request.sent.at_s + STILL_S:
-                self.wake_s = now + POLL_S
-                continue
-            # Smith's rule: the least work goes first, weighted by how much its turn can bear.
-            job.engine_priority = round(log2(1 + 10 * todo_s * self._urgency(job)))
-            if job.hint.floor_s < YOUNG_S and self._plan.paced and self._yields:
-                self._young[job] = None
-            if sliced:
-                self._slice(request, slice_s, job.engine_priority, now)
+            self._ready[job] = None
+        for job in self._ready:
+            request: Request = job.notes
+            if pacer.yields(request, pacer.todo_s(request), now):
+                self.wake_s = now + AHEAD_S
             else:
-                self._paced.remove(job)
-                request.sent = self._engine.send(request.done_k, request.k, True, now)
+                del self._ready[job]
+                job.engine_priority = self._send(request, request.k, True, now)
                 return job
         return None
 
     def finished(self, job: Job, result: Result | None, now: float) -> None:
-        request: _Request = job.notes
+        request: Request = job.notes
         context, transcript, costs = request.context, request.transcript, self._fit.costs
         self._engine.ended(request.sent, now)
         timing = result.timing if result and result.status is OK else None
         if timing:
             k, tokens = timing.prompt_tokens / 1000 or request.k, max(timing.output_tokens, 0)
-            cached_k = self._check(request, timing)
+            cached_k = self._learn(request, timing)
             self._fit.count(k, transcript.sizes[-2])
             lost_s = costs.prefill(cached_k, self._cache.whole(context.prompt_k))
             timing.recompute_s = min(lost_s, timing.service_s)
-            context.count, context.digest = len(transcript) - 1, transcript.digests[-2]
-            context.size, context.prompt_k, context.k = transcript.sizes[-1], k, k + tokens / 1000
-            context.used_s = now
-            self._cache.fill(context, transcript, context.k)
-            self._cache.advise(context.chat, None, now)
+            self._cache.answered(context, transcript, k, tokens / 1000, now)
             if tokens > 20 and (decode_s := timing.service_s - costs.prefill(cached_k, k)) > 0:
                 self._token_s.add(decode_s / tokens)
                 self._slowness.add(decode_s / tokens / (costs.step_s + costs.decode(k)))
@@ -202,77 +143,64 @@ class ModelScheduler(BaseScheduler):
 
     def orders(self, now: float) -> Sequence[CacheOrder]:
         cache = self._cache
-        most = (
-            1 if self.instance.host_cache_tokens else REFRESHES_MAX
-        )  # A tier loads one at a time.
-        while self._refreshes and self._refreshing < min(most, self._slots.free):
-            if not (context := cache.to_refresh(now)):
-                break
+        while self._refreshes_left and self._slots.free and (context := cache.to_refresh(now)):
             assert context.transcript is not None
-            done_k = cache.whole(min(context.held_k, context.k - 0.001))
-            if done_k > 0:
-                transcript = context.transcript.prefix(context.count + 1)
-                idle = context.used_s, context.rank
-                self._refreshing += 1
-                self._warm(
-                    _Request(context, transcript, context.k, done_k, now, idle), done_k, 0, now
+            if (done_k := cache.whole(min(context.held_k, context.k - 0.001))) > 0:
+                transcript, sizes = (
+                    context.transcript.prefix(context.count + 1),
+                    (context.k, done_k),
                 )
+                request = Request(context, transcript, Hint(), *sizes, now, context.used_s)
+                request.sent = self._engine.send(done_k, done_k, False, now)
+                self._refreshes_left -= 1
+                self._warm(request, done_k, 0)
         if not cache.orders:
             return ()
         orders, cache.orders = cache.orders, []
         return orders
 
     def warmed(self, order: Warm, result: Result, now: float) -> None:
-        request, timing = self._warming.pop(id(order)), result.timing
-        self._refreshing -= not request.slicing
-        request.slicing = False
-        self._cache.unpin(request.context, now)
+        request, job = self._warming.pop(id(order)), self._slicing
         self._engine.ended(request.sent, now)
-        if result.status is not OK or not timing.prompt_tokens:
-            request.sliced = False
+        self._pacer.forget(request)
+        self._cache.unpin(request.context, now)
+        request.may_slice = result.status is OK and self._sliced(request, result.timing, now)
+        if job is None or job.notes is not request:
+            self._refreshes_left += 1
             return
-        first, reached_k = request.idle, self._cache.whole(timing.prompt_tokens / 1000)
-        cached_k = self._check(request, timing)
-        # Slices are of use only while each goes further, and finds the last one's work.
-        request.sliced = reached_k > request.done_k and bool(first or 2 * cached_k > request.done_k)
-        # It may be cached after all, as a fork is, or the engine be faster than we have yet learnt.
-        haste = self._fit.costs.prefill(request.done_k, reached_k) / (
-            now - request.sent.at_s + 1e-6
-        )
-        request.stride = min(haste, 4 * request.stride) if haste > 2 else 1.0
-        if reached_k <= request.done_k:  # The prompt is shorter than its bytes had suggested.
-            request.k = timing.prompt_tokens / 1000
-        request.done_k = min(reached_k, request.k)
+        self._slicing = None
+        if self._cold.discard(job):
+            self._queue(job, now)
 
     def load(self, now: float) -> Load:
         cache, slots, fit = self._cache, self._slots, self._fit
         self._engine.advance(now)
         slots.review(now)
-        if self._leaving:
+        if self._leaving:  # Its last peer has gone, so nobody asks.
             self.offers({}, now)
         if now >= self._reviewed_s + REVIEW_S:
             self._reviewed_s = now
-            cache.review(fit.costs, now)
-        settled = fit.samples >= SETTLED
+            cache.review(fit.costs, self._pacer.plan.paced, now)
         if self._reviewed_s == now or fit.samples < 5 * SETTLED:
             self._engine.review()
+        settled, own = fit.samples >= SETTLED, bool(self.instance.cache_tokens)
         self._last_load = Load(
             self.instance.name,
             running=self.instance.slots - slots.free,
-            queued=slots.queued,
-            cache_fill=cache.working_k / cache.capacity_k if self.instance.cache_tokens else 0.0,
-            prefill_busy=self._prefill.update(now),
+            queued=slots.queued + len(self._cold),
+            cache_fill=own * cache.working_k / cache.capacity_k,
+            prefill_busy=min(self._prefill.update(now), 1.0),
             hit_rate_predicted=self._predicted.value,
             hit_rate_observed=self._observed.value,
-            pace=fit.pace if settled else 0.0,
+            pace=settled * fit.pace,
             pace_doubt=1.1,
             contexts=cache.working,
-            backlog_s=self._backlog_s(),
+            backlog_s=self._engine.owed_s + sum(self._pacer.todo_s(j.notes) for j in self._cold),
             costs=fit.costs if settled else None,
             slowness=self._slowness.value,
             token_s=self._token_s.value,
-            decode_s=self._decode_s(),
-            cache_k=cache.capacity_k if self.instance.cache_tokens else 0.0,
+            decode_s=self._jobs and self._jobs * fit.costs.decode(self._jobs_k / self._jobs),
+            cache_k=own * cache.capacity_k,
             evict_age_s=cache.evict_age_s,
             recompute=self._recompute.update(now),
         )
@@ -284,115 +212,116 @@ class ModelScheduler(BaseScheduler):
             return ()
         leaving, self._leaving = self._leaving, {}
         for job, peer in leaving.items():
-            self._forget(job, now)
             if peer in peers:
+                self._forget(job, now)
                 self._cache.advise(job.notes.context.chat, _LEFT, now)
             else:
-                self.enqueue(job, now)
+                self._queue(job, now)
         return [(job, peer) for job, peer in leaving.items() if peer in peers]
 
     def accepts(self, job: Job, now: float) -> bool:
-        return self._slots.has_room(job)
+        return self._slots.has_room(job) and not self._cold
 
     def check_invariants(self) -> None:
         self._cache.check_invariants()
-        slots = self._slots
-        assert self._jobs == self.instance.slots - slots.free + slots.queued + len(self._leaving)
+        waiting = self._slots.queued + len(self._cold) + len(self._leaving)
+        assert self._jobs == self.instance.slots - self._slots.free + waiting
 
-    def _urgency(self, job: Job) -> float:
-        return min(job.hint.floor_s, YOUNG_S) * self._options.priority
+    def _queue(self, job: Job, now: float) -> None:
+        request: Request = job.notes
+        if self._pacer.slice_s(request):
+            self._cold.put(job, request.came_s + self._pacer.weighted_s(request))
+        elif self._slots.take(job, now):
+            self._ready[job] = None
+        else:
+            lead_s = HEAD_START_S / max(job.hint.width, 1) - self._pacer.weighted_s(request)
+            self._slots.wait(job, request.came_s - lead_s * self._options.priority)
 
-    def _admit(self, job: Job, now: float) -> None:
-        """It has a slot. It may wait twice as long as the shortest reply would take here, which
-        keeps it within three times its service time. One with much new text is not short."""
-        request: _Request = job.notes
-        reply_s = self._plan.short_reply_tokens * self._token_s.value
-        request.yields_until_s = inf if job.hint.new_s > SHORT_S else request.came_s + DUE * reply_s
-        request.context.used_s, request.sent = now, Sent(now)
-        self._cache.fill(request.context, request.transcript, request.k)
-        unfinished_k = request.k - self._cache.block_k  # The last block is always computed again.
-        extra_s = self._fit.costs.prefill(request.done_k, unfinished_k) - job.hint.new_s
-        self._recompute.add(max(extra_s, 0.0))
-        self._paced.append(job)
-        self._paced.sort(key=self._urgency)
-
-    def _frailest(self, now: float) -> tuple[float, float]:
-        """The least slack among the young turns that the engine is working for, and that turn's
-        floor. Slack is what a turn may still lose before it is slower than the fleet's tokens."""
-        least, costs, target = (inf, inf), self._fit.costs, max(CALM, TARGET * self._plan.slowness)
+    def _serve_cold(self, job: Job, now: float) -> None:
+        request: Request = job.notes
+        cache, prefill, done_k = self._cache, self._fit.costs.prefill, request.done_k
         self._engine.advance(now)
-        for job in list(self._young):
-            request: _Request = job.notes
-            decodes = bool(request.sent.decoding_k)
-            tokens = (self._engine.steps - request.sent.before.steps) * decodes
-            floor_s = job.hint.floor_s + costs.alone(request.k, 0.0, tokens)
-            if floor_s >= YOUNG_S or costs.stall < STALL_MIN:
-                del self._young[job]
-            elif decodes or request.slicing:
-                age_s = job.hint.age_s + now - request.came_s
-                least = min(least, (target * floor_s - age_s - AHEAD_S, floor_s))
-        return least
+        slice_s = self._pacer.slice_s(request)
+        if slice_s and (self._engine.owed_s > slice_s or self._pacer.yields(request, slice_s, now)):
+            self.wake_s = now + AHEAD_S
+        elif not slice_s or self._pacer.is_overdue(request, now):
+            request.may_slice = False
+            self._queue(self._cold.pop(), now)
+            self.wake_s = now + AHEAD_S
+        else:
+            more_k = slice_s / prefill(done_k, done_k + 1)
+            more_k *= slice_s / prefill(done_k, done_k + more_k)
+            end_k, self._slicing = done_k + max(cache.whole(more_k), cache.block_k), job
+            self._warm(request, end_k, self._send(request, end_k, False, now))
 
-    def _slice(self, request: _Request, slice_s: float, priority: int, now: float) -> None:
-        cache, done_k = self._cache, request.done_k
-        more_k = slice_s / self._fit.costs.prefill(done_k, done_k + 1)
-        more_k *= slice_s / self._fit.costs.prefill(done_k, done_k + more_k)
-        request.slicing = True
-        self._warm(request, done_k + max(cache.whole(more_k), cache.block_k), priority, now)
+    def _send(self, request: Request, end_k: float, decodes: bool, now: float) -> int:
+        """Returns its priority in the engine."""
+        self._cache.fill(request.context, request.transcript, request.k, now)
+        self._pacer.protect(request)
+        request.sent = self._engine.send(request.done_k, end_k, decodes, now)
+        return self._pacer.priority(request) if self._options.priority else 0
 
-    def _warm(self, request: _Request, end_k: float, priority: int, now: float) -> None:
+    def _warm(self, request: Request, end_k: float, priority: int) -> None:
         """It ends just past a block's end, since an engine always computes the last token."""
-        transcript = request.transcript
-        size = transcript.sizes[-1] * (end_k + self._cache.block_k / 16) / request.k
+        size = request.transcript.sizes[-1] * (end_k + self._cache.block_k / 16) / request.k
         cut = Cut(round(end_k * 1000) + 1, int(size) + 1)
-        order = Warm(request.context.chat, transcript, priority, cut)
+        order = Warm(request.context.chat, request.transcript, priority, cut)
         self._warming[id(order)] = request
         self._cache.pin(request.context)
         self._cache.orders.append(order)
-        request.sent = self._engine.send(request.done_k, end_k, False, now)
 
-    def _check(self, request: _Request, timing: Timing) -> float:
-        """Learn from a reply. Returns how much of its prompt was cached."""
-        cache, k = self._cache, timing.prompt_tokens / 1000
-        cached_k = min(
-            request.done_k if timing.cached_tokens < 0 else timing.cached_tokens / 1000, k
+    def _sliced(self, request: Request, timing: Timing, now: float) -> bool:
+        """Slices are of use only while each goes further, and finds the last one's work."""
+        first, done_k = request.idle_since_s is not None, request.done_k
+        cached_k = self._learn(request, timing)
+        request.done_k = self._cache.whole(timing.prompt_tokens / 1000)
+        # It may be cached after all, as a fork is, or the engine be faster than we have yet learnt.
+        haste = request.sent.prefill_s / (now - request.sent.at_s + 1e-6)
+        request.stride = min(haste, 4 * request.stride) if haste > 2 else 1.0
+        if request.done_k <= done_k:
+            request.done_k = request.k  # The prompt was shorter than its bytes had suggested.
+        return first or 2 * cached_k > done_k
+
+    def _learn(self, request: Request, timing: Timing) -> float:
+        """Returns how much of the prompt was cached."""
+        prefill, k, told = (
+            self._fit.costs.prefill,
+            timing.prompt_tokens / 1000,
+            timing.cached_tokens,
         )
-        self._prefill.add(self._fit.costs.prefill(cached_k, k))
-        if request.idle is not None and timing.cached_tokens >= 0 and k:
-            self._predicted.add(min(request.done_k / k, 1.0))
-            self._observed.add(cached_k / k)
-            self._recompute.add(self._fit.costs.prefill(cached_k, min(request.done_k, k)))
-            cache.check(request.context, request.done_k, cached_k, request.idle[0])
-        first, request.idle = request.idle, None
-        # A first slice is also tokenised, and an idle context may be loaded from the host tier.
-        loaded = first and self.instance.host_cache_tokens and request.came_s > first[0] + YOUNG_S
-        if k and timing.output_tokens > bool(first) and not loaded:
+        cached_k = min(request.done_k if told < 0 else told / 1000, k)
+        since_s, request.idle_since_s = request.idle_since_s, None
+        self._prefill.add(prefill_s := prefill(cached_k, k))
+        # All that lies before its new text and its last, partial block is being done again.
+        again_s = prefill(cached_k + self._cache.block_k, request.k) - request.hint.new_s
+        self._recompute.add(min(max(again_s, 0.0), prefill_s))
+        plain = timing.output_tokens > 0
+        if since_s is not None:  # A first slice is also tokenised, and a context may be loaded.
+            loaded = self.instance.host_cache_tokens and request.came_s > since_s + LOADED_S
+            plain = timing.output_tokens > 1 and not (loaded and cached_k)
+            if k and told >= 0:
+                self._predicted.add(min(request.done_k / k, 1.0))
+                self._observed.add(cached_k / k)
+                self._cache.check(request.context, request.done_k, cached_k, since_s)
+        if k and plain:
             self._engine.note(request.sent, cached_k, k, timing.output_tokens)
         return cached_k
 
     def _forget(self, job: Job, now: float) -> None:
-        self._young.pop(job, None)
         self._jobs, self._jobs_k = self._jobs - 1, self._jobs_k - job.notes.k
+        self._pacer.forget(job.notes)
         self._cache.unpin(job.notes.context, now)
-
-    def _decode_s(self) -> float:
-        costs = self._fit.costs
-        return costs.decode_s * self._jobs + costs.decode_s_per_k * max(self._jobs_k, 0.0)
-
-    def _backlog_s(self) -> float:
-        prefill = self._fit.costs.prefill
-        return self._engine.owed_s + sum(prefill(j.notes.done_k, j.notes.k) for j in self._paced)
 
     def _better_peer(self, job: Job) -> str | None:
         """Only a job that is badly placed here is worth comparing."""
-        request, costs, mine = job.notes, self._fit.costs, self._last_load
-        lost = costs.prefill(request.done_k, request.context.prompt_k) > LOST_S
-        waits = not self._slots.free or mine.backlog_s > 2 * SHORT_S
-        may_move = job.movable and not job.moves and self._options.migration and self._peers
-        if not (may_move and (lost or waits or mine.instance in self._plan.slow)):
+        request, plan, mine, slots = job.notes, self._pacer.plan, self._last_load, self._slots
+        if not (self._peers and job.movable and self._options.migration) or job.moves:
             return None
-        mine = replace(
-            mine, running=self.instance.slots - self._slots.free, queued=self._slots.queued
-        )
-        kept_s = costs.prefill(self._cache.common_k(request.transcript), request.done_k)
-        return better_peer(mine, self._peers.values(), self._plan, self.instance.slots, kept_s)
+        cold = 2 * request.done_k < request.k and is_crowded(mine, self.instance.slots)
+        if slots.free and not cold and mine.instance not in plan.slow:
+            return None
+        prefill, context = self._fit.costs.prefill, request.context
+        kept_s = prefill(self._cache.common_k(request.transcript), request.done_k)
+        kept_s += STILL_THERE * context.evicted * prefill(request.done_k, context.k)
+        mine = replace(mine, running=self._jobs - 1, queued=0)
+        return better_peer(mine, self._peers.values(), plan, self.instance.slots, kept_s)

@@ -14,6 +14,12 @@ TOLL = 10
 """Prefill that is done twice delays about so many other requests."""
 GAIN_S = 0.5
 """A move must gain this much, since reports are a little old."""
+BACKLOG_S = 4.0
+"""Behind this much prefill, even a short step of the longest kind would be late."""
+
+
+def is_crowded(load: Load, slots: int) -> bool:
+    return load.backlog_s > BACKLOG_S or load.running + load.queued >= slots
 
 
 def better_peer(
@@ -26,6 +32,7 @@ def better_peer(
         crowding = 2 * max((load.running + load.queued) / slots - 0.9, 0.0) + load.cache_fill / 4
         return (plan.slow.get(load.instance, 1.0) + crowding) * replies_s + load.backlog_s
 
-    best = min(peers, key=cost_s)
+    # When every server is crowded, moves would only add work.
+    best = min((peer for peer in peers if not is_crowded(peer, slots)), key=cost_s, default=mine)
     gain_s = cost_s(mine) - cost_s(best) - TOLL * plan.slowness * kept_s
     return best.instance if gain_s > GAIN_S else None

@@ -64,6 +64,10 @@ class Context:
     rank: float = inf
     """The hits expected for each second that it is held."""
 
+    def size_k(self, transcript: Transcript, k_per_byte: float) -> float:
+        """Of a later prompt of this chat."""
+        return max(self.k + (transcript.sizes[-1] - self.size) * k_per_byte, self.prompt_k, 1e-3)
+
     def rank_at(self, now: float) -> float:
         ranks = (self.advice and self.advice.ranks) or UNADVISED.ranks
         found, age_s = ranks[0][1], now - self.advised_s
@@ -78,11 +82,13 @@ class ShadowCache:
     def __init__(self, instance: Instance, ranked: bool) -> None:
         self._stated_k = max(instance.cache_tokens, instance.host_cache_tokens) / 1000
         self.capacity_k = self._stated_k or 32.0 * instance.slots
-        self._most_k = self.capacity_k if ranked else inf  # Others may have a tier that is not told.
+        self._most_k = (
+            self.capacity_k if ranked else inf
+        )  # Others may have a tier that is not told.
         self.block_k = max(instance.block_tokens, 1) / 1000
         self.orders: list[CacheOrder] = []
         self.working, self.working_k, self.evict_age_s = 0, 0.0, 3600.0
-        self._ranked, self._costs = ranked, PRIOR
+        self._ranked, self._costs, self._opening = ranked, PRIOR, 1.0
         self._chats: OrderedDict[str, Context] = OrderedDict()
         self._holders: Counter[int] = Counter()
         self._head_k: dict[int, float] = {}
@@ -133,7 +139,7 @@ class ShadowCache:
         if context.held_k and not context.users:
             self._idle.put(context, context.rank if self._ranked else now)
 
-    def fill(self, context: Context, transcript: Transcript, k: float) -> None:
+    def fill(self, context: Context, transcript: Transcript, k: float, now: float) -> None:
         """The engine is to hold this much of the chat, and evicts others to fit it."""
         if not context.held_k:
             sizes, heads = transcript.sizes, []
@@ -156,8 +162,20 @@ class ShadowCache:
                     self._doomed[victim] -= excess_k
                     self._doomed_k -= excess_k
             else:
-                self.evict_age_s += 0.1 * (context.used_s - victim.used_s - self.evict_age_s)
+                self.evict_age_s += 0.1 * (now - victim.used_s - self.evict_age_s)
                 self._drop(victim)
+
+    def answered(
+        self, context: Context, transcript: Transcript, prompt_k: float, reply_k: float, now: float
+    ) -> None:
+        context.count, context.digest = len(transcript) - 1, transcript.digests[-2]
+        context.size, context.prompt_k, context.k = (
+            transcript.sizes[-1],
+            prompt_k,
+            prompt_k + reply_k,
+        )
+        self.fill(context, transcript, context.k, now)
+        self.advise(context.chat, None, now)
 
     def advise(self, chat: str, advice: Advice | None, now: float) -> None:
         if context := self._chats.get(chat):
@@ -196,9 +214,10 @@ class ShadowCache:
                 return context
         return None
 
-    def review(self, costs: Costs, now: float) -> None:
+    def review(self, costs: Costs, paced: bool, now: float) -> None:
         """Rank the chats again, count the working ones, and find what a kept one must be worth."""
         heads: dict[int, float] = {}
+        self._opening = USER if paced else 1.0
         self.working, self.working_k, self._price, self._costs = 0, 0.0, 0.0, costs
         for context in self._chats.values():
             self._rank(context, now)
@@ -230,7 +249,7 @@ class ShadowCache:
         return float(
             context.rank
             * (costs.prefill_s_per_k + costs.prefill_s_per_k2 * context.k / 2) ** BIG
-            * (USER if context.advice and not context.advice.working else 1)
+            * (self._opening if context.advice and not context.advice.working else 1)
         )
 
     def _rank(self, context: Context, now: float) -> None:

@@ -1,0 +1,126 @@
+"""When a model server's steps go to its engine, and in what pieces.
+
+A prefill delays every request on the server, and a turn that has only just begun can least afford
+that. So a long prompt is sent in slices, and older turns yield while a young one has no slack.
+"""
+
+from dataclasses import dataclass
+from math import inf, log2
+
+from stoker.policy.default import SHORT_S
+from stoker.policy.default.fit import Engine, Sent
+from stoker.policy.default.shadow import Context
+from stoker.protocol.signals import Hint, PoolPlan
+from stoker.protocol.transcript import Transcript
+
+SLICE_REQUESTS, SLICE_MIN_S = 15, 0.15
+"""A slice is so many times as long as taking in its request. 10 to 25 do alike. The least is about
+the time of the shortest replies, which may have to wait for it."""
+YOUNG_S = 20.0
+"""A turn whose floor is above this hardly notices one prefill."""
+OLDER = 2.0
+"""A step yields only to a turn whose floor is this many times smaller than its own."""
+CALM = 3.0
+"""A turn has slack until it has taken this many times its floor, however idle the fleet."""
+SLOW_MAX = 1e9
+AHEAD_S = 0.1
+"""How often a step that yields looks again, and so how far ahead it must look."""
+STILL_S = 8.0
+"""However many young turns come, a step that yields sends something this often."""
+STALL_MIN = 0.3
+"""Where decoding hardly waits for prefills, nobody gains by another's yielding."""
+WHOLE = 1.0
+DUE = 2.0
+_UNSENT = Sent(0.0)
+
+
+@dataclass(slots=True, eq=False)
+class Request:
+    """A step's prompt, or one that is being refreshed."""
+
+    context: Context
+    transcript: Transcript
+    hint: Hint
+    k: float
+    done_k: float
+    """How much of it the engine should have."""
+    came_s: float
+    idle_since_s: float | None
+    """Its context's last use, until a reply has shown whether the engine still had that."""
+    due_s: float = -inf
+    """If it yields for longer, it may be late."""
+    may_slice: bool = False
+    stride: float = 1.0
+    """How many slices long the next one is."""
+    sent: Sent = _UNSENT
+    """Its last slice, or the step itself."""
+
+
+class Pacer:
+    def __init__(self, engine: Engine, yields: bool) -> None:
+        self.plan = PoolPlan()
+        self._engine = engine
+        self._yields = yields
+        self._young: dict[Request, None] = {}
+        """Those that the engine is working on for young turns."""
+        self._frailest, self._found_s = (inf, inf), -inf
+
+    def due_s(self, hint: Hint, token_s: float, now: float) -> float:
+        """A wait of twice the shortest replies keeps a step within three times its service time.
+        One with much new text is not short."""
+        return inf if hint.new_s > SHORT_S else now + DUE * self.plan.short_reply_tokens * token_s
+
+    def todo_s(self, request: Request) -> float:
+        return self._engine.fit.costs.prefill(request.done_k, request.k)
+
+    def weighted_s(self, request: Request) -> float:
+        """Smith's rule: the least work goes first, weighted by how much its turn can bear."""
+        return self.todo_s(request) * (2 + 0.4 * min(request.hint.floor_s, YOUNG_S))
+
+    def priority(self, request: Request) -> int:
+        return round(log2(1 + 20 * self.weighted_s(request)))
+
+    def slice_s(self, request: Request) -> float:
+        """The length of its next slice. 0: the rest is too short to be worth slicing."""
+        intake_s = self._engine.fit.costs.request(request.done_k)
+        slice_s = request.stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
+        return slice_s if request.may_slice and self.todo_s(request) > 1.5 * slice_s else 0.0
+
+    def is_overdue(self, request: Request, now: float) -> bool:
+        """Slices have taken as long as the rest will. Any more would make a short step late."""
+        return now >= request.due_s + WHOLE * self.todo_s(request)
+
+    def yields(self, request: Request, prefill_s: float, now: float) -> bool:
+        if not self._young or now >= min(request.due_s, request.sent.at_s + STILL_S):
+            return False
+        self._engine.advance(now)
+        if now >= self._found_s + AHEAD_S / 2:
+            self._frailest, self._found_s = self._find_frailest(now), now
+        slack_s, floor_s = self._frailest
+        harm_s = self._engine.owed_s + self._engine.fit.costs.request(request.done_k) + prefill_s
+        older = request.hint.floor_s + self.todo_s(request) + AHEAD_S > OLDER * floor_s
+        return older and harm_s + AHEAD_S > slack_s
+
+    def protect(self, request: Request) -> None:
+        young = request.hint.floor_s < YOUNG_S and self.plan.paced
+        if young and self._yields and self._engine.fit.costs.stall > STALL_MIN:
+            self._young[request], self._found_s = None, -inf
+
+    def forget(self, request: Request) -> None:
+        if request in self._young:
+            del self._young[request]
+            self._found_s = -inf
+
+    def _find_frailest(self, now: float) -> tuple[float, float]:
+        """The least slack among the young turns, and that turn's floor. Slack is what a turn may
+        still lose before it is slower than the fleet's tokens are."""
+        least, costs = (inf, inf), self._engine.fit.costs
+        target = min(max(CALM, self.plan.slowness), SLOW_MAX)
+        for request in list(self._young):
+            sent, hint = request.sent, request.hint
+            tokens = self._engine.steps - sent.before.steps if sent.decoding_k else 0.0
+            if (floor_s := hint.floor_s + costs.alone(request.k, 0.0, tokens)) < YOUNG_S:
+                least = min(least, (target * floor_s - hint.age_s - now + request.came_s, floor_s))
+            else:
+                del self._young[request]
+        return least
