@@ -1,7 +1,7 @@
 """A model server's scheduler.
 
 A job with much to prefill is cold, and one such at a time is sliced. Then, like any other, it waits
-for a slot, and for the `Pacer`'s leave to go. So cold work goes last, and thrash cannot feed itself.
+for a slot and for the `Pacer`. So cold work goes last, and thrash cannot feed itself.
 """
 
 from collections.abc import Mapping, Sequence
@@ -31,6 +31,8 @@ REFRESHES_MAX = 4
 """At once. A host tier loads one context at a time, and steps wait behind it, so it gets one."""
 LOADED_S = 20.0
 """A context that has been idle for longer may have to be loaded from the host tier."""
+FEW = 2
+"""With more cold jobs than this, one that went whole would make more steps late than it saved."""
 STILL_THERE = 0.2
 """About this share of what the shadow cache has evicted turns out to be cached."""
 _LEFT = Advice(ranks=((0.0, 0.0),), working=False)
@@ -103,7 +105,9 @@ class ModelScheduler(BaseScheduler):
         if job in self._ready:
             del self._ready[job]
             self._slots.release(job, None)
-        elif not (self._cold.discard(job) or self._leaving.pop(job, None)):
+        elif job in self._leaving:
+            del self._leaving[job]
+        elif not self._cold.discard(job):
             self._slots.withdraw(job)
         self._forget(job, now)
 
@@ -244,7 +248,7 @@ class ModelScheduler(BaseScheduler):
         slice_s = self._pacer.slice_s(request)
         if slice_s and (self._engine.owed_s > slice_s or self._pacer.yields(request, slice_s, now)):
             self.wake_s = now + AHEAD_S
-        elif not slice_s or self._pacer.is_overdue(request, now):
+        elif not slice_s or (self._pacer.is_overdue(request, now) and len(self._cold) <= FEW):
             request.may_slice = False
             self._queue(self._cold.pop(), now)
             self.wake_s = now + AHEAD_S
