@@ -37,6 +37,8 @@ By their docs, Temporal, Restate and DBOS all replay the framework's loop and jo
 | LangGraph | 1.32 (1.04 to 1.51) | 0.53 (0.49 to 0.87) |
 | Agents SDK | 0.60 (0.49 to 1.30) | 0.56 (0.51 to 1.18) |
 
+With the default policy, Pydantic AI's crowd took 1.9 s on a warm cluster. On one that had seen only 20 rounds it took 4.7 to 8.5 s, and some sessions were refused at first. Spreading runs over more heavy workers did not change that.
+
 **Doing first-use work at import** takes 55 ms of loading certificates out of each worker's first step with the SDK. I also expected it to mend Pydantic AI's slow first crowd, of 3.0 s. One run gave 1.7 s, but the next gave 3.1 s.
 
 **Not mended:** a replay costs as much as the live run, up to 2.3 s for 100 rounds. Pydantic AI spends an eighth of its time breaking special tokens in the whole history. That guards against injected ones, so it stays on.
