@@ -1,12 +1,12 @@
 """What a model server is doing, and what that costs, inferred from its controller's requests."""
 
+from collections import deque
 from math import exp, log, sqrt
 from operator import add, mul, sub
 from typing import NamedTuple
 
 from msgspec.structs import astuple, replace
 
-from stoker.policy.default.estimates import Mean
 from stoker.protocol.costs import PRIOR, Costs
 
 NOISE = 0.15**2
@@ -72,13 +72,10 @@ class Fit:
         self.samples = 0
         each = range(len(_PRIOR))
         self._covariance = [[DOUBT * (a == b) for b in each] for a in each]
-        self._log_pace = Mean(30)
+        self._ratios: deque[float] = deque(maxlen=24)
+        self.pace = 1.0
+        """Its quicker requests' times over what the pool's costs say. Waiting only adds to them."""
         self._k, self._bytes = 1.0, 1 / PRIOR.k_per_byte
-
-    @property
-    def pace(self) -> float:
-        """How many times as long as the pool's costs say its requests take."""
-        return exp(self._log_pace.value)
 
     def follow(self, pool: Costs) -> None:
         self._pool = pool
@@ -96,12 +93,14 @@ class Fit:
         expected_s = sum(terms[:-1])
         pool_s = sum(_terms(self._pool, own, others)[:-1])
         if self._pool != PRIOR:
-            self._log_pace.add(log(min(max(took_s / pool_s, self.pace / 2), 2 * self.pace)))
+            self._ratios.append(took_s / pool_s)
+            self.pace = sorted(self._ratios)[len(self._ratios) // 5]
         shares = [seconds / expected_s for seconds in terms]
         spread = [sum(map(mul, row, shares)) for row in self._covariance]
         variance = sum(map(mul, spread, shares)) + NOISE
         most = 2 * sqrt(variance)
-        error = min(max(log(took_s / expected_s), -most), most)
+        # A request that was slow may only have waited, but one that was quick cannot lie.
+        error = min(max(log(took_s / expected_s), -most), most / 2)
         values = []
         for n, row in enumerate(self._covariance):
             gain = spread[n] / variance
