@@ -18,6 +18,8 @@ from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
 from stoker.standins.text import text
 
+IDLE_S = 20
+
 app = stoker.App("shard-cost")
 
 
@@ -60,10 +62,10 @@ async def main(options, data):
     hosts, seconds = [node.name for node in config.nodes if node.role == "host"], options.seconds
     async with LocalCluster(config) as cluster, stoker.AsyncClient(cluster.urls) as client:
         await asyncio.sleep(10)
-        on_hosts, on_ledger, _ = await measure(cluster, client, hosts, seconds)
+        on_hosts, on_ledger, _ = await measure(cluster, client, hosts, IDLE_S)
         memory = psutil.Process(cluster.pids(hosts[0])[0]).memory_info().rss >> 20
-        print(f"idle: {on_hosts / seconds / len(hosts):.3f} cores and {memory} MiB a host,", end="")
-        print(f" {on_ledger / seconds:.3f} cores for the ledger", flush=True)
+        print(f"idle: {on_hosts / IDLE_S / len(hosts):.3f} cores and {memory} MiB a host,", end="")
+        print(f" {on_ledger / IDLE_S:.3f} cores for the ledger", flush=True)
         for start in range(0, options.sessions, 50):
             seeds = range(start, start + 50)
             await asyncio.gather(*(client.open("ticker", {"seed": seed}) for seed in seeds))
@@ -82,6 +84,6 @@ if __name__ == "__main__":
     parser.add_argument("--shards", type=int, default=4096)
     parser.add_argument("--hosts", type=int, default=3)
     parser.add_argument("--sessions", type=int, default=600, help="each takes a step a second")
-    parser.add_argument("--seconds", type=float, default=20, help="of each measurement")
+    parser.add_argument("--seconds", type=float, default=90, help="under load, compactions too")
     with tempfile.TemporaryDirectory() as folder:
         uvloop.run(main(parser.parse_args(), folder))
