@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator, Iterator, Sequence, Set
 from functools import partial
 from itertools import chain, starmap
+from math import ceil
 from pathlib import Path
 from typing import NamedTuple, cast
 
@@ -50,6 +51,8 @@ from stoker.protocol import stored
 
 _TRIES = 3
 """A backup starts again if its moment's keys or blobs are gone: it stalled, or space ran out."""
+_SHARD_RANGES_MAX = 64
+"""Short ranges spare the ledger, but each takes round trips of its own."""
 _SESSIONS = (Range.prefix(HEADS), Range.prefix(b"log/"), Range.prefix(b"row/"))
 _STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY))
 _WRITTEN = (*_STAMPS, Range.key(USAGE_KEY), Range.key(LINEAGE))
@@ -107,7 +110,8 @@ async def _back_up(
 
 
 async def _pages(ledgers: Sequence[Ledger], shards: int) -> AsyncIterator[Page]:
-    cuts = [cut for n in range(shards) for cut in (log_prefix(n), row_prefix(n), _chunks_start(n))]
+    firsts = range(0, shards, ceil(shards / _SHARD_RANGES_MAX))
+    cuts = [cut for n in firsts for cut in (log_prefix(n), row_prefix(n), _chunks_start(n))]
     identity = await _read_stamp(ledgers[0], IDENTITY_KEY)
     for position, ledger in enumerate(ledgers):
         if await _read_stamp(ledger, IDENTITY_KEY) not in (identity, None):
