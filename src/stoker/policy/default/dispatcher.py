@@ -15,7 +15,7 @@ from stoker.policy.default.gate import WIDE, Gate
 from stoker.policy.default.options import Options
 from stoker.policy.default.placement import Placement
 from stoker.policy.default.planner import GlobalPlanner
-from stoker.policy.default.progress import AgentProgress, StepProgress, TurnProgress
+from stoker.policy.default.progress import HOLD_STEPS, AgentProgress, StepProgress, TurnProgress
 from stoker.policy.default.tables import AGENTS, KINDS_MAX, USER, Tallies, remember, waits_of
 from stoker.policy.interface import Advising, AgentInfo, Setting, StepInfo, TurnInfo
 from stoker.protocol.histogram import Histogram
@@ -197,7 +197,7 @@ class HostDispatcher(StickyDispatcher):
         turn.steps += 1
         turn.tally.steps += 1
         agent.gathering = False
-        self._door.patient.add(turn.holds_earned >= 1)
+        self._door.patient.add(max(turn.expected_steps, turn.steps) >= HOLD_STEPS)
         if result.status is not OK:
             return
         alone_s = timing.service_s / plan.slow.get(step.instance or "", 1.0)

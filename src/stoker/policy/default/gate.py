@@ -146,7 +146,7 @@ class Gate:
             line = use.line(turn.tenant)
             if line.running - turn.running < line.limit and not line.held:
                 continue
-            bearable = not whole or turn.held or turn.holds_earned >= turn.holds + 1
+            bearable = not whole or turn.held or turn.patient
             if bearable or (not turn.steps and self._is_swamped(use, line, turn)):
                 if not line.held:
                     line.moved_s = now

@@ -23,16 +23,19 @@ class Options:
     scarce: float = 0
     smooth: float = 0
     backlog: float = 1
-    memory: float = 0.3
+    memory: float = 0.25
     power: float = 3
-    slots: float = 2.5
+    slots: float = 1.5
     lane: float = 0.03
     span: float = 100
     g_box: float = 1
-    g_slots: float = 0.9
-    g_fill: float = 1.3
-    g_slow: float = 8
-    g_waste: float = 0.17
+    g_slots: float = 1
+    g_fill: float = 1.25
+    g_tight: float = 0.95
+    g_harm: float = 0.15
+    long: float = 600
+    again: float = 150
+    g_waste: float = 0.2
     g_busy: float = 0.85
 
     priority: float = 1

@@ -134,7 +134,7 @@ class Placement:
             own_s = o.horizon * token_s + miss_s + o.backlog * (load.backlog_s + added.prefill_s)
             fill = (load.cache_fill + (chats + added.chats) * plan.chat_fill) / 2
             crowding = o.memory * fill**o.power + o.slots * max(member.busy - 0.75, 0.0) ** 2
-            crowding += o.lane * (1 - costs.stall) / (1.05 - min(load.prefill_busy, 1))
+            crowding += o.lane * (costs.stall < 0.5) / (1.05 - min(load.prefill_busy, 1))
             cost_s = (plan.slow.get(name, 1.0) + crowding) * own_s + toll * miss_s
             if cost_s < least_s:
                 best, least_s, best_miss_s = member, cost_s, miss_s

@@ -39,6 +39,7 @@ class PoolLimit:
     def __init__(self, options: Options) -> None:
         self._o = options
         self._running, self._pressure = Average(options.span), Average(options.span)
+        self._ever, self._borne = Average(options.long), Average(options.long)
 
     def pressure(self, loads: Sequence[Load], sent: float, slots: int, plan: PoolPlan) -> float:
         o = self._o
@@ -47,13 +48,11 @@ class PoolLimit:
         if not plan.cached:
             return steps / slots / o.g_box
         fitted = [load for load in loads if load.costs] or [Load("")]
-        waste = fmean([load.recompute for load in fitted]) * (
-            0.4 + 0.6 * min(2 * plan.costs.stall, 1)
-        )
+        waste = fmean([load.recompute for load in fitted]) * (plan.costs.stall > 0.5)
         self.gauges = (
             steps / slots / o.g_slots,
             plan.cache_fill / o.g_fill,
-            (fmean([load.slowness for load in fitted]) - 1) / (o.g_slow - 1),
+            min(plan.cache_fill / o.g_tight, (waste * plan.slowness / o.g_harm) ** (1 / 3)),
             (waste / o.g_waste) ** (1 / 3),
             fmean([load.prefill_busy for load in fitted]) / o.g_busy,
         )
@@ -63,6 +62,8 @@ class PoolLimit:
         """A new agent's load takes time to show, so each may need a slot until it has."""
         usual, load = self._running.update(running, now), self._pressure.update(pressure, now)
         limit = usual / load if usual and load else inf
+        ever, borne = self._ever.update(running, now), self._borne.update(pressure, now)
+        limit = min(limit, 1.05 * ever / borne) if ever and borne else limit
         size = max(slots, usual)
         if pressure < 0.5:
             limit = max(limit, running + (0.5 - pressure) * size, slots)
@@ -153,6 +154,8 @@ class GlobalPlanner:
         )
         plan.limit = limit = self._limits[name].update(running, plan.pressure, slots, now)
         _share_out(plan, limit, demands, scale, self._weights)
+        if scale * sum(demand.wanting for demand in demands) > 1.1 * limit:
+            plan.short_reply_tokens /= 3
         return plan
 
 

@@ -10,6 +10,7 @@ from stoker.protocol.signals import Table, Tally
 HOLD_STEPS = 70
 """A hold makes at most one step late. One in so many steps keeps that under the promise's 1%,
 since a turn's first step is no likelier to be short than its others."""
+AGAIN_STEPS = 200
 REST_SHARE = 0.3
 """A turn that has outlived its estimate is taken to need this share of its floor again."""
 
@@ -46,9 +47,11 @@ class TurnProgress:
         return max(self.table.floor_s - self.floor_s, REST_SHARE * self.floor_s)
 
     @property
-    def holds_earned(self) -> float:
-        """By the steps that it has taken, and some that it is likely to."""
-        return max(self.expected_steps, self.steps + min(self.steps, HOLD_STEPS / 2)) / HOLD_STEPS
+    def patient(self) -> bool:
+        """It can bear a wait at the gate now."""
+        if not self.steps:
+            return self.expected_steps >= HOLD_STEPS
+        return self.steps >= AGAIN_STEPS * (self.holds + 0.5)
 
 
 @dataclass(slots=True, eq=False)
