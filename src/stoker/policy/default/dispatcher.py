@@ -11,7 +11,7 @@ from stoker.policy.baselines import StickyDispatcher
 from stoker.policy.default import SHORT_S
 from stoker.policy.default.door import Door
 from stoker.policy.default.durations import Durations
-from stoker.policy.default.gate import WIDE, Gate
+from stoker.policy.default.gate import Gate
 from stoker.policy.default.options import Options
 from stoker.policy.default.placement import Placement
 from stoker.policy.default.planner import GlobalPlanner
@@ -197,7 +197,7 @@ class HostDispatcher(StickyDispatcher):
         turn.steps += 1
         turn.tally.steps += 1
         agent.gathering = False
-        self._door.patient.add(max(turn.expected_steps, turn.steps) >= HOLD_STEPS)
+        self._door.patient.add(turn.expected_steps >= HOLD_STEPS)
         if result.status is not OK:
             return
         alone_s = timing.service_s / plan.slow.get(step.instance or "", 1.0)
@@ -226,7 +226,7 @@ class HostDispatcher(StickyDispatcher):
         if info.made_tokens or info.recovered:
             turn.inherited_s = turn.floor_s = (now - turn.began_s) / plan.slowness
         else:
-            turn.booked = min(round(turn.table.width), WIDE)
+            turn.booked = round(turn.table.width)
             turn.expected_steps = self._light.pop(info.session, turn.table.steps)
         for pool in turn.table.pools:
             self._gate.join(turn, pool)

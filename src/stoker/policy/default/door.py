@@ -26,6 +26,7 @@ TYPING_WEIGHT = 0.6
 """Many silent sessions stay so. If all of them do speak, equal steps still take under 3x."""
 MEMORY_S = 15.0
 """Longer than a pause, so that the means span whole rounds of work and thought."""
+SHUTS_AT = 1.4
 TURNS_MIN = 3
 """So many may always work. Even on one slot, their equal steps take under 3x."""
 PLACES_UNPLANNED = 8.0
@@ -154,6 +155,7 @@ class Door:
         prompt = ((sqrt(SPARE_DEVIATIONS**2 + 4 * fleet_limit) - SPARE_DEVIATIONS) / 2) ** 2
         # Long turns are better off at the gate, until they wait there for as long as they run.
         limit *= prompt / fleet_limit * (1 + self.patient.value)
+        limit *= SHUTS_AT if use and use.plan.cached and not contended else 1.0
 
         active = self._active.value + 0.05  # With nothing seen lately, a session is always at work.
         usual = self._usual[line].value if line in self._usual else 0.0

@@ -192,7 +192,7 @@ class Gate:
         self.recount(agent.turn)
 
     def recount(self, turn: TurnProgress) -> None:
-        running = max(turn.running, turn.booked if turn.running or turn.steps else 0)
+        running = max(turn.running, min(turn.booked, WIDE) if turn.running or turn.steps else 0)
         wanting = max(turn.running + len(turn.held), turn.booked)
         more = running - turn.counted[0], wanting - turn.counted[1]
         turn.counted = running, wanting
@@ -200,9 +200,9 @@ class Gate:
         self.wanting += more[1]
         for pool in turn.pools:
             self.pools[pool].count(turn.tenant, *more)
-        if turn.running > turn.widest:
-            turn.tally.width += turn.running - turn.widest
-            turn.widest = turn.running
+        if (width := turn.running + len(turn.held)) > turn.widest:
+            turn.tally.width += width - turn.widest
+            turn.widest = width
 
     def release(self, now: float) -> Iterator[StepInfo]:
         for use in self.pools.values():
@@ -211,7 +211,7 @@ class Gate:
             for line in use.lines():
                 while line.held:
                     step = line.held.peek()[1]
-                    due_s = line.moved_s + trickle_s * max(step.agent.notes.turn.booked, 1)
+                    due_s = line.moved_s + trickle_s * min(step.agent.notes.turn.booked or 1, WIDE)
                     if line.running >= line.limit and now < due_s:
                         break
                     line.moved_s = now
