@@ -33,7 +33,7 @@ PLACES_UNPLANNED = 8.0
 """While no instance has reported."""
 PATIENCE_S, MOMENT_S = 0.5, 0.04
 """With nobody in line, a place may come free at any moment, so the request waits for one."""
-RETRY_MIN_S, RETRY_MAX_S = 1.0, 60.0
+RETRY_MIN_S, RETRY_MAX_S = 0.25, 60.0
 LAPSE_S = 3.0
 """Room that those in line have not come for in this time goes to anybody."""
 TICKETS_MAX, USERS_MAX = 100_000, 65_536

@@ -26,6 +26,7 @@ from stoker.protocol.signals import (
 
 AVERAGING_S = 100.0
 """About an agent's life, over which its context grows."""
+FADING = 0.998
 PACE_NOISE = 1.1
 """An instance within this factor of its pool's pace is not slow."""
 BRIEF_S, BRIEF_SHARE = 3.0, 0.005
@@ -39,6 +40,7 @@ class PoolLimit:
     def __init__(self, options: Options) -> None:
         self._o = options
         self._running, self._pressure = Average(options.span), Average(options.span)
+        self._most = 0.0
         self._ever, self._borne = Average(options.long), Average(options.long)
 
     def pressure(self, loads: Sequence[Load], sent: float, slots: int, plan: PoolPlan) -> float:
@@ -64,7 +66,8 @@ class PoolLimit:
         limit = usual / load if usual and load else inf
         ever, borne = self._ever.update(running, now), self._borne.update(pressure, now)
         limit = min(limit, 1.05 * ever / borne) if ever and borne else limit
-        size = max(slots, usual)
+        self._most = max(running, self._most * FADING)
+        size = max(slots, self._most)
         if pressure < 0.5:
             limit = max(limit, running + (0.5 - pressure) * size, slots)
         return max(min(limit, running + max(1 - pressure, 0.05) * size), 1.0)
