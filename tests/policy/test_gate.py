@@ -71,7 +71,7 @@ def test_held_turns_go_whole_even_if_no_other_ever_ends(cache_fill, every_s):
         assert host.release() == steps
 
 
-def test_an_endless_turn_waits_at_under_one_step_in_sixty():
+def test_an_endless_turn_waits_at_under_one_step_in_a_hundred():
     host, _ = full_host(cached=True)
     agent, holds = host.agent(), 0
     for _ in range(1000):
@@ -80,7 +80,7 @@ def test_an_endless_turn_waits_at_under_one_step_in_sixty():
             host.now += 1.1
             host.release()
         host.finish(step)
-    assert 5 < holds < 17
+    assert 3 < holds < 10
 
 
 def test_a_turn_under_way_is_held_only_in_its_agents_beyond_32():

@@ -18,11 +18,12 @@ class Options:
     consumers: float = 1
     directives: float = 1
     cold: float = 1e9
+    crowd: float = 1
     horizon: float = 1400
     toll: float = 10
     scarce: float = 0
-    smooth: float = 0
-    backlog: float = 1
+    smooth: float = 0.5
+    backlog: float = 2
     memory: float = 0.8
     power: float = 3
     slots: float = 1.5

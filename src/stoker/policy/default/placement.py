@@ -135,7 +135,9 @@ class Placement:
             fill = (load.cache_fill + (chats + added.chats) * plan.chat_fill) / 2
             crowding = o.memory * fill**o.power + o.slots * max(member.busy - 0.75, 0.0) ** 2
             crowding += o.lane * (costs.stall < 0.5) / (1.05 - min(load.prefill_busy, 1))
-            cost_s = (plan.slow.get(name, 1.0) + crowding) * own_s + toll * miss_s
+            cost_s = (plan.slow.get(name, 1.0) + crowding) * own_s + toll * miss_s * (
+                member.busy + 0.1
+            ) ** o.crowd
             if cost_s < least_s:
                 best, least_s, best_miss_s = member, cost_s, miss_s
         if best is not None:
