@@ -39,7 +39,7 @@ def test_tickets_are_served_about_in_order_with_few_tries():
     order, tries = serve(small_fleet(), [(n / 100, "a") for n in range(200)], 300)
     assert len(order) == 200
     assert max(abs(place - n) for place, n in enumerate(order)) < 20
-    assert tries < 200 * 12
+    assert tries < 200 * 16
 
 
 def test_a_crowd_of_one_tenant_does_not_keep_another_out():

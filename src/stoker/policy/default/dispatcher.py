@@ -226,7 +226,7 @@ class HostDispatcher(StickyDispatcher):
         if info.made_tokens or info.recovered:
             turn.inherited_s = turn.floor_s = (now - turn.began_s) / plan.slowness
         else:
-            turn.booked = round(turn.table.width)
+            turn.booked = 0 if step.agent.parent else round(turn.table.width)
             turn.expected_steps = self._light.pop(info.session, turn.table.steps)
         for pool in turn.table.pools:
             self._gate.join(turn, pool)

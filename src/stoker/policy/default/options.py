@@ -30,8 +30,9 @@ class Options:
     lane: float = 0.03
     span: float = 100
     g_box: float = 1
-    g_slots: float = 0.95
-    g_fill: float = 1.25
+    g_slots: float = 0.88
+    g_fill: float = 1.2
+    g_hot: float = 0.7
     g_tight: float = 0.95
     g_harm: float = 0.15
     long: float = 600

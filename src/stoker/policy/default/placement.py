@@ -20,6 +20,8 @@ ROOMY = 0.6
 """A sandbox with fewer steps for each slot is as good as any."""
 PROBE_EVERY = 50
 """A slow sandbox still gets one in so many of its share of tools, to show when it recovers."""
+PROBE_S = 300.0
+"""For the same reason, a slow model server that has no chats gets one this often."""
 SETTLING_S = 8.0
 """About how long a newly bound turn takes to show in its sandbox's load."""
 AGENT_DUTY = 0.7
@@ -45,6 +47,7 @@ class Placement:
         """For each prefix, when this host last sent it to each server."""
         self._reviewed_s = 0.0
         self._passed_over = 0
+        self._probed_s: dict[str, float] = {}
         self._hosts = 1.0
 
     def review(self, pool: str, share: float, now: float) -> None:
@@ -135,9 +138,11 @@ class Placement:
             fill = (load.cache_fill + (chats + added.chats) * plan.chat_fill) / 2
             crowding = o.memory * fill**o.power + o.slots * max(member.busy - 0.75, 0.0) ** 2
             crowding += o.lane * (costs.stall < 0.5) / (1.05 - min(load.prefill_busy, 1))
-            cost_s = (plan.slow.get(name, 1.0) + crowding) * own_s + toll * miss_s * (
-                member.busy + 0.1
-            ) ** o.crowd
+            slow = plan.slow.get(name, 1.0)
+            if slow > 1 and not chats and now > self._probed_s.get(name, -inf) + PROBE_S * self._hosts:
+                self._probed_s[name] = now
+                return member
+            cost_s = (slow + crowding) * own_s + toll * max(member.busy + 0.1, 0.4) * miss_s
             if cost_s < least_s:
                 best, least_s, best_miss_s = member, cost_s, miss_s
         if best is not None:

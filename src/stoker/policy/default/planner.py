@@ -11,7 +11,7 @@ from stoker.policy.default.estimates import Average
 from stoker.policy.default.options import Options
 from stoker.policy.default.tables import SAMPLES_MIN, tabulate
 from stoker.policy.interface import Setting
-from stoker.protocol.costs import pooled
+from stoker.protocol.costs import Costs, pooled
 from stoker.protocol.histogram import Histogram
 from stoker.protocol.signals import (
     Allowance,
@@ -27,6 +27,8 @@ from stoker.protocol.signals import (
 AVERAGING_S = 100.0
 """About an agent's life, over which its context grows."""
 FADING = 0.998
+COMPARE_S = 2.0
+"""Costs and speeds change slowly, and sorting them is the dearest part of a round."""
 PACE_NOISE = 1.1
 """An instance within this factor of its pool's pace is not slow."""
 BRIEF_S, BRIEF_SHARE = 3.0, 0.005
@@ -51,12 +53,13 @@ class PoolLimit:
             return steps / slots / o.g_box
         fitted = [load for load in loads if load.costs] or [Load("")]
         waste = fmean([load.recompute for load in fitted]) * (plan.costs.stall > 0.5)
+        busy = fmean([load.prefill_busy for load in fitted])
         self.gauges = (
             steps / slots / o.g_slots,
-            plan.cache_fill / o.g_fill,
+            min(plan.cache_fill / o.g_fill, busy / o.g_hot),
             min(plan.cache_fill / o.g_tight, (waste * plan.slowness / o.g_harm) ** (1 / 3)),
             (waste / o.g_waste) ** (1 / 3),
-            fmean([load.prefill_busy for load in fitted]) / o.g_busy,
+            busy / o.g_busy,
         )
         return float(max(self.gauges))
 
@@ -82,6 +85,7 @@ class GlobalPlanner:
         """Each host's newest summary that had tallies."""
         self._kinds_due: list[str] = []
         self._floors: defaultdict[str, Histogram] = defaultdict(Histogram)
+        self._compared: dict[str, tuple[float, Costs, dict[str, float]]] = {}
         self._paced: dict[str, bool] = {}
         self._short_replies: dict[str, float] = {}
 
@@ -137,15 +141,19 @@ class GlobalPlanner:
         loads = [load for _, load in members]
         slots = sum(instance.slots for instance, _ in members)
         chats = max(sum(load.contexts for load in loads), 1.0)
+        if now >= self._compared.get(name, (-inf,))[0] + COMPARE_S:
+            costs = pooled([load.costs for load in loads if load.costs])
+            self._compared[name] = now, costs, _slow(loads) if self._options.weights else {}
+        _, costs, slow = self._compared[name]
         plan = PoolPlan(
-            costs=pooled([load.costs for load in loads if load.costs]),
+            costs=costs,
             slowness=max(fmean([load.slowness for load in loads]), 1.0),
             cached=any(instance.cache_tokens for instance, _ in members),
             cache_fill=fmean([load.cache_fill for load in loads]),
             chat_fill=sum(load.cache_fill for load in loads) / chats,
             chat_decode_s=sum(load.decode_s for load in loads) / chats,
             paced=self._paced.get(name, True),
-            slow=_slow(loads) if self._options.weights else {},
+            slow=slow,
         )
         plan.short_reply_tokens = self._short_replies.get(name, plan.short_reply_tokens)
         demands = [each.pools[name] for each in summaries if name in each.pools]
