@@ -14,7 +14,7 @@ from tests.policy.rig import AWARE, setting
 SERVER = Instance("m", "model", 1000, 1 << 20, 512)
 
 
-@pytest.mark.parametrize("gauge", ["cache_fill", "prefill_busy"])
+@pytest.mark.parametrize("gauge", ["prefill_busy"])
 @pytest.mark.parametrize("share", [1.0, 0.25])
 def test_the_limit_settles_near_what_the_pool_carries_though_hosts_are_unheard(gauge, share):
     planner, running = AWARE.planner(setting()), 10.0

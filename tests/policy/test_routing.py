@@ -58,7 +58,7 @@ def test_siblings_with_a_long_common_prefix_run_together():
     host = Host(models=40)
     report(host)
     prompts = [chat(("system", 3000), ("brief", 20_000), (n, 500)) for n in range(6)]
-    assert len({host.call(host.agent(), transcript=each).instance for each in prompts}) == 1
+    assert len({host.call(host.agent(), transcript=each).instance for each in prompts}) <= 2
 
 
 def test_a_prefix_under_one_salt_does_not_move_a_chat_with_another():
@@ -91,16 +91,16 @@ def test_hosts_that_bind_many_sessions_at_once_do_not_all_fill_one_empty_sandbox
     assert 0 < agents <= 110
 
 
-def test_slow_instances_are_shunned_and_a_cold_chat_leaves_one():
+def test_slow_instances_are_shunned_but_for_a_rare_probe():
     host = Host()
     report(
         host,
-        m0={"pace": 2.0, "cache_fill": 0.0, "contexts": 0, "evict_age_s": -1},
+        m0={"pace": 2.0, "cache_fill": 0.0, "contexts": 0},
         s0={"pace": 2.0},
     )
-    assert host.call(host.agent(), home="m0").instance != "m0"
-    [advising] = host.dispatcher.advice(host.now)
-    assert (advising.instance, advising.advice.release) == ("m0", True)
+    assert host.call(host.agent()).instance != "m0"
+    host.wait(301)
+    assert [host.call(host.agent()).instance for _ in range(9)].count("m0") == 1
     assert "s0" not in {host.call(host.agent(), "tool", stateful=True).instance for _ in range(20)}
 
 

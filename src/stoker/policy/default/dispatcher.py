@@ -158,9 +158,7 @@ class HostDispatcher(StickyDispatcher):
         agent: AgentProgress = step.agent.notes
         plan = self._gate.pools[step.pool].plan
         if step.transcript is not None:
-            rested_s = agent.turn.began_s - step.agent.turn.idle_s * self.setting.speed
-            idle_s = now - (agent.left_s if agent.chat else rested_s)
-            member = self._placement.chat(step, step.transcript, idle_s, plan, now)
+            member = self._placement.chat(step, step.transcript, plan, now)
             if member and step.chat and step.home and step.home != member.instance.name:
                 self.chat_ended(step.chat, step.home, now)
         elif step.stateful:

@@ -66,7 +66,7 @@ class Door:
         self._thinking: OrderedDict[str, float] = OrderedDict()
         self._usual: dict[Line, Average] = {}
         self._working, self._active = Average(MEMORY_S), Average(MEMORY_S)
-        self._stayed_silent = Rate(MEMORY_S)
+        self._stayed_silent, self._came_back = Rate(MEMORY_S), Rate(MEMORY_S)
 
     @property
     def waiting(self) -> int:
@@ -105,7 +105,7 @@ class Door:
     def turn_opened(self, turn: TurnInfo) -> None:
         """It has a step, so from now on the gate counts it."""
         self._turns += 1
-        self._thinking.pop(turn.session, None)
+        self._came_back.add(self._thinking.pop(turn.session, None) is not None)
         for entrance in self._entrances.values():
             entrance.typing.pop(turn.session, None)
         if turn.first:
@@ -126,6 +126,7 @@ class Door:
             if not (entrance.tickets or entrance.typing or entrance.opening):
                 del self._entrances[key]
         self._stayed_silent.update(now)
+        self._came_back.update(now)
         self._working.update(gate.wanting, now)
         self._active.update(gate.wanting + len(self._thinking), now)
         lines = (line for use in gate.pools.values() for line in use.lines())
@@ -159,7 +160,8 @@ class Door:
 
         active = self._active.value + 0.05  # With nothing seen lately, a session is always at work.
         usual = self._usual[line].value if line in self._usual else 0.0
-        expected = (self._gate.wanting + len(self._thinking)) * usual / active
+        thinking = len(self._thinking) * min(self._came_back.value * MEMORY_S, 1.0)
+        expected = (self._gate.wanting + thinking) * usual / active
         duty = (self._working.value + 0.05) / (active + self._stayed_silent.value * TYPING_S)
         opening = typing = 0
         for (pools, flood), entrance in self._entrances.items():

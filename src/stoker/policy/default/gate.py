@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
 
+from stoker.config import SANDBOX_POOL
 from stoker.policy.default.progress import AgentProgress, TurnProgress
 from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
@@ -19,7 +20,9 @@ from stoker.protocol.signals import Allowance, Demand, PoolPlan
 
 WIDE = 32
 """A turn is let in whole, up to so many agents. Each further one waits for room."""
-OVERSHOOT = 1.1
+SANDBOX_TOLERANCE = 1.5
+"""A sandbox orders its own queue by slack and loses no work, so a queue there beats one here."""
+OVERSHOOT = 1.3
 """Beyond this much of the limit, holding only the turns that can bear it has not been enough."""
 CACHES_AT_STAKE = 0.5
 """With emptier caches, too many agents only queue. With fuller ones they evict each other."""
@@ -60,6 +63,7 @@ class PoolUse:
     wanting: dict[str, float] = field(default_factory=dict)
     """By tenant."""
     steps: int = 0
+    tolerance: float = 1.0
 
     def line(self, tenant: str) -> Line:
         return self.floods.get(tenant, self.common)
@@ -103,7 +107,7 @@ class Gate:
         self._share = share
         for pool, plan in plans.items():
             use = self.pools[pool]
-            use.plan = plan
+            use.plan, use.tolerance = plan, SANDBOX_TOLERANCE if pool == SANDBOX_POOL else 1.0
             for tenant in sorted(use.floods.keys() ^ plan.floods.keys()):
                 running, wanting = use.running.get(tenant, 0.0), use.wanting.get(tenant, 0.0)
                 use.count(tenant, -running, -wanting)
@@ -144,7 +148,7 @@ class Gate:
         for pool in turn.pools:
             use = self.pools[pool]
             line = use.line(turn.tenant)
-            if line.running - turn.running < line.limit and not line.held:
+            if line.running - turn.running < use.tolerance * line.limit and not line.held:
                 continue
             bearable = not whole or turn.held or turn.patient
             if bearable or (not turn.steps and self._is_swamped(use, line, turn)):
@@ -212,7 +216,7 @@ class Gate:
                 while line.held:
                     step = line.held.peek()[1]
                     due_s = line.moved_s + trickle_s * min(step.agent.notes.turn.booked or 1, WIDE)
-                    if line.running >= line.limit and now < due_s:
+                    if line.running >= use.tolerance * line.limit and now < due_s:
                         break
                     line.moved_s = now
                     turn = step.agent.notes.turn

@@ -65,16 +65,12 @@ class Placement:
         return max((n for n, key in _prefixes(step, transcript) if key in self._holders), default=0)
 
     def chat(
-        self, step: StepInfo, transcript: Transcript, idle_s: float, plan: PoolPlan, now: float
+        self, step: StepInfo, transcript: Transcript, plan: PoolPlan, now: float
     ) -> Member | None:
         best = self._fleet.members.get(step.home or "") if step.home != step.instance else None
         prefixes = _prefixes(step, transcript)
-        if (
-            best is None
-            or not step.home_count
-            or idle_s > self._options.cold * best.load.evict_age_s
-        ):
-            best = self._cheapest(step, transcript, prefixes, best, plan, now)
+        if best is None or not step.home_count:
+            best = self._cheapest(step, transcript, prefixes, plan, now)
         if best is not None:
             for _, key in prefixes:
                 holders = self._holders.get(key) or OrderedDict()
@@ -110,7 +106,6 @@ class Placement:
         step: StepInfo,
         transcript: Transcript,
         prefixes: list[tuple[int, int]],
-        home: Member | None,
         plan: PoolPlan,
         now: float,
     ) -> Member | None:
@@ -119,16 +114,12 @@ class Placement:
         k = transcript.sizes[-1] * costs.k_per_byte
         known_k = transcript.sizes[self.known_count(step, transcript)] * costs.k_per_byte
         held = self._held_counts(step, prefixes if o.sharing else [], now)
-        if home is not None:
-            held.setdefault(home, 0)
-        toll = o.toll * plan.slowness * (1 + o.scarce * min(plan.cache_fill, 1.0) ** 8)
+        toll = o.toll * plan.slowness
         best, least_s, best_miss_s = None, inf, 0.0
         for member, count in held.items():
             load, name = member.load, member.instance.name
             added = self.unreported[name]
             miss_s = costs.prefill(transcript.sizes[count] * costs.k_per_byte, known_k)
-            if member is home and step.home_count:
-                miss_s /= 2  # It may be there after all.
             chats = load.contexts + added.chats
             decode_s = (
                 1 - o.smooth
@@ -137,9 +128,12 @@ class Placement:
             own_s = o.horizon * token_s + miss_s + o.backlog * (load.backlog_s + added.prefill_s)
             fill = (load.cache_fill + (chats + added.chats) * plan.chat_fill) / 2
             crowding = o.memory * fill**o.power + o.slots * max(member.busy - 0.75, 0.0) ** 2
-            crowding += o.lane * (costs.stall < 0.5) / (1.05 - min(load.prefill_busy, 1))
             slow = plan.slow.get(name, 1.0)
-            if slow > 1 and not chats and now > self._probed_s.get(name, -inf) + PROBE_S * self._hosts:
+            if (
+                slow > 1
+                and not chats
+                and now > self._probed_s.setdefault(name, now) + PROBE_S * self._hosts
+            ):
                 self._probed_s[name] = now
                 return member
             cost_s = (slow + crowding) * own_s + toll * max(member.busy + 0.1, 0.4) * miss_s

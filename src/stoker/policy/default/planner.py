@@ -43,9 +43,12 @@ class PoolLimit:
         self._o = options
         self._running, self._pressure = Average(options.span), Average(options.span)
         self._most = 0.0
+        self._backlog = Average(10.0)
         self._ever, self._borne = Average(options.long), Average(options.long)
 
-    def pressure(self, loads: Sequence[Load], sent: float, slots: int, plan: PoolPlan) -> float:
+    def pressure(
+        self, loads: Sequence[Load], sent: float, slots: int, plan: PoolPlan, now: float
+    ) -> float:
         o = self._o
         # Steps that a fault has stalled are in no instance, and must not be taken for light ones.
         steps = max(sum(load.running + load.queued for load in loads), sent / 2)
@@ -53,6 +56,7 @@ class PoolLimit:
             return steps / slots / o.g_box
         fitted = [load for load in loads if load.costs] or [Load("")]
         waste = fmean([load.recompute for load in fitted]) * (plan.costs.stall > 0.5)
+        backlog_s = fmean([min(load.backlog_s, 4.0) for load in fitted]) * (plan.costs.stall <= 0.5)
         busy = fmean([load.prefill_busy for load in fitted])
         self.gauges = (
             steps / slots / o.g_slots,
@@ -60,6 +64,7 @@ class PoolLimit:
             min(plan.cache_fill / o.g_tight, (waste * plan.slowness / o.g_harm) ** (1 / 3)),
             (waste / o.g_waste) ** (1 / 3),
             busy / o.g_busy,
+            (self._backlog.update(backlog_s, now) / o.g_back) ** (1 / 4),
         )
         return float(max(self.gauges))
 
@@ -161,7 +166,7 @@ class GlobalPlanner:
         scale = 1 / min(sum(each.share for each in summaries) or 1.0, 1.0)
         running = scale * sum(demand.running for demand in demands)
         plan.pressure = self._limits[name].pressure(
-            loads, scale * sum(d.steps for d in demands), slots, plan
+            loads, scale * sum(d.steps for d in demands), slots, plan, now
         )
         plan.limit = limit = self._limits[name].update(running, plan.pressure, slots, now)
         _share_out(plan, limit, demands, scale, self._weights)
