@@ -1,5 +1,6 @@
 """A dispatcher that is told what a host would tell it."""
 
+from stoker.policy.default.gate import SANDBOX_TOLERANCE
 from stoker.policy.interface import AgentInfo, StepInfo, TurnInfo
 from stoker.protocol.signals import Allowance, Directive, Instance, Load, PoolPlan
 from tests.policy.rig import AWARE, chat, ok, setting
@@ -88,6 +89,7 @@ class Host:
         self.wait(2)
 
     def limit(self, agents, pool="sandbox", **fields):
+        agents /= SANDBOX_TOLERANCE if pool == "sandbox" else 1
         demand = self.tick().pools.get(pool)
         plan = PoolPlan(allowance=Allowance(agents, demand.wanting if demand else 0), **fields)
         self.dispatcher.on_directive(Directive(pools={pool: plan}), self.now)

@@ -31,7 +31,7 @@ def serve(host, arrivals, until_s):
                 order.append(n)
                 step = host.call(host.agent(host.turn(tenant=tenant)), "tool")
                 heappush(events, (host.now + 5, n, step))
-        host.limit(9, fair_share=4.5)
+        host.limit(13.5, fair_share=4.5)
     return order, tries
 
 

@@ -43,8 +43,8 @@ SWAMPED = {"limit": 6, "cache_fill": 1.0, "fair_share": 5.0}
         ({"limit": 6}, {"root": "root"}, False),
         (SWAMPED, {"root": "root"}, True),
         (SWAMPED, {"root": "root", "tenant": "modest"}, False),
-        ({"floods": {"tenant": Allowance(9, 10)}}, {}, True),
-        ({"floods": {"tenant": Allowance(9, 10)}}, {"tenant": "modest"}, False),
+        ({"floods": {"tenant": Allowance(6, 10)}}, {}, True),
+        ({"floods": {"tenant": Allowance(6, 10)}}, {"tenant": "modest"}, False),
     ],
 )
 def test_whether_a_new_turn_is_held(plan, turn, held):

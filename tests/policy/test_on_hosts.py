@@ -10,6 +10,7 @@ import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.errors import Refused
+from stoker.policy.default.gate import SANDBOX_TOLERANCE
 from stoker.policy.default.policy import TwoLevelPolicy
 from stoker.protocol import requests as rq
 from stoker.protocol.signals import Allowance, Load
@@ -163,7 +164,7 @@ async def fill(fleet, width=150):
     for first in range(0, 150, width):
         await fleet.user.open("family", {"width": width, "first": first})
     await reach(lambda: len(fleet.began) == 150)
-    fleet.limit = 100
+    fleet.limit = 100 / SANDBOX_TOLERANCE
     await asyncio.sleep(1)
 
 

@@ -32,7 +32,8 @@ class Options:
     g_box: float = 1
     g_slots: float = 0.88
     g_fill: float = 1.2
-    g_back: float = 0.5
+    g_back: float = 0.35
+    g_cold: float = 15
     over: float = 1.3
     g_hot: float = 0.7
     g_tight: float = 0.95

@@ -56,7 +56,8 @@ class PoolLimit:
             return steps / slots / o.g_box
         fitted = [load for load in loads if load.costs] or [Load("")]
         waste = fmean([load.recompute for load in fitted]) * (plan.costs.stall > 0.5)
-        backlog_s = fmean([min(load.backlog_s, 4.0) for load in fitted]) * (plan.costs.stall <= 0.5)
+        most_s = o.g_cold if plan.costs.stall > 0.5 else o.g_back
+        backlog = fmean([min(load.backlog_s / most_s, 8.0) for load in fitted])
         busy = fmean([load.prefill_busy for load in fitted])
         self.gauges = (
             steps / slots / o.g_slots,
@@ -64,7 +65,7 @@ class PoolLimit:
             min(plan.cache_fill / o.g_tight, (waste * plan.slowness / o.g_harm) ** (1 / 3)),
             (waste / o.g_waste) ** (1 / 3),
             busy / o.g_busy,
-            (self._backlog.update(backlog_s, now) / o.g_back) ** (1 / 4),
+            self._backlog.update(backlog, now) ** (1 / 4),
         )
         return float(max(self.gauges))
 
