@@ -27,6 +27,7 @@ TYPING_WEIGHT = 0.6
 MEMORY_S = 15.0
 """Longer than a pause, so that the means span whole rounds of work and thought."""
 SHUTS_AT = 1.4
+"""Model servers ride out a burst this far over the limit, at less harm than refusals would do."""
 TURNS_MIN = 3
 """So many may always work. Even on one slot, their equal steps take under 3x."""
 PLACES_UNPLANNED = 8.0

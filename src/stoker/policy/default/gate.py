@@ -151,7 +151,9 @@ class Gate:
             if line.running - turn.running < use.tolerance * line.limit and not line.held:
                 continue
             bearable = not whole or turn.held or turn.patient
-            if bearable or (not turn.steps and self._is_swamped(use, line, turn)):
+            # A warm chat on a paced pool may need only a moment.
+            cold = not (turn.steps or (step.home and use.plan.paced))
+            if bearable or (cold and self._is_swamped(use, line, turn)):
                 if not line.held:
                     line.moved_s = now
                 turn.holds += whole and not turn.held
@@ -227,16 +229,11 @@ class Gate:
 
     def _is_swamped(self, use: PoolUse, line: Line, turn: TurnProgress) -> bool:
         """Then any new turn waits, if its tenant asks for more than its share."""
-        harmful = use.plan.cache_fill > CACHES_AT_STAKE or (
-            use.plan.cached and not turn.table.floor_s
-        )
-        fair = use.plan.fair_share * self._weights.get(turn.tenant, 1.0)
-        greedy = turn.tenant in use.plan.shares or use.wanting.get(turn.tenant, 0.0) > fair
-        return (
-            harmful
-            and (greedy or line.running > 2 * line.limit)
-            and line.running > OVERSHOOT * line.limit
-        )
+        plan = use.plan
+        harmful = plan.cache_fill > CACHES_AT_STAKE or (plan.cached and not turn.table.floor_s)
+        fair = plan.fair_share * self._weights.get(turn.tenant, 1.0)
+        greedy = turn.tenant in plan.shares or use.wanting.get(turn.tenant, 0.0) + 1 > fair
+        return harmful and greedy and line.running > OVERSHOOT * line.limit
 
     def _queue(self, step: StepInfo, use: PoolUse) -> None:
         """The turn that is heading for the highest slowdown goes first."""

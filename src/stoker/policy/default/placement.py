@@ -16,6 +16,14 @@ from stoker.protocol.signals import PoolPlan
 from stoker.protocol.transcript import Transcript
 
 SAMPLE, HOLDERS_MAX, PREFIXES_MAX = 16, 16, 32_768
+"""These keep a decision's cost and a host's memory the same on any fleet."""
+HORIZON_TOKENS = 1400
+"""A chat's time on a server is reckoned over a few replies."""
+TOLL = 10
+"""On a full server, prefill that is done twice delays about so many other requests. With 5, a
+tenant's chats spread over more servers than they need."""
+MEMORY_WEIGHT, SLOTS_WEIGHT = 0.8, 1.5
+"""How much longer a chat is taken to need as a server's cache, and its slots, run out."""
 ROOMY = 0.6
 """A sandbox with fewer steps for each slot is as good as any."""
 PROBE_EVERY = 50
@@ -110,24 +118,23 @@ class Placement:
         now: float,
     ) -> Member | None:
         """The chat's own time over its next few replies, plus what its miss costs the others."""
-        costs, o = plan.costs, self._options
+        costs = plan.costs
         k = transcript.sizes[-1] * costs.k_per_byte
         known_k = transcript.sizes[self.known_count(step, transcript)] * costs.k_per_byte
-        held = self._held_counts(step, prefixes if o.sharing else [], now)
-        toll = o.toll * plan.slowness
+        held = self._held_counts(step, prefixes if self._options.sharing else [], now)
+        toll = TOLL * plan.slowness
         best, least_s, best_miss_s = None, inf, 0.0
         for member, count in held.items():
             load, name = member.load, member.instance.name
             added = self.unreported[name]
             miss_s = costs.prefill(transcript.sizes[count] * costs.k_per_byte, known_k)
             chats = load.contexts + added.chats
-            decode_s = (
-                1 - o.smooth
-            ) * load.decode_s + o.smooth * load.contexts * plan.chat_decode_s
+            # The steps that are there just now are noisy, and the chats say nothing of sizes.
+            decode_s = (load.decode_s + load.contexts * plan.chat_decode_s) / 2
             token_s = costs.step_s + decode_s + added.decode_s + costs.decode(k)
-            own_s = o.horizon * token_s + miss_s + o.backlog * (load.backlog_s + added.prefill_s)
+            own_s = HORIZON_TOKENS * token_s + miss_s + 2 * (load.backlog_s + added.prefill_s)
             fill = (load.cache_fill + (chats + added.chats) * plan.chat_fill) / 2
-            crowding = o.memory * fill**o.power + o.slots * max(member.busy - 0.75, 0.0) ** 2
+            crowding = MEMORY_WEIGHT * fill**3 + SLOTS_WEIGHT * max(member.busy - 0.75, 0.0) ** 2
             slow = plan.slow.get(name, 1.0)
             if (
                 slow > 1

@@ -8,9 +8,10 @@ from stoker.policy.interface import StepInfo
 from stoker.protocol.signals import Table, Tally
 
 HOLD_STEPS = 70
-"""A hold makes at most one step late. One in so many steps keeps that under the promise's 1%,
-since a turn's first step is no likelier to be short than its others."""
+"""A hold makes at most one step late. Turns of a kind that takes so many steps may wait at their
+start, which keeps that near the promise's 1%."""
 AGAIN_STEPS = 200
+"""A turn of one agent may also wait once in so many steps. Each such wait may cost its context."""
 REST_SHARE = 0.3
 """A turn that has outlived its estimate is taken to need this share of its floor again."""
 

@@ -1,0 +1,113 @@
+"""How many agents a pool can carry, and each tenant's share of them."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from math import inf
+from statistics import fmean
+
+from stoker.policy.default.estimates import Average
+from stoker.protocol.signals import Allowance, Demand, Load, PoolPlan
+
+AVERAGING_S = 100.0
+"""About an agent's life, over which its context grows."""
+SHOWING_S = 10.0
+"""About how long a new agent's load takes to show on a model server."""
+FADING = 0.998
+"""The most agents that a pool has carried are forgotten by this much a round: in minutes."""
+CALM = 0.5
+"""Below this pressure there is room, whatever the averages say."""
+SLOTS_MAX, PREFILL_MAX = 0.88, 0.85
+"""Beyond these shares of a pool's slots and time, the busier servers queue."""
+FILL_MAX, HARM_MAX = 0.95, 0.15
+"""Where prefill stalls decoding, the working contexts are kept within this share of the caches,
+once their misses add this much to the time of each token."""
+RECOMPUTE_MAX = 0.15
+"""Idle users' contexts can be missed too, which the fill does not show."""
+LANE_FILL_MAX, LANE_HOT = 1.2, 0.7
+"""Where prefill has a lane of its own, a miss costs the others nothing until that is this busy."""
+LANE_BACKLOG_S, BACKLOG_S = 0.35, 30.0
+"""On a lane every step waits behind the backlog. Elsewhere only cold ones do."""
+
+
+class PoolLimit:
+    """The agents that a pool has had, over the pressure that they made."""
+
+    def __init__(self) -> None:
+        self._running, self._pressure = Average(AVERAGING_S), Average(AVERAGING_S)
+        self._shown, self._backlog = Average(SHOWING_S), Average(SHOWING_S)
+        self._most = 0.0
+
+    def update(
+        self, plan: PoolPlan, loads: Sequence[Load], slots: int, demand: Demand, now: float
+    ) -> None:
+        # Steps that a fault has stalled are in no instance, and must not be taken for light ones.
+        busy = max(sum(load.running + load.queued for load in loads), demand.steps / 2) / slots
+        running = shown = demand.running
+        plan.pressure = busy
+        if plan.cached:
+            shown = min(running, self._shown.update(running, now))
+            plan.pressure = max(busy / SLOTS_MAX, self._cache_pressure(plan, loads, now))
+        usual = self._running.update(running, now)
+        pressure = self._pressure.update(plan.pressure, now)
+        limit = usual / pressure if usual and pressure else inf
+        self._most = max(shown, self._most * FADING)
+        size = max(slots, self._most)
+        if plan.pressure < CALM:
+            limit = max(limit, running + (CALM - plan.pressure) * size, slots)
+        # Until its load has shown, each new agent may need a slot.
+        plan.limit = max(min(limit, shown + max(1 - plan.pressure, 0.05) * size), 1.0)
+
+    def _cache_pressure(self, plan: PoolPlan, loads: Sequence[Load], now: float) -> float:
+        """Misses and queues grow three or four times as fast as the agents, hence the roots."""
+        if not (fitted := [load for load in loads if load.costs]):
+            return 0.0
+        stalls = plan.costs.stall > 0.5
+        most_s = BACKLOG_S if stalls else LANE_BACKLOG_S
+        backlog = fmean([min(load.backlog_s / most_s, 8.0) for load in fitted])
+        backlog = self._backlog.update(backlog, now)
+        prefill = fmean([load.prefill_busy for load in fitted])
+        if stalls:
+            waste = fmean([load.recompute for load in fitted])
+            memory = min(plan.cache_fill / FILL_MAX, (waste * plan.slowness / HARM_MAX) ** (1 / 3))
+            misses = max(backlog, (waste / RECOMPUTE_MAX) ** (1 / 3))
+        else:
+            memory = min(plan.cache_fill / LANE_FILL_MAX, prefill / LANE_HOT)
+            misses = backlog ** (1 / 4)
+        return float(max(memory, misses, prefill / PREFILL_MAX))
+
+
+def add_up(demands: Sequence[Demand], scale: float) -> Demand:
+    """`tenants` becomes the number of those that no host named, counted once for each host."""
+    largest: defaultdict[str, float] = defaultdict(float)
+    for demand in demands:
+        for tenant, agents in demand.largest.items():
+            largest[tenant] += scale * agents
+    return Demand(
+        running=scale * sum(demand.running for demand in demands),
+        wanting=scale * sum(demand.wanting for demand in demands),
+        tenants=sum(demand.tenants - len(demand.largest) for demand in demands),
+        largest=largest,
+        steps=round(scale * sum(demand.steps for demand in demands)),
+    )
+
+
+def share_out(plan: PoolPlan, demand: Demand, weights: Mapping[str, float]) -> None:
+    """Weighted max-min: what modest tenants leave, the others divide by their weights."""
+    claims = [(agents, weights.get(tenant, 1.0)) for tenant, agents in demand.largest.items()]
+    if demand.tenants:
+        claims.append((demand.wanting - sum(demand.largest.values()), demand.tenants))
+    claims.sort(key=lambda claim: -claim[0] / claim[1])
+    left, weight = plan.limit, sum(claim[1] for claim in claims) or 1.0
+    while len(claims) > 1 and claims[-1][0] / claims[-1][1] < left / weight:
+        left, weight = left - claims[-1][0], weight - claims.pop()[1]
+    plan.fair_share = left / weight
+    for tenant, agents in demand.largest.items():
+        if agents > (share := plan.fair_share * weights.get(tenant, 1.0)):
+            plan.shares[tenant] = agents / share
+            if agents > plan.limit:
+                plan.floods[tenant] = Allowance(share, agents)
+    floods = plan.floods.values()
+    # While all the others are within their shares, they need not wait for a flood to ebb.
+    taken = sum(flood.limit for flood in floods) if len(plan.shares) > len(floods) else 0.0
+    wanting = demand.wanting - sum(flood.wanting for flood in floods)
+    plan.allowance = Allowance(max(plan.limit - taken, 1.0), max(wanting, 0.0))
