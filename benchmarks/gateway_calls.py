@@ -194,6 +194,10 @@ async def run(options, names, spec):
                         break
                     await asyncio.sleep(0.5)
             target.pin(options.cores)
+        before = targets["stoker"].cpu_s()
+        await asyncio.sleep(options.seconds)
+        idle = (targets["stoker"].cpu_s() - before).total() / options.seconds
+        print(f"the idle cluster takes {idle:.2f} cores")
         for name in names * options.repeats:
             for label, target in targets.items():
                 figures = await measure(http, target, CASES[name], options.seconds)
