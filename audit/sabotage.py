@@ -10,8 +10,8 @@ from stoker.ledger.binary import find_etcd
 _BARRIER = "await self._barrier(manager.shard, naming.key_of(manager.shard, request))"
 EDITS = {
     "fence": [("host/storage/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
-    "epochs": [("host/shards/heads.py", "_decode(value).taken_by(me)", "_UNBORN.taken_by(me)")],
-    "owner-versions": [("host/storage/owner_versions.py", "in last.items()]", "in ()]")],
+    "take-fence": [("host/shards/heads.py", ".txn(guards, puts", ".txn([], puts")],
+    "owner-versions": [("host/shards/heads.py", "puts + new_versions(new.items())", "puts")],
     "early-listing": [("host/serving/overview.py", "await ownership.prove(LIST_WAIT_S)", "[True]")],
     "blobs-first": [
         (
