@@ -6,8 +6,9 @@ from xxhash import xxh3_64_intdigest
 
 from stoker.policy.default.models import ModelScheduler
 from stoker.policy.interface import Evict, Job, Rank, Setting, Warm
+from stoker.protocol.costs import Costs
 from stoker.protocol.outcomes import OK, Result, Timing
-from stoker.protocol.signals import Advice, Hint, Instance
+from stoker.protocol.signals import Advice, Directive, Hint, Instance, PoolPlan
 from stoker.protocol.transcript import Transcript
 from stoker.standins.batched import BatchedServer
 from stoker.standins.core import FINISHED, Request
@@ -39,6 +40,12 @@ class Server:
         self.now = self.ticked_s = 0.0
         self.peers, self.running, self.replies, self.timings = {}, {}, {}, {}
         self.offered, self.warms, self.load = [], 0, None
+
+    def follow(self, **plan):
+        """Its pool's costs are known."""
+        plan = PoolPlan(Costs(0.0055, prefill_s_per_k=0.01), **plan)
+        self.scheduler.on_directive(Directive(pools={"model": plan}), self.now)
+        return self
 
     def ask(self, name, transcript, reply_tokens=20, floor_s=OLD_S, **hint):
         hint = Hint(floor_s=floor_s, **{"age_s": floor_s} | hint)

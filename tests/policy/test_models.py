@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from msgspec.structs import astuple
 
 from stoker.policy.default.fit import Fit, Work
-from stoker.protocol.signals import Directive, Load, PoolPlan
+from stoker.protocol.signals import Load
 from tests.policy.server import Server, chat, message
 
 
@@ -41,7 +41,7 @@ def test_no_replies_however_odd_make_a_cost_or_a_speed_negative(replies):
 @pytest.mark.parametrize("engine", ["batched", "lane"])
 @pytest.mark.parametrize("slicing", [0, 1])
 def test_a_huge_prompt_in_slices_does_not_hold_up_a_young_turn(engine, slicing):
-    server = Server(engine, {"slicing": slicing})
+    server = Server(engine, {"slicing": slicing}).follow()
     huge = server.ask("huge", chat(("text", 150_000)), new_s=8)
     server.wait(1)
     assert (took_s(server.answer("small", chat(("hello", 50)), floor_s=0)) < 1) == slicing
@@ -50,7 +50,7 @@ def test_a_huge_prompt_in_slices_does_not_hold_up_a_young_turn(engine, slicing):
 
 @pytest.mark.parametrize("yielding", [0, 1])
 def test_slices_yield_to_a_young_turn_that_would_fall_behind(yielding):
-    server = Server(options={"yielding": yielding})
+    server = Server(options={"yielding": yielding}).follow()
     server.ask("huge", chat(("text", 200_000)), new_s=14)
     server.wait(1)
     timing = server.answer("small", chat(("hello", 50)), 200, floor_s=0)
@@ -59,7 +59,7 @@ def test_slices_yield_to_a_young_turn_that_would_fall_behind(yielding):
 
 @pytest.mark.parametrize(("tokens", "new_s", "most_s"), [(600, 0, 1.5), (60_000, 3, 120)])
 def test_no_step_yields_for_ever(tokens, new_s, most_s):
-    server, late = Server(), {"floor_s": 0, "age_s": 100}
+    server, late = Server().follow(), {"floor_s": 0, "age_s": 100}
     server.ask("first", chat(("hello", 50)), 400, **late)
     job = server.ask("old", chat(("text", tokens)), new_s=new_s)
     while server.now < most_s:
@@ -68,8 +68,14 @@ def test_no_step_yields_for_ever(tokens, new_s, most_s):
     assert server.timings[job].queued_s > 0.3
 
 
+def test_turns_of_one_age_do_not_yield_to_each_other():
+    server = Server(slots=256).follow()
+    jobs = [server.ask(f"{n}", chat((n, 500)), floor_s=0.01) for n in range(150)]
+    assert not any(server.timing(job).queued_s for job in jobs)
+
+
 def test_slicing_stops_if_the_engine_keeps_nothing():
-    server = Server()
+    server = Server().follow()
     submit = server.engine.submit
     server.engine.submit = lambda *args: (server.engine.drop_cache(), submit(*args))
     server.answer("huge", chat(("text", 200_000)), new_s=14)
@@ -77,7 +83,7 @@ def test_slicing_stops_if_the_engine_keeps_nothing():
 
 
 def test_a_fork_of_a_long_chat_is_soon_seen_to_be_cached():
-    server, transcript = Server(), chat(*((n, 5000) for n in range(40)))
+    server, transcript = Server().follow(), chat(*((n, 5000) for n in range(40)))
     server.answer("trunk", transcript.prefix(40), new_s=14)
     cold, server.warms = server.warms, 0
     server.answer("fork", transcript, new_s=14)
@@ -85,7 +91,7 @@ def test_a_fork_of_a_long_chat_is_soon_seen_to_be_cached():
 
 
 def test_an_engine_with_no_known_cache_gets_no_extra_requests():
-    server = Server(stated=0)
+    server = Server(stated=0).follow()
     for n in range(12):
         server.answer(f"{n}", chat((n, 100_000)), new_s=4)
     assert server.warms == 0
@@ -106,7 +112,7 @@ def test_a_context_that_is_expected_back_outlives_newer_ones(engine, kept):
 
 @pytest.mark.parametrize("reply", ["reworded", "dropped"])
 def test_a_reply_that_comes_back_changed_does_not_mean_a_lost_cache(reply):
-    server, chats = Server(), {f"{n}": chat((n, 30_000)) for n in range(4)}
+    server, chats = Server().follow(), {f"{n}": chat((n, 30_000)) for n in range(4)}
     for name, transcript in chats.items():
         server.answer(name, transcript.prefix(1), 6000, new_s=3)
     warms = server.warms
@@ -117,7 +123,7 @@ def test_a_reply_that_comes_back_changed_does_not_mean_a_lost_cache(reply):
 
 
 def test_three_misses_show_that_all_older_contexts_are_lost_too():
-    server, chats = Server(), {f"{n}": chat((n, 80_000)) for n in range(5)}
+    server, chats = Server().follow(), {f"{n}": chat((n, 80_000)) for n in range(5)}
     for name, transcript in chats.items():
         server.answer(name, transcript)
     server.engine.drop_cache()
@@ -143,8 +149,7 @@ def test_a_badly_placed_step_is_offered_to_a_peer_and_kept_if_declined(trouble, 
     server.answer("other", chat(("other", 245_000 if trouble == "lost" else 10)))
     for n in range(1 + (trouble == "full")):
         server.ask(f"{n}", chat(("other", 245_000 if trouble == "lost" else 10)), 3000)
-    plan = PoolPlan(slow={"m": 3.0} if trouble == "slow" else {})
-    server.scheduler.on_directive(Directive(pools={"model": plan}), server.now)
+    server.follow(slow={"m": 3.0} if trouble == "slow" else {})
     server.peers = {"peer": Load("peer")}
     server.wait(1)
     job = server.ask("chat", transcript)
@@ -159,7 +164,7 @@ def test_a_badly_placed_step_is_offered_to_a_peer_and_kept_if_declined(trouble, 
 def test_any_order_of_events_keeps_the_books_and_ends_every_job(seed):
     rng, chats = Random(seed), {}
     sizes = {"cache_tokens": 100_000, "slots": rng.choice([1, 3, 16])}
-    server = Server(["lane", "batched"][seed % 2], told=seed % 3 > 0, **sizes)
+    server = Server(["lane", "batched"][seed % 2], told=seed % 3 > 0, **sizes).follow()
     for step in range(400):
         name, draw = f"chat {rng.randrange(12)}", rng.random()
         if name not in chats or chats[name].sizes[-1] > 120_000:

@@ -77,6 +77,10 @@ class Fit:
         """Its quicker requests' times over what the pool's costs say. Waiting only adds to them."""
         self._k, self._bytes = 1.0, 1 / PRIOR.k_per_byte
 
+    @property
+    def is_learnt(self) -> bool:
+        return self.samples >= SETTLED or self._pool != PRIOR
+
     def follow(self, pool: Costs) -> None:
         self._pool = pool
         if self.samples < SETTLED and pool != PRIOR:

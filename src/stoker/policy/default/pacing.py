@@ -98,12 +98,13 @@ class Pacer:
             self._frailest, self._found_s = self._find_frailest(now), now
         slack_s, floor_s = self._frailest
         harm_s = self._engine.owed_s + self._engine.fit.costs.request(request.done_k) + prefill_s
-        older = request.hint.floor_s + self.todo_s(request) + AHEAD_S > OLDER * floor_s
+        older = request.hint.floor_s + self.todo_s(request) > OLDER * (floor_s + AHEAD_S)
         return older and harm_s + AHEAD_S > slack_s
 
     def protect(self, request: Request) -> None:
         young = request.hint.floor_s < YOUNG_S and self.plan.paced
-        if young and self._yields and self._engine.fit.costs.stall > STALL_MIN:
+        fit = self._engine.fit
+        if young and self._yields and fit.is_learnt and fit.costs.stall > STALL_MIN:
             self._young[request], self._found_s = None, -inf
 
     def forget(self, request: Request) -> None:
