@@ -227,6 +227,7 @@ class TwoLevel:
         if agent.info is None:
             agent.join(dispatcher, self.turns, now)
         step = agent.next_step(now)
+        step.home_count = agent.known
         self.running[step] = agent
         return [self.send(host, step), *self.poll(host)] if dispatcher.step_ready(step, now) else []
 
@@ -266,7 +267,11 @@ class TwoLevel:
                 dispatcher.on_load(load, now)
         elif type(message) is steps.Publish:
             dispatcher.on_directive(message.directive, now)
-        assert type(message) not in (steps.Need, steps.Returned), message
+        elif type(message) in (steps.Need, steps.Returned):  # after a move that got no answer
+            agent = self.plant.agents[int(message.key)]
+            if message.attempt == agent.position:
+                self.running[agent.step], agent.known = agent, 0
+                return [self.send(host, agent.step)]
         return []
 
     def tick_host(self, host, ticks):
