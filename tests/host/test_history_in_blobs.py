@@ -192,6 +192,15 @@ async def test_a_large_value_is_written_once_and_a_long_session_has_few_blobs(c,
     assert sum(written) < 4 * written[0]
 
 
+@simulated(shards=1, hosts=1)
+async def test_a_row_stays_small_however_many_large_records_come_at_once(c, monkeypatch):
+    monkeypatch.setattr("stoker.host.shards.compaction.NAMES_MAX", 10)
+    session = await c.user.open("sleeper", {"seconds": 1e6})
+    await asyncio.gather(*(session.send(noise(n, 40_000)) for n in range(30)))
+    await reach(lambda: stored(c, b"row/"), within_s=COMPACTED_S)
+    assert len(stored(c, b"row/")[0][1]) < 1000
+
+
 @simulated(shards=8, retention_s=900)
 async def test_idle_shards_write_nothing_and_their_sessions_still_expire(c):
     await (await c.user.open("once", {"size": 100_000})).result()

@@ -5,7 +5,7 @@ has landed does it delete the blobs that nothing names any more. See journal/his
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Container
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -58,6 +58,8 @@ CHUNK_BYTES_MIN = 256_000
 """A session with `CHUNKS_MAX` chunks is rewritten only if they are smaller on average."""
 SPILLED_A_CHUNK = 4
 """So many blobs of large records count as one chunk."""
+NAMES_MAX = 1000
+"""A session with more chunks and large records is always rewritten, so that its row stays small."""
 BATCH_BYTES, BATCH_SESSIONS = MIB, 32
 """How much is gathered for one write to the blob store."""
 RUN_RECORDS, RUN_BYTES = 4000, 100_000
@@ -101,13 +103,15 @@ async def _runs(records: list[Record], breathe: Breathe) -> AsyncIterator[list[R
         yield records[start : start + RUN_RECORDS]
 
 
-def _is_wasteful(history: History, row: Row | None, size: int, pressed: bool) -> bool:
+def _is_wasteful(history: History, row: Row | None, chunk: _Chunk, pressed: bool) -> bool:
     """Whether to rewrite a session whole. That needs room for two copies for a moment, so a large
-    one is rewritten only if that gains much. Above all, closing it must not fill the store: in one
-    that is `pressed`, the copy must fit in the quarter of its quota that is kept in reserve."""
-    pieces = len(row.tails) + len(row.spilled) / SPILLED_A_CHUNK + 1 if row else 0
+    one is rewritten only if that gains much. Above all, closing it must not fill the store: if its
+    tenant is `pressed`, the copy must fit in the quarter of the quota that is kept in reserve."""
+    tails, spilled = (len(row.tails), len(row.spilled)) if row else (0, 0)
+    size, pieces = chunk.stored_bytes, 1 + tails + spilled / SPILLED_A_CHUNK
     scattered = not pressed and pieces >= max(CHUNKS_MAX, size / CHUNK_BYTES_MIN)
-    return scattered or size > (4 if pressed else 2) * history.size
+    crowded = tails + spilled + len(chunk.spilled) > NAMES_MAX
+    return scattered or crowded or size > (4 if pressed else 2) * history.size
 
 
 def _if_any(loose_ends: LooseEnds) -> LooseEnds | None:
@@ -195,7 +199,7 @@ class Compactor:
 
     # A pass
 
-    async def compact(self, breathe: Breathe, pressed: bool) -> bool:
+    async def compact(self, breathe: Breathe, held_back: Container[str]) -> bool:
         """Empty the log of all that it has now. Returns whether anything was written. If the blob
         store raises, the log stays, and so do the records that are in no chunk yet."""
         shard, log = self._shard, self._shard.log
@@ -207,7 +211,7 @@ class Compactor:
         try:
             for session in sessions:
                 if not self.is_compacted(session):
-                    await self._write(session, breathe, pressed)
+                    await self._write(session, breathe, session.tenant in held_back)
                 if len(self._unstored) >= BATCH_SESSIONS:
                     await self._store_batch()
                 await breathe(SESSION_BYTES)
@@ -254,7 +258,7 @@ class Compactor:
             records += needed
         chunk.stored_bytes = size
         is_new = history.size < CHUNK_BYTES_MIN and not (chunk.spilled or (row and row.blob_bytes))
-        if records and (is_new or _is_wasteful(history, row, size, pressed)):
+        if records and (is_new or _is_wasteful(history, row, chunk, pressed)):
             chunk = _Chunk(session, log.applied, len(session.uncompacted), True, history.size)
         self._unstored.append(chunk)
         for work, parts in chunks.pack(history if chunk.whole else records) if records else ():

@@ -260,7 +260,7 @@ class ShardManager:
         await self._evict()
         if compact:
             with self._putting_off():
-                wrote = await self._compactor.compact(self._breathe, self._space.quotas.pressed)
+                wrote = await self._compactor.compact(self._breathe, self._space.quotas.refused)
                 self._rt.counters["folds"] += wrote
             await self._compactor.confirm([])
             await self._evict()  # or an ended session that is read now and then would never expire
