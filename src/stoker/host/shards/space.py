@@ -46,7 +46,8 @@ class SpaceMonitor:
         self._accounts = [Accounts(ctx.incarnation, times) for _ in ctx.ledgers]
         for accounts in self._accounts:
             accounts.growth.on_spent = partial(self._on_growth, accounts)
-        self._readers = (self._read_usage, self._read_health, self._read_blobs)
+        self._readers = {self._read_usage: 0.0, self._read_health: GAP_S, self._read_blobs: GAP_S}
+        """The hosts' sums are read with no gap, in which each host could fill a whole share."""
         self._stale: list[asyncio.Event] = []
         self._unjudged: dict[Accounts, None] = {}
         self._have_read: set[Callable[[], Awaitable[None]]] = set()
@@ -63,8 +64,8 @@ class SpaceMonitor:
         async with asyncio.TaskGroup() as group:
             for position in range(len(self._accounts)):
                 group.create_task(self._publish(position))
-                for read in self._readers:
-                    group.create_task(self._repeat(partial(read, position), position))
+                for read, gap_s in self._readers.items():
+                    group.create_task(self._repeat(partial(read, position), position, gap_s))
 
     def watch(self, meter: UsageMeter) -> None:
         (accounts := ledger_of(self._accounts, meter.log.shard)).watch(meter)
@@ -115,7 +116,9 @@ class SpaceMonitor:
                     await self._ctx.ledgers[position].txn([], writes)
                     accounts.on_stored(writes)
 
-    async def _repeat(self, read: Callable[[], Awaitable[None]], position: int) -> None:
+    async def _repeat(
+        self, read: Callable[[], Awaitable[None]], position: int, gap_s: float
+    ) -> None:
         accounts = self._accounts[position]
         self._stale.append(stale := asyncio.Event())
         while True:
@@ -126,7 +129,7 @@ class SpaceMonitor:
                 growth.bytes_left = min(growth.bytes_left, self._allowance(accounts))
                 accounts.recount()
                 self._review()
-            await asyncio.sleep(GAP_S)
+            await asyncio.sleep(gap_s)
             await self._until_due(stale)
 
     async def _read_usage(self, position: int) -> None:
