@@ -25,6 +25,8 @@ RECOMPUTE_MAX = 0.15
 """Idle users' contexts can be missed too, which the fill does not show."""
 LANE_FILL_MAX, LANE_HOT = 1.2, 0.7
 """Where prefill has a lane of its own, a miss costs the others nothing until that is this busy."""
+LANE_WARM = 0.55
+"""A backlog on lanes that are less busy than this is only a burst of new chats."""
 LANE_BACKLOG_S, BACKLOG_S = 0.35, 30.0
 """On a lane every step waits behind the backlog. Elsewhere only cold ones do."""
 
@@ -72,7 +74,7 @@ class PoolLimit:
             misses = max(backlog, (waste / RECOMPUTE_MAX) ** (1 / 3))
         else:
             memory = min(plan.cache_fill / LANE_FILL_MAX, prefill / LANE_HOT)
-            misses = backlog ** (1 / 4)
+            misses = min(backlog ** (1 / 4), prefill / LANE_WARM)
         return float(max(memory, misses, prefill / PREFILL_MAX))
 
 
