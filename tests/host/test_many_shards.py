@@ -11,6 +11,7 @@ from stoker import sim
 from stoker.host.cluster.heartbeat import Heartbeat
 from stoker.host.shards.heads import Heads
 from stoker.host.storage.blobs import ShardBlobs
+from stoker.host.storage.owner_versions import new_versions
 from stoker.host.storage.records import Head, head_key
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
@@ -156,22 +157,20 @@ async def test_a_host_that_writes_no_versions_is_seen_to_let_shards_go(c):
     await reach(lambda: shard_counts(c) == [8], within_s=2)
 
 
-@pytest.mark.parametrize("seed", range(8))
-@simulated(shards=64, hosts=4)
-async def test_a_new_host_is_not_taken_for_dead_by_one_whose_last_beat_came_first(c, seed):
-    names, ledger = list(c.hosts), c.running["host-0"].ctx.ledgers[0]
-    for name in names[2:]:
-        c.kill(name)
-    await reach(lambda: shard_counts(c) == [32] * 2)
-    read, before = ledger.read, c.counters()["takeovers"]
+@simulated(shards=8, hosts=1)
+async def test_an_owner_that_is_newer_than_the_last_beat_is_not_taken_for_dead(c):
+    store, ledger = c.ledgers[0].store, c.running["host-0"].ctx.ledgers[0]
+    beat = replace(stored.decode(store.items[b"beat/host-0"], Heartbeat), incarnation="new")
+    read, head = ledger.read, Head(9, "new", 1)
 
-    async def slowly(ranges):
-        await asyncio.sleep(0.15)
+    async def overtaken(ranges):
+        if ranges[0].start == head_key(0):
+            store.apply([], [Put(b"beat/new", stored.encode(beat))])
+            store.apply([], [Put(head_key(n), stored.encode(head)) for n in range(4)])
+            ledger.read = read
         return await read(ranges)
 
-    ledger.read = slowly
-    for name in names[2:]:
-        c.start(name)
-        await asyncio.sleep(0.05 * seed)
-    await reach(lambda: shard_counts(c) == [16] * 4)
-    assert c.counters()["takeovers"] == before
+    ledger.read = overtaken
+    store.apply([], new_versions([(0, head)]))
+    await asyncio.sleep(0.8)
+    assert shard_counts(c) == [4] and not c.counters()["takeovers"]
