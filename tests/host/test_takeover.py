@@ -196,7 +196,9 @@ async def test_sessions_that_cannot_be_fetched_hold_up_no_other(c, resumed, monk
     monkeypatch.setattr(SessionReader, "fetch", failing)
     monkeypatch.setattr(Stored, "unread", property(lambda self: not self.blobs))
     monkeypatch.setattr("stoker.host.shards.recovery.READ_SESSIONS", 2)
-    await take_over(c)
+    heir, _ = await take_over(c)
+    with pytest.raises(Unavailable, match="no member answers"):
+        await asyncio.wait_for(heir.ask(rq.Describe(sessions[0].id, None)), 3)
     await sessions[-1].result()
     assert list(resumed) == [sessions[-1].id]
     away.clear()

@@ -40,6 +40,8 @@ class Backlog:
         self.known = False
         """Until the log has been read, any session may be among them."""
         self.sessions: dict[str, Stored] = {}
+        self.unfetched: dict[str, str] = {}
+        """Why each of those that cannot be fetched for now cannot."""
         self._heard: dict[str, Heard] = {}
         self.on_awaited: Callable[[str, float], None] | None = None
         """Gets a session that a result or a request waits for, and how long that has waited."""

@@ -166,6 +166,8 @@ class Service:
         while id in shard.backlog:
             if shard.damage:
                 raise Unreadable(shard.damage)
+            if cause := shard.backlog.unfetched.get(id):
+                raise Unavailable(cause)
             shard.backlog.ask_for(id)
             await self._await_news(shard, id, COMMIT_WAIT_S)
         if id in shard.unreadable and not shard.rows[id].agent:  # It may be any tenant's.

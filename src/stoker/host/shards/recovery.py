@@ -140,13 +140,18 @@ class Replayer:
     async def _fetch(self, shard: Shard, id: str) -> None:
         """One that cannot be fetched now steps out of the queue, so that it holds up no other."""
         while shard.owned:
-            with suppress(Unavailable):
+            try:
                 await shard.reader.fetch(id, shard.backlog.sessions[id])
                 break
+            except Unavailable as error:
+                if id not in shard.backlog.unfetched:
+                    shard.notify(id)
+                shard.backlog.unfetched[id] = str(error)
             self._queue.remove(shard, id)
             self._stirred.set()
             await asyncio.sleep(RETRY_S * (1 + len(self._fetching) / READ_SESSIONS))
         self._fetching.remove((shard, id))
+        shard.backlog.unfetched.pop(id, None)
         if shard.owned:
             self._queue.put(shard, id)
             self._stirred.set()
