@@ -41,8 +41,10 @@ async def limit_ledger(c):
         return noise(seed, size)
 
     @c.app.agent
-    async def keeper(size: int, tidy: bool = False) -> None:
-        await asyncio.sleep(1)  # until all have opened
+    async def keeper(size: int, tidy: bool = False, on_cue: bool = False) -> None:
+        if on_cue:
+            await stoker.receive()
+        await asyncio.sleep(1)  # until all have begun
         try:
             for n in range(10_000):
                 await make(f"{stoker.uuid()}{n}", size)
@@ -51,13 +53,24 @@ async def limit_ledger(c):
                 stoker.emit(await make("tidy", 10))
 
     @c.app.agent
-    async def loud(size: int, at_once: int) -> None:
+    async def loud(size: int, at_once: int, on_cue: bool = False) -> None:
+        if on_cue:
+            await stoker.receive()
+            await asyncio.sleep(1)
         for start in range(0, 10_000, at_once):
             await asyncio.gather(*(stoker.emit(noise(start + n, size)) for n in range(at_once)))
 
     store.apply = measuring
     await crash_hosts(c)
     return peak
+
+
+async def open_together(c, agent, args, count):
+    """The door lets in a few at a time, and the first must not fill the store meanwhile."""
+    opens = (c.user.open(agent, args | {"on_cue": True}, tenant="noisy") for _ in range(count))
+    sessions = await asyncio.gather(*opens)
+    await asyncio.gather(*(session.send(None) for session in sessions))
+    return sessions
 
 
 async def settle(c):
@@ -95,8 +108,7 @@ def warnings(c):
 async def test_a_tenant_that_fills_its_share_stops_only_itself(c, agent, args, count):
     peak = await limit_ledger(c)
     quiet = await c.user.open("mirror", {}, tenant="quiet")
-    opens = (c.user.open(agent, args, tenant="noisy") for _ in range(count))
-    noisy = await asyncio.gather(*opens)
+    noisy = await open_together(c, agent, args, count)
     for n in range(20):
         async with asyncio.timeout(0.5):
             assert await turn(quiet, n) == n
@@ -128,8 +140,7 @@ async def test_a_tenant_that_fills_its_share_stops_only_itself(c, agent, args, c
 @simulated(tenants=TENANTS)
 async def test_a_paused_tenant_keeps_no_place_at_the_door(c, size):
     await limit_ledger(c)
-    opens = (c.user.open("keeper", {"size": size}, tenant="noisy") for _ in range(48))
-    await asyncio.gather(*opens)
+    await open_together(c, "keeper", {"size": size}, 48)
     await settle(c)
     await asyncio.sleep(30)
     assert "has filled its share" in warnings(c)
@@ -141,8 +152,7 @@ async def test_a_paused_tenant_keeps_no_place_at_the_door(c, size):
 async def test_large_results_that_come_together_do_not_all_pass_the_pause(c, seed):
     await limit_ledger(c)
     quiet = await c.user.open("mirror", {}, tenant="quiet")
-    opens = (c.user.open("keeper", {"size": 1_000_000}, tenant="noisy") for _ in range(24))
-    await asyncio.gather(*opens)
+    await open_together(c, "keeper", {"size": 1_000_000}, 24)
     for n in range(20):
         await turn(quiet, n)
         await asyncio.sleep(1)
