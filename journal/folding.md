@@ -94,3 +94,5 @@ code took 7.1 to 7.6 cores on one VM and 9.2 on this one. What I tried about tha
 | huge pages for `malloc` | 4% less; kept |
 | and for Python's own small objects, through `PYTHONMALLOC=malloc` | 7 to 9% less, for 7% more memory |
 | everything on 16 of the 32 cores | the ledger 15% less, the rest the same |
+
+*The stretches have since been removed: see [history-in-blobs.md](history-in-blobs.md).*

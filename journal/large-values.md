@@ -65,3 +65,5 @@ That copy took the ledger to etcd's own limit. In a simulation the ledger went f
 
 - A chat of thousands of small messages is still copied whole when it is first sent. Beside chats of 8 MB (`long-chats`) the p99 was 201 and 229 ms.
 - Loading a session from the ledger copies each large value once.
+
+*The pieces in the log and the rests have since been removed: see [history-in-blobs.md](history-in-blobs.md).*

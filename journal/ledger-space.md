@@ -41,3 +41,5 @@ trimmed instead would have made every delete copy its shard's whole log. Deletin
 
 If live data does fill etcd, as after an upgrade of a full cluster, no host can write, since even a delete moves the head. A member now starts with a limit of 1.25 times its file if that is
 more than usual, and restarts itself when compaction has not helped for 5 s. Members do so 5 s apart, and only while all are up.
+
+*The double charge and the key for each shard have since been removed: see [history-in-blobs.md](history-in-blobs.md).*

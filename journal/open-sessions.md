@@ -8,11 +8,11 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 
 **A gateway session at 192 MiB holds new requests until its calls have ended.** Its agent sheds its history by a restart, which ends its calls. Cancelling them and having their hosts send them again is possible, but it ends a stream that has begun in an error, and a call that is longer than one filling of the session would never finish. That is worse than the wait, which ends with the calls. Serving the held requests in side sessions was considered too, and not built: cancelling or deleting the session would not reach them, so their prompts would outlive a deletion. A whole fix is a restart that keeps calls under way, which needs new rules for replay. It was not tried.
 
-**A session that restarts keeps its events.** Dropping the oldest would turn a loud failure into a loss of confirmed events, which a slow reader has been promised. Leaving them out of the limit would let one session outgrow its host's memory, because a session is loaded whole. A whole fix stores old events under keys of their own and reads them by the page. That changes folding, deletion and the accounts of space, and was not tried. Nothing smaller is safe: an event's number is its place in the session's one list, a rewrite of the session deletes all its earlier chunks, and reads, takeovers and backups all expect that list to be whole. The ids of messages, which make a retry safe, would also have to be paged, since each counts 96 bytes for life. Until then, hand a very long conversation on to a new session.
+**A session that restarts keeps its events.** Dropping the oldest would turn a loud failure into a loss of confirmed events, which a slow reader has been promised. Leaving them out of the limit would let one session outgrow its host's memory, because a session is loaded whole. A whole fix stores old events under keys of their own and reads them by the page. That changes folding, deletion and the accounts of space, and was not tried. Nothing smaller is safe: an event's number is its place in the session's one list, a rewrite of the session deletes all its earlier chunks, and reads, takeovers and backups all expect that list to be whole. The ids of messages, which make a retry safe, would also have to be paged, since each counts 96 bytes for life. Until then, hand a very long conversation on to a new session. *Now fixed: see [dropping-events.md](dropping-events.md).*
 
 **A paused tenant's session with a large event waiting cannot end by `cancel`.** A tester of the core found it. The agent cannot end before what it has emitted is stored, and a clean-up may store only 256 KB during a pause. Adding what is waiting to that allowance would let a tenant fill the ledger for everyone by cancelling its sessions. The `emit` could be failed, as in a session that is full. But a cancelled agent ends as cancelled whatever has failed, and most pauses last seconds, so that would turn a delay into the silent loss of an event. Neither was built. Nothing is lost, and `close` ends such a session. *Now fixed: see [work-in-a-pause.md](work-in-a-pause.md).*
 
-**For a few seconds after an upgrade from 0.3.0, a nearly full ledger can pause its sessions.** At 85% of a quota of 64 or 256 MiB, messages got 503 for 1 to 5 s, and the release of format 2 does the same. The inherited log counts twice until it has been folded, as any log does. But format 1 records no size for chunks, so they are taken to fill all that is in use, which counts the log a third time. Subtracting the log from what is in use would mend that. It was not done, since the log's figure is fresher than the ledger's, and a fast writer would then be charged too little and pass its share. The pause ends by itself.
+**For a few seconds after an upgrade from 0.3.0, a nearly full ledger can pause its sessions.** At 85% of a quota of 64 or 256 MiB, messages got 503 for 1 to 5 s, and the release of format 2 does the same. The inherited log counts twice until it has been folded, as any log does. But format 1 records no size for chunks, so they are taken to fill all that is in use, which counts the log a third time. Subtracting the log from what is in use would mend that. It was not done, since the log's figure is fresher than the ledger's, and a fast writer would then be charged too little and pass its share. The pause ends by itself. *Now fixed: the log counts once, since it is [compacted into blobs](history-in-blobs.md).*
 
 **Sandboxes that reach the hosts but not a ledger run no stateless tool.** A tester of the core found it, and the release of format 2 has it too. Controllers, hosts and policies know an instance only as up or down, and a sandbox with no lease is down. Leaving it up is no fix: a host moves objects away because their sandbox is lost, and the policy would bind new ones to it, so one such sandbox would stall sessions that today move in 7 s. A fix needs a third state in the reports, the bindings and the policy's interface. Counting a sandbox with no lease as up only while no other has one was also considered. The keeper would still fence it. But each host and the global controller would decide that from its own view, reports would need a new field, and stateful calls would be bound to such a sandbox and wait in the slots that stateless ones need. Neither was tried. Nothing is lost.
 

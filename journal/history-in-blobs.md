@@ -1,0 +1,66 @@
+# History and large values in blobs
+
+## The problem
+
+Real coding sessions hold 0.4 to 2 MB of chat. All of it went through etcd, whose 8 GiB shut the door at about 11,000 such sessions, and whose members wrote 5 to 17 times what they stored.
+Record pieces, turns at the room for bulk, [rests between commits](large-values.md) and [the log's stretches](folding.md) all existed to push large bytes through consensus.
+
+This entry is about the hosts' half: what goes into blobs, and when a blob may be deleted. All figures are from one shared 32-core machine with one disk, at a load of 25 to 60, and are single runs unless they say otherwise.
+`benchmarks/real_size.py` repeats them.
+
+## What is stored where
+
+| Question | Options | Chosen |
+|---|---|---|
+| What stands for a large record in the log? | only its name; or the record without its values | The second. A new owner sorts the log, counts live sessions and drops dead steps without fetching anything |
+| What does a compaction do with it? | copy it into the chunk; make it a chunk of its own; keep its name inside the chunk | The last. Copying doubles the writes, and a chunk of its own cuts the small records around it into tiny files |
+| A tiny session? | always a blob; in its row; in a key beside its row | The key, up to 2 KB. A million one-call sessions a day would be a million files with three syncs each, and rows are all in hosts' memory. The code to read such keys had to stay for old data anyway. I did not measure the first option |
+| How much of the log stays? | as much as the working sessions hold; nothing | Nothing. The stretches saved about 60% of the copying, which mattered while the copies went through etcd |
+| How do old chunks move? | load each session and compact it; copy the compressed bytes | Copy. It decodes and replays nothing, and the row keeps its age and its evidence that the session was at rest |
+
+## When a blob may be deleted
+
+Two rules need no clock. A name that a landed commit has dropped never returns, so deleting it is safe at any later time. And an unnamed blob of this epoch or an earlier one is garbage, unless this host has it under way.
+
+I first meant hosts to read a backup's pin after each freeing commit. Members keep deleted files readable while a backup runs, so hosts need not know of backups at all.
+
+Three things were nearly wrong:
+
+- The sweep first listed the store and then looked at the rows. Losing a shard clears its rows in memory, so only the task's prompt cancellation kept it from deleting every blob of the shard. It now takes the rows first. I saw this while writing a fault that delays that cancellation.
+- A rewrite was put off for every tenant while any was short of space, so a row's list of names had no bound, and could have passed a transaction's limit. Only the held-back tenant is now spared, and only up to 1,000 names.
+- Small ended sessions were rewritten whole, as before. With their large records already in blobs, that doubled them, and took a simulated store to 121% of its quota. A small session is now written whole only while it has no blob.
+
+## Showing that the checks can fail
+
+Clients seldom notice a wrongly deleted blob in a short run: the store keeps it for a while, and the session is still in memory. So the simulation watches every ledger write and every call to the store (`tests/sim/custody.py`).
+
+| Removed, in the simulation | Caught |
+|---|---|
+| the write before the commit | yes, by `tests/sim/test_mutations.py` |
+| the wait for the commit that frees a blob | in 14 of 18 seeds |
+| the sweep's regard for blobs under way | in 3 of 16 seeds |
+| the wait until the log no longer names a blob | not in the few dozen seeds that I tried. Trials delete no session, and otherwise the window is tiny |
+
+On real processes the audit's probe `hosts_and_their_blobs` stretches the windows to seconds. It lost 8, 14, 8 and 8 of its 16 sessions without `blobs-first`, `chunks-first`, `blobs-under-way` and `blob-epochs`, and none with all four.
+Its first two sabotaged runs passed, because a probe's own copy of Stoker was made from the unsabotaged source. That was true of every hurried probe. A third passed because my wait after a write was as long as the wait before it.
+
+## Idle shards
+
+A shard used to write its usage and its uptime every 40 s, and had a timer for each second. With 4,096 shards that is too much.
+
+**Uptime** is now one number in each ledger. Hosts add to it by compare-and-swap, so several add no more than one. A row is dated with an upper bound of it and aged with a lower bound, so expiry is a few seconds late and never early.
+A count for each host, with an offset in each head, would be exact, but needs dead hosts' counts to be kept and cleaned up.
+
+**Usage** is one key for each host. [Carrying it in beats](ledger-space.md) had been refused, because a dead host's shards would count for nothing. So the key lists its shards' epochs, outlives its host, and counts for less as others report those shards.
+**What failed:** hosts read each other's keys at most every 100 ms, as before. The log's room had limited a writer's speed, and blobs do not: in a simulation two hosts filled a 12 MB store to its hard limit within that gap. They now read as soon as they have grown, and the same run stops at 76%.
+
+## Fairness between shards
+
+I deleted the turns at the room for bulk, and gave each shard an equal part. But every shard may add one record of up to 32 KB, so with many shards a flood of such records made rounds of 900 KB.
+In a simulation with 256 shards, 60 writers and a ledger of 5 MB a second, a quiet session's turn took 0.73 s. A full round now leaves out the shards that have only bulk, which keep their places. The turn takes 0.19 s, and the flood 6% longer.
+
+## Memory
+
+A journal entry points into the chat's copy of its text. That worked only for the last eight tool results before a prompt. For 1 MB of text a host held 1.65 MB if twenty files were read at once, and 2.07 MB if a client had sent it. Both are now 1.04 MB.
+The agent's own variables, and text that it has added to a chat but not yet sent to a model, are a further copy in its worker.
+
