@@ -1,6 +1,7 @@
 """The store's rules, one at a time, on simulated members."""
 
 import asyncio
+from contextlib import ExitStack
 from functools import wraps
 
 import pytest
@@ -144,3 +145,34 @@ async def test_blobs_leave_the_reserve_or_half_and_deleted_ones_give_way(
     store.delete([newer], 2.0)
     store.write(rig.blob())
     assert list(store.read([oldest, newer])) == [newer]
+
+
+@pytest.mark.parametrize(("members", "away", "caught_up"), [(3, 1, 0), (5, 1, 1), (5, 2, 0)])
+@simulated
+async def test_a_member_is_not_caught_up_while_those_away_may_have_the_last_copy(
+    members, away, caught_up
+):
+    first, *others = (rig := Rig(members=members)).members
+    store = rig.client().blobs
+    with ExitStack() as stops:
+        with first.stopped():
+            for member in others[:away]:
+                stops.enter_context(member.stopped())
+        await asyncio.sleep(30)
+    assert (await store.members())[first.name].caught_up == caught_up
+    await store.await_copies()
+    assert (await store.members())[first.name].caught_up
+
+
+@simulated
+async def test_a_file_that_is_put_back_on_a_running_member_spreads_once_it_is_read():
+    store, blobs = await stored(rig := Rig(), 100)
+    ((name, data),) = blobs.items()
+    for member in rig.members:
+        member.disk.remove(name)
+    with pytest.raises(BlobMissing):
+        await store.get([name])
+    rig.members[0].disk.write(name, data)
+    assert await store.get([name]) == [data]
+    await store.await_copies()
+    assert [member.disk.read(name) for member in rig.members] == [data] * 3

@@ -134,4 +134,4 @@ def _deleted(member, name):
 
 async def _says_caught_up(member):
     process, state = member.process, (await member.server.answer(Describe())).state
-    return not process.dead and state.caught_up and not state.unheard
+    return not process.dead and state.caught_up

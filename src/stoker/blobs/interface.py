@@ -34,10 +34,12 @@ class MemberState(Struct, frozen=True):
     """The members that did not answer in its last round."""
     copied: int
     damaged: int
+    awaited: list[str] = []
+    """Members that it has not copied from, while they could hold all that its disk has lost."""
 
     @property
     def caught_up(self) -> bool:
-        return self.rounds > 0 and not self.lacking
+        return self.rounds > 0 and not (self.lacking or self.awaited)
 
 
 class BlobsUnavailable(Unavailable):

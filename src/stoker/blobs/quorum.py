@@ -141,7 +141,7 @@ class QuorumBlobs:
             ):
                 break
             await asyncio.sleep(_GRACE_S)
-        whole = [n for n, it in up.items() if it.caught_up and up.keys().isdisjoint(it.unheard)]
+        whole = [n for n, it in up.items() if not it.lacking and up.keys().isdisjoint(it.unheard)]
         if len(whole) < self._majority:
             raise BlobsUnavailable(
                 f"{', '.join(name for name in states if name not in whole)} cannot copy the blobs, "

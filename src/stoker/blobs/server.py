@@ -69,6 +69,7 @@ class BlobServer:
         self._rounds = self._copied = 0
         self._lacking: set[str] = set()
         self._unheard = [peer.name for peer in peers]
+        self._uncopied = [peer.name for peer in peers]
         self._listing_s = 0.0
 
     async def run(self) -> None:
@@ -122,6 +123,8 @@ class BlobServer:
             unheard=self._unheard,
             copied=self._copied,
             damaged=self._store.damage_found,
+            # With this member they would make a majority, which may have confirmed a blob alone.
+            awaited=self._uncopied if 2 * len(self._uncopied) >= len(self._peers) else [],
         )
 
     async def _read(self, names: list[str]) -> dict[str, bytes]:
@@ -154,6 +157,7 @@ class BlobServer:
                 if wanted := await self._compare(peer):
                     await asyncio.sleep(_ARRIVAL_S)
                     await self._copy(peer, wanted)
+                self._uncopied = [name for name in self._uncopied if name != peer.name]
             except BlobsUnavailable:
                 unheard.append(peer.name)
             except OSError as error:

@@ -115,6 +115,10 @@ class Store:
         expected = name in self._held
         try:
             if is_whole(name, data := self._files.read(name)):
+                with self._lock:
+                    if self.lacking([name]):  # Someone has put the file back.
+                        self._forget(name)
+                        self._held.add(name)
                 return data
         except OSError as error:
             if is_shortage(error):

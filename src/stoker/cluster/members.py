@@ -57,6 +57,8 @@ def _blob_state(blobs: MemberState | None) -> str:
         return "its blob server does not answer"
     if blobs.lacking:
         return f"catching up, with {blobs.lacking:,} blobs to copy"
+    if blobs.awaited:
+        return f"it votes, but has yet to compare its blobs with {', '.join(sorted(blobs.awaited))}"
     return "running" if blobs.caught_up else "catching up"
 
 

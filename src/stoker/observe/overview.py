@@ -317,6 +317,8 @@ def _of_blobs(ledgers: list[LedgerView], blobs: Mapping[str, MemberState | None]
     for name, state in blobs.items():
         if state and state.lacking:
             yield f"{name} has {state.lacking:,} blobs to copy from the other members."
+        elif state and state.awaited:
+            yield f"{name} has yet to compare its blobs with {some_of(sorted(state.awaited))}."
         if state and state.damaged:
             yield f"{name} has found {state.damaged:,} of its blobs damaged. Check its disk."
         if state and state.used_bytes > LEDGER_FILL_MAX * state.quota_bytes:
