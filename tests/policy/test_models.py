@@ -160,6 +160,15 @@ def test_a_badly_placed_step_is_offered_to_a_peer_and_kept_if_declined(trouble, 
     assert server.timing(job) and len(server.offered) == moves
 
 
+def test_a_backlog_of_cold_jobs_spreads_to_a_peer_that_comes_back():
+    server = Server().follow()
+    for n in range(12):
+        server.ask(f"{n}", chat((n, 60_000)))
+    server.peers = {"peer": Load("peer")}
+    server.wait(3)
+    assert len(server.offered) >= 6
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_any_order_of_events_keeps_the_books_and_ends_every_job(seed):
     rng, chats = Random(seed), {}

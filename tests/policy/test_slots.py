@@ -205,3 +205,16 @@ async def test_declared_short_commands_stay_prompt_beside_long_ones_of_the_same_
     await asyncio.sleep(100)
     ratios = office.ratios("team", 0.5)
     assert len(ratios) > 80 and ratios[-1] <= 3
+
+
+@pytest.mark.parametrize(("use", "other"), [("shell", "tests"), ("model", "model")])
+@in_office(slots=16)
+async def test_a_modest_tenant_s_new_session_finds_a_slot_beside_a_flood(office, use, other):
+    (old, new), flood = await office.admitted("user", 2), await office.admitted("batch", 20)
+    await office.work([old], use, 0.5, agents=2)
+    await asyncio.sleep(5)
+    await office.work(flood, other, 600, agents=2)
+    await asyncio.sleep(10)
+    await office.work([new], use, 0.7, steps=1)
+    await asyncio.sleep(5)
+    assert office.ratios("user", 0.7)[0] <= 3

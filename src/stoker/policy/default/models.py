@@ -182,6 +182,10 @@ class ModelScheduler(BaseScheduler):
         slots.review(now)
         if self._leaving:  # Its last peer has gone, so nobody asks.
             self.offers({}, now)
+        for job in list(self._cold)[-1:]:  # A peer may have come back, or caught up.
+            if job is not self._slicing and (peer := self._better_peer(job)):
+                self._cold.discard(job)
+                self._leaving[job] = peer
         if now >= self._reviewed_s + REVIEW_S:
             self._reviewed_s = now
             cache.review(fit.costs, self._pacer.plan.paced, now)

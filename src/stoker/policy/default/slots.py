@@ -130,16 +130,18 @@ class Slots:
             session.reorder()
 
     def has_room(self, job: Job) -> bool:
-        """A short call may take any slot. Another leaves those that are kept, or half of them if
-        it is within its share: its session or its tenant holds none, though each could have one."""
+        """A short call may take any slot, and so may an unknown one of a tenant within its share.
+        Others leave those that are kept, or half of them if they are within their share."""
         if job.hint.length is _SHORT or not self.free:
             return self.free > 0
         users = self._short_users.items()
         expected = any(name != job.session and self._now < at + RETURN_S for name, at in users)
         kept = min(max(ceil(self._short_peak - 0.5), expected), self._count // 4)
         tenant, session = self._tenants.get(job.hint.tenant), self._sessions.get(job.session)
-        modest = not (session and session.held) and len(self._sessions) <= self._count
-        if modest or (not (tenant and tenant.held) and len(self._tenants) <= self._count):
+        if len(self._tenants) > 1:
+            if not tenant or tenant.calls * len(self._tenants) <= 4 * tenant.quarter:
+                kept = kept // 2 if job.hint.length is _LONG else 0
+        elif not (session and session.held) and len(self._sessions) <= self._count:
             kept //= 2
         return self.free + len(self._short_running) > kept
 
