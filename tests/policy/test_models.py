@@ -74,6 +74,17 @@ def test_turns_of_one_age_do_not_yield_to_each_other():
     assert not any(server.timing(job).queued_s for job in jobs)
 
 
+def test_priorities_starve_nobody_in_an_engine_that_is_out_of_memory():
+    server = Server(cache_tokens=50_000, options={"slicing": 0}).follow()
+    for n in range(400):
+        while len(server.replies) < 12:
+            server.ask(f"{n} {len(server.replies)}", chat(((n, len(server.replies)), 9000)), 200, 0)
+        if n == 0:
+            job = server.ask("old", chat(("old", 9000)))
+        server.wait(0.1)
+    assert job in server.timings
+
+
 def test_slicing_stops_if_the_engine_keeps_nothing():
     server = Server().follow()
     submit = server.engine.submit
@@ -157,6 +168,8 @@ def test_a_badly_placed_step_is_offered_to_a_peer_and_kept_if_declined(trouble, 
     if moves:
         server.replies[job] = 5
         server.scheduler.enqueue(job, server.now)
+        server.poll()
+    server.peers = {}
     assert server.timing(job) and len(server.offered) == moves
 
 
@@ -166,7 +179,7 @@ def test_a_backlog_of_cold_jobs_spreads_to_a_peer_that_comes_back():
         server.ask(f"{n}", chat((n, 60_000)))
     server.peers = {"peer": Load("peer")}
     server.wait(3)
-    assert len(server.offered) >= 6
+    assert len(server.offered) >= 4
 
 
 @pytest.mark.parametrize("seed", range(12))

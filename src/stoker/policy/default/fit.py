@@ -124,7 +124,7 @@ class Engine:
         self.steps = 0.0
         self.owed_s = 0.0
         """The prefill that has been sent, and should not have ended yet."""
-        self._decoders, self._decoding_k = 0, 0.0
+        self._decoders, self.decoding_k = 0, 0.0
         self._decoded = self._decoded_k = 0.0
         self._prefilled: tuple[float, ...] = (0.0,) * 4
         self._at_s = self._unanswered_s = 0.0
@@ -134,11 +134,11 @@ class Engine:
         costs, passed_s, self._at_s = self.fit.costs, now - self._at_s, now
         prefill_s = min(passed_s, self.owed_s)
         self.owed_s -= prefill_s
-        decode_s = costs.decode_s * self._decoders + costs.decode_s_per_k * self._decoding_k
+        decode_s = costs.decode_s * self._decoders + costs.decode_s_per_k * self.decoding_k
         steps = (passed_s - costs.stall * prefill_s) / (costs.step_s + decode_s)
         self.steps += steps
         self._decoded += steps * self._decoders
-        self._decoded_k += steps * self._decoding_k
+        self._decoded_k += steps * self.decoding_k
 
     def send(self, start_k: float, end_k: float, decodes: bool, now: float) -> Sent:
         """A request is to prefill from `start_k` to `end_k`."""
@@ -148,7 +148,7 @@ class Engine:
         self._unanswered_s += prefill_s
         self._prefilled = tuple(map(add, self._prefilled, _prefill(start_k, end_k)))
         self._decoders += decodes
-        self._decoding_k += decodes * end_k
+        self.decoding_k += decodes * end_k
         return Sent(now, behind_s, prefill_s, decodes * end_k, self._total())
 
     def ended(self, sent: Sent, now: float) -> None:
@@ -156,7 +156,7 @@ class Engine:
         self._unanswered_s -= sent.prefill_s
         self.owed_s = max(min(self.owed_s, self._unanswered_s), 0.0)
         self._decoders -= bool(sent.decoding_k)
-        self._decoding_k = max(self._decoding_k - sent.decoding_k, 0.0)
+        self.decoding_k = max(self.decoding_k - sent.decoding_k, 0.0)
 
     def note(self, sent: Sent, start_k: float, end_k: float, tokens: int) -> None:
         """What the request that has just ended did. One that waited long would teach nothing."""
@@ -172,7 +172,7 @@ class Engine:
         (sent, total, prefill, tokens, took_s), self._lesson = self._lesson, None
         during = Work(*map(sub, total, sent.before))
         steps = tokens + 0.5 * bool(self._decoders)  # It came in the middle of one.
-        batch: tuple[float, float] = self._decoders, self._decoding_k
+        batch: tuple[float, float] = self._decoders, self.decoding_k
         if during.steps >= 1:
             batch = during.decoders / during.steps, during.decoded_k / during.steps
         own = Work(steps, steps * batch[0], steps * batch[1], *prefill, prefill[-1] * (tokens > 1))

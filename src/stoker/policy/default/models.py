@@ -54,7 +54,9 @@ class ModelScheduler(BaseScheduler):
         self._cache = ShadowCache(instance, ranked)
         self._engine = Engine()
         self._fit = self._engine.fit
-        self._pacer = Pacer(self._engine, own and bool(options.yielding))
+        self._pacer = Pacer(
+            self._engine, instance.cache_tokens / 1000, own and bool(options.yielding)
+        )
         self._cold: KeyedHeap[Job] = KeyedHeap()
         self._ready: dict[Job, None] = {}
         """They have a slot."""

@@ -22,15 +22,16 @@ OLDER = 2.0
 """A step yields only to a turn whose floor is this many times smaller than its own."""
 CALM = 3.0
 """A turn has slack until it has taken this many times its floor, however idle the fleet."""
-SLOW_MAX = 1e9
 AHEAD_S = 0.1
 """How often a step that yields looks again, and so how far ahead it must look."""
 STILL_S = 8.0
 """However many young turns come, a step that yields sends something this often."""
 STALL_MIN = 0.3
 """Where decoding hardly waits for prefills, nobody gains by another's yielding."""
-WHOLE = 1.0
-DUE = 2.0
+PRIORITY_MAX = 10
+"""SGLang pre-empts across a wider gap."""
+FULL = 0.9
+"""With running requests in this share of its memory, an engine makes new ones wait."""
 _UNSENT = Sent(0.0)
 
 
@@ -57,9 +58,10 @@ class Request:
 
 
 class Pacer:
-    def __init__(self, engine: Engine, yields: bool) -> None:
+    def __init__(self, engine: Engine, memory_k: float, yields: bool) -> None:
         self.plan = PoolPlan()
         self._engine = engine
+        self._memory_k = memory_k
         self._yields = yields
         self._young: dict[Request, None] = {}
         """Those that the engine is working on for young turns."""
@@ -68,7 +70,7 @@ class Pacer:
     def due_s(self, hint: Hint, token_s: float, now: float) -> float:
         """A wait of twice the shortest replies keeps a step within three times its service time.
         One with much new text is not short."""
-        return inf if hint.new_s > SHORT_S else now + DUE * self.plan.short_reply_tokens * token_s
+        return inf if hint.new_s > SHORT_S else now + 2 * self.plan.short_reply_tokens * token_s
 
     def todo_s(self, request: Request) -> float:
         return self._engine.fit.costs.prefill(request.done_k, request.k)
@@ -78,7 +80,10 @@ class Pacer:
         return self.todo_s(request) * (2 + 0.4 * min(request.hint.floor_s, YOUNG_S))
 
     def priority(self, request: Request) -> int:
-        return round(log2(1 + 20 * self.weighted_s(request)))
+        """Priorities do not age, so where the engine's own queue may last, all go in order."""
+        if self._engine.decoding_k > FULL * self._memory_k or self._engine.owed_s > STILL_S:
+            return PRIORITY_MAX
+        return min(round(log2(1 + 20 * self.weighted_s(request))), PRIORITY_MAX)
 
     def slice_s(self, request: Request) -> float:
         """The length of its next slice. 0: the rest is too short to be worth slicing."""
@@ -88,7 +93,7 @@ class Pacer:
 
     def is_overdue(self, request: Request, now: float) -> bool:
         """Slices have taken as long as the rest will. Any more would make a short step late."""
-        return now >= request.due_s + WHOLE * self.todo_s(request)
+        return now >= request.due_s + self.todo_s(request)
 
     def yields(self, request: Request, prefill_s: float, now: float) -> bool:
         if not self._young or now >= min(request.due_s, request.sent.at_s + STILL_S):
@@ -116,7 +121,7 @@ class Pacer:
         """The least slack among the young turns, and that turn's floor. Slack is what a turn may
         still lose before it is slower than the fleet's tokens are."""
         least, costs = (inf, inf), self._engine.fit.costs
-        target = min(max(CALM, self.plan.slowness), SLOW_MAX)
+        target = max(CALM, self.plan.slowness)
         for request in list(self._young):
             sent, hint = request.sent, request.hint
             tokens = self._engine.steps - sent.before.steps if sent.decoding_k else 0.0

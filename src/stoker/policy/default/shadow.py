@@ -6,7 +6,7 @@ same end: a valuable context is refreshed just before its turn to go.
 
 from collections import Counter, OrderedDict
 from dataclasses import dataclass
-from math import inf
+from math import inf, pow
 
 from stoker.policy.interface import CacheOrder, Evict, Rank
 from stoker.policy.queues import KeyedHeap
@@ -14,7 +14,6 @@ from stoker.protocol.costs import PRIOR, Costs
 from stoker.protocol.signals import Advice, Instance
 from stoker.protocol.transcript import Transcript
 
-BIG, USER = 2.5, 3.0
 HEADS = 3
 """Chats may share their first messages: a system prompt, a tenant's text and a turn's brief."""
 CHATS_MAX = 2048
@@ -22,6 +21,10 @@ MARGIN = 0.04
 """A context is refreshed when this share of the cache is left to go before it."""
 KEEP = 0.9
 """The share of the cache that is worth refreshing. Refreshes double from 0.88 to 0.92."""
+DEARNESS = 2.5
+"""The power of a token's cost in its worth. A cheap miss spoils no turn, and a dear one may."""
+OPENING = 3.0
+"""Where turns can be brief, a miss does so many times the harm at a turn's start as later."""
 REFRESH_GAP_S = 3.0
 """Without it, refreshes could go round and round a cache that is too small."""
 CORRECTION = 0.02
@@ -217,7 +220,7 @@ class ShadowCache:
     def review(self, costs: Costs, paced: bool, now: float) -> None:
         """Rank the chats again, count the working ones, and find what a kept one must be worth."""
         heads: dict[int, float] = {}
-        self._opening = USER if paced else 1.0
+        self._opening = OPENING if paced else 1.0
         self.working, self.working_k, self._price, self._costs = 0, 0.0, 0.0, costs
         for context in self._chats.values():
             self._rank(context, now)
@@ -244,13 +247,10 @@ class ShadowCache:
         assert abs(self._doomed_k - sum(self._doomed.values())) < 1e-3
 
     def _worth(self, context: Context) -> float:
-        """The prefill that it is expected to save, for each k and second that it is held."""
-        costs = self._costs
-        return float(
-            context.rank
-            * (costs.prefill_s_per_k + costs.prefill_s_per_k2 * context.k / 2) ** BIG
-            * (self._opening if context.advice and not context.advice.working else 1)
-        )
+        """The harm that it is expected to save, for each k and second that it is held."""
+        per_k_s = self._costs.prefill_s_per_k + self._costs.prefill_s_per_k2 * context.k / 2
+        opens = context.advice is not None and not context.advice.working
+        return context.rank * pow(per_k_s, DEARNESS) * (self._opening if opens else 1.0)
 
     def _rank(self, context: Context, now: float) -> None:
         if (rank := context.rank_at(now)) != context.rank:
