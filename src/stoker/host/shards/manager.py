@@ -36,7 +36,7 @@ from stoker.protocol.sharding import id_in
 logger = logging.getLogger(__name__)
 
 COMPACT_EVERY_S = 60.0
-"""On average. Each wait is drawn at random, so that shards do not compact together."""
+"""At most. Each wait is drawn at random, so that shards do not compact together."""
 PRESSED_COMPACT_S = 2.0
 """The same, while a tenant is held back for lack of space."""
 SWEEP_EVERY_S = 600.0
@@ -223,8 +223,8 @@ class ShardManager:
 
     # Passes
 
-    def _after(self, mean_s: float) -> float:
-        return self._rt.now() + mean_s * self._rt.rng.uniform(0.5, 1.5)
+    def _after(self, most_s: float) -> float:
+        return self._rt.now() + most_s * self._rt.rng.uniform(0.5, 1)
 
     def _uptime_s(self) -> float:
         return self.shard.log.head.uptime_s + self._uptime.at_least_s
