@@ -58,8 +58,8 @@ class ModelScheduler(BaseScheduler):
             self._engine, instance.cache_tokens / 1000, own and bool(options.yielding)
         )
         self._cold: KeyedHeap[Job] = KeyedHeap()
-        self._ready: dict[Job, None] = {}
-        """They have a slot."""
+        self._ready: dict[Job, float] = {}
+        """Those that have a slot, and when each next asks the `Pacer`."""
         self._leaving: dict[Job, str] = {}
         self._slicing: Job | None = None
         self._warming: dict[int, Request] = {}
@@ -118,15 +118,16 @@ class ModelScheduler(BaseScheduler):
         if self._cold and not self._slicing:
             self._serve_cold(self._cold.peek()[1], now)
         while job := self._slots.next(now):
-            self._ready[job] = None
-        for job in self._ready:
+            self._ready[job] = now
+        for job, look_s in self._ready.items():
             request: Request = job.notes
-            if pacer.yields(request, pacer.todo_s(request), now):
-                self.wake_s = now + AHEAD_S
-            else:
-                del self._ready[job]
-                job.engine_priority = self._send(request, request.k, True, now)
-                return job
+            if now >= look_s:
+                if not pacer.yields(request, pacer.todo_s(request), now):
+                    del self._ready[job]
+                    job.engine_priority = self._send(request, request.k, True, now)
+                    return job
+                self._ready[job] = look_s = now + AHEAD_S
+            self.wake_s = min(self.wake_s or inf, look_s)
         return None
 
     def finished(self, job: Job, result: Result | None, now: float) -> None:
@@ -242,7 +243,7 @@ class ModelScheduler(BaseScheduler):
         if self._pacer.slice_s(request):
             self._cold.put(job, request.came_s + self._pacer.weighted_s(request))
         elif self._slots.take(job, now):
-            self._ready[job] = None
+            self._ready[job] = now
         else:
             lead_s = HEAD_START_S / max(job.hint.width, 1) - self._pacer.weighted_s(request)
             self._slots.wait(job, request.came_s - lead_s * self._options.priority)

@@ -110,23 +110,21 @@ class Pacer:
         young = request.hint.floor_s < YOUNG_S and self.plan.paced
         fit = self._engine.fit
         if young and self._yields and fit.is_learnt and fit.costs.stall > STALL_MIN:
-            self._young[request], self._found_s = None, -inf
+            self._young[request] = None
+            self._frailest = min(self._frailest, self._slack(request, request.sent.at_s))
 
     def forget(self, request: Request) -> None:
-        if request in self._young:
-            del self._young[request]
-            self._found_s = -inf
+        self._young.pop(request, None)
 
     def _find_frailest(self, now: float) -> tuple[float, float]:
-        """The least slack among the young turns, and that turn's floor. Slack is what a turn may
-        still lose before it is slower than the fleet's tokens are."""
-        least, costs = (inf, inf), self._engine.fit.costs
-        target = max(CALM, self.plan.slowness)
-        for request in list(self._young):
-            sent, hint = request.sent, request.hint
-            tokens = self._engine.steps - sent.before.steps if sent.decoding_k else 0.0
-            if (floor_s := hint.floor_s + costs.alone(request.k, 0.0, tokens)) < YOUNG_S:
-                least = min(least, (target * floor_s - hint.age_s - now + request.came_s, floor_s))
-            else:
-                del self._young[request]
-        return least
+        slacks = {request: self._slack(request, now) for request in self._young}
+        self._young = {request: None for request, (slack_s, _) in slacks.items() if slack_s < inf}
+        return min(slacks.values())
+
+    def _slack(self, request: Request, now: float) -> tuple[float, float]:
+        """What its turn may still lose before it is slower than the fleet's tokens, and its floor."""
+        sent, hint = request.sent, request.hint
+        tokens = self._engine.steps - sent.before.steps if sent.decoding_k else 0.0
+        floor_s = hint.floor_s + self._engine.fit.costs.alone(request.k, 0.0, tokens)
+        slack_s = max(CALM, self.plan.slowness) * floor_s - hint.age_s - (now - request.came_s)
+        return slack_s if floor_s < YOUNG_S else inf, floor_s
