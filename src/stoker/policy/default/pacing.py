@@ -63,8 +63,9 @@ class Pacer:
         self._engine = engine
         self._memory_k = memory_k
         self._yields = yields
-        self._young: dict[Request, None] = {}
-        """Those that the engine is working on for young turns."""
+        self._young: dict[Request, tuple[float, float, float]] = {}
+        """Those that the engine is working on for young turns: the turn's floor at the engine's
+        step 0, what it gains with each step, and when the turn began."""
         self._frailest, self._found_s = (inf, inf), -inf
 
     def due_s(self, hint: Hint, token_s: float, now: float) -> float:
@@ -110,21 +111,23 @@ class Pacer:
         young = request.hint.floor_s < YOUNG_S and self.plan.paced
         fit = self._engine.fit
         if young and self._yields and fit.is_learnt and fit.costs.stall > STALL_MIN:
-            self._young[request] = None
-            self._frailest = min(self._frailest, self._slack(request, request.sent.at_s))
+            sent, hint, costs = request.sent, request.hint, fit.costs
+            token_s = costs.step_s + costs.decode(request.k) if sent.decoding_k else 0.0
+            floor_s = hint.floor_s + costs.alone(request.k, 0.0, 0.0) - token_s * sent.before.steps
+            self._young[request] = floor_s, token_s, request.came_s - hint.age_s
+            self._found_s = -inf
 
     def forget(self, request: Request) -> None:
-        self._young.pop(request, None)
+        if self._young.pop(request, None):
+            self._found_s = -inf
 
     def _find_frailest(self, now: float) -> tuple[float, float]:
-        slacks = {request: self._slack(request, now) for request in self._young}
-        self._young = {request: None for request, (slack_s, _) in slacks.items() if slack_s < inf}
-        return min(slacks.values())
-
-    def _slack(self, request: Request, now: float) -> tuple[float, float]:
-        """What its turn may still lose before it is slower than the fleet's tokens, and its floor."""
-        sent, hint = request.sent, request.hint
-        tokens = self._engine.steps - sent.before.steps if sent.decoding_k else 0.0
-        floor_s = hint.floor_s + self._engine.fit.costs.alone(request.k, 0.0, tokens)
-        slack_s = max(CALM, self.plan.slowness) * floor_s - hint.age_s - (now - request.came_s)
-        return slack_s if floor_s < YOUNG_S else inf, floor_s
+        """The least slack among the young turns, and that turn's floor. Slack is what a turn may
+        still lose before it is slower than the fleet's tokens are."""
+        target, steps = max(CALM, self.plan.slowness), self._engine.steps
+        slacks = [
+            (target * floor_s - (now - began_s), floor_s)
+            for start_s, token_s, began_s in self._young.values()
+            if (floor_s := start_s + token_s * steps) < YOUNG_S
+        ]
+        return min(slacks, default=(inf, inf))
