@@ -20,6 +20,8 @@ from stoker.membership import VERSION, Membership
 
 BEATS_BEHIND_MAX = 4
 """Hosts notice a lost instance at slightly different times, so a difference must last."""
+BEATS_CUT_OFF_MIN = 3
+"""They may notice one cut two chases apart, so that counts only once it has lasted this long."""
 
 
 class Candidate(NamedTuple):
@@ -57,6 +59,7 @@ class Peers:
         self._membership = membership
         self._versions = versions
         self._adopted = Adoption()
+        self._beats_cut_off = dict.fromkeys(self.heartbeats, 0)
         self._beats_behind = dict.fromkeys(self.heartbeats, 0)
         names = [node.name for node in ctx.cluster.nodes if node.role == "host"]
         self._home = [*names, ctx.node.name].index(ctx.node.name) % len(ctx.ledgers)
@@ -134,8 +137,9 @@ class Peers:
     def _describe(self, heartbeat: HeartbeatMonitor) -> Heartbeat:
         ctx, own, able = self._ctx, self._own, not self._own.draining()
         reach, starved = own.reach() if able else {}, own.starved_pools(self._now())
+        cut = self._beats_cut_off[heartbeat] = (self._beats_cut_off[heartbeat] + 1) * self.cut_off
         behind = any(
-            is_better(other, reach, starved, self.cut_off and name != ctx.incarnation)
+            is_better(other, reach, starved, cut > BEATS_CUT_OFF_MIN and name != ctx.incarnation)
             for name, other in self.hosts.items()
         )
         beats = self._beats_behind[heartbeat] = self._beats_behind[heartbeat] + 1 if behind else 0
