@@ -60,9 +60,9 @@ def test_turns_go_as_others_end_by_their_weighted_slowdown(weight, order):
     assert [end(host, step) for step in running[:2]] == [[held[n]] for n in order]
 
 
-@pytest.mark.parametrize(("cache_fill", "every_s"), [(0.0, 1), (1.0, 10)])
-def test_held_turns_go_whole_even_if_no_other_ever_ends(cache_fill, every_s):
-    host, _ = full_host(cache_fill=cache_fill)
+@pytest.mark.parametrize(("cached", "every_s"), [(False, 1), (True, 10)])
+def test_held_turns_go_whole_even_if_no_other_ever_ends(cached, every_s):
+    host, _ = full_host(cached=cached)
     turns = [[step := begin(host), host.call(step.agent, "tool")] for _ in range(3)]
     for steps in turns:
         host.now += 0.9 * every_s
@@ -77,7 +77,7 @@ def test_an_endless_turn_waits_at_under_one_step_in_a_hundred():
     for _ in range(1000):
         if (step := host.call(agent, "tool")).instance is None:
             holds += 1
-            host.now += 1.1
+            host.now += 11
             host.release()
         host.finish(step)
     assert 3 < holds < 10

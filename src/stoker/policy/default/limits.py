@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from math import inf
+from math import inf, sqrt
 from statistics import fmean
 
 from stoker.policy.default.estimates import Average
@@ -16,6 +16,9 @@ FADING = 0.998
 """The most agents that a pool has carried are forgotten by this much a round: in minutes."""
 CALM = 0.5
 """Below this pressure there is room, whatever the averages say."""
+QUEUED = 1.1
+"""With this much demand, any room is filled at once, by agents whose contexts have yet to grow. So
+the limit then rises only half as far, or it would swing."""
 SLOTS_MAX, PREFILL_MAX = 0.88, 0.85
 """Beyond these shares of a pool's slots and time, the busier servers queue."""
 FILL_MAX, HARM_MAX = 0.95, 0.15
@@ -51,11 +54,13 @@ class PoolLimit:
             plan.pressure = max(busy / SLOTS_MAX, self._cache_pressure(plan, loads, now))
         usual = self._running.update(running, now)
         pressure = self._pressure.update(plan.pressure, now)
+        if plan.cached and pressure < 1 and demand.wanting > QUEUED * running:
+            pressure = sqrt(pressure)
         limit = usual / pressure if usual and pressure else inf
         self._most = max(shown, self._most * FADING)
         size = max(slots, self._most)
         if plan.pressure < CALM:
-            limit = max(limit, running + (CALM - plan.pressure) * size, slots)
+            limit = max(limit, shown + (CALM - plan.pressure) * size, slots)
         # Until its load has shown, each new agent may need a slot.
         plan.limit = max(min(limit, shown + max(1 - plan.pressure, 0.05) * size), 1.0)
 
