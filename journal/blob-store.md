@@ -43,6 +43,9 @@ What remains is the loss of a majority of disks. The survivor's log can name a b
 Listing 640,000 names to each peer every minute would be about 45 MB each time, and a digest for each shard always differs under load. Names are hashed into 1,024 buckets, each with the exclusive or of
 its hashes. A round costs 9 KB, and 620 names for each blob that is in flight at that size, so it runs every 10 s. The index of 640,000 takes 120 MB, and 6.7 s of CPU at each start, during which the other members serve.
 
+A member was at first shown as `running` after a round with whichever peers answered. A check of the promises lost a value that way: the only other copy was on a peer whose server hung, and
+the operator went on to empty that peer. Now a member must have copied, since its start, from enough others to meet every majority.
+
 `stoker ledger replace` waits for a round that began after it did. That counts names and does not read the files, so rot that the daily check has not found yet passes for a copy.
 
 ## Speed
@@ -60,15 +63,16 @@ What is left of a put is that sending three copies from one loop, about 50 ms, e
 
 Starting each file's write-back before syncing any took 32 files of 30 KB from 40 to 26 ms.
 
-These are from before those three changes, and before a member copied four batches at once:
-
-| Run | Result |
-|---|---|
-| 16 KB; 600 KB | A put took 4.9 and 13 ms, against 4.1 and 7.2. A get took 1.5 and 3.2 ms |
-| 16 MiB with TLS | A put took 289 ms, and a get 85 |
-| Bytes that a blob server wrote, over those stored | 1.05 for uneven sizes, 1.5 for 8.2 KB, and 2.2 for 2 KB. A journal would add to that |
-| 150 puts and 150 gets a second: no fault; one member frozen; lost; back empty | The slowest put took 56, 27, 34 and 31 ms, and the slowest get 56, 15, 12 and 57 |
-| That empty member | It held all 674 MB after 19 s |
+| Run | At first | With those changes, and a member copying four batches at once |
+|---|---|---|
+| A put of 16 KB, and its roofline | 4.9 and 4.1 ms | 6.4 and 4.0 |
+| The same for 600 KB | 13 and 7.2 ms | 10 and 4.9 |
+| The same for 16 MiB | 224 and 91 ms | 158 and 100 |
+| A get of each | 1.5, 3.2 and 66 ms | 1.5, 4.3 and 47 |
+| A put and a get of 16 MiB with TLS | 289 and 85 ms | 211 and 54 |
+| Bytes that a blob server wrote over those stored: uneven sizes, 8.2 KB, 2 KB. A journal would add to them | 1.05, 1.5, 2.2 | 1.05, 1.5, 2.3 |
+| The slowest of 150 puts and 150 gets a second: no fault, one member frozen, lost, back empty | 56, 27, 34, 57 ms | 49, 48, 57, 64 |
+| That empty member has caught up | 674 MB after 19 s | 617 MB after 11 s |
 
 ## An idle ledger
 
@@ -80,6 +84,8 @@ These are from before those three changes, and before a member copied four batch
 
 Three etcds with no supervisor took 0.072 in another run, so that is the floor, within the noise. A heartbeat of 100 ms gave 0.057, and `GOMAXPROCS=2` nothing more. The heartbeat stays at 50 ms,
 since five missed ones would then depose a leader.
+
+A whole idle `stoker up` then took 0.36 cores, against an aim of 0.15: the blob servers 0.002, the supervisors 0.027, the other processes 0.11, and etcd 0.22. So most of etcd's part comes from the nodes' calls.
 
 ## What a small ledger still needs
 
