@@ -64,3 +64,32 @@ In a simulation with 256 shards, 60 writers and a ledger of 5 MB a second, a qui
 A journal entry points into the chat's copy of its text. That worked only for the last eight tool results before a prompt. For 1 MB of text a host held 1.65 MB if twenty files were read at once, and 2.07 MB if a client had sent it. Both are now 1.04 MB.
 The agent's own variables, and text that it has added to a chat but not yet sent to a model, are a further copy in its worker.
 
+## 40,000 sessions of 2 MB
+
+One member, five hosts, 200 sessions filling at once, and about 20 new ones a second for 33 minutes. Three members would not have fitted the disk.
+
+| Sessions | etcd, MB | Of which rows | Blobs, GB | The member wrote, GB | Hosts' and their workers' memory, GB |
+|---|---|---|---|---|---|
+| 4,000 | 126 | 6 | 2.1 | 5.3 | 9.4 |
+| 12,000 | 87 | 18 | 6.2 | 16.5 | 9.3 |
+| 20,000 | 129 | 30 | 10.4 | 27.8 | 10.7 |
+| 28,000 | 225 | 42 | 14.5 | 39.1 | 9.5 |
+| 40,000 | 263 | 60 | 20.8 | 56.7 | 8.8 |
+| All evicted | 124 | 60 | 20.8 | 57.0 | 7.5 |
+
+So etcd is not quite flat: a row is 1.5 KB, nearly all of it names. The rest follows the rate of writing. Memory follows the sessions of the last two minutes, and the processes give little of it back afterwards.
+Each of these sessions had one turn. One that grows slowly is rewritten every 16 chunks, which writes more, and I did not measure that. With three members and 400 sessions, a member wrote 3.4 times what it stored, start-up included.
+
+Waking one took 73 ms at the median and 157 ms at p99, from the message to the answer, five a second. The page cache was not emptied first.
+
+## Large values and floods
+
+A turn whose tool returns 16 MB took 0.56 s at the median in one run and 0.40 s in another. Compressing it takes 60 ms, in slices on the host's loop. Four zstd threads took 45 to 74 ms on this busy machine, so I kept the slices, which also run in the simulator.
+
+| A tenant floods with results of | Another's turns of 60 ms alone, p50 and p99 | Beside it |
+|---|---|---|
+| 16 MB | 94, 110 | 102, 248 |
+| 500 KB | 96, 114 | 103, 209 |
+| 30 KB | 93, 112 | 106, 187 |
+
+Only the flooding tenant was paused. The p99s miss three times the service time. Each includes ten calm seconds after the pause, so the flood itself is somewhat worse. I have not found how much of that is the one disk under three members, and how much the hosts' loops.
