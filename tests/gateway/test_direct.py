@@ -12,7 +12,7 @@ import pytest
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.control.owners import ORPHANED_S
-from stoker.errors import Refused
+from stoker.errors import Refused, Unavailable
 from stoker.gateway import agent
 from stoker.gateway.bodies import read_request
 from stoker.host.core.direct import UNSERVED_S
@@ -177,6 +177,18 @@ def test_a_host_that_was_taken_for_dead_makes_its_calls_again():
         await asyncio.sleep(1)
         await c.cluster.fault("pause", "host", ["host-0"], ORPHANED_S + 5)
         assert json.loads((await call).value)["content"] == "slow"
+
+    run(scenario)
+
+
+def test_a_drain_waits_for_a_hosts_calls_and_sends_new_ones_elsewhere():
+    async def scenario(c):
+        call, operator = c.ask("slow"), c.cluster.sessions()[1]
+        while (await operator.ask(rq.Drain("host-0"))).remaining:  # noqa: ASYNC110
+            await asyncio.sleep(1)
+        assert call.done()
+        with pytest.raises(Unavailable):
+            await c.ask("a")
 
     run(scenario)
 

@@ -29,7 +29,8 @@ PIECE_BYTES = 256 << 10
 LINGER_S = 10.0
 _CLOSED_SHARE = 0.1
 """Of the connections that get a 503, so that a client behind a load balancer finds another host.
-Closing all would cost a TLS handshake for each retry of an outage."""
+Closing all would cost a TLS handshake for each retry of an outage. Clients of other APIs try only
+three times, so theirs are always closed."""
 _ZLIB_WINDOW_BITS = {"gzip": 16 + zlib.MAX_WBITS, "deflate": zlib.MAX_WBITS}
 _FIELD = re.compile(rb'\s*\{\s*"')
 
@@ -221,6 +222,6 @@ def error_reply(
         body=msgspec.json.encode(body),
         content_type="application/json",
     )
-    if isinstance(error, Unavailable) and random.random() < _CLOSED_SHARE:
+    if isinstance(error, Unavailable) and (shape or random.random() < _CLOSED_SHARE):
         response.force_close()
     return response

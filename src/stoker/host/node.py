@@ -94,7 +94,9 @@ class Host:
         peers.prepared = lambda: (
             self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
         )
-        self.direct = DirectService(rt, self._door, lambda: [b.address for b in peers.others()])
+        self.direct = DirectService(
+            rt, self._door, lambda: [b.address for b in peers.others()], self._draining
+        )
         self._router = RequestRouter(
             ctx,
             rt,

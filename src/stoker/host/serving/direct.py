@@ -8,7 +8,7 @@ from functools import partial
 from xxhash import xxh3_64_intdigest
 
 from stoker.config import SANDBOX_POOL
-from stoker.errors import Refused
+from stoker.errors import Refused, Unavailable
 from stoker.host.core.direct import root_of
 from stoker.host.core.events import CallerLeft, DirectCalled
 from stoker.host.core.state import Caller
@@ -28,12 +28,19 @@ NEWS_GAP_S = 0.002
 class DirectService:
     """Satisfies `protocol.direct.DirectCalls`."""
 
-    def __init__(self, runtime: Runtime, door: Door, peers: Callable[[], Collection[str]]) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        door: Door,
+        peers: Callable[[], Collection[str]],
+        draining: Callable[[], bool],
+    ) -> None:
         """`peers` gives the addresses of the other hosts."""
         self.homes = Homes()
         self._rt = runtime
         self._door = door
         self._peers = peers
+        self._draining = draining
         self._pools = {each.pool: 0 for node in runtime.config.nodes for each in node.instances}
         self._tickets: OrderedDict[str, str] = OrderedDict()
         """Kept for refused clients, who do not know to bring one back."""
@@ -51,6 +58,8 @@ class DirectService:
         return pools
 
     async def call(self, call: DirectCall) -> Result:
+        if self._draining() and self._peers():
+            raise Unavailable("this host is draining: ask another")
         rt, tenant = self._rt, call.tenant
         transcript = Transcript(seed=xxh3_64_intdigest(tenant.encode()))
         transcript.extend(call.messages)

@@ -121,12 +121,13 @@ class RequestRouter:
             case rq.Forget():
                 return await self._forget(request.name)
             case rq.Drain():
-                shards = (
-                    len(self._owned_shards.held()) if request.name == self._ctx.node.name else 0
-                )
+                own_work = 0
+                if request.name == self._ctx.node.name:
+                    callers = (step.session.caller for step in self._rt.state.steps.values())
+                    own_work = len(self._owned_shards.held()) + sum(map(bool, callers))
                 known = (shard.number for shard in overview.accounted_for(self._rt))
                 served = list(filter(self._peers.confirms, known))
-                return rq.Drained(shards + overview.still_held(self._rt, request.name), served)
+                return rq.Drained(own_work + overview.still_held(self._rt, request.name), served)
         shard = shard_of(request.session, self._ctx.cluster.shards)
         manager = self._owned_shards.managers.get(shard)
         if manager is None or not self._peers.confirms(shard):
