@@ -90,7 +90,7 @@ async def test_a_wait_at_the_door_outlasts_the_memory_of_deletions(rig, monkeypa
 
 @pytest.mark.parametrize("ran", [False, True])
 async def test_one_pause_at_the_door_outlasts_the_memory_of_deletions(rig, monkeypatch, ran):
-    def full(*_):
+    def full(*_, **__):
         raise Refused("full", 0.01)
 
     async def refuse_and_make_room(request):

@@ -167,8 +167,8 @@ async def test_a_sleeper_that_cannot_be_read_does_not_end_its_host(c, monkeypatc
 @pytest.mark.parametrize("crash", [0, 2, 5])
 @simulated()
 async def test_an_open_waits_in_line_through_a_takeover_and_many_deletions(c, monkeypatch, crash):
-    def refuse_once(*_):
-        monkeypatch.setattr(Door, "admit", lambda *_: 0.0)
+    def refuse_once(*_, **__):
+        monkeypatch.setattr(Door, "admit", lambda *_, **__: 0.0)
         raise Refused("full", 60)
 
     monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 2)

@@ -30,8 +30,9 @@ LANE_FILL_MAX, LANE_HOT = 1.2, 0.7
 """Where prefill has a lane of its own, a miss costs the others nothing until that is this busy."""
 LANE_WARM = 0.55
 """A backlog on lanes that are less busy than this is only a burst of new chats."""
-LANE_BACKLOG_S, BACKLOG_S = 0.35, 30.0
-"""On a lane every step waits behind the backlog. Elsewhere only cold ones do."""
+LANE_BACKLOG_S, LANE_BURST_S, BACKLOG_S = 0.35, 1.0, 30.0
+"""On a lane every step waits behind the backlog, which may be longer in a burst than in a lasting
+overload. Elsewhere only cold steps do."""
 
 
 class PoolLimit:
@@ -43,18 +44,26 @@ class PoolLimit:
         self._most = 0.0
 
     def update(
-        self, plan: PoolPlan, loads: Sequence[Load], slots: int, demand: Demand, now: float
+        self,
+        plan: PoolPlan,
+        loads: Sequence[Load],
+        slots: int,
+        demand: Demand,
+        refusing: bool,
+        now: float,
     ) -> None:
         # Steps that a fault has stalled are in no instance, and must not be taken for light ones.
         busy = max(sum(load.running + load.queued for load in loads), demand.steps / 2) / slots
         running = shown = demand.running
-        plan.pressure = busy
+        plan.pressure, queued = busy, demand.wanting > QUEUED * running
         if plan.cached:
             shown = min(running, self._shown.update(running, now))
-            plan.pressure = max(busy / SLOTS_MAX, self._cache_pressure(plan, loads, now))
+            plan.pressure = max(
+                busy / SLOTS_MAX, self._cache_pressure(plan, loads, queued or refusing, now)
+            )
         usual = self._running.update(running, now)
         pressure = self._pressure.update(plan.pressure, now)
-        if plan.cached and pressure < 1 and demand.wanting > QUEUED * running:
+        if plan.cached and pressure < 1 and queued:
             pressure = sqrt(pressure)
         limit = usual / pressure if usual and pressure else inf
         self._most = max(shown, self._most * FADING)
@@ -64,12 +73,14 @@ class PoolLimit:
         # Until its load has shown, each new agent may need a slot.
         plan.limit = max(min(limit, shown + max(1 - plan.pressure, 0.05) * size), 1.0)
 
-    def _cache_pressure(self, plan: PoolPlan, loads: Sequence[Load], now: float) -> float:
+    def _cache_pressure(
+        self, plan: PoolPlan, loads: Sequence[Load], lasting: bool, now: float
+    ) -> float:
         """Misses and queues grow three or four times as fast as the agents, hence the roots."""
         if not (fitted := [load for load in loads if load.costs]):
             return 0.0
         stalls = plan.costs.stall > 0.5
-        most_s = BACKLOG_S if stalls else LANE_BACKLOG_S
+        most_s = BACKLOG_S if stalls else LANE_BACKLOG_S if lasting else LANE_BURST_S
         backlog = fmean([min(load.backlog_s / most_s, 8.0) for load in fitted])
         backlog = self._backlog.update(backlog, now)
         prefill = fmean([load.prefill_busy for load in fitted])

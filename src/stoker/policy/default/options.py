@@ -28,6 +28,8 @@ class Options:
     @classmethod
     def read(cls, options: Mapping[str, float]) -> "Options":
         known = [field.name for field in fields(cls)]
-        for name in options.keys() - known:
-            raise ConfigError(f"policy_options: remove `{name}`. The keys are {', '.join(known)}")
+        for name, value in options.items():
+            if name not in known or value not in (0, 1):
+                fix = f"remove it, or give 0 or 1 for {', '.join(known)}"
+                raise ConfigError(f"policy_options: `{name} = {value}`: {fix}")
         return cls(**options)

@@ -22,6 +22,8 @@ HORIZON_TOKENS = 1400
 TOLL = 10
 """On a full server, prefill that is done twice delays about so many other requests. With 5, a
 tenant's chats spread over more servers than they need."""
+LANE_TOLL = 2
+"""Where prefill has a lane of its own, a crowd costs little, and each copy of a prefix is dear."""
 MEMORY_WEIGHT, SLOTS_WEIGHT = 0.8, 1.5
 """How much longer a chat is taken to need as a server's cache, and its slots, run out."""
 ROOMY = 0.6
@@ -123,6 +125,7 @@ class Placement:
         known_k = transcript.sizes[self.known_count(step, transcript)] * costs.k_per_byte
         held = self._held_counts(step, prefixes if self._options.sharing else [], now)
         toll = TOLL * plan.slowness
+        lane = LANE_TOLL * (costs.stall < 0.5)
         best, least_s, best_miss_s = None, inf, 0.0
         for member, count in held.items():
             load, name = member.load, member.instance.name
@@ -143,7 +146,9 @@ class Placement:
             ):
                 self._probed_s[name] = now
                 return member
-            cost_s = (slow + crowding) * own_s + toll * max(member.busy + 0.1, 0.4) * miss_s
+            cost_s = (slow + crowding) * own_s + toll * (
+                max(member.busy + 0.1, 0.4) + lane
+            ) * miss_s
             if cost_s < least_s:
                 best, least_s, best_miss_s = member, cost_s, miss_s
         if best is not None:

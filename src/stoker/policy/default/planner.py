@@ -116,7 +116,8 @@ class GlobalPlanner:
         demands = [each.pools[name] for each in summaries if name in each.pools]
         # A host that is not heard is taken to be like the others.
         demand = add_up(demands, 1 / min(sum(each.share for each in summaries) or 1.0, 1.0))
-        self._limits[name].update(plan, loads, slots, demand, now)
+        refusing = any(each.waiting_sessions for each in summaries)
+        self._limits[name].update(plan, loads, slots, demand, refusing, now)
         share_out(plan, demand, self._weights)
         if demand.wanting > OVERLOAD * plan.limit:
             plan.short_reply_tokens /= 3
