@@ -1,6 +1,7 @@
 """Stoker's own work on an agent's values does not park the agent, unless it never ends."""
 
 import asyncio
+import gc
 import time
 from functools import partial
 from math import inf
@@ -111,3 +112,27 @@ def test_an_agent_is_still_watched_after_another_run_is_closed_within_its_step(m
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.5)
     with pytest.raises(Blocking):
         Driver(main)
+
+
+def test_a_librarys_callback_of_the_collector_is_not_interrupted(monkeypatch):
+    ended = []
+
+    def callback(phase, _):
+        until_s = time.thread_time() + 0.3
+        while time.thread_time() < until_s:
+            pass
+        ended.append(phase)
+
+    async def main():
+        gc.callbacks.append(callback)
+        gc.collect(0)
+        while True:
+            pass
+
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.1)
+    try:
+        with pytest.raises(Blocking):
+            Driver(main)
+    finally:
+        gc.callbacks.remove(callback)
+    assert ended[:2] == ["start", "stop"]
