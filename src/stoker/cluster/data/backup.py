@@ -31,6 +31,7 @@ from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.host.storage.reader import blobs_named
 from stoker.host.storage.records import HEADS, chunk_prefix, log_prefix, row_prefix
+from stoker.host.storage.uptime import UPTIME_KEY
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
@@ -53,7 +54,7 @@ _TRIES = 3
 """A backup starts again if its moment's keys or blobs are gone: it stalled, or space ran out."""
 _SHARD_RANGES_MAX = 64
 """Short ranges spare the ledger, but each takes round trips of its own."""
-_SESSIONS = (Range.prefix(HEADS), Range.prefix(b"log/"), Range.prefix(b"row/"))
+_SESSIONS = (Range.key(UPTIME_KEY), *map(Range.prefix, (HEADS, b"log/", b"row/")))
 _STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY))
 _WRITTEN = (*_STAMPS, Range.key(USAGE_KEY), Range.key(LINEAGE))
 _NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))

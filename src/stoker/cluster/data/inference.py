@@ -10,6 +10,7 @@ from stoker.config import ClusterConfig, TenantConfig
 from stoker.host.shards.expiry import has_expired, seems_idle
 from stoker.host.storage.chunks import read_log
 from stoker.host.storage.records import Head, Opened, Row, head_key, log_prefix, row_prefix
+from stoker.host.storage.uptime import UPTIME_KEY
 from stoker.ledger.interface import Items
 from stoker.protocol import stored
 
@@ -18,9 +19,10 @@ _LATE_S = 3600.0
 
 
 def infer_usage(usage: Usage, shards: int, items: Items, taken_at: float) -> Usage:
-    """`items` are the heads, rows and logs. A limit that is known only to be longer than the
-    default is infinite, and a tenant whose token is not known has none."""
+    """`items` are the uptime, heads, rows and logs. A limit that is known only to be longer than
+    the default is infinite, and a tenant whose token is not known has none."""
     heads, defaults = dict(items), ClusterConfig(app="")
+    served_s = stored.decode(heads[UPTIME_KEY], float) if UPTIME_KEY in heads else 0.0
     by_prefix: dict[bytes, Items] = {}
     for key, value in sorted(items):
         by_prefix.setdefault(key[: len(row_prefix(0))], []).append((key, value))
@@ -33,7 +35,7 @@ def infer_usage(usage: Usage, shards: int, items: Items, taken_at: float) -> Usa
             row, head = stored.decode(value, Row), stored.decode(heads[head_key(shard)], Head)
             tenants.add(row.tenant)
             # Format 1 has no uptime, and went by dates.
-            uptime_s = head.uptime_s or taken_at - row.updated_at
+            uptime_s = head.uptime_s + served_s or taken_at - row.updated_at
             if has_expired(row, uptime_s - _LATE_S, defaults):
                 limits_s["retention_s"] = inf
             if seems_idle(row, uptime_s - _LATE_S, defaults):

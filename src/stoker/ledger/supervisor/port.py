@@ -22,6 +22,7 @@ async def sharing(
 ) -> AsyncIterator[None]:
     """Listen, and sort the connections by their first byte. Raises `OSError` if it cannot."""
     loop, sorting = asyncio.get_running_loop(), set[asyncio.Task[None]]()
+    closed = asyncio.Event()
 
     async def sort(accepted: socket.socket) -> None:
         with accepted, contextlib.suppress(OSError):
@@ -31,7 +32,13 @@ async def sharing(
                 accepted.recv(1)
                 hand_over(accepted)
             else:
-                await loop.connect_accepted_socket(http, accepted.dup(), ssl=tls)
+                await asyncio.shield(serve_http(accepted.dup()))
+
+    async def serve_http(accepted: socket.socket) -> None:
+        """If this were cancelled, uvloop would close the transport without telling its protocol."""
+        transport, _ = await loop.connect_accepted_socket(http, accepted, ssl=tls)
+        if closed.is_set():
+            transport.abort()
 
     class Unread(asyncio.Protocol):
         """Takes the socket from its transport, before that has read from it."""
@@ -47,6 +54,7 @@ async def sharing(
     try:
         yield
     finally:
+        closed.set()
         listener.close()
         for task in sorting:
             task.cancel()
