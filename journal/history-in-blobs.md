@@ -41,6 +41,8 @@ Clients seldom notice a wrongly deleted blob in a short run: the store keeps it 
 | the sweep's regard for blobs under way | in 3 of 16 seeds |
 | the wait until the log no longer names a blob | not in the few dozen seeds that I tried. Trials delete no session, and otherwise the window is tiny |
 
+That checker raised one false alarm. It searched raw bytes for names, and zstd had left a well-formed piece of one in a compressed batch. It now decodes each value.
+
 On real processes the audit's probe `hosts_and_their_blobs` stretches the windows to seconds. It lost 8, 14, 8 and 8 of its 16 sessions without `blobs-first`, `chunks-first`, `blobs-under-way` and `blob-epochs`, and none with all four.
 Its first two sabotaged runs passed, because a probe's own copy of Stoker was made from the unsabotaged source. That was true of every hurried probe. A third passed because my wait after a write was as long as the wait before it.
 

@@ -56,10 +56,11 @@ def test_the_suite_names_only_what_exists():
     for job in jobs:
         command, *words = job.arguments.split()
         if command == "probe":
-            assert set(words) <= PROBES.keys()
+            names, _, without = " ".join(words).partition(" --without ")
+            assert set(names.split()) <= PROBES.keys() and without in ("", *sabotage.EDITS)
         else:
             assert words[words.index("--profile") + 1] in PROFILES
-        assert set(job.must_break) <= {check.__name__ for check in checks.CHECKS}
+            assert set(job.must_break) <= {check.__name__ for check in checks.CHECKS}
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ from tests.gateway.test_gateway import create, standin  # noqa: F401
 async def test_a_quiet_session_forgets_its_chats_in_a_pause(gateway, standin, until):  # noqa: F811
     async with gateway(standin, speed=150, keyed=True) as cluster:
         runtime = cluster.host._rt
+        await until(lambda: all(len(host.shards) == 2 for host in cluster.hosts))  # None will move.
 
         def histories():
             return [each.history for s in runtime.shards.values() for each in s.sessions.values()]

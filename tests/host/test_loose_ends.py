@@ -131,7 +131,11 @@ async def test_a_message_that_commits_with_a_close_is_counted(c):
     await deploy(c)
     session = await c.user.open("careless", {"count": 0})
     await reach_state(session, "waiting")
-    await asyncio.gather(session.send("hello"), session.close())
+    c.weather.commit_s = 0.2  # The first request's commit keeps the other two together.
+    async with asyncio.TaskGroup() as group:
+        for request in session.status(), session.send("hello"), session.close():
+            group.create_task(request)
+            await asyncio.sleep(0.01)
     assert await shown(c, session) == (1, (), (0, 1))
 
 

@@ -8,10 +8,18 @@ reads it, and the store keeps deleted blobs for a while, so clients alone would 
 import re
 from collections import Counter
 
+import msgspec
+
 from stoker.ledger.interface import Put
 
-_NAME = re.compile(rb"(?s)\xd9.(\d+/h[0-9a-f]{8}\.\d+\.[0-9a-f]+-\d+-[0-9a-f]{32})")
-"""As a MessagePack string, whose length may itself look like a digit."""
+_NAME = re.compile(r"\d+/h[0-9a-f]{8}\.\d+\.[0-9a-f]+-\d+-[0-9a-f]{32}")
+
+
+def _names_in(value):
+    """Compressed bytes are not searched, since what is left of a name there may look like one."""
+    if isinstance(value, list):
+        return [name for each in value for name in _names_in(each)]
+    return [value] if isinstance(value, str) and _NAME.fullmatch(value) else []
 
 
 class Custody:
@@ -30,7 +38,7 @@ class Custody:
         outcome = self._apply(guards, writes, reads)
         for write in writes if outcome.ok else ():
             if isinstance(write, Put):
-                self._name(write.key, [name.decode() for name in _NAME.findall(write.value)])
+                self._name(write.key, _names_in(msgspec.msgpack.decode(write.value[1:])))
             else:
                 for key in [key for key in self._by_key if write.start <= key < write.end]:
                     self._name(key, [])

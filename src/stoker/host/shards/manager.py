@@ -404,7 +404,7 @@ class ShardManager:
     async def _delete_doomed(self) -> None:
         """A session that still has a sandbox waits until it has given that up."""
         deletes: list[tuple[str, Row | None]] = []
-        for id in self._doomed:
+        for id in self._doomed if self.shard.owned else ():
             if (session := self.shard.sessions.get(id)) is None:
                 deletes.append((id, self.shard.rows[id]))
             elif session.unbound:
