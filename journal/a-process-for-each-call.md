@@ -22,7 +22,7 @@ A counter, in three alternate rounds of 100 calls, from the node's start of a ca
 | with `snapshot` and `restore` | 1.1 to 1.2 | 1.9 to 2.3 |
 | plain, with `shared=True` | 1.4 to 1.6 | 2.1 to 2.2 |
 
-Calls back to back took no longer than calls 30 ms apart, so four ready workers hide the fork from one caller. The CPU is far above a step's budget. It has not been profiled.
+Calls back to back took no longer than calls 30 ms apart, so four ready workers hide the fork from one caller. The CPU is far above a step's budget. `step-cost.md` says where it goes.
 
 ## An import that cannot be copied
 

@@ -13,4 +13,27 @@ Those figures are for the test of simple types alone, on writing and reading. Th
 
 **Options.** Generated code for each record would still cost bytecodes for each field of each item. The test takes a whole column at a time with `map` and `attrgetter`, so a plan of 1,000 steps costs as many bytecodes as a plan of one. Simply trusting an agent's arguments would have been shorter, but then a deploy that adds a field with a `uuid4` default would pass unseen.
 
-**What is left.** Pydantic models are still read back and compared by their sender. A message for a waiting `receive` is checked before it is stored and again when it is taken, since a queued one has had no check and the journal does not say which it was. For a simple type both checks run in C.
+## Generated code after all
+
+Pydantic models, plain dicts, events and a client's messages still took the whole check. Counting bytecodes had also misled us: the column test runs few, but builds a list for each field. So each type now gets one generated function. It covers models with no code of their own, plain JSON, enums, dates, `TypedDict`s and `NamedTuple`s, and collects the notes of unset fields as it goes.
+
+`python benchmarks/values.py`, one run each on a busy machine, for lists of 100. Cells are multiples of the library's own time.
+
+| | write before | after | a client's write before | after | read before | after |
+|---|---|---|---|---|---|---|
+| models | 66 | 2.4 | 146 | 1.8 | 3.0 | 2.2 |
+| models with a field unset | 88 | 6.9 | 96 | 6.4 | 5.3 | 2.6 |
+| dataclasses | 4.8 | 2.4 | 125 | 2.5 | 1.0 | 1.0 |
+| dicts | 21 | 5.0 | 21 | 4.2 | 1.1 | 1.4 |
+
+On a quiet cluster, a call that sends and gets back 10,000 models fell from 951 to 150 ms, and one with 15 MB of dicts from 4.7 to 2.1 s. Both are medians of three alternate runs, and the second commit also stores large values as blobs.
+
+Journals hold digests of arguments, so the short way must give the same bytes. `tests/workflow/test_simple_values.py` compares the two ways on seeded types and values, with and without stray parts. It caught one mistake: a note names a `NamedTuple`'s field by its position. Reading the old short way showed a bug in it too. A `dict[str, int]` whose first key was `$stoker` was not put in an envelope, so its reader refused it.
+
+## What was not done
+
+**Skipping the check in a replay where the journal has the call's fingerprint** is unsound. An agent can pass a subclass, catch the refusal, and pass the base class, which has the same JSON. A replay would then let the first try through and go another way. The journal would have to record refusals.
+
+**Keeping the value from a message's first check.** That check runs outside the agent's loop, so a validator could give another value there than in a replay. For simple types it would be sound, but both checks are already cheap.
+
+Models with validators, aliases or `extra="allow"`, and types that hold themselves, still take the whole check.
