@@ -86,3 +86,5 @@ its only brake, and the newcomers that it refuses become the tail. At speed 10, 
 
 So the gain is there if the door stays open. Why it shuts on real processes is not known; overhead that a higher speed magnifies
 may be counted as late short steps. Next: a real run at speed 1, and telling the policy that each chat is an agent.
+
+Since then, only requests with an idempotency key are stored: see [gateway-direct-calls.md](gateway-direct-calls.md).

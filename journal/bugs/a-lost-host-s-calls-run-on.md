@@ -13,3 +13,5 @@
 **Cost.** A host that is paused or cut off for over two minutes may still have its clients. They get 503, which OpenAI's clients repeat. Each surviving host lists the working sessions once, and sends each gateway session among them one message.
 
 **Not built.** A lease that each waiting request renews needs no knowledge of hosts, but would store a message a minute for every long call.
+
+**Later.** Requests with no key are no longer stored, so nodes drop them, and hosts announce nothing. The test is now `test_the_calls_of_a_dead_host_are_aborted_and_no_others` in `tests/gateway/test_direct.py`.

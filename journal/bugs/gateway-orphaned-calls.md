@@ -15,3 +15,5 @@ I considered a lease that hosts renew. A pause or an outage of the ledger would 
 **Cost.** Each start of a host lists the working sessions, and sends one message to each of the gateway's.
 
 **Test:** `test_a_host_that_starts_again_aborts_the_calls_of_its_lost_clients` in `tests/gateway/test_busy_sessions.py`.
+
+**Later.** Requests with no key are no longer stored, so nodes drop them, and hosts announce nothing. The test is now `test_the_calls_of_a_dead_host_are_aborted_and_no_others` in `tests/gateway/test_direct.py`.
