@@ -62,13 +62,23 @@ def test_turns_go_as_others_end_by_their_weighted_slowdown(weight, order):
 
 @pytest.mark.parametrize(("cached", "every_s"), [(False, 1), (True, 10)])
 def test_held_turns_go_whole_even_if_no_other_ever_ends(cached, every_s):
-    host, _ = full_host(cached=cached)
+    host, _ = full_host(cached=cached, pressure=1.5)
     turns = [[step := begin(host), host.call(step.agent, "tool")] for _ in range(3)]
     for steps in turns:
         host.now += 0.9 * every_s
         assert not host.release()
         host.now += 0.2 * every_s
         assert host.release() == steps
+
+
+def test_no_turn_waits_over_a_minute_while_the_servers_cope():
+    host, _ = full_host(cached=True)
+    held = {begin(host) for _ in range(20)}
+    assert not any(step.instance for step in held)
+    for _ in range(60):
+        host.now += 1
+        held.difference_update(host.release())
+    assert not held
 
 
 def test_an_endless_turn_waits_at_under_one_step_in_a_hundred():

@@ -26,7 +26,7 @@ OVERSHOOT = 1.3
 """Beyond this much of the limit, holding only the turns that can bear it has not been enough."""
 CACHES_AT_STAKE = 0.5
 """With emptier caches, too many agents only queue. With fuller ones they evict each other."""
-TRICKLE_S, TRICKLE_CACHED_S = 1.0, 10.0
+TRICKLE_S, TRICKLE_AT_STAKE_S = 1.0, 10.0
 """The fleet lets a held agent go this often at least, since those that run may never end."""
 REORDER_S = 4.0
 TENANTS_NAMED = 16
@@ -212,7 +212,9 @@ class Gate:
 
     def release(self, now: float) -> Iterator[StepInfo]:
         for use in self.pools.values():
-            trickle_s = (TRICKLE_CACHED_S if use.plan.cached else TRICKLE_S) / self._share
+            plan = use.plan
+            at_stake = plan.cached and (plan.cache_fill > CACHES_AT_STAKE or plan.pressure > 1)
+            trickle_s = (TRICKLE_AT_STAKE_S if at_stake else TRICKLE_S) / self._share
             for line in use.lines():
                 while line.held:
                     step = line.held.peek()[1]
