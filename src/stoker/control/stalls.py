@@ -31,7 +31,7 @@ BENCH_S, BENCH_MAX_S = 30.0, 960.0
 
 
 class RecentMax:
-    """The largest value of the last one to two `MEMORY_S`."""
+    """The largest value of the last one to two `MEMORY_S`. A span with no value forgets nothing."""
 
     def __init__(self) -> None:
         self.current = self._previous = 0.0
@@ -39,7 +39,8 @@ class RecentMax:
 
     def get(self, now: float) -> float:
         if now >= self._turn_s:
-            self._previous, self.current, self._turn_s = self.current, 0.0, now + MEMORY_S
+            self._previous = self.current or self._previous
+            self.current, self._turn_s = 0.0, now + MEMORY_S
         return max(self.current, self._previous)
 
 
