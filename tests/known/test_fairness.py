@@ -113,3 +113,26 @@ def test_working_contexts_do_not_push_each_other_out_of_the_cache(tmp_path):
 @known("steps wait while the lost contexts are made again")
 def test_short_steps_stay_prompt_when_a_fifth_of_the_servers_lose_their_caches(tmp_path):
     assert short_steps(tmp_path, A_FIFTH_LOST)["p99"] <= 3
+
+
+@known("with no declared duration, a call is taken to be like its session's last ones")
+@in_office(slots=16)
+async def test_undeclared_long_calls_that_follow_short_ones_leave_the_kept_slots(office):
+    askers, builders = await office.admitted("team", 4), await office.admitted("team", 8)
+    await office.work(askers, "shell", 0.5)
+    await office.work(builders, "shell", 0.4, steps=1)
+    await asyncio.sleep(5)
+    await office.work(builders, "shell", 20, agents=4)
+    await asyncio.sleep(65)
+    assert office.ratios("team", 0.5)[-1] <= 3
+
+
+@known("with no declared duration, a call is taken to be like its session's last ones")
+@in_office(slots=8)
+async def test_undeclared_short_commands_stay_prompt_beside_long_ones_of_the_same_tool(office):
+    for n, session in enumerate(await office.admitted("team", 12)):
+        await office.work([session], "shell", [0.5] * 6 + [20 + 1.7 * n])
+    await asyncio.sleep(90)
+    office.steps.clear()
+    await asyncio.sleep(100)
+    assert office.ratios("team", 0.5)[-1] <= 3

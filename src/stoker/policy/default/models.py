@@ -92,7 +92,7 @@ class ModelScheduler(BaseScheduler):
         done_k = cache.whole(min(cache.cached_k(context, transcript), k))
         due_s = self._pacer.due_s(hint, self._token_s.value, now)
         job.notes = Request(context, transcript, hint, k, done_k, now, context.used_s, due_s)
-        job.notes.may_slice, job.notes.sent = self._slices and self._fit.is_learnt, Sent(now)
+        job.notes.may_slice, job.notes.sent = self._slices, Sent(now)
         self._jobs, self._jobs_k = self._jobs + 1, self._jobs_k + k
         cache.pin(context)
         cache.advise(job.chat, None, now)

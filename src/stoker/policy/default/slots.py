@@ -20,6 +20,8 @@ SETBACK_S = 60.0
 """For holding a quarter of the slots. It outweighs a usual wait, yet each call's turn comes."""
 PEAK_S = 30.0
 """The slots kept follow the most that short calls have needed at once in about this long."""
+FIRST_CALLS = 2
+"""First calls that prove short add to that, up to about so many."""
 RETURN_S = 600.0
 """One is kept for this long after another session's short call, since its user may come back."""
 OVERRUN_S = 2 * SHORT_S
@@ -121,6 +123,8 @@ class Slots:
         self.free += 1
         self._short_running.pop(job, None)
         if service_s is not None and service_s <= SHORT_S:
+            if not job.hint.length and self._short_peak < FIRST_CALLS:
+                self._short_peak += 1
             self._short_users[job.session] = self._now
             self._short_users.move_to_end(job.session)
             if len(self._short_users) > 2:
