@@ -85,6 +85,13 @@ def test_priorities_starve_nobody_in_an_engine_that_is_out_of_memory():
     assert job in server.timings
 
 
+def test_nobody_yields_to_a_young_turn_whose_tokens_come_in_time():
+    server = Server().follow()
+    server.ask("young", chat(("hello", 50)), 2000, floor_s=0)
+    server.wait(3)
+    assert not server.answer("old", chat(("text", 3000))).queued_s
+
+
 def test_slicing_stops_if_the_engine_keeps_nothing():
     server = Server().follow()
     submit = server.engine.submit

@@ -268,8 +268,8 @@ class ModelScheduler(BaseScheduler):
     def _send(self, request: Request, end_k: float, decodes: bool, now: float) -> int:
         """Returns its priority in the engine."""
         self._cache.fill(request.context, request.transcript, request.k, now)
-        self._pacer.protect(request)
         request.sent = self._engine.send(request.done_k, end_k, decodes, now)
+        self._pacer.protect(request)
         return self._pacer.priority(request) if self._options.priority else 0
 
     def _warm(self, request: Request, end_k: float, priority: int) -> None:
