@@ -22,8 +22,9 @@ HORIZON_TOKENS = 1400
 TOLL = 10
 """On a full server, prefill that is done twice delays about so many other requests. With 5, a
 tenant's chats spread over more servers than they need."""
-LANE_TOLL = 2
-"""Where prefill has a lane of its own, a crowd costs little, and each copy of a prefix is dear."""
+LANE_TOLL, COPY_MAX_S = 2, 0.15
+"""Where prefill has a lane of its own, a crowd costs little, so even a short prefix is worth
+sharing. For long ones this extra toll would pile a large tenant onto full servers."""
 MEMORY_WEIGHT, SLOTS_WEIGHT = 0.8, 1.5
 """How much longer a chat is taken to need as a server's cache, and its slots, run out."""
 ROOMY = 0.6
@@ -146,9 +147,8 @@ class Placement:
             ):
                 self._probed_s[name] = now
                 return member
-            cost_s = (slow + crowding) * own_s + toll * (
-                max(member.busy + 0.1, 0.4) + lane
-            ) * miss_s
+            others_s = max(member.busy + 0.1, 0.4) * miss_s + lane * min(miss_s, COPY_MAX_S)
+            cost_s = (slow + crowding) * own_s + toll * others_s
             if cost_s < least_s:
                 best, least_s, best_miss_s = member, cost_s, miss_s
         if best is not None:
