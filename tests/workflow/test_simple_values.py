@@ -10,6 +10,7 @@ from uuid import UUID
 
 import pydantic
 import pytest
+from typing_extensions import TypedDict
 
 import stoker
 from stoker.workflow.encoding import checked, clients, records
@@ -107,6 +108,16 @@ def test_runs_of_notes(monkeypatch):
     assert require_the_same(list[Table], tables, monkeypatch)
     numbered = Table(by_name={str(n): row for n, row in enumerate(rows)})
     assert require_the_same(Table, numbered, monkeypatch)
+
+
+class Pair(TypedDict):
+    old: Row
+    new: Row
+
+
+def test_a_typed_dict_s_notes_are_in_the_order_of_its_keys(monkeypatch):
+    assert require_the_same(Pair, {"old": Row(), "new": Row(note="set")}, monkeypatch)
+    require_the_same(Pair, {"new": Row(note="set"), "old": Row()}, monkeypatch)
 
 
 @pytest.mark.parametrize(

@@ -154,7 +154,7 @@ class _Source:
         if origin is dict:
             self._add(f"for {step}, {item} in {name}.items():", place)
             self.require(str, inner._replace(name=step))
-        elif any(map(is_model, filter(records.is_pydantic, records.types_within(args[0])))):
+        elif _holds_a_model(args[0]):
             self._add(f"for {step}, {item} in enumerate({name}):", place)
         else:
             self._add(f"for {item} in {name}:", place)
@@ -181,6 +181,8 @@ class _Source:
             raise _NotSimple
         if is_dict := records.is_typed_dict(kind):
             self._unless(f"len({name}) == {len(fields)}", place)
+            if sum(map(_holds_a_model, fields.values())) > 1:  # Notes follow the dict's own order.
+                self._unless(f"[*{name}] == {self._constant([*fields])}", place)
         elif dataclasses.is_dataclass(kind):  # Any other attribute would be lost.
             self._unless(f"len(space{len(self.lines)} := {name}.__dict__) == {len(fields)}", place)
             name, is_dict = f"space{len(self.lines) - 1}", True
@@ -216,6 +218,10 @@ class _Source:
     def _constant(self, value: Any) -> str:
         self.constants[name := f"constant{len(self.constants)}"] = value
         return name
+
+
+def _holds_a_model(kind: Any) -> bool:
+    return any(map(is_model, filter(records.is_pydantic, records.types_within(kind))))
 
 
 def _is_bare_enum(kind: type) -> bool:
