@@ -38,7 +38,8 @@ class Server:
         self.takes, self.sign_s, self.lane = float, 0.0, nullcontext()
         self.refuses, self.one_thread, self.unresponsive = None, False, False
         self.answering, self.says = False, fleet.says
-        self.signs = self.running = 0
+        self.signs = self.running = self.canaries = self.context = 0
+        self.ready = True
         self.lost = None
         """How many of its requests its scheduler lacks. None: it has no count."""
 
@@ -48,17 +49,19 @@ class Server:
         self.unresponsive = self.one_thread and self.running > 0
         if self.unresponsive:
             return await asyncio.sleep(5)
-        return Instance(self.config.name, "model", self.config.slots)
+        return Instance(self.config.name, "model", self.config.slots, context_tokens=self.context)
 
     async def complete(self, completion):
         if self.backoff.holds(completion.chat, now()):
             return self.backoff.refusal(now())
         text = msgspec.json.decode(completion.messages[-1])["content"]
-        self.fleet.requests.append((self.config.name, text))
+        if completion.chat == "canary":
+            text, self.canaries = "0.01", self.canaries + 1
+        else:
+            self.fleet.requests.append((self.config.name, text))
         if self.refuses:
             kind, words, _ = self.refuses
             if kind == "QuotaSpent":
-                self.backoff.unusable(*self.refuses, now())
                 return failed(kind, words, Retry.COUNTED)
             self.backoff.refused(completion.chat, *self.refuses, now())
             return failed(kind, words, Retry.FREE)
@@ -83,6 +86,12 @@ class Server:
             on_progress()
             seconds -= 1
         await (asyncio.Event().wait() if seconds == inf else asyncio.sleep(seconds))
+
+    async def is_ready(self):
+        return self.ready
+
+    async def close(self):
+        pass
 
     async def shows_work(self):
         self.signs += 1

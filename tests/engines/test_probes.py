@@ -1,6 +1,5 @@
 """Any answer to a probe shows life, and what a probe fails to show earns no trust."""
 
-import asyncio
 from contextlib import aclosing
 
 import pytest
@@ -11,7 +10,7 @@ from stoker.engines import open_engine
 from stoker.engines.backoff import Backoff
 from stoker.engines.failures import from_error
 from stoker.protocol.outcomes import Retry, Status
-from tests.engines.mock import ask, engine_on, failure, mocked, said
+from tests.engines.mock import ask, engine_on, failure, mocked, never, said
 
 VERSION_PAGES = {"vllm": "/version", "sglang": "/server_info"}
 
@@ -90,11 +89,29 @@ async def test_an_api_is_found_under_any_path(given, api):
             assert await engine.describe() and (await ask(engine)).status is Status.OK
 
 
-async def test_a_server_with_no_such_api_fails_calls_with_its_words_and_is_passed_over():
+async def test_a_server_with_no_such_api_fails_calls_with_its_words():
     async with engine_on((404, "no such page"), pages={"/v1/models": (404, "")}) as (engine, _):
-        result, now = await ask(engine), asyncio.get_running_loop().time()
+        result = await ask(engine)
         assert failure(result) == ("EngineError", Retry.COUNTED) and b"no such page" in result.value
-        assert engine.shunned(now) and "no such page" in engine.trouble(now)
+
+
+@pytest.mark.parametrize("kind", ["openai", "vllm", "sglang", "llamacpp"])
+async def test_a_server_that_says_it_is_shutting_down_is_not_ready(kind):
+    async with engine_on(kind=kind) as (engine, mock):
+        for status in (200, 503, 200, 429):
+            mock.pages["/health"] = (status, "")
+            assert await engine.is_ready() is (status != 503)
+    assert not mock.chats
+
+
+@pytest.mark.parametrize(
+    ("answer", "ready"), [(never, False), ((503, "no"), False), ((400, "no"), True), (said(), True)]
+)
+async def test_a_request_tells_a_server_that_warms_up_from_a_proxy(answer, ready, monkeypatch):
+    async with engine_on(answer, kind="sglang", pages={"/health": (503, "")}) as (engine, _):
+        if answer is never:
+            monkeypatch.setattr("stoker.engines.generic.PROBE_TIMEOUT_S", 0.05)
+        assert await engine.is_ready() is ready
 
 
 async def test_requests_that_are_always_refused_hold_back_no_other():

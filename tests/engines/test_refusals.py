@@ -130,10 +130,9 @@ def test_refusals_that_name_no_time_are_spaced_ever_wider():
 
 async def test_a_spent_quota_shows_the_servers_words_until_it_has_credit():
     async with engine_on((429, error("top up", type="insufficient_quota")), said()) as (engine, _):
-        result, now = await ask(engine), asyncio.get_running_loop().time()
-        assert failure(result) == ("QuotaSpent", Retry.COUNTED)
-        assert b"top up" in result.value and "top up" in engine.trouble(now)
-        assert (await ask(engine)).status is Status.OK and not engine.trouble(now)
+        result = await ask(engine)
+        assert failure(result) == ("QuotaSpent", Retry.COUNTED) and b"top up" in result.value
+        assert (await ask(engine)).status is Status.OK
 
 
 @pytest.mark.parametrize("kind", ["vllm", "openai"])

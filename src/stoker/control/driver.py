@@ -28,6 +28,7 @@ from stoker.control.chats import cut_text
 from stoker.control.controller import Controller
 from stoker.control.effects import Start, StartWarm
 from stoker.control.executors import Completion, Engine, RemoteEngine, TokenEngine
+from stoker.control.soundness import Soundness
 from stoker.control.stalls import HUNG_S, OVERDUE_S, STUCK_S, Silence, StallDetector
 from stoker.control.switchboard import Switchboard
 from stoker.policy.interface import Warm
@@ -58,7 +59,6 @@ STAY_S = (2.0, 6.0)
 """A server that came back for want of peers stays a random time, or all would leave together."""
 WARNING_S = 60.0
 """How long a request that hung is still reported."""
-_SERVERS_OWN = ("QuotaSpent", "Unauthorized", "EngineError")
 _LIMITED = ("Unauthorized", "EngineError", "NoPrivateCache")
 """These failures are free only so many times."""
 _NUMBERS = re.compile(r"\d+")
@@ -79,6 +79,8 @@ class _Request(Struct, gc=False):
     """The same request, sent again to this server."""
     peers: tuple[str, ...] = ()
     """Those that have been sent a copy."""
+    checked: bool = False
+    """It has failed, and `reply` adds whether the server is to blame."""
 
     @property
     def may_be_copied(self) -> bool:
@@ -87,7 +89,8 @@ class _Request(Struct, gc=False):
     @property
     def sent(self) -> int:
         """How many times it is in the engine now."""
-        return (self.sent_s < inf) + (self.copy is not None and not self.copy.done())
+        is_sent = self.sent_s < inf and not self.checked
+        return is_sent + (self.copy is not None and not self.copy.done())
 
     def cancel(self) -> None:
         self.reply.cancel()
@@ -128,10 +131,21 @@ class EngineDriver:
         """When the engine last went down with a suspect."""
         self._doubted = asyncio.Event()
         self._stalls = StallDetector()
+        self._soundness: Soundness | None = None
+        if self._remote is not None:
+            self._soundness = Soundness(self._remote, self._load, self._has_peers)
         self._sign: asyncio.Task[None] | None = None
         self._count: asyncio.Task[None] | None = None
         self._up = self._gathering = False
         self._probed_s = self._stays_until_s = self._hung_s = -inf
+
+    def _load(self) -> tuple[int, int]:
+        sent = sum(each.sent for each in self._requests.values())
+        return sent, self._board.controllers[self._name].instance.slots
+
+    def _has_peers(self) -> bool:
+        controller = self._board.controllers.get(self._name)
+        return controller is not None and bool(controller.mover.addresses)
 
     # Requests
 
@@ -169,6 +183,8 @@ class EngineDriver:
     def abort(self, run: Run) -> None:
         request = self._requests.pop(run.key)
         request.cancel()
+        if self._soundness:
+            self._soundness.on_abandoned()
         self._stalls.on_withdrawn(run.key, request.silence, self._now())
         if request.silence.copies:
             self._hung_s = self._now()
@@ -226,7 +242,7 @@ class EngineDriver:
             if reply is request.copy and reply.result().status is OK:
                 self._hung_s, request.silence.since_s = self._now(), request.silence.copied_s
                 request.heard = False
-            elif reply is not request.reply:
+            elif reply is not request.reply or self._waits_for_check(request, reply.result()):
                 return
             del self._requests[run.key]
             if request.copy is not None:
@@ -235,10 +251,25 @@ class EngineDriver:
         except Exception as error:
             self._tasks.create_task(_fail_node(error))
 
+    def _waits_for_check(self, request: _Request, result: Result) -> bool:
+        """A failure gives up its slot meanwhile, so that bad requests hold up no others."""
+        if result.status is OK or request.checked or not (soundness := self._soundness):
+            return False
+        if request.sent_s == inf or not soundness.on_failure(result):
+            return False
+        took_s, request.checked = self._now() - request.sent_s, True
+        request.reply = asyncio.ensure_future(soundness.judge(result, took_s))
+        request.reply.add_done_callback(partial(self._on_reply, request.run))
+        self._board.controllers[self._name].free_slot(request.run, self._now())
+        self._flush()
+        return True
+
     def _finish(self, request: _Request, result: Result) -> None:
         now, controller = self._now(), self._board.controllers[self._name]
         if result.status is OK:
             self._stalls.on_output(request.silence, bool(self._requests), now)
+            if self._soundness:
+                self._soundness.on_reply(request.sent_s, now)
         else:
             result = self._on_failure(request, result, controller, now)
         watched = request.completion.on_text or request.run.attempt == COPY_ATTEMPT
@@ -255,8 +286,6 @@ class EngineDriver:
             self._stalls.on_idle()
         if self._remote is not None and self._up:
             self._choose_part(controller, now)
-            if kind in _SERVERS_OWN and controller.refusing:  # Another server may do better.
-                result.retry = Retry.FREE
         if result.retry is Retry.FREE:
             self._doubted.set()
             if result.suspicion is not None:
@@ -342,10 +371,13 @@ class EngineDriver:
             overdue = []
             if self._up and controller is not None:
                 overdue = self._look_for_stalls(self._remote, controller, now)
+                self._copy_blocked(controller)
                 self._choose_part(controller, now)
             self._warn(self._remote, overdue, now)
 
     async def watch(self) -> None:
+        if self._soundness:
+            self._soundness.start(self._tasks)
         while True:
             self._doubted.clear()
             self._probed_s = self._now()
@@ -355,6 +387,8 @@ class EngineDriver:
 
     async def _probe(self, began_s: float) -> None:
         instance = await self.engine.describe()
+        if instance and not self._up and self._soundness and not await self._soundness.may_begin():
+            instance = None
         controller = old = self._board.controllers.get(self._name)
         up = instance is not None or self._stalls.answered_s > began_s
         unresponsive = self._remote is not None and self._remote.unresponsive
@@ -394,12 +428,13 @@ class EngineDriver:
         return failed("Timeout", f"{self._name}: {said}", Retry.NEVER)
 
     def _choose_part(self, controller: Controller, now: float) -> None:
-        """Leave the work to peers while the server is stuck or refuses it, if there are any.
+        """Leave the work to peers while the server is stuck, unsound or refuses it, if it has any.
 
         Hosts send a stuck server's steps elsewhere, and leave it those of one that only refuses.
         """
-        assert self._remote is not None
-        stuck, shunned = self._stalls.stuck(now), self._remote.shunned(now)
+        assert self._remote is not None and self._soundness is not None
+        stuck = self._stalls.stuck(now)
+        shunned = self._remote.shunned(now) or self._soundness.ejected(now)
         was = controller.serving, controller.refusing
         if not (stuck or shunned) and was == (True, False):
             return
@@ -444,6 +479,14 @@ class EngineDriver:
                 self._copy(request, controller, now)
         return overdue
 
+    def _copy_blocked(self, controller: Controller) -> None:
+        """The newest requests are the ones that wait behind those that were abandoned."""
+        if self._soundness and (count := self._soundness.blocked):
+            for request in list(self._requests.values())[-count:]:
+                is_due = request.may_be_copied and not (request.peers or request.heard)
+                if is_due and (peer := controller.copy(request.run, ())):
+                    request.peers = (peer,)
+
     async def _ask_for_sign(self, remote: RemoteEngine) -> None:
         try:
             async with asyncio.timeout(STUCK_S if self._requests else IDLE_SIGN_S):
@@ -463,8 +506,7 @@ class EngineDriver:
             async with asyncio.timeout(COUNT_TIMEOUT_S):
                 for _ in range(COUNTS):
                     held = await remote.active_requests()
-                    sent = sum(each.sent for each in self._requests.values())
-                    if all_held := held is not None and held >= sent:
+                    if all_held := held is not None and held >= self._load()[0]:
                         break
         self._stalls.on_count(all_held, self._now())
         self._count = None
@@ -489,7 +531,8 @@ class EngineDriver:
 
     def _warn(self, remote: RemoteEngine, overdue: list[_Request], now: float) -> None:
         trouble = "" if self._up and remote.unresponsive else remote.trouble(now)
-        if trouble := trouble or self._stall_in_words(overdue, now):
+        unsound = self._soundness.trouble if self._soundness else ""
+        if trouble := trouble or unsound or self._stall_in_words(overdue, now):
             warning = f"The model server {self._name} {trouble}"
             if _NUMBERS.sub("", warning) != _NUMBERS.sub("", self._warnings.get(self._topic, "")):
                 log.warning("%s", warning)

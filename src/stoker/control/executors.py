@@ -59,13 +59,16 @@ class TokenEngine(Protocol):
 
 
 @runtime_checkable
-class RemoteEngine(Protocol):
+class RemoteEngine(Engine, Protocol):
     """What an engine in another process adds, since it can hang or turn requests away."""
 
     unresponsive: bool
     """Its last probe timed out."""
     answering: bool
     """Its last probe failed with an HTTP status, and no request has shown that it died."""
+
+    async def is_ready(self) -> bool:
+        """False: by its own account it is warming up or shutting down."""
 
     async def shows_work(self) -> bool:
         """Ask what it can answer only by working. False, or no answer: it may be stuck."""
@@ -74,7 +77,7 @@ class RemoteEngine(Protocol):
         """How many its scheduler holds. None: it does not say, or is not seen to make progress."""
 
     def shunned(self, now: float) -> bool:
-        """Whether it has asked to be left alone, keeps refusing requests, or has no quota."""
+        """Whether it has asked to be left alone, or keeps refusing requests."""
 
     def trouble(self, now: float) -> str:
         """What is wrong, to follow its name in a sentence. Empty if nothing is known to be."""

@@ -18,7 +18,6 @@ CHATS_MAX = 65_536
 GUESS_S, GUESS_MAX_S = 0.25, 4.0
 SHOWN_S = 10.0
 """How long the warning outlasts the wait, if no request comes to prove it over."""
-SPENT_S = 30.0
 
 
 def retry_after_s(headers: dict[bytes, bytes]) -> float | None:
@@ -79,13 +78,6 @@ class Backoff:
             self._chats[chat] = refusals, max(self.until_s, now) + _guess_s(refusals)
             if len(self._chats) > CHATS_MAX:
                 del self._chats[next(iter(self._chats))]
-
-    def unusable(self, kind: str, words: str, wait_s: float | None, now: float) -> None:
-        """It has no quota, or no such API. Requests still go to it if there is no other server,
-        and so fail with its words, or find that it works again."""
-        self.refused("", kind, words, wait_s, now)
-        self._kind, self._words = kind, words
-        self.shunned_until_s = max(self.shunned_until_s, now + SPENT_S)
 
     def answered(self, chat: str, now: float) -> None:
         """A reply that was already under way does not end a wait."""

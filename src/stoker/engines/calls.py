@@ -25,7 +25,6 @@ from stoker.engines.failures import (
     NO_PRIVATE_CACHE,
     NOT_FOUND,
     OVERLOADED,
-    QUOTA_SPENT,
     SERVER_ERROR,
     UNAUTHORIZED,
     EngineError,
@@ -63,7 +62,6 @@ class Adapter(Protocol):
     endings: Endings
     roots: tuple[str, ...]
     context_tokens: int
-    proven: bool
     shares_cache: bool
 
     @property
@@ -282,7 +280,6 @@ class Call(asyncio.Future[Result]):
         result.cache_shared = not self._salted
         if not (self._repairs or self._quirks <= adapter.quirks):
             adapter.quirks |= self._quirks
-        adapter.proven = True
         if len(adapter.roots) > 1:
             adapter.roots = self._roots[:1]
         adapter.backoff.answered(completion.chat, self.get_loop().time())
@@ -336,9 +333,7 @@ class Call(asyncio.Future[Result]):
         if misplaced and len(self._roots) > 1 and not begun:
             self._roots = self._roots[1:]
             return self._send_again()
-        if error.kind == QUOTA_SPENT or (misplaced and not adapter.proven):
-            adapter.backoff.unusable(error.kind, adapter.explain(error), error.wait_s, now)
-        elif error.kind == OVERLOADED or error.wait_s or aborted:
+        if error.kind == OVERLOADED or error.wait_s or aborted:
             chat = self._completion.chat
             adapter.backoff.refused(chat, error.kind, adapter.explain(error), error.wait_s, now)
         stays = self._waits and not (self._completion.may_move and (error.wait_s or 0) > STAY_S)

@@ -29,6 +29,7 @@ from stoker.engines.failures import (
     NO_PRIVATE_CACHE,
     NOT_FOUND,
     OVERLOADED,
+    SERVER_ERROR,
     UNAUTHORIZED,
     UNKNOWN_ENGINE,
     EngineError,
@@ -129,8 +130,8 @@ class OpenAIEngine:
         """The last that it told, and the status by which it last said that a page is absent."""
         self._release_error: EngineError | None = None
         self._irregular, self._streams_from_s = 0, -inf
-        self.proven = False
-        """It has listed its models or given a reply, so its address and key are right."""
+        self._health_is_proxys = False
+        """`/health` has never passed, and the server has answered all the same."""
         self._key_works = False
         """A request has shown so, since a page said otherwise."""
         self._owner = ""
@@ -354,6 +355,33 @@ class OpenAIEngine:
     def trouble(self, now: float) -> str:
         return self._trouble or self.backoff.trouble(now)
 
+    async def is_ready(self) -> bool:
+        """SGLang's `/health` waits for a token before it passes, and fails at once."""
+        if self._left_alone() or not (self._engine or HEALTH in self._passed):
+            return True
+        try:
+            async with asyncio.timeout(HEALTH_TIMEOUT_S):
+                status = (await self._read(HEALTH)).status
+        except (ReplyTooLarge, OSError):
+            return True
+        if status not in self.dead_statuses:
+            return True
+        return HEALTH not in self._passed and await self._answers_anyway()
+
+    async def _answers_anyway(self) -> bool:
+        """A page that has never passed may be a proxy's, so a request has the last word."""
+        if not self._health_is_proxys:
+            try:
+                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    await self._chat()
+            except EngineError as error:
+                if error.status >= SERVER_ERROR:
+                    return False
+            except (ReplyTooLarge, OSError):
+                return False
+            self._health_is_proxys = True
+        return True
+
     async def shows_work(self) -> bool:
         """A request for one token may be billed, or wait for a slot, so it is the last resort."""
         try:
@@ -499,7 +527,6 @@ class OpenAIEngine:
         path, response = f"{self._root}models", pages[self._root]
         if response.status == 200 and len(self.roots) == 1:
             self._passed.add(path)
-            self.proven = True
         serves = response.status == 200 or path not in self._passed
         self._unread |= not serves
         self._judge(path, response)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from statistics import quantiles
 
+from stoker.host.core.elsewhere import context_warnings
 from stoker.host.runtime import Runtime
 from stoker.host.serving.views import loose_end_counts, session_counts
 from stoker.host.storage.committer import Committer
@@ -19,5 +20,6 @@ def host_stats(
     return HostStats(
         name, len(rt.shards), session_counts(rt), len(rt.state.steps) + agents, dict(rt.counters),
         cuts[49], cuts[98], reachable, summary,
-        [*rt.warnings.values(), *rt.fleet.warnings(rt.now())], *loose_end_counts(rt),
+        [*rt.warnings.values(), *rt.fleet.warnings(rt.now()), *context_warnings(rt.fleet.servers)],
+        *loose_end_counts(rt),
     )  # fmt: skip

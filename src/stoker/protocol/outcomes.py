@@ -95,6 +95,8 @@ class Result(Struct, array_like=True, gc=False):
     """The prompt had an optional salt, and the engine is not known to honour salts."""
     stop: str = ""
     """The call's stop string that ended the reply, if the engine named one."""
+    unsound: bool = False
+    """The failure is its model server's own, and says nothing of the request."""
 
     @property
     def size(self) -> int:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from stoker.config import SANDBOX_POOL
 from stoker.host.core.backlog import Heard, session_of
 from stoker.host.core.effects import Outbox, Send
+from stoker.host.core.elsewhere import candidates, rule_out
 from stoker.host.core.fetching import Fetcher
 from stoker.host.core.fleet import Node, Server
 from stoker.host.core.lifecycle import move
@@ -209,6 +210,8 @@ class Dispatch:
         Nor may it decide which pool answers."""
         state, version = self._state, step.session.history.opened.version
         server = self._servers.get(self._policy.place(step, state.now) or "")
+        if step.tried is not None and (able := candidates(step, self._servers)):
+            return server if server in able else state.rng.choice(able)
         if server is None or (server.instance.pool == step.pool and server.can_run(version)):
             return server
         if step.pool == SANDBOX_POOL:
@@ -348,6 +351,9 @@ class Dispatch:
             self._announce(step, in_a_pause=state.may_hold(done.instance, result.size))
             if step.phase in (NEW, SETTLED):
                 return
+        is_whole = result.status is OK and result.finish_reason != "length"
+        if not is_whole and self._goes_elsewhere(step, done):
+            return
         if result.status is OK:
             if not state.paused or state.may_store_result(step, result.size):
                 self._accept(step, done, result)
@@ -362,6 +368,17 @@ class Dispatch:
             self._on_failure(step, done, result)
         elif step.instance != done.instance or step.phase is not SENT:
             self._drop(done.instance, done.key, done.shard)
+
+    def _goes_elsewhere(self, step: Step, done: Done) -> bool:
+        result, is_current = done.result, self.current(done.key, done.attempt) is not None
+        counts = result.status is OK or (is_current and result.retry is not Retry.FREE)
+        if not (step.chat and counts and rule_out(step, result, done.instance, self._servers)):
+            return False
+        self._drop(done.instance, done.key, done.shard)
+        if is_current:
+            self._counters["retries_free"] += 1
+            self._again(step, 0)
+        return True
 
     def on_kept(self, kept: Kept) -> None:
         if (step := self._state.steps.get(kept.key)) is None:

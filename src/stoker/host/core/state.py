@@ -347,6 +347,16 @@ class Future(Struct, eq=False):
     """A model call's count of messages, and their digest."""
 
 
+@dataclass(slots=True, eq=False)
+class Tried:
+    """What a model step's attempts have shown of its pool's servers."""
+
+    failed: set[str] = field(default_factory=set)
+    unsound: set[str] = field(default_factory=set)
+    needs_tokens: int = 0
+    """It has outgrown every shorter context."""
+
+
 class Step(StepInfo):
     __slots__ = (
         "announced",
@@ -368,6 +378,7 @@ class Step(StepInfo):
         "story",
         "suspicion",
         "timer",
+        "tried",
     )  # fmt: skip
 
     def __init__(self, info: AgentInfo, future: Future) -> None:
@@ -401,6 +412,7 @@ class Step(StepInfo):
         """Its suspicion if this attempt's controller vanishes, as that last said."""
         self.stored: Suspicion | None = None
         """Its suspicion if this host vanishes too, as the ledger has it."""
+        self.tried: Tried | None = None
         self.result: Result | None = None
         self.timer: Timer[Timed] | None = None
 

@@ -1,0 +1,185 @@
+"""Tells a model server's faults from a request's. See journal/unsound-servers.md.
+
+What tenants send can only raise a doubt. The server's own account settles it, or a canary: a
+request of Stoker's own, which any sound server answers.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from math import inf
+
+import msgspec
+
+from stoker.control.executors import Completion, RemoteEngine
+from stoker.protocol.outcomes import OK, Failure, Result, Retry
+
+CANARY_TIMEOUT_S = 30.0
+CANARY_GAP_S = 0.25
+"""The least time between checks, however many requests fail."""
+PROMPT_S = 1.0
+"""A server with a free slot answers a canary in this time."""
+RECHECK_S = 2.0
+EJECTED_S = 30.0
+"""After this long, real requests try a server again, in case it refuses only canaries."""
+LONE_FAILURES = 3
+"""A server with no peers is checked only for the warning's sake, after so many in a row."""
+_GREETING = (b'{"role":"user","content":"hi"}',)
+_OPTIONS = (b'{"max_tokens":1}', b"{}")
+"""Hosted reasoning models refuse the first."""
+_DOUBTFUL = (
+    "BadReply", "BadRequest", "BrokenStream", "EmptyReply", "EngineDown", "EngineError",
+    "QuotaSpent", "Unauthorized",
+)  # fmt: skip
+"""The failures that may be either side's fault. A busy server is still sound."""
+
+
+class Soundness:
+    """Of one server. `load` gives the number of requests that it owes a reply, and its slots."""
+
+    def __init__(
+        self,
+        engine: RemoteEngine,
+        load: Callable[[], tuple[int, int]],
+        has_peers: Callable[[], bool],
+    ) -> None:
+        self._engine, self._load, self._has_peers = engine, load, has_peers
+        self._now = asyncio.get_running_loop().time
+        self._ready = True
+        self._failures = 0
+        self._refusal = ""
+        """The words with which it fails canaries."""
+        self._ejected_s = self._replied_s = -inf
+        self._refuses_only_canaries = False
+        """Its canaries prove nothing for as long as it answers real requests."""
+        self._doubted, self._judged = asyncio.Event(), asyncio.Event()
+        self._abandoned = 0
+        """The most requests that it may still be running for nobody."""
+        self._left = asyncio.Event()
+        self._clogged = False
+
+    @property
+    def trouble(self) -> str:
+        """What is wrong, to follow its name in a sentence. Empty if it is sound."""
+        if not self._ready:
+            return "says at /health that it is not ready, as when it warms up or shuts down."
+        if self._refusal:
+            return f"fails every request ({self._refusal})."
+        return "is still busy with requests that were abandoned." if self._clogged else ""
+
+    @property
+    def blocked(self) -> int:
+        """How many of the requests that it was sent wait behind abandoned ones."""
+        if not self._clogged:
+            return 0
+        sent, slots = self._load()
+        return max(sent + self._abandoned - slots, 0)
+
+    def ejected(self, now: float) -> bool:
+        failing = bool(self._refusal) and now < self._ejected_s + EJECTED_S
+        return failing or self._clogged or not self._ready
+
+    def on_reply(self, sent_s: float, now: float) -> None:
+        self._failures, self._replied_s = 0, now
+        if self._refusal and sent_s > self._ejected_s:
+            self._refusal, self._refuses_only_canaries = "", True
+            self._doubted.set()  # If it has just recovered, a canary shows that.
+
+    def on_failure(self, result: Result) -> bool:
+        """Returns whether the call's fate depends on `judge`."""
+        if msgspec.json.decode(result.value, type=Failure).kind not in _DOUBTFUL:
+            return False
+        self._failures += 1
+        if self._refusal:
+            self._ejected_s = self._now()
+        elif self._has_peers() or self._failures >= LONE_FAILURES:
+            self._doubted.set()
+        return result.retry is not Retry.FREE and self._has_peers()
+
+    def on_abandoned(self) -> None:
+        if self._has_peers():
+            self._abandoned += 1
+            self._left.set()
+
+    async def judge(self, failure: Result, took_s: float) -> Result:
+        """Follows `on_failure`. A server that fails everything fails a canary just as fast."""
+        if not self._refusal:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(CANARY_GAP_S + PROMPT_S + took_s):
+                    await self._judged.wait()
+        failure.unsound = bool(self.trouble)
+        return failure
+
+    async def may_begin(self) -> bool:
+        """Asked of a server that has been down, and answers again."""
+        self._refusal, self._abandoned = "", 0
+        self._ready = await self._engine.is_ready()
+        return self._ready
+
+    def start(self, tasks: asyncio.TaskGroup) -> None:
+        for watch in (self._watch_readiness, self._watch_failures, self._watch_abandoned):
+            tasks.create_task(watch())
+
+    async def _watch_readiness(self) -> None:
+        """A server that is shutting down goes on answering, so replies prove nothing here."""
+        while True:
+            await asyncio.sleep(RECHECK_S)
+            if self._has_peers() or not self._ready:
+                self._ready = await self._engine.is_ready()
+
+    async def _watch_failures(self) -> None:
+        while True:
+            if not self._refusal:
+                await self._doubted.wait()
+            self._doubted.clear()
+            judged, self._judged = self._judged, asyncio.Event()
+            if (failure := await self._send_canary()) is None:
+                self._refusal, self._refuses_only_canaries = "", False
+            elif failure.kind in _DOUBTFUL and not self._is_excused():
+                if not self._refusal:
+                    self._ejected_s = self._now()
+                self._refusal = failure.message or failure.kind
+                self._judged.set()  # Those that have failed meanwhile need no other canary.
+                self._judged = asyncio.Event()
+            judged.set()
+            await asyncio.sleep(RECHECK_S if self._refusal else CANARY_GAP_S)
+
+    async def _watch_abandoned(self) -> None:
+        """An engine's count may include other ranks and other clients, so a canary decides."""
+        while True:
+            if not self._abandoned:
+                self._clogged = False
+                self._left.clear()
+                await self._left.wait()
+            held = await self._engine.active_requests() or 0
+            sent, slots = self._load()
+            self._abandoned = min(self._abandoned, max(held - sent, 0))
+            if self._abandoned and sent + self._abandoned >= slots:
+                await self._wait_for_a_slot()
+            else:
+                self._clogged = False
+            await asyncio.sleep(CANARY_GAP_S)
+
+    def _is_excused(self) -> bool:
+        return self._refuses_only_canaries and self._now() < self._replied_s + EJECTED_S
+
+    async def _wait_for_a_slot(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            canary = tasks.create_task(self._send_canary())
+            await asyncio.wait([canary], timeout=PROMPT_S)
+            self._clogged = not canary.done()
+        self._clogged = (failure := canary.result()) is not None and failure.kind == "Timeout"
+
+    async def _send_canary(self) -> Failure | None:
+        for options in _OPTIONS:
+            try:
+                async with asyncio.timeout(CANARY_TIMEOUT_S):
+                    result = await self._engine.complete(Completion("canary", _GREETING, options))
+            except TimeoutError:
+                return Failure("Timeout", "")
+            if result.status is OK:
+                return None
+            failure = msgspec.json.decode(result.value, type=Failure)
+            if failure.kind != "BadRequest":
+                break
+        return failure

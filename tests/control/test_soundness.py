@@ -1,0 +1,172 @@
+"""No call fails or waits because of an unsound server, and no request makes a server unsound."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from stoker.protocol.outcomes import OK, Result, Retry, Timing, failed
+from tests.control.test_stalls import on_fleet
+
+FAILURES = [
+    ("EngineError", Retry.COUNTED),
+    ("Unauthorized", Retry.COUNTED),
+    ("QuotaSpent", Retry.COUNTED),
+    ("EmptyReply", Retry.COUNTED),
+    ("BadRequest", Retry.NEVER),
+]
+CANARY = "0.01"
+
+
+def fails(kind, retry, only=None):
+    return lambda text: failed(kind, "broken", retry) if not only or text in only else float(text)
+
+
+async def servers_used(fleet):
+    """By a burst of calls that have no retries, and must all be answered."""
+    fleet.requests.clear()
+    answers = await asyncio.gather(*(fleet.ask() for _ in range(4 * len(fleet))))
+    assert {result for result, _ in answers} == {"ok"}
+    return {name for name, _ in fleet.requests}
+
+
+@pytest.mark.parametrize(("kind", "retry"), [*FAILURES, ("BrokenStream", Retry.FREE)])
+@pytest.mark.parametrize(("size", "bad"), [(2, 1), (4, 3)])
+def test_a_server_that_fails_every_request_loses_its_work_until_it_recovers(size, bad, kind, retry):
+    async def main(fleet):
+        for server in fleet[:bad]:
+            server.takes = fails(kind, retry)
+        assert len(await servers_used(fleet)) == size
+        assert "m0 fails every request (broken)" in await fleet.warnings(after_s=3)
+        assert await servers_used(fleet) == {f"m{bad}"}
+        assert max(await fleet.ask_many(80, gap_s=1)) < 0.5
+        for server in fleet:
+            server.recover()
+        assert not await fleet.warnings(after_s=5)
+        assert len(await servers_used(fleet)) == size
+
+    on_fleet(size, main)
+
+
+def test_the_one_sound_server_of_a_large_pool_is_found():
+    async def main(fleet):
+        for server in fleet[1:]:
+            server.takes = fails(*FAILURES[0])
+        assert max(await fleet.ask_many(20)) < 1
+
+    on_fleet(24, main)
+
+
+@pytest.mark.parametrize("size", [1, 4])
+def test_calls_fail_promptly_when_every_server_fails_them(size):
+    async def main(fleet):
+        for server in fleet:
+            server.takes = fails(*FAILURES[0])
+        for _ in range(8):
+            result, took = await fleet.ask()
+            assert result == "EngineError: broken" and took < 2
+        assert "m0 fails every request" in await fleet.warnings(after_s=3)
+
+    on_fleet(size, main)
+
+
+@pytest.mark.parametrize(("kind", "retry"), FAILURES)
+def test_bad_requests_fail_at_once_and_eject_no_server(kind, retry):
+    async def main(fleet):
+        for server in fleet:
+            server.takes = fails(kind, retry, only=["bad"])
+        for _ in range(10):
+            answers = await asyncio.gather(*(fleet.ask("bad") for _ in range(12)))
+            assert {result for result, _ in answers} == {f"{kind}: broken"}
+            assert max(took for _, took in answers) < 0.5
+        assert len(fleet.requests) == 120 >= sum(server.canaries for server in fleet)
+        assert "model server" not in await fleet.warnings()
+        assert len(await servers_used(fleet)) == 3
+
+    on_fleet(3, main)
+
+
+def test_a_server_that_refuses_only_canaries_gets_its_work_back_and_keeps_it():
+    async def main(fleet):
+        fleet[0].takes = fails("BadRequest", Retry.NEVER, only=["bad", CANARY])
+        fleet[1].takes = fails("BadRequest", Retry.NEVER, only=["bad"])
+        for wait_s in (32, 3):
+            await asyncio.gather(*(fleet.ask("bad") for _ in range(8)))
+            await asyncio.sleep(wait_s)
+            assert len(await servers_used(fleet)) == 2
+
+    on_fleet(2, main)
+
+
+def test_a_server_that_is_shutting_down_finishes_its_requests_and_gets_no_more():
+    async def main(fleet):
+        running = asyncio.create_task(fleet.ask_many(4, 12, gap_s=0))
+        await asyncio.sleep(1)
+        fleet[0].ready = False
+        assert "m0 says at /health" in await fleet.warnings(after_s=4)
+        assert await servers_used(fleet) == {"m1"}
+        assert max(await running) < 13
+        fleet[0].ready = True
+        assert not await fleet.warnings(after_s=4)
+        assert len(await servers_used(fleet)) == 2
+
+    on_fleet(2, main)
+
+
+def test_a_server_that_has_restarted_gets_no_work_until_it_is_ready():
+    async def main(fleet):
+        fleet[0].answering = True
+        await asyncio.sleep(8)
+        fleet[0].answering = fleet[0].ready = False
+        asking = asyncio.create_task(fleet.ask())
+        assert "m0 says at /health" in await fleet.warnings(after_s=10) and not fleet.requests
+        fleet[0].ready = True
+        assert (await asking)[0] == "ok"
+
+    on_fleet(1, main)
+
+
+def too_long(_):
+    return failed("ContextTooLong", "no room")
+
+
+def cut(_):
+    value = msgspec.json.encode({"role": "assistant", "content": "o"})
+    return Result(OK, value, Timing(prompt_tokens=990, output_tokens=10), finish_reason="length")
+
+
+@pytest.mark.parametrize("outcome", [too_long, cut])
+def test_a_call_that_outgrows_a_context_goes_to_a_longer_one(outcome):
+    async def main(fleet):
+        for server in fleet[1:]:
+            server.context, server.takes = 1000, outcome
+        fleet[0].context = 8000
+        assert "a shorter one on m1, m2, m3." in await fleet.warnings(after_s=10)
+        assert len(await servers_used(fleet)) == 4 and len(fleet.requests) < 2 * 16
+        fleet[0].takes = too_long
+        fleet.requests.clear()
+        assert (await fleet.ask())[0] == "ContextTooLong: no room" and len(fleet.requests) <= 2
+
+    on_fleet(4, main)
+
+
+@pytest.mark.parametrize("goes_on", [True, False], ids=["its own", "another client's"])
+def test_only_a_server_that_abandoned_requests_fill_is_passed_over(goes_on):
+    async def main(fleet):
+        sessions = [await fleet.client.open("ask", {"text": "15"}) for _ in range(4)]
+        await asyncio.sleep(1)
+        fleet[0].lost = -2
+        if goes_on:
+            fleet[0].lane = asyncio.Semaphore(0)
+        for session in sessions:
+            await session.cancel()
+        assert max(await fleet.ask_many(20, gap_s=0.2)) < 4
+        assert ("m0 is still busy" in await fleet.warnings(after_s=60)) is goes_on
+        assert ("m0" in await servers_used(fleet)) is not goes_on
+        if goes_on:
+            fleet[0].lost = 0
+            fleet[0].lane.release()
+            assert "busy" not in await fleet.warnings(after_s=4)
+            assert len(await servers_used(fleet)) == 2
+
+    on_fleet(2, main, slots=2)
