@@ -258,7 +258,7 @@ class EngineDriver:
         if request.sent_s == inf or not soundness.on_failure(result):
             return False
         took_s, request.checked = self._now() - request.sent_s, True
-        request.reply = asyncio.ensure_future(soundness.judge(result, took_s))
+        request.reply = soundness.judge(result, took_s)
         request.reply.add_done_callback(partial(self._on_reply, request.run))
         self._board.controllers[self._name].free_slot(request.run, self._now())
         self._flush()

@@ -101,12 +101,16 @@ class Soundness:
             self._abandoned += 1
             self._left.set()
 
-    async def judge(self, failure: Result, took_s: float) -> Result:
-        """Follows `on_failure`. A server that fails everything fails a canary just as fast."""
+    def judge(self, failure: Result, took_s: float) -> asyncio.Task[Result]:
+        """Follows `on_failure` at once, and so waits for the check that it asked for."""
+        return asyncio.create_task(self._judge(failure, took_s, self._judged))
+
+    async def _judge(self, failure: Result, took_s: float, judged: asyncio.Event) -> Result:
+        """A server that fails everything fails a canary as fast as it did the request."""
         if not self._refusal:
             with suppress(TimeoutError):
                 async with asyncio.timeout(CANARY_GAP_S + PROMPT_S + took_s):
-                    await self._judged.wait()
+                    await judged.wait()
         failure.unsound = bool(self.trouble)
         return failure
 
