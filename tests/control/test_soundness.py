@@ -86,6 +86,17 @@ def test_bad_requests_fail_at_once_and_eject_no_server(kind, retry):
     on_fleet(3, main)
 
 
+def test_retries_go_to_servers_that_have_not_failed_the_call():
+    async def main(fleet):
+        for server in fleet[1:]:
+            server.takes = fails(*FAILURES[0], only=["2"])
+        args = {"text": "2", "retries": 3}
+        sessions = [await fleet.client.open("ask", args) for _ in range(8)]
+        assert {await session.result() for session in sessions} == {"ok"}
+
+    on_fleet(4, main)
+
+
 def test_a_server_that_refuses_only_canaries_gets_its_work_back_and_keeps_it():
     async def main(fleet):
         fleet[0].takes = fails("BadRequest", Retry.NEVER, only=["bad", CANARY])

@@ -19,9 +19,9 @@ model = app.model("model")
 
 
 @app.agent
-async def ask(text: str) -> str:
+async def ask(text: str, retries: int = 0) -> str:
     try:
-        return await model.ask(text, retries=0)
+        return await model.ask(text, retries=retries)
     except stoker.CallFailed as error:
         return f"{error.kind}: {error.message}"
 
