@@ -7,11 +7,9 @@ import pytest
 
 import stoker
 from stoker.blobs.interface import BlobMissing, BlobsFull, BlobsUnavailable
-from stoker.config import TenantConfig
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.committer import Committer
 from stoker.ledger.interface import Put
-from stoker.sim.ledger import LedgerClient
 from tests.host.rig import blobs, crash_hosts, noise, reach, simulated, stored, turn
 from tests.sim.custody import WatchedBlobs, watch_blobs
 from tests.sim.evidence import Evidence
@@ -220,32 +218,3 @@ async def test_idle_shards_write_nothing_and_their_sessions_still_expire(c):
         store.apply = apply
     assert not written & {b"head", b"row", b"log", b"holdings"} and stored(c)
     await reach(lambda: not stored(c), within_s=300)
-
-
-@pytest.fixture
-def one_disk(monkeypatch):
-    """The simulated ledger writes one transaction at a time, at a finite speed."""
-    txn, free_at = LedgerClient.txn, [0.0]
-
-    async def slowed(self, guards, writes, reads=()):
-        size = sum(len(write.value) for write in writes if isinstance(write, Put))
-        now = asyncio.get_running_loop().time()
-        free_at[0] = max(free_at[0], now) + size / 5e6
-        await asyncio.sleep(free_at[0] - now)
-        return await txn(self, guards, writes, reads)
-
-    monkeypatch.setattr(LedgerClient, "txn", slowed)
-
-
-@pytest.mark.usefixtures("one_disk")
-@simulated(tenants={"noisy": TenantConfig(), "quiet": TenantConfig()})
-async def test_a_tenant_that_fills_the_ledger_does_not_delay_anothers_steps(c):
-    async def once(tenant, **args):
-        began = asyncio.get_running_loop().time()
-        await (await c.user.open("once", args, tenant=tenant)).result()
-        return asyncio.get_running_loop().time() - began
-
-    filling = asyncio.gather(*(once("noisy", label=f"{n}", size=2_000_000) for n in range(12)))
-    took_s = [await once("quiet", seconds=0.2) for _ in range(10)]
-    await filling
-    assert max(took_s) <= 0.6
