@@ -16,7 +16,7 @@ demo: .venv/.stoker  ## A small Quillhaven on a replicated cluster, in about a m
 
 test: .venv/.stoker-dev  ## All the tests but those on a real model; ARGS go to pytest
 	@scripts/get-etcd.sh || echo "The tests that need etcd will be skipped."
-	$(BIN)/pytest -n $$(nproc || echo auto) --maxprocesses 8 --dist worksteal $(ARGS)
+	$(BIN)/pytest -n $$(nproc || echo auto) --maxprocesses 14 --dist worksteal $(ARGS)
 
 lint: .venv/.stoker-dev  ## The linter, the formatter, the type checker and the import contract
 	$(BIN)/ruff check
