@@ -10,8 +10,11 @@ from stoker.host.storage import chunks, packing
 from stoker.host.storage.blobs import ShardBlobs, size_of
 from stoker.host.storage.log import ShardLog, Spill
 
-AT_ONCE = 2
+AT_ONCE = 1
 """Of one tenant's records that take several slices to compress, on one host."""
+REST, REST_MAX_S = 3, 2.0
+"""After such a record, its turn stays taken for this many times as long as its write took. The
+ledger's log may be on the same disks, and so has them to itself for most of the time."""
 RETRY_S, RETRY_MAX_S = 0.05, 1.0
 
 
@@ -31,8 +34,9 @@ class Spiller:
                 parts |= {blobs.name(uid, part): part for part in made}
                 if is_long:
                     await asyncio.sleep(0)
-            retry_s = RETRY_S
+            retry_s, now = RETRY_S, asyncio.get_running_loop().time
             while log.open:
+                began_s = now()
                 try:
                     await blobs.put(parts)
                 except BlobsUnavailable:
@@ -41,7 +45,10 @@ class Spiller:
                     retry_s = min(2 * retry_s, RETRY_MAX_S)
                 else:
                     self._counters["records_spilled"] += 1
-                    return log.on_spilled(spill, tuple(parts), size_of(parts))
+                    log.on_spilled(spill, tuple(parts), size_of(parts))
+                    if is_long:
+                        await asyncio.sleep(min(REST * (now() - began_s), REST_MAX_S))
+                    return
 
     def _turn_of(self, tenant: str) -> asyncio.Semaphore:
         return self._turns.setdefault(tenant, asyncio.Semaphore(AT_ONCE))
