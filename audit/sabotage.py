@@ -114,7 +114,7 @@ def _sleep_before(file, line, seconds):
 
 DAWDLE = [
     _sleep_before("host/storage/blobs.py", "            await self._store.put(", 2),
-    _sleep_before("host/storage/spilling.py", "                    return log.on_spilled(", 0.7),
+    _sleep_before("host/storage/spilling.py", "                    log.on_spilled(", 0.7),
     _sleep_before("host/storage/blobs.py", "        listed = await", 2),
     (
         "host/shards/owned.py",

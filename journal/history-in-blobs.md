@@ -97,4 +97,6 @@ A turn whose tool returns 16 MB took 0.56 s at the median in one run and 0.40 s 
 Only the flooding tenant was paused. The p99s miss three times the service time. Each includes ten calm seconds after the pause, so the flood itself is somewhat worse. I have not found how much of that is the one disk under three members, and how much the hosts' loops.
 
 I first took the simulated form of this issue for fixed, but its test charged only the ledger's writes to the disk. With blobs on the same disk of 5 MB a second, a neighbour's step of 0.2 s takes over 2 s, which is worse than with the old rests.
-So it stays a known issue. Each host writes two of a tenant's large values at once, and nothing paces them by the disk's speed.
+So pacing came back, in three lines. A host writes one of a tenant's records of over 250 KB at a time, and then rests for three times as long as the write took. The simulated neighbour now stays within 0.6 s.
+On real processes the neighbours' p99 became 169 ms beside 16 MB results, and 126 ms beside 500 KB ones, whose flood ran at half its speed. The machine was calmer by then (99 and 108 ms alone), and the second had a quarter of the quota, so not all of that gain is the rests'.
+Records of 32 to 250 KB are not paced.

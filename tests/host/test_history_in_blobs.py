@@ -7,9 +7,16 @@ import pytest
 
 import stoker
 from stoker.blobs.interface import BlobMissing, BlobsFull, BlobsUnavailable
+from stoker.blobs.memory import MemoryBlobs
+from stoker.blobs.names import name_blob
+from stoker.cluster.data import backup
+from stoker.cluster.data.shape import check_shape
+from stoker.config import TenantConfig
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.committer import Committer
 from stoker.ledger.interface import Put
+from stoker.ledger.memory import MemoryLedger
+from stoker.sim.ledger import LedgerClient
 from tests.host.rig import blobs, crash_hosts, noise, reach, simulated, stored, turn
 from tests.sim.custody import WatchedBlobs, watch_blobs
 from tests.sim.evidence import Evidence
@@ -218,3 +225,47 @@ async def test_idle_shards_write_nothing_and_their_sessions_still_expire(c):
         store.apply = apply
     assert not written & {b"head", b"row", b"log", b"holdings"} and stored(c)
     await reach(lambda: not stored(c), within_s=300)
+
+
+@pytest.fixture
+def one_disk(monkeypatch):
+    """The simulated ledger and its blobs share a disk, which writes in order at a finite speed."""
+    txn, put, free_at = LedgerClient.txn, MemoryBlobs.put, [0.0]
+
+    async def write(size):
+        now = asyncio.get_running_loop().time()
+        free_at[0] = max(free_at[0], now) + size / 5e6
+        await asyncio.sleep(free_at[0] - now)
+
+    async def slow_txn(self, guards, writes, reads=()):
+        await write(sum(len(each.value) for each in writes if isinstance(each, Put)))
+        return await txn(self, guards, writes, reads)
+
+    async def slow_put(self, blobs):
+        await write(sum(map(len, blobs.values())))
+        await put(self, blobs)
+
+    monkeypatch.setattr(LedgerClient, "txn", slow_txn)
+    monkeypatch.setattr(MemoryBlobs, "put", slow_put)
+
+
+@pytest.mark.usefixtures("one_disk")
+@simulated(tenants={"noisy": TenantConfig(), "quiet": TenantConfig()})
+async def test_a_tenant_that_fills_the_ledger_does_not_delay_anothers_steps(c):
+    async def once(tenant, **args):
+        began = asyncio.get_running_loop().time()
+        await (await c.user.open("once", args, tenant=tenant)).result()
+        return asyncio.get_running_loop().time() - began
+
+    filling = asyncio.gather(*(once("noisy", label=f"{n}", size=2_000_000) for n in range(12)))
+    took_s = [await once("quiet", seconds=0.2) for _ in range(10)]
+    await filling
+    assert max(took_s) <= 0.6
+
+
+async def test_a_backup_keeps_the_blobs_of_a_row_that_cannot_be_decoded(tmp_path):
+    await check_shape([ledger := MemoryLedger()], 1)
+    await ledger.blobs.put({(name := name_blob(0, "h1.1.1", b"history")): b"history"})
+    ledger.apply([], [Put(b"row/0000/s", b"\x04\x01")])
+    await backup.back_up([ledger], 1, tmp_path / "backup")
+    assert await backup.load(tmp_path / "backup")[1].blobs.get([name]) == [b"history"]

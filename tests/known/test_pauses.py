@@ -8,14 +8,9 @@ import time
 import pytest
 
 import stoker
-from stoker.blobs.memory import MemoryBlobs
-from stoker.config import TenantConfig
 from stoker.host.execution.executor import WorkerSpec
-from stoker.ledger.interface import Put
-from stoker.sim.ledger import LedgerClient
 from tests.execution.agents import burn
 from tests.execution.rig import running
-from tests.host.rig import simulated
 from tests.sandbox.rig import pids_in, sandboxes
 
 TOOLS = """
@@ -118,40 +113,3 @@ async def test_a_run_goes_on_within_a_second_when_its_worker_crashes():
         core.answer(task, core.of[task][-1].calls[0])
         took_s = await seconds_for(core.settled(task))
     assert took_s <= 1
-
-
-@pytest.fixture
-def one_disk(monkeypatch):
-    """The simulated ledger and its blobs share a disk, which writes in order at a finite speed."""
-    txn, put, free_at = LedgerClient.txn, MemoryBlobs.put, [0.0]
-
-    async def write(size):
-        now = asyncio.get_running_loop().time()
-        free_at[0] = max(free_at[0], now) + size / 5e6
-        await asyncio.sleep(free_at[0] - now)
-
-    async def slow_txn(self, guards, writes, reads=()):
-        await write(sum(len(each.value) for each in writes if isinstance(each, Put)))
-        return await txn(self, guards, writes, reads)
-
-    async def slow_put(self, blobs):
-        await write(sum(map(len, blobs.values())))
-        await put(self, blobs)
-
-    monkeypatch.setattr(LedgerClient, "txn", slow_txn)
-    monkeypatch.setattr(MemoryBlobs, "put", slow_put)
-
-
-@known("a small commit waits for the blobs that the ledger's disk has been sent")
-@pytest.mark.usefixtures("one_disk")
-@simulated(tenants={"noisy": TenantConfig(), "quiet": TenantConfig()})
-async def test_a_tenant_that_fills_the_ledger_does_not_delay_anothers_steps(c):
-    async def once(tenant, **args):
-        began = asyncio.get_running_loop().time()
-        await (await c.user.open("once", args, tenant=tenant)).result()
-        return asyncio.get_running_loop().time() - began
-
-    filling = asyncio.gather(*(once("noisy", label=f"{n}", size=2_000_000) for n in range(12)))
-    took_s = [await once("quiet", seconds=0.2) for _ in range(10)]
-    await filling
-    assert max(took_s) <= 0.6

@@ -5,7 +5,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Iterator, Sequence, Set
 from functools import partial
-from itertools import chain, starmap
+from itertools import chain
 from math import ceil
 from pathlib import Path
 from typing import NamedTuple, cast
@@ -29,7 +29,7 @@ from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.cluster.data.usage import EVIDENCE, USAGE_KEY, Usage
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
-from stoker.host.storage.reader import blobs_named
+from stoker.host.storage.reader import blobs_needed
 from stoker.host.storage.records import HEADS, chunk_prefix, log_prefix, row_prefix
 from stoker.host.storage.uptime import UPTIME_KEY
 from stoker.ledger.channel import EtcdError
@@ -104,7 +104,7 @@ async def _back_up(
                 async for page in _pages(ledgers, shards):
                     write(page)
                     keys += len(page.items)
-                    names |= dict.fromkeys(chain.from_iterable(starmap(blobs_named, page.items)))
+                    names |= dict.fromkeys(await blobs_needed(ledgers[page.position], page.items))
                 write(end := End([name for name in names if name not in lost]))
             await backup_blobs.save_blobs(ledgers, end.blobs, file)
     return keys

@@ -1,5 +1,7 @@
 """Fetching what a session's row and records name, from the ledger and its blob store."""
 
+from functools import partial
+
 from msgspec import DecodeError
 
 from stoker.blobs.interface import BlobMissing
@@ -8,6 +10,7 @@ from stoker.host.storage.chunks import chunks_of
 from stoker.host.storage.records import Piece, Row
 from stoker.host.storage.stored import Stored
 from stoker.ledger.interface import Items, Ledger
+from stoker.ledger.retry import patiently
 from stoker.protocol import stored
 
 
@@ -31,13 +34,25 @@ class SessionReader:
         found.chunks = chunks
 
 
-def blobs_named(key: bytes, value: bytes) -> list[str]:
-    """The blobs that an item of the ledger names. One that cannot be decoded names none."""
+def blobs_named(key: bytes, value: bytes) -> list[str] | None:
+    """The blobs that an item of the ledger names. None if it cannot be decoded."""
     try:
         if key.startswith(b"row/"):
             return stored.decode(value, Row).blob_names()
         if key.startswith((b"log/", b"aside/")):
             return list(stored.decode(value, Piece).blobs)
     except (DecodeError, ConfigError, IndexError, UnicodeDecodeError):
-        pass
+        return None
     return []
+
+
+async def blobs_needed(ledger: Ledger, items: Items) -> list[str]:
+    """Those that the items name. One that cannot be decoded may name any blob of its shard."""
+    names, damaged = list[str](), set[str]()
+    for key, value in items:
+        if (named := blobs_named(key, value)) is None:
+            damaged.add(f"{int(key.split(b'/')[1])}/")
+        names += named or ()
+    if damaged:
+        names += await patiently(partial(ledger.blobs.list, sorted(damaged)))
+    return names
