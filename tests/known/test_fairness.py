@@ -8,6 +8,7 @@ from benchmarks import crowds
 from stoker import sim
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
+from tests.control.rig import Rig
 from tests.policy.office import in_office
 
 LONG_CONTEXTS = """
@@ -136,3 +137,37 @@ async def test_undeclared_short_commands_stay_prompt_beside_long_ones_of_the_sam
     office.steps.clear()
     await asyncio.sleep(100)
     assert office.ratios("team", 0.5)[-1] <= 3
+
+
+@known("a tenant that asks for more than its half of the slots gets only that half")
+@in_office(slots=16)
+async def test_long_steps_take_only_a_share_from_a_stream_of_short_ones(office):
+    user, batch = await office.admitted("user"), await office.admitted("batch")
+    await office.work(batch, "tests", 5, agents=12, steps=1)
+    await asyncio.sleep(10)
+    await office.work(user, "shell", 0.5, agents=20)
+    await asyncio.sleep(6)
+    await office.work(batch, "tests", 90, agents=16, steps=1)
+    await asyncio.sleep(100)
+    assert office.p99("user") <= 3 and office.done("batch") >= 12 + 4
+
+
+@known("sessions that come one by one each look modest, until they have the last slot")
+@in_office(slots=8, model_slots=8)
+async def test_a_rare_short_call_finds_a_slot_beside_many_sessions_of_one_long_call(office):
+    user, batch = await office.admitted("user"), await office.admitted("batch", 8)
+    await office.work(user, "model", 0.5, steps=1)
+    await asyncio.sleep(120)
+    await office.work(batch, "model", 600)
+    await asyncio.sleep(30)
+    await office.work(user, "model", 0.5, steps=1)
+    await asyncio.sleep(3)
+    assert office.done("user") == 2
+
+
+@known("a step that its host sent again never moves, or a bad move could be made for ever")
+def test_a_step_of_a_server_that_restarted_can_move_back_to_it():
+    rig = Rig()
+    rig.run("a", "blocker")
+    rig.run("a", "again", attempt=2, tries=2)
+    assert rig.schedulers["a"].jobs["again"].movable

@@ -146,7 +146,7 @@ class Slots:
             if not tenant or tenant.calls * len(self._tenants) <= 4 * tenant.quarter:
                 kept = kept // 2 if job.hint.length is _LONG else 0
         elif not (session and session.held) and len(self._sessions) <= self._count:
-            kept //= 2
+            kept //= 1 if self.queued > self._count // 2 + 1 else 2  # A backlog is not modest.
         return self.free + len(self._short_running) > kept
 
     def short_waiting(self) -> Iterator[Job]:
