@@ -25,6 +25,24 @@ By their docs, Temporal, Restate and DBOS all replay the framework's loop and jo
 - A parked step dropped its other callbacks, so LangGraph's generators were left to the garbage collector. They now unwind.
 - Python 3.11.7 has no audit event for a new thread.
 
+## What a comparison with the frameworks found
+
+The first tests asked whether each feature ran and replayed. Running the tutorials' code both inside and outside Stoker found a dozen differences that they had missed, and half were silent. One test even hid a bug, by calling `str` on LangChain's text. `tests/integrations/test_fidelity.py` now has them.
+
+| Found | The rule now | Not chosen |
+|---|---|---|
+| `amount: int = Field(le=100)` ran with 5000 | It is refused in new sessions | Honouring it. Older journals hold the schema without it, so there would be two meanings to keep |
+| The model chose an `InjectedState` argument | `tool` refuses what a framework would inject | Injecting it. A store or a runtime cannot reach a sandbox |
+| A typed result became JSON text | The framework gets the value, which deleted a function | |
+| The default `RetryPolicy` charged a card three times for a `ValueError` | `CallFailed` also has the built-in class, or else `RuntimeError` | Finding any class by its name, which depends on what a worker has imported, and so may not replay. Doing it for plain agents, whose `except` clauses would change meaning |
+| `method="json_schema"` was dropped by LangChain's base class | All three methods are sent as asked | LangChain's JSON parsers, which complete a reply that was cut short |
+| `astream_events` had no chunks | The reply is reported as one token | `_astream`, whose chunks are merged by the same lenient parser, so a tool could run on half its arguments |
+| A memory made at import mixed sessions, and the safe form parked | Only its maker may use one, and `:memory:` is allowed | Audit events alone, since an open connection and a dict raise none |
+| `str` subclasses failed runs | One with no state travels as its text, as such a `dict` already did | Converting in the integrations alone, which misses `return message.text` |
+| Interrupts' ids differed on a replay | Checkpoints' ids come from the agent's clock and ids | A warning, though parallel interrupts can be resumed only by id |
+
+The memories and the ids need patches to the frameworks' classes and modules, which have no hooks for them. Those change nothing outside a `@durable` agent.
+
 ## Cost
 
 `docs/frameworks.md` has the table. A plain round costs the agent 0.3 ms, which is the floor. The frameworks cost 4 to 25 ms. In profiles of the 2 MB history, Stoker's client and chats were 4% of the Agents SDK's time, and its chats 8% of LangGraph's. Converting LangChain's messages was another 15%.

@@ -75,7 +75,7 @@ class Graph:
         given = {"messages": [*self.history, ("user", question)]}
         if stream:
             pieces = self.agent.astream(given, stream_mode="messages")
-            return "".join([each.text async for each, _ in pieces if each.type == "ai"])
+            return "".join([each.text async for each, _ in pieces if each.type == "AIMessageChunk"])
         state = await self.agent.ainvoke(given)
         self.history = state["messages"]
         return state.get("structured_response") or self.history[-1].content

@@ -76,7 +76,8 @@ async def test_each_framework_survives_the_loss_of_all_hosts(etcd, tmp_path):
         cluster.start()
         await cluster.wait_ready()
         for question, session in sessions.items():
-            pages = "".join(f'{{"topic":"{question}-{n}"}}' for n in range(3))
+            page = '{"topic":"%s"}' if "Pydantic" in question else "Page(topic='%s')"
+            pages = "".join(page % f"{question}-{n}" for n in range(3))
             assert await session.result() == pages
 
     topics = sorted(f"{question}-{n}" for question in sessions for n in range(3))

@@ -30,6 +30,8 @@ def _counts(timing: Timing) -> Timing:
 
 def _own_copy(value: Any) -> Any:
     """A framework may change its lists in place. Strings are shared, and so compare at once."""
+    if isinstance(value, str):
+        return str.__str__(value)  # Frameworks mark some text with subclasses.
     if isinstance(value, dict):
         return {name: _own_copy(each) for name, each in value.items()}
     return [*map(_own_copy, value)] if isinstance(value, list) else value

@@ -1,23 +1,26 @@
-"""Parks a session whose framework, or one of its tools or hooks, does I/O in the agent.
+"""Parks a session whose framework, or one of its tools or hooks, does I/O in the agent, or
+uses a memory that outlives the agent.
 
 An exception would not do: frameworks catch those and show them to the model. Python's audit events
 come before the operation, so it does not happen even once.
 """
 
+import asyncio
 import os
 import site
 import sys
 import sysconfig
 import traceback
-from collections.abc import Iterator
+import weakref
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import cache, partial
+from functools import cache, partial, wraps
 from pathlib import Path
 from typing import Any, NoReturn
 
 from stoker.workflow.calls import Parked
 from stoker.workflow.replay.loop import IO_GUARD, AgentLoop
-from stoker.workflow.replay.run import Run
+from stoker.workflow.replay.run import Run, current
 
 _READS = frozenset({"open", "os.listdir", "os.scandir"})
 _EVENTS = _READS | {
@@ -42,6 +45,7 @@ _INSTALLED = tuple(
         Path(__file__).parents[1],
     )
 )
+_NOTES = weakref.WeakKeyDictionary[object, dict[str, Any]]()
 
 
 @contextmanager
@@ -55,6 +59,45 @@ def guarded(run: Run) -> Iterator[None]:
         IO_GUARD.reset(token)
 
 
+def keep_private(memory: type[Any], *methods: str) -> None:
+    """Parks an agent that calls one of these on an object that it did not make. Such a memory holds
+    what other sessions and earlier replays put there. Code outside agents is not affected."""
+
+    def note_maker(self: Any) -> None:
+        if isinstance(run := asyncio._get_running_loop(), Run):
+            _notes_on(self)["_stoker_maker"] = weakref.ref(run)
+
+    def check_maker(self: Any) -> None:
+        if IO_GUARD.get() is None:
+            return
+        run, maker = current("a framework's memory"), _notes_on(self).get("_stoker_maker")
+        if maker is None or maker() is not run:
+            reason = (
+                f"the agent {run.origin.name} did not make the {type(self).__name__} that it uses, "
+                "so other sessions and replays would share it. Make it inside the agent "
+                "(docs/frameworks.md). Then resume the session"
+            )
+            run.abandon_step(Parked(reason))
+
+    _precede(memory, "__init__", note_maker)
+    for name in methods:
+        _precede(memory, name, check_maker)
+
+
+def _notes_on(memory: object) -> dict[str, Any]:
+    """Its own attributes if it takes any, since LangGraph may copy a checkpointer."""
+    return vars(memory) if hasattr(memory, "__dict__") else _NOTES.setdefault(memory, {})
+
+
+def _precede(kind: type, name: str, first: Callable[[Any], None]) -> None:
+    @wraps(method := getattr(kind, name))
+    def preceded(self: Any, /, *args: Any, **kwargs: Any) -> Any:
+        first(self)
+        return method(self, *args, **kwargs)
+
+    setattr(kind, name, preceded)
+
+
 @cache
 def _listen() -> None:
     sys.addaudithook(_audit)
@@ -62,6 +105,8 @@ def _listen() -> None:
 
 def _audit(event: str, args: tuple[Any, ...]) -> None:
     if event not in _EVENTS or (park := IO_GUARD.get()) is None:
+        return
+    if event == "sqlite3.connect" and args[0] == ":memory:":
         return
     reads = event in _READS and not (event == "open" and args[2] & _WRITES)
     if reads and str(args[0]).startswith(_INSTALLED):

@@ -1,30 +1,58 @@
 """Runs LangGraph's graphs, and LangChain's agents, durably. See docs/langgraph.md."""
 
+import json
 from collections.abc import Sequence
-from typing import Any, NoReturn
+from functools import partial
+from operator import itemgetter
+from typing import Any, NoReturn, get_args
 
 from langchain_core.language_models import BaseChatModel, LanguageModelInput
-from langchain_core.messages import AIMessage, BaseMessage, convert_to_openai_messages
+from langchain_core.messages import (
+    AIMessage,
+    AIMessageChunk,
+    BaseMessage,
+    convert_to_openai_messages,
+)
 from langchain_core.messages.ai import UsageMetadata
 from langchain_core.messages.tool import invalid_tool_call, tool_call
-from langchain_core.outputs import ChatGeneration, ChatResult
-from langchain_core.runnables import Runnable
-from langchain_core.tools import BaseTool, ToolException
+from langchain_core.output_parsers import JsonOutputKeyToolsParser, PydanticToolsParser
+from langchain_core.outputs import ChatGeneration, ChatGenerationChunk, ChatResult
+from langchain_core.runnables import (
+    Runnable,
+    RunnableConfig,
+    RunnableLambda,
+    RunnableMap,
+    RunnablePassthrough,
+)
+from langchain_core.tools import BaseTool, InjectedToolArg, ToolException
 from langchain_core.utils.function_calling import convert_to_openai_tool
+from langgraph.cache.memory import InMemoryCache
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.prebuilt import ToolRuntime
+from langgraph.store.memory import InMemoryStore
 from langsmith import tracing_context
-from pydantic import Field
+from pydantic import BaseModel, Field
 
-from stoker.errors import BadRequest, StokerError
+from stoker.errors import BadRequest, ConfigError, StokerError
 from stoker.integrations.chats import Answer, Fields
+from stoker.integrations.checkpoint_ids import replay_checkpoint_ids
+from stoker.integrations.guard import keep_private
 from stoker.integrations.scope import F, ask, make_durable
-from stoker.integrations.tools import Offerable, describe, use
+from stoker.integrations.tools import Offerable, describe, names_class
 from stoker.protocol.deltas import reasoning_of
 from stoker.workflow.chats import Model
+from stoker.workflow.failures import CallFailed
 from stoker.workflow.verbs import uuid
 
 __all__ = ["durable", "model", "tool"]
 
 _CHOICES = {True: "required", "any": "required"} | {n: n for n in ("auto", "none", "required")}
+_METHODS = "function_calling", "json_mode", "json_schema"
+
+keep_private(InMemorySaver, "delete_thread", "get_tuple", "list", "put", "put_writes")
+keep_private(InMemoryStore, "abatch", "batch")
+keep_private(InMemoryCache, "clear", "get", "set")
+replay_checkpoint_ids()
 
 
 def durable(function: F) -> F:
@@ -40,9 +68,18 @@ def model(pool: Model) -> BaseChatModel:
 def tool(offered: Offerable, **options: Any) -> BaseTool:
     """One of Stoker's tools, as a LangChain tool. `options` are those of `BaseTool`.
     As with LangGraph's own tools, the model may mend its arguments, and a failure is raised."""
-    name, description, schema = describe(offered)
+    name, description, schema = describe(offered, _is_injected)
+    options["tells_failures"] = bool(options.get("handle_tool_error"))
     options = {"name": name, "description": description, "handle_tool_error": True, **options}
     return _Tool(offered=offered, args_schema=schema, **options)
+
+
+def _is_injected(hint: Any) -> bool:
+    return (
+        isinstance(hint, InjectedToolArg)
+        or any(names_class(kind, hint) for kind in (InjectedToolArg, RunnableConfig, ToolRuntime))
+        or any(map(_is_injected, get_args(hint)))
+    )
 
 
 def _refuse_to_block() -> NoReturn:
@@ -51,15 +88,21 @@ def _refuse_to_block() -> NoReturn:
 
 class _Tool(BaseTool):
     offered: Any = Field(exclude=True)
+    tells_failures: bool
+    """The model is told of the tool's own `ToolException`, as it is of bad arguments."""
 
     def _run(self, /, **_: Any) -> NoReturn:
         _refuse_to_block()
 
-    async def _arun(self, /, **arguments: Any) -> str:
+    async def _arun(self, /, **arguments: Any) -> Any:
         try:
-            return await use(self.offered, arguments)
+            return await self.offered(**arguments)
         except BadRequest as error:
             raise ToolException(str(error)) from error
+        except CallFailed as error:
+            if self.tells_failures and error.kind == "ToolException":
+                raise ToolException(error.message) from error
+            raise
 
 
 class _ChatModel(BaseChatModel):
@@ -80,6 +123,41 @@ class _ChatModel(BaseChatModel):
             options["tool_choice"] = _CHOICES.get(tool_choice, named)
         return self.bind(tools=[convert_to_openai_tool(t, strict=strict) for t in tools], **options)
 
+    def with_structured_output(
+        self,
+        schema: Any = None,
+        *,
+        include_raw: bool = False,
+        method: str = "function_calling",
+        strict: bool | None = None,
+        **options: Any,
+    ) -> Runnable[LanguageModelInput, Any]:
+        """The base class ignores `method` and `strict`."""
+        if method not in _METHODS or options:
+            raise ConfigError(
+                f"with_structured_output takes include_raw, strict and a method among {_METHODS}, "
+                f"not {[*options] or method!r}"
+            )
+        parser: Runnable[Any, Any] = RunnableLambda(partial(_parse, schema))
+        if method == "json_mode":
+            asked: Runnable[Any, Any] = self.bind(response_format={"type": "json_object"})
+        elif method == "json_schema":
+            shape = dict(convert_to_openai_tool(schema, strict=strict)["function"])
+            shape["schema"] = shape.pop("parameters", None) or schema["schema"]
+            asked = self.bind(response_format={"type": "json_schema", "json_schema": shape})
+        else:
+            asked = self.bind_tools([schema], tool_choice="any", strict=strict)
+            name = convert_to_openai_tool(schema)["function"]["name"]
+            parser = JsonOutputKeyToolsParser(key_name=name, first_tool_only=True)
+            if names_class(BaseModel, schema):
+                parser = PydanticToolsParser(tools=[schema], first_tool_only=True)
+        if not include_raw:
+            return asked | parser
+        assign = RunnablePassthrough.assign
+        parsed = assign(parsed=itemgetter("raw") | parser, parsing_error=lambda _: None)
+        failed = [assign(parsed=lambda _: None)]
+        return RunnableMap(raw=asked) | parsed.with_fallbacks(failed, exception_key="parsing_error")
+
     def _generate(self, *_: Any, **__: Any) -> NoReturn:
         _refuse_to_block()
 
@@ -92,7 +170,18 @@ class _ChatModel(BaseChatModel):
     ) -> ChatResult:
         options |= {"stop": stop} if stop else {}
         answer = await ask(self.pool, [*map(_to_openai, messages)], options)
-        return ChatResult(generations=[ChatGeneration(message=_from_answer(answer))])
+        message = _from_answer(answer)
+        if run_manager:  # With `_astream`, LangChain would complete arguments that were cut short.
+            fields = {name: value for name, value in message if name != "type"}
+            chunk = ChatGenerationChunk(message=AIMessageChunk(**fields, chunk_position="last"))
+            await run_manager.on_llm_new_token(answer.reply.content, chunk=chunk)
+        return ChatResult(generations=[ChatGeneration(message=message)])
+
+
+def _parse(schema: Any, message: AIMessage) -> Any:
+    """LangChain's parsers would complete JSON that was cut short."""
+    read = schema.model_validate_json if names_class(BaseModel, schema) else json.loads
+    return read(message.text)
 
 
 def _to_openai(message: BaseMessage) -> Fields:

@@ -3,23 +3,27 @@
 from collections.abc import Iterator
 from concurrent.futures import Executor
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import anyio
 import pydantic_ai
 from opentelemetry.trace import NonRecordingSpan, SpanContext, use_span
+from pydantic_ai.exceptions import ModelAPIError, ModelRetry, ToolFailed
 from pydantic_ai.models.openai import OpenAIChatModel
 from pydantic_ai.providers.openai import OpenAIProvider
 
 from stoker.errors import BadRequest
 from stoker.integrations.openai_client import ChatClient
 from stoker.integrations.scope import F, make_durable
-from stoker.integrations.tools import Offerable, describe, use
+from stoker.integrations.tools import Offerable, describe, names_class
 from stoker.workflow.chats import Model
+from stoker.workflow.failures import CallFailed, also
 
 __all__ = ["dump_messages", "durable", "model", "tool"]
 
 _STAMPS = "conversation_id", "duration", "request_timestamp", "run_id", "timestamp"
+_FOR_THE_MODEL = {"ModelRetry": ModelRetry, "ToolFailed": ToolFailed}
 _UNSAMPLED = NonRecordingSpan(SpanContext(trace_id=1, span_id=1, is_remote=False))
 
 anyio.get_available_backends()  # It imports them now, so that each worker need not.
@@ -38,9 +42,19 @@ def durable(function: F) -> F:
     return make_durable(function, _settings)
 
 
+class _Client(ChatClient):
+    async def _complete(self, **fields: Any) -> Any:
+        try:
+            return await super()._complete(**fields)
+        except CallFailed as error:
+            failure = also(ModelAPIError, error)  # `FallbackModel` looks for that.
+            vars(failure).update(vars(ModelAPIError(self._pool.pool, error.message)))
+            raise failure from None
+
+
 def model(pool: Model, **options: Any) -> OpenAIChatModel:
     """One of the app's models, for `Agent(...)`. `options` are those of `OpenAIChatModel`."""
-    provider = OpenAIProvider(openai_client=ChatClient(pool))
+    provider = OpenAIProvider(openai_client=_Client(pool))
     return OpenAIChatModel(pool.pool, provider=provider, **options)
 
 
@@ -48,13 +62,18 @@ def tool(offered: Offerable, **options: Any) -> pydantic_ai.Tool[Any]:
     """One of Stoker's tools, for `Agent(tools=...)`. `options` are those of `Tool.from_schema`.
     As with Pydantic AI's own tools, the model may mend its arguments, and a failure is raised."""
 
-    async def invoke(**arguments: Any) -> str:
+    async def invoke(**arguments: Any) -> Any:
         try:
-            return await use(offered, arguments)
+            return await offered(**arguments)
         except BadRequest as error:
-            raise pydantic_ai.ModelRetry(str(error)) from error
+            raise ModelRetry(str(error)) from error
+        except CallFailed as error:
+            if error.kind in _FOR_THE_MODEL:
+                raise _FOR_THE_MODEL[error.kind](error.message) from error
+            raise
 
-    return pydantic_ai.Tool.from_schema(invoke, *describe(offered), **options)
+    described = describe(offered, partial(names_class, pydantic_ai.RunContext))
+    return pydantic_ai.Tool.from_schema(invoke, *described, **options)
 
 
 def dump_messages(messages: list[pydantic_ai.ModelMessage]) -> str:

@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
+import builtins
 import traceback
+from functools import cache
+from typing import Any
 
 from stoker.protocol.outcomes import Failure
 
@@ -27,6 +30,36 @@ class CallFailed(Exception):
 
     def __str__(self) -> str:
         return f"{self.call} failed: {self.kind}: {self.message}"
+
+
+_BUILT_IN = {
+    name: kind
+    for name, kind in vars(builtins).items()
+    if name.endswith("Error") and isinstance(kind, type) and issubclass(kind, Exception)
+}
+
+
+def also_original(error: CallFailed) -> CallFailed:
+    """Frameworks judge a failure by its class, of which a journal has only the name. Any that is
+    not built in becomes a `RuntimeError`, which they do not take for a reason to retry."""
+    return also(_BUILT_IN.get(error.kind, RuntimeError), error)
+
+
+def also(kind: type, error: CallFailed) -> CallFailed:
+    """The same failure, as an instance of `kind` too."""
+    joined = _joined(kind)
+    twin: CallFailed = joined.__base__.__new__(joined)  # Their constructors do not agree.
+    twin.args = error.args
+    vars(twin).update(vars(error))
+    return twin
+
+
+@cache
+def _joined(kind: type) -> Any:
+    def reduce(error: CallFailed) -> tuple[object, ...]:
+        return also, (kind, CallFailed(*error.args)), vars(error)
+
+    return type("CallFailed", (CallFailed, kind), {"__reduce__": reduce})
 
 
 def _storable(text: str) -> str:

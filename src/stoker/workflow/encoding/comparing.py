@@ -25,7 +25,7 @@ from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.notes import label_of, parts_of
 from stoker.workflow.encoding.records import BYTES, SEQUENCES, SETS
 from stoker.workflow.encoding.values import MERGED_KEYS, Owned
-from stoker.workflow.encoding.writing import SIMPLE, Writer, is_same_data, parse
+from stoker.workflow.encoding.writing import SIMPLE, Writer, is_mere_text, is_same_data, parse
 
 _CONTAINERS = (dict, *SEQUENCES, *SETS)
 _JSON = SIMPLE | {float}
@@ -221,6 +221,8 @@ class Comparison:
     def _other_type(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
         if isinstance(sent, Raw):
             return self._walk(parse(bytes(sent)), back, terms | _FOREIGN, place)
+        if is_mere_text(sent):
+            return self._walk(str.__str__(sent), back, terms, place)
         holder = type(place[1]) if place else object
         if isinstance(sent, Enum) and records.pydantic_config(holder).get("use_enum_values"):
             return self._walk(sent.value, back, terms, place)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import inspect
+import sys
 import typing
 from collections.abc import Callable, Collection, Hashable, Iterator
 from functools import lru_cache, partial
@@ -18,7 +19,7 @@ from stoker.workflow.encoding.notes import from_output, parts_of
 from stoker.workflow.encoding.records import attributes_of, copied, field_names, is_frozen
 from stoker.workflow.encoding.shapes import why_unusable
 from stoker.workflow.encoding.values import check_size
-from stoker.workflow.rules import current_rules
+from stoker.workflow.rules import CONTRACT_RULES, current_rules
 
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
@@ -68,6 +69,7 @@ class Signature:
         self._positional = [p.name for p in parameters if p.kind is p.POSITIONAL_OR_KEYWORD]
         self._required = [p.name for p in parameters if p.default is p.empty]
         self._mutable_defaults = {p.name: p.default for p in parameters if _is_mutable(p.default)}
+        self._fields = [p.name for p in parameters if _is_field(p.default)]
         self._by_rules: dict[bool, tuple[dict[str, _Parameter], Result]] = {}
         self._results: dict[int, Result] = {}
         self._writing, self._reading = lru_cache(self._plan_writing), lru_cache(self._plan_reading)
@@ -100,7 +102,17 @@ class Signature:
         """Read the annotations now. Raises `ConfigError`."""
         self._codecs()
 
+    def _refuse_fields(self) -> None:
+        """Older sessions go on as they began: the fix alters a schema that their journals hold."""
+        if self._fields and current_rules() >= CONTRACT_RULES:
+            name = self._fields[0]
+            raise ConfigError(
+                f"the default of `{name}` in {self.name} is a Field, whose rules would not hold. "
+                f"Write `{name}: Annotated[its type, Field(...)]`, and any default after the `=`"
+            )
+
     def _given(self, given: Collection[str]) -> list[tuple[str, _Parameter]]:
+        self._refuse_fields()
         parameters = self._codecs()[0]
         for name in given:
             if name not in parameters:
@@ -165,10 +177,15 @@ class Signature:
 
     def schema(self) -> dict[str, Any]:
         """A JSON Schema of the arguments."""
+        self._refuse_fields()
         properties = {name: p[0].schema() for name, p in self._codecs()[0].items()}
         definitions = {k: v for s in properties.values() for k, v in s.pop("$defs", {}).items()}
         schema = {"type": "object", "properties": properties, "required": self._required}
         return schema | {"$defs": definitions} if definitions else schema
+
+
+def _is_field(default: Any) -> bool:
+    return isinstance(default, getattr(sys.modules.get("pydantic.fields"), "FieldInfo", ()))
 
 
 def _own_copy(defaults: dict[str, Any]) -> dict[str, Any]:

@@ -29,7 +29,7 @@ from stoker.workflow.encoding.models import BINARY
 from stoker.workflow.encoding.nesting import nests_deeper
 from stoker.workflow.encoding.records import BYTES, SEQUENCES, SETS
 from stoker.workflow.encoding.values import HOLE, MERGED_KEYS, Owned, check_size
-from stoker.workflow.rules import refuse
+from stoker.workflow.rules import CONTRACT_RULES, current_rules, refuse
 
 DEPTH_MAX = 128
 """Python's own limit depends on its caller's stack, so a replay could meet it elsewhere."""
@@ -71,6 +71,15 @@ def is_same_data(one: Any, other: Any) -> bool:
         return marshal.dumps(one, 2) == marshal.dumps(other, 2)
     except ValueError:
         return False
+
+
+def is_mere_text(value: Any) -> bool:
+    """Whether it travels as a `str`. Libraries make subclasses that add no state to their text."""
+    return (
+        isinstance(value, str)
+        and object.__getstate__(value) is None
+        and current_rules() >= CONTRACT_RULES
+    )
 
 
 def is_written_as(value: Any, data: bytes) -> bool:
@@ -188,6 +197,8 @@ class Writer:
         if isinstance(value, Raw):
             bytes(value).decode()
             return msgspec.json.decode(value, type=Raw)
+        if is_mere_text(value):
+            return str.__str__(value)
         if not isinstance(value, Owned):
             raise TypeError(f"a {name} is not JSON, a dataclass or a Pydantic model")
         if isinstance(value, Sealed) and not self._outward:

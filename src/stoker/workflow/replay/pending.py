@@ -14,7 +14,7 @@ from stoker.errors import BadRequest, StokerError, TooLarge
 from stoker.limits import PENDING_CALLS_MAX
 from stoker.protocol.outcomes import OK, Entry, Failure
 from stoker.workflow.calls import Call, Kind
-from stoker.workflow.failures import CallFailed
+from stoker.workflow.failures import CallFailed, also_original
 from stoker.workflow.replay.futures import Future, Work, is_done
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.timings import shown_timing
@@ -187,7 +187,9 @@ class PendingCalls:
             work.abandon(entry)
             failure = _FAILURE.decode(entry.value)
             cause = failure.kind, failure.message, failure.traceback
-            self._fail(work, CallFailed(work.call.name, *cause))
+            failed = CallFailed(work.call.name, *cause)
+            for_framework = self._loop.seeding is not None and work.call.kind is not Kind.MODEL
+            self._fail(work, also_original(failed) if for_framework else failed)
         if self._queue:
             self._advance()
 
