@@ -43,6 +43,8 @@ The first tests asked whether each feature ran and replayed. Running the tutoria
 
 The memories and the ids need patches to the frameworks' classes and modules, which have no hooks for them. Those change nothing outside a `@durable` agent.
 
+Afterwards 50 of the 58 programs gave the same answer as outside Stoker, also after a restart. Two are now refused with the fix, and one returns a `ToolReturn` that it must annotate. Three word a bad argument differently, of which one also refuses `"5"` for an `int`. One raises `CallFailed`, and one fails only outside Stoker.
+
 ## Cost
 
 `docs/frameworks.md` has the table. A plain round costs the agent 0.3 ms, which is the floor. The frameworks cost 4 to 25 ms. In profiles of the 2 MB history, Stoker's client and chats were 4% of the Agents SDK's time, and its chats 8% of LangGraph's. Converting LangChain's messages was another 15%.
