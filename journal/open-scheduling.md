@@ -84,3 +84,5 @@ On overloaded `gpu-prefixes` the longest wait was 98 to 163 s on three seeds.
 Turns that outgrow the caches after they have begun (19x their warm time, though 2.4x their service time), lost caches, and the pauses for processes, replays and the ledger.
 
 The three cases of kept slots above are settled by [the new rules for slots](slots.md), except for long calls that do not declare themselves.
+
+The policy has since been [rebuilt](policy-two-levels.md). That settled the light users beside a busy pool, and made a long wait at the gate a stated limit.
