@@ -159,7 +159,8 @@ class ShardManager:
     def delete(self, session: Session) -> None:
         """Delete an ended session soon, without waiting for it to expire."""
         shard, id = self.shard, session.id
-        if (id in shard.sessions or id in shard.rows) and shard.uid_of(id) == session.uid:
+        is_here = id in shard.sessions or id in shard.rows
+        if is_here and generation_of(shard.uid_of(id)) == generation_of(session.uid):
             self._doomed[id] = session.uid
             self._poked.set()
 
