@@ -119,10 +119,12 @@ def share_out(plan: PoolPlan, demand: Demand, weights: Mapping[str, float]) -> N
     while len(claims) > 1 and claims[-1][0] / claims[-1][1] < left / weight:
         left, weight = left - claims[-1][0], weight - claims.pop()[1]
     plan.fair_share = left / weight
+    # In a general overload, the largest tenant is no flood merely for having the longest line.
+    ordinary = demand.wanting - sum(each for each in demand.largest.values() if each > plan.limit)
     for tenant, agents in demand.largest.items():
         if agents > (share := plan.fair_share * weights.get(tenant, 1.0)):
             plan.shares[tenant] = agents / share
-            if agents > plan.limit:
+            if agents > max(plan.limit, ordinary):
                 plan.floods[tenant] = Allowance(share, agents)
     floods = plan.floods.values()
     # While all the others are within their shares, they need not wait for a flood to ebb.
