@@ -54,7 +54,7 @@ That ran once under `--sim` at scale 0.01: 1.33 / 1.68, a longest stall of 9 s, 
 
 | Case | Where the slowest 1% lost their time | What to try |
 |---|---|---|
-| Draws 301 to 312: 0.94 times the best `sticky` in the geometric mean, on their first runs | Draw 301 (33 against 6.5): 97% in the engine's queue, where priorities never aged. That was changed, and not run again. Draw 312 (52 against 20): 99% at the door | A cap spreads the wait over every turn, and the door puts it all on first turns. Draw 312's short steps were 1.03, so the gate could have held far more. Count a kind's short steps, not all its steps |
+| Draws 301 to 312: a gain of 0.94 on the best `sticky`, among those that keep short steps where any does, in the geometric mean, on their first runs | Draw 301 (33 against 6.5): 97% in the engine's queue, where priorities never aged. That was changed, and not run again. Draw 312 (52 against 20): 99% at the door | A cap spreads the wait over every turn, and the door puts it all on first turns. Draw 312's short steps were 1.03, so the gate could have held far more. Count a kind's short steps, not all its steps |
 | The trace at twice its load: short steps 4.2 | 98% at the door | All 56,000 sessions were admitted while idle. Cold prompts queue in the controllers. A tighter backlog gauge gave 2.7, but cost 29.7 at 1.2 times the load. Use it only while the door has a line |
 | `shared-prefixes`: short steps 3.9 on seed 7101 | 78% in controllers' queues | Halving or bounding the toll changed nothing. Seed 11 had 2.9 with an earlier local controller |
 | Draw 310: short steps 44, and 9.8 on its first run | 60% at the door and 39% in controllers' queues | A lane fleet that is overloaded from its first second learns its costs late or wrongly |
