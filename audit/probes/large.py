@@ -4,6 +4,8 @@ import asyncio
 import os
 import random
 
+from xxhash import xxh32_hexdigest
+
 from audit import sabotage
 from audit.probes.app import fingerprint, large_text
 
@@ -79,13 +81,17 @@ async def hosts_and_their_blobs(lab):
         return readable and await lab.events(id, len(sent[id])) == sent[id]
 
     def files():
-        return {path.name for node in lab.nodes("ledger") for path in node.disk.glob("blobs/*/h*")}
+        """Earlier probes' sessions may get blobs meanwhile. A name begins with its session's."""
+        paths = (path for node in lab.nodes("ledger") for path in node.disk.glob("blobs/*/h*"))
+        return [path for path in paths if path.name[1:9] in owners]
 
     await restart_with(
         sabotage.changed(sabotage.HURRY + sabotage.DAWDLE, lab.plan.folder / lab.name())
     )
     try:
-        before, sent = files(), {await lab.open("echo"): [] for _ in range(16)}
+        sent = {await lab.open("echo"): [] for _ in range(16)}
+        uids = [f"{id}~{(await lab.status(id))['generation']}" for id in sent]
+        owners = {xxh32_hexdigest(uid.encode()) for uid in uids}
         feeding = asyncio.gather(*map(feed, sent, [800, 40_000] * 8))
         await asyncio.sleep(6)
         for host in lab.nodes("host"):
@@ -101,13 +107,11 @@ async def hosts_and_their_blobs(lab):
         await lab.restart("host")
         lost = [id for id in sent if not await is_whole(id)]
         lab.expect("every confirmed value is whole", lost, [])
-        lab.expect(
-            f"  the {sum(map(len, sent.values()))} are in blobs", bool(files() - before), True
-        )
+        lab.expect(f"  the {sum(map(len, sent.values()))} are in blobs", bool(files()), True)
         if not lost:
             for id in sent:
                 await lab.call("DELETE", f"/v1/sessions/{id}")
-            gone = await lab.until(lambda: files() <= before)
+            gone = await lab.until(lambda: not files())
             lab.expect("  deleting their sessions leaves no blob on any disk", gone, True)
     finally:
         await restart_with("")
