@@ -117,9 +117,8 @@ async def test_sandboxes_that_reach_no_ledger_run_tools_once_but_no_methods(c):
     assert await method == 2
 
 
-@simulated(policy_options={"door": 0})
+@simulated()
 async def test_methods_that_wait_for_a_lease_take_no_slots_from_tools(c):
-    """With three calls waiting for each slot, the door would refuse the tools' new session."""
     slots = sum(each.slots for each in c.config.instances if each.pool == "sandbox")
     counters = [await c.user.open("counter") for _ in range(3 * slots)]
     await asyncio.gather(*(turn(each, 1) for each in counters))

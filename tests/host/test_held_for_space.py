@@ -41,7 +41,7 @@ def pause_switch(c, monkeypatch, overdrawn=False):
 
 
 @pytest.mark.parametrize("gap_s", [0, 0.2])
-@simulated(tenants=TENANTS, policy_options={"door": 0})
+@simulated(tenants=TENANTS)
 async def test_a_tenant_stays_within_its_share_through_pauses_and_loses_nothing(c, gap_s):
     add_report(c)
     peak, size, sessions = await limit_ledger(c), QUOTA // 60, {}
@@ -63,7 +63,7 @@ async def test_a_tenant_stays_within_its_share_through_pauses_and_loses_nothing(
         await settle(c)
 
 
-@simulated(tenants=TENANTS, policy_options={"door": 0})
+@simulated(tenants=TENANTS)
 async def test_a_host_that_is_slow_to_learn_of_a_pause_stores_nothing_meanwhile(c, monkeypatch):
     add_report(c)
     await limit_ledger(c)

@@ -67,6 +67,30 @@ def test_sessions_that_open_and_stay_silent_soon_take_no_place():
     assert sum(admitted) > 1000
 
 
+def test_sessions_that_begin_by_sleeping_take_no_place_until_one_works():
+    host = small_fleet()
+    for _ in range(48):
+        host.knock(5)
+        host.wait(0.25)
+    assert host.knock(100) == 100
+    host.call(host.agent(), "tool")
+    assert host.knock() == 0
+
+
+def test_methods_with_no_sandbox_keep_out_only_their_own_kind_until_one_is_back():
+    host = small_fleet()
+    host.dispatcher.instance_down("s0", host.now)
+    methods = [host.call(host.agent(), "add", stateful=True) for _ in range(27)]
+    host.wait(5)
+    assert host.knock() == 0
+    assert 0 < host.knock(50, root="other") <= 9
+    host.dispatcher.instance_up(host.instances[-1], host.now)
+    for method in methods:
+        host.send(method)
+    host.wait(6)
+    assert host.knock(root="other") == 0
+
+
 def test_a_host_that_knows_no_instance_yet_does_not_let_in_the_whole_line():
     assert 0 < Host(models=0, sandboxes=0).knock(80) < 9
 

@@ -63,7 +63,7 @@ class HostDispatcher(StickyDispatcher):
     def summary(self, share: float, sessions: int, now: float) -> Summary:
         self._share, gate = max(share, 1e-3), self._gate
         self._placement.review(SANDBOX_POOL, self._share, now)
-        self._door.tick(self._share, now)
+        self._door.tick(self._share, bool(self.fleet.pools.get(SANDBOX_POOL)), now)
         summary = Summary(
             self.setting.node, round(gate.running), len(gate.held), self._door.waiting,
             share=self._share, pools={pool: gate.demand(pool) for pool in gate.pools},
@@ -135,6 +135,8 @@ class HostDispatcher(StickyDispatcher):
             self._door.uses(step.agent.turn, step.pool)
             if step.pool not in turn.pools:
                 gate.join(turn, step.pool)
+        if step.stateful:
+            self._door.methods[turn.tenant, step.agent.turn.root] += 1
         step.notes = StepProgress(agent.path_s or turn.inherited_s)
         if (transcript := step.transcript) is not None:
             known = transcript.sizes[self._placement.known_count(step, transcript)]
@@ -188,6 +190,8 @@ class HostDispatcher(StickyDispatcher):
     def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
         self._count_gone(step)
         self._gate.end(step)
+        if step.stateful:
+            self._door.methods[step.agent.turn.tenant, step.agent.turn.root] -= 1
         if result is None:
             return
         agent: AgentProgress = step.agent.notes

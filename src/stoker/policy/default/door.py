@@ -7,12 +7,13 @@ the ones that have just opened, and the ones that have just been answered.
 from __future__ import annotations
 
 from bisect import bisect_left, insort
-from collections import OrderedDict, defaultdict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
 from math import inf, sqrt
 
+from stoker.config import SANDBOX_POOL
 from stoker.policy.default.estimates import Average, Mean, Rate
 from stoker.policy.default.gate import Gate, Line
 from stoker.policy.default.tables import remember
@@ -45,6 +46,8 @@ class Entrance:
     """For the sessions that use the same pools. It keeps only the ages of tickets."""
 
     opening: deque[float] = field(default_factory=deque)
+    asleep: int = 0
+    """How many in a row have opened, and then neither taken a step nor ended their turn."""
     typing: OrderedDict[str, float] = field(default_factory=OrderedDict)
     tickets: list[float] = field(default_factory=list)
     due: list[tuple[float, float]] = field(default_factory=list)
@@ -58,6 +61,9 @@ class Door:
     def __init__(self, gate: Gate, weights: Mapping[str, float]) -> None:
         self.patient = Mean(2000)
         """The share of steps whose turns can bear a wait at the gate."""
+        self.methods: Counter[tuple[str, str]] = Counter()
+        """The outstanding calls of stateful objects, by tenant and root agent."""
+        self._leased = True
         self._gate = gate
         self._weights = weights
         self._share = 1.0
@@ -77,7 +83,7 @@ class Door:
         """0, or the seconds after which to try again."""
         pools, entrance = self._find(tenant, root)
         self._expire(entrance, now)
-        places = min(self._places(pool, tenant, bool(entrance.tickets)) for pool in pools)
+        places = min(self._places(pool, tenant, root, bool(entrance.tickets)) for pool in pools)
         if places <= 0 or not entrance.tickets:
             entrance.full_s = now
         first = entrance.ahead_until_s.get(tenant, 0) <= now and self._is_modest(tenant, pools)
@@ -119,9 +125,11 @@ class Door:
         elif turn.first:
             self._opened(turn).typing[turn.session] = now
 
-    def tick(self, share: float, now: float) -> None:
-        self._share, gate = share, self._gate
+    def tick(self, share: float, leased: bool, now: float) -> None:
+        """`leased`: some sandbox can run methods."""
+        self._share, self._leased, gate = share, leased, self._gate
         _drop_older(self._thinking, now - THINKING_S)
+        self.methods = +self.methods
         for key, entrance in list(self._entrances.items()):
             self._expire(entrance, now)
             if not (entrance.tickets or entrance.typing or entrance.opening):
@@ -147,9 +155,10 @@ class Door:
         own = self._find(turn.tenant, turn.root)[1]
         if entrance := next((e for e in (own, *self._entrances.values()) if e.opening), None):
             entrance.opening.popleft()
+            entrance.asleep = 0
         return own
 
-    def _places(self, pool: str, tenant: str, contended: bool) -> float:
+    def _places(self, pool: str, tenant: str, root: str, contended: bool) -> float:
         use = self._gate.pools.get(pool)
         line = use.line(tenant) if use else Line()
         fleet_limit = line.fleet_limit if line.fleet_limit < inf else PLACES_UNPLANNED
@@ -164,14 +173,19 @@ class Door:
         thinking = len(self._thinking) * min(self._came_back.value * MEMORY_S, 1.0)
         expected = (self._gate.wanting + thinking) * usual / active
         duty = (self._working.value + 0.05) / (active + self._stayed_silent.value * TYPING_S)
-        opening = typing = 0
+        opening = typing = 0.0
         for (pools, flood), entrance in self._entrances.items():
             if (pool in pools or "" in pools) and flood in ("", tenant):
-                opening += len(entrance.opening)
+                opening += len(entrance.opening) / (1 + entrance.asleep)
                 typing += len(entrance.typing)
         load = (
             max(line.wanting + opening, expected + duty * opening) + TYPING_WEIGHT * duty * typing
         )
+        if use and pool == SANDBOX_POOL and not self._leased:
+            # Waiting methods take no slots from tools, so they keep out only their own kind.
+            for (owner, other_root), methods in self.methods.items():
+                if other_root != root and use.line(owner) is line:
+                    load -= methods
         few = max(TURNS_MIN * self._share, 1.0) - self._turns - opening - typing / 2
         return max(limit - 0.5 - load, few)
 
@@ -187,6 +201,7 @@ class Door:
             del entrance.tickets[bisect_left(entrance.tickets, heappop(entrance.due)[1])]
         while entrance.opening and entrance.opening[0] < now - TYPING_S:
             entrance.opening.popleft()
+            entrance.asleep += 1
         self._stayed_silent.add(_drop_older(entrance.typing, now - TYPING_S))
 
 
