@@ -213,7 +213,6 @@ async def hard_quota(lab):
             async with member.down("main", gently=True):
                 pass
             await lab.members_running()
-        await lab.restart("host")  # which read the blobs' quota from the file
         kept = [
             (await lab.events(id, len(sent)))[: len(sent)] == sent for id, sent in taken.items()
         ]

@@ -225,3 +225,12 @@ async def test_a_power_cut_everywhere_leaves_each_confirmed_blob_on_a_majority(
     assert min(copies[blob] for blob in confirmed) >= 2
     await trio.bring_up()
     assert await trio.client.blobs.get([*confirmed]) == [*confirmed.values()]
+
+
+async def test_the_members_report_the_quota_so_that_hosts_need_no_restart(make_members):
+    def limit(config):
+        config.ledgers[0].blob_quota_bytes = 80 << 20
+
+    cluster = make_members(1, limit)
+    await cluster.bring_up()
+    assert await patiently(cluster.client.blobs.space) == (0, 100 << 20)

@@ -57,8 +57,11 @@ class BlobServer:
         peers: Sequence[Member],
         incarnation: str,
         offload: Offload = asyncio.to_thread,
+        quota_bytes: int = 0,
     ) -> None:
+        """It reports no more room than `quota_bytes`, unless that is 0."""
         self._store = store
+        self._quota_bytes = quota_bytes
         self._peers = peers
         self._incarnation = incarnation
         self._offload = offload
@@ -114,10 +117,12 @@ class BlobServer:
         return Answer()
 
     def _state(self) -> MemberState:
+        used_bytes, room_bytes = self._store.space()
         return MemberState(
             self._incarnation,
             len(self._store),
-            *self._store.space(),
+            used_bytes,
+            min(room_bytes, self._quota_bytes or room_bytes),
             rounds=self._rounds,
             lacking=len(self._lacking),
             unheard=self._unheard,

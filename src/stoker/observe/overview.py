@@ -323,7 +323,10 @@ def _of_blobs(ledgers: list[LedgerView], blobs: Mapping[str, MemberState | None]
             yield f"{name} has found {state.damaged:,} of its blobs damaged. Check its disk."
         if state and state.used_bytes > LEDGER_FILL_MAX * state.quota_bytes:
             room_mb = max(0, state.quota_bytes - state.used_bytes) / 1e6
-            yield f"The disk of {name} has room for only {room_mb:,.0f} MB more of blobs."
+            yield (
+                f"The disk of {name} has room for only {room_mb:,.0f} MB more of blobs, "
+                "within `blob_quota_bytes` if that is set."
+            )
 
 
 def _of_hosts(overview: Overview, shards: int, nodes: Sequence[NodeConfig]) -> Iterator[str]:

@@ -71,7 +71,8 @@ async def check_room(ledgers: Sequence[Ledger], names: Iterable[str]) -> None:
             if size > room:
                 raise ConfigError(
                     f"the backup holds {size:,} bytes of blobs for ledgers[{position}], whose "
-                    f"members' disks have room for {room:,}. Make room, and try again"
+                    f"members' disks have room for {room:,}. Make room, or raise "
+                    "`blob_quota_bytes` if it is set, and try again"
                 )
 
 

@@ -144,11 +144,9 @@ class SpaceMonitor:
             ledger.used_bytes = max(each.used_bytes for each in health.members if each.current)
 
     async def _read_blobs(self, position: int) -> None:
-        space, ledgers = await self._ctx.ledgers[position].blobs.space(), self._ctx.cluster.ledgers
+        space = await self._ctx.ledgers[position].blobs.space()
         blobs = self._accounts[position].blobs
         blobs.used_bytes, blobs.quota_bytes = space.used_bytes, int(space.quota_bytes / HEADROOM)
-        if ledgers and 0 < ledgers[position].blob_quota_bytes < blobs.quota_bytes:
-            blobs.quota_bytes = ledgers[position].blob_quota_bytes
 
     def _review(self) -> None:
         quotas = self.quotas

@@ -95,7 +95,8 @@ async def _serve(spec: BlobSpec, channel: socket.socket) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREADS))
     store = Store(DiskFiles(Path(spec.folder)), spec.ledger.quota_bytes * 5 // 4 + _ETCD_LOG_BYTES)
     peers = [each for each in remote_members(spec.ledger, spec.tls) if each.name != spec.member]
-    server = BlobServer(store, peers, secrets.token_hex(8))
+    with_headroom = spec.ledger.blob_quota_bytes * 5 // 4
+    server = BlobServer(store, peers, secrets.token_hex(8), quota_bytes=with_headroom)
     greeting = [member.peer for member in spec.ledger.members]
     tls: ssl.SSLContext | None = server_context(spec.tls) if spec.tls else None
     async with asyncio.TaskGroup() as tasks:
