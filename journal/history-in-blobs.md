@@ -100,3 +100,34 @@ I first took the simulated form of this issue for fixed, but its test charged on
 So pacing came back, in three lines. A host writes one of a tenant's records of over 250 KB at a time, and then rests for three times as long as the write took. The simulated neighbour now stays within 0.6 s.
 On real processes the neighbours' p99 became 169 ms beside 16 MB results, and 126 ms beside 500 KB ones, whose flood ran at half its speed. The machine was calmer by then (99 and 108 ms alone), and the second had a quarter of the quota, so not all of that gain is the rests'.
 Records of 32 to 250 KB are not paced.
+
+## Why short steps are late in `real-size`
+
+The first run on real processes gave right answers, but short steps had a p99 of 15.8x, and one turn stalled for 259 s. Storage is not the cause: the scenario overloads its model servers' caches, and the rig, which has no storage, shows the same.
+
+Each row is one run of `stoker bench real-size --scale 0.005 --keep`, which has 200 sessions and two model servers, on seed 1. Times are in scenario seconds.
+
+| Run | Short steps, p99 | Longest stall, s | Slowdown, p99 | Prefill done, over that needed |
+|---|---|---|---|---|
+| Real processes, `--speed 10`, at a load of 6 to 24 | 24.4 | 345 | 3.09 | 2.35 |
+| `--rig` | 14.9 | 164 | 1.78 | 2.35 |
+| `--rig --policy sticky` | 48.4 | 58 | 2.06 | 2.69 |
+| `--rig --scale 0.015`: 600 sessions and six servers | 12.6 | 344 | 2.76 | 2.28 |
+| `--rig --set models.instances=800`: twice the servers | 4.51 | 11 | 1.10 | 1.85 |
+| `--rig --set models.cache_tokens=26214400`: ten times the cache | 1.87 | 2 | 1.02 | 1.01 |
+
+**The overload.** A planner's chat is about 139,000 tokens, so a server's 100 sessions need five times its cache. A miss costs 7 s of prefill, and can come twice in a turn: at its start, and when the planner gathers its agents' results.
+The report's roofline counts only the prefill that perfect caches would need. So it names the sandboxes' slots as the limit, and promises twice the throughput.
+
+**The stalls.** In the rig, the longest are new turns at the gate. On real processes the longest was a gathering step, which the gate does not hold. It was queued for 344.5 s, and had 0.2 s of overhead, which is where storage would show.
+No step of that run had more than 3.5 s of overhead, or 351 ms by the wall clock. On the server that I traced, queued cold prompts left one at a time, about every 14 s.
+
+**The short steps.** The worst 1% of short model steps are mostly small, warm prompts that need 0.2 s. They wait 5 to 7 s inside the engine, which is about one whole cold prefill.
+So slicing does not protect them, and the policy has a share in the miss:
+
+- In the rig, `Pacer.is_overdue` gives up on slices. A cold chat with little new text counts as a short step, so the rest of it goes whole, however long that is. Allowing that only for the last 2 s gave short steps of 9.1, a stall of 212 s and a slowdown of 1.81. Never allowing it gave 9.9, 235 s and 2.00. Neither comes near 3x, and I tried neither on another scenario, so I kept neither.
+- On real processes there was almost no slicing: 5 requests that only warmed a cache in the measured window, against 1,877 in the rig. A slice is 15 times as long as taking in its request, and `--speed 10` makes that real cost look ten times larger. That is my guess at why the real run is worse. I have not checked it at speed 1.
+
+I also guessed that a host ended the turn when its last child ended, so that the gate took the gathering step for a new turn. A trace of a small `--sim` run showed no such split.
+
+Nothing was changed. To judge storage with this scenario, give it the larger cache, which I have tried only in the rig. As it stands, it is an overload in which admitted sessions' short steps miss the promised 3x.
