@@ -4,10 +4,12 @@ import asyncio
 from contextlib import suppress
 
 import aiohttp
+import pytest
 
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
+from stoker.errors import Unavailable
 
 APP = """
 import pathlib, sys, time, stoker
@@ -34,6 +36,10 @@ async def test_a_sandbox_is_not_ready_until_its_import_has_ended(tmp_path):
     try:
         cluster.start()
         assert (await status_of(f"{url}/health"), await status_of(f"{url}/ready")) == (200, 503)
+        while await status_of(f"{cluster.urls[0]}/ready") != 200:  # noqa: ASYNC110
+            await asyncio.sleep(0.02)
+        with pytest.raises(Unavailable, match="instances-0"):
+            await cluster.wait_ready(timeout_s=1)
         (tmp_path / "go").touch()
         await cluster.wait_ready()
         assert await status_of(f"{url}/ready") == 200

@@ -140,6 +140,8 @@ class LocalCluster:
     async def wait_ready(self, timeout_s: float = 120.0) -> None:
         """Wait until every started ledger member votes and every started node says `/ready`."""
         waiting = dict.fromkeys(self.children)
+        if waiting and not self.members:  # One process runs them all.
+            waiting = dict.fromkeys(node.name for node in self.config.nodes)
         try:
             async with asyncio.timeout(timeout_s):
                 await self._wait_for_members(waiting)
