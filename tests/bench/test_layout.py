@@ -12,7 +12,6 @@ from stoker.bench.remote.machine import new_rows
 from stoker.bench.remote.run_spec import read_run_spec
 from stoker.bench.runs import Course, Reading, make_job
 from stoker.cli.main import main
-from stoker.config import shards_for
 
 
 def layout_of(name, *sets, **options):
@@ -90,4 +89,4 @@ def test_a_remote_run_expects_faults_and_has_a_new_clusters_shards(tmp_path, opt
     CliRunner().invoke(main, ["remote-bench", "plan", "smoke", *places, *options])
     run_spec = read_run_spec(tmp_path)
     assert {crowd.audits for crowd in run_spec.layout.crowds} == {reread}
-    assert run_spec.config.shards == shards_for(run_spec.layout.hosts) == 12
+    assert run_spec.config.shards == 4096

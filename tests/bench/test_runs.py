@@ -165,6 +165,14 @@ def test_faults_cost_time_and_nothing_else(tmp_path):
     assert report["repeated_runs"] > 0
 
 
+def test_a_drain_moves_a_hosts_shards_away_and_back_and_repeats_nothing(tmp_path):
+    fault = "{ at_s = 13, for_s = 8, do = 'drain', target = 'host' }"
+    report = simulate(tmp_path, "run.measure_s=30", "load.sessions=8", f"faults=[{fault}]")
+    assert_clean(tmp_path / "out")
+    assert report["events"]["shards_given"] >= 8 and not report["repeated_runs"]
+    assert report["faults"][0]["agent_wait_s"]["max"] < 0.5
+
+
 def test_analysing_in_parts_changes_no_figure(tmp_path, monkeypatch):
     whole = simulate(tmp_path, keep=True)
     (folder,) = (tmp_path / "out").glob("run-*")

@@ -194,8 +194,9 @@ class Kind(_Table, kw_only=True):
 
 
 Action = Literal[
-    "kill", "pause", "isolate", "mute", "split", "drop-cache", "wipe", "rollback", "fill-disk"
-]
+    "kill", "pause", "drain", "isolate", "mute", "split", "drop-cache", "wipe", "rollback",
+    "fill-disk",
+]  # fmt: skip
 Target = Literal["model", "sandbox", "host", "global", "ledger-leader", "ledger-follower", "ledger"]
 
 
@@ -212,6 +213,8 @@ class Fault(_Table, kw_only=True):
             raise ValueError("`split` takes no `target`, and every other fault needs one")
         if self.do == "drop-cache" and self.target != "model":
             raise ValueError("`drop-cache` needs the target `model`")
+        if self.do == "drain" and self.target != "host":
+            raise ValueError("`drain` needs the target `host`")
         needs_disk = self.loses_disk or self.do == "fill-disk"
         if needs_disk and not (self.target or "").startswith("ledger"):
             raise ValueError(f"`{self.do}` needs a ledger target")

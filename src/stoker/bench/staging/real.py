@@ -10,6 +10,7 @@ from pathlib import Path
 import aiohttp
 
 from stoker.bench.faults import Injector
+from stoker.bench.faults.drains import drain
 from stoker.bench.kit import Setup
 from stoker.bench.planning.layout import Layout, PlannedFault, model_specs, role_of, setup_for
 from stoker.bench.planning.plan import Plan
@@ -19,6 +20,7 @@ from stoker.bench.staging.standins import Standins, drop_caches, place_standins
 from stoker.bench.staging.usage import Meter, Scraper
 from stoker.bench.users.generator import Generators, LoadSpec, Spawned, generating
 from stoker.bench.users.load import Progress
+from stoker.client import AsyncClient
 from stoker.cluster.machine.local import LocalCluster
 from stoker.standins.sharing import sharing
 from stoker.standins.tiers import HostTier
@@ -120,6 +122,8 @@ class RealRun:
             await drop_caches(self._urls[n] for n in planned_fault.models)
             return []
         assert self._cluster is not None
+        if planned_fault.fault.do == "drain":
+            return await drain(AsyncClient(self._cluster.urls), planned_fault.names, for_s)
         return await self._injector.planned_fault(
             planned_fault, self._cluster, self._standins, for_s
         )

@@ -5,6 +5,7 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 
 from stoker import sim
+from stoker.bench.faults.drains import drain
 from stoker.bench.kit import Kit, instance_index
 from stoker.bench.planning.layout import (
     Layout,
@@ -45,6 +46,8 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
             for index in planned_fault.models:
                 engines[index].drop_cache()
             return []
+        if fault.do == "drain":
+            return await drain(cluster.client("operator"), planned_fault.names, for_s)
         names = [name for name in planned_fault.names if not name.startswith("standins")]
         ledger, members = cluster.ledgers[0], fault.victims(fault.ledger_candidates)
         were_up = set(ledger.up)
