@@ -19,6 +19,6 @@ def version_key(shard: int) -> bytes:
 
 
 def new_versions(moves: Iterable[tuple[int, Head]]) -> list[Put]:
-    """A shard is taken once and let go once in each epoch, so no value ever comes back."""
-    last = {version_key(shard): (shard, head.epoch, head.owner) for shard, head in moves}
+    """A shard's sequence number only rises, so no value ever comes back."""
+    last = {version_key(shard): (shard, head.epoch, head.seq) for shard, head in moves}
     return [Put(key, stored.encode(move)) for key, move in last.items()]

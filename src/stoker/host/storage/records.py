@@ -24,6 +24,8 @@ from stoker.protocol.stored import FORMAT
 
 Ending = Literal["done", "failed", "cancelled", "closed"]
 ENDINGS = get_args(Ending)
+HeadState = Literal["open", "sealed", "clearing", "gone", "importing"]
+"""A cell's hosts serve only its open shards. `cells.transfer` explains the other states."""
 
 ROOT = "0"
 """The path of a session's first agent."""
@@ -90,6 +92,8 @@ class Restarted(_Record, tag=5):
     """Of the next run. 0 before format 3: they are still those that the session was opened with."""
     args_rules: int = 0
     """Of the run that encoded `args`."""
+    version: str = ""
+    """Of the app, if the session moves to a newer one."""
 
 
 class Finished(_Record, tag=6):
@@ -212,10 +216,15 @@ class Head(Struct, array_like=True, frozen=True):
     """Of the last commit that wrote the head. The log may have later ones."""
     uptime_s: float = 0.0
     """Added to its ledger's uptime, this gives the shard's, in which expiry counts."""
+    billed: int = 0
+    """The usage in the log up to this sequence number is in a bill."""
+    state: HeadState = "open"
+    cell: int | None = None
+    """Unless it is open: the cell that the shard has left for, or is coming from."""
 
     def taken_by(self, owner: str) -> "Head":
         """Each epoch numbers its commits above all those of the epochs before."""
-        return Head(self.epoch + 1, owner, first_seq(self.epoch + 1), self.uptime_s)
+        return Head(self.epoch + 1, owner, first_seq(self.epoch + 1), self.uptime_s, self.billed)
 
 
 class Piece(Struct, array_like=True):
@@ -272,6 +281,8 @@ class Row(Struct, array_like=True, gc=False):
     """The blobs that those records name."""
     blob_bytes: int = 0
     events_dropped: int = 0
+    release: str = ""
+    """Names the code that last ran or replayed it."""
 
     def blob_names(self) -> list[str]:
         return list(chain(self.base, *self.tails, self.spilled))
