@@ -79,6 +79,20 @@ async def test_a_deletion_that_was_prepared_before_a_restart_is_refused():
     assert member.store.names() == [*blobs]
 
 
+@pytest.mark.parametrize("returns", [False, True])
+@simulated
+async def test_a_checked_deletion_spares_what_is_put_again_after_the_check(returns):
+    store, blobs = await stored(Rig(), 100)
+
+    async def check():
+        await store.put(blobs if returns else {})
+        await asyncio.sleep(1)
+
+    await store.delete([*blobs], check)
+    await asyncio.sleep(1)
+    assert await store.list(["0/"]) == [*blobs] * returns
+
+
 @simulated
 async def test_bytes_that_are_spoiled_on_the_way_are_no_answer():
     store, blobs = await stored(rig := Rig(), 100)

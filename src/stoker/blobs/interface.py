@@ -1,6 +1,6 @@
 """A store of immutable blobs. Only the ledger says which ones matter, so it needs no consensus."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from msgspec import Struct
@@ -8,6 +8,7 @@ from msgspec import Struct
 from stoker.errors import Unavailable
 
 Names = list[str]
+Check = Callable[[], Awaitable[object]]
 
 KEEP_S = 120.0
 """How long a deleted blob stays readable, and how long a pin lasts."""
@@ -36,6 +37,7 @@ class MemberState(Struct, frozen=True):
     damaged: int
     awaited: list[str] = []
     """Members that it has not copied from, while they could hold all that its disk has lost."""
+    writes: int = 0
 
     @property
     def caught_up(self) -> bool:
@@ -67,11 +69,15 @@ class Blobs(Protocol):
         """Sorted: the blobs that start with a prefix (`SHARD/` or longer). It is for finding
         garbage: it may have deleted ones, and lack some while a member catches up."""
 
-    async def delete(self, names: Sequence[str]) -> None:
+    async def delete(self, names: Sequence[str], check: Check | None = None) -> None:
         """For blobs that no commit names or can come to name. An absent one is no error.
 
         They stay readable for a while, and for as long as a backup runs, so a caller need not
         know of backups. One may come back from a member that missed this, to be deleted again.
+
+        A shard that returns to a cell puts the same names again. So a caller that clears a shard
+        gives a `check`, which raises `Unavailable` once that may have begun. However late the
+        deletion arrives, it spares whatever is put after the check has passed.
         """
 
     async def pin(self) -> None:

@@ -11,6 +11,7 @@ from stoker.blobs.interface import (
     BlobsFull,
     BlobSpace,
     BlobsUnavailable,
+    Check,
     MemberState,
     Names,
 )
@@ -42,7 +43,9 @@ class FolderBlobs:
     async def list(self, prefixes: Sequence[str]) -> Names:
         return await self._run(lambda: sorted(self._store.starting_with(prefixes)))
 
-    async def delete(self, names: Sequence[str]) -> None:
+    async def delete(self, names: Sequence[str], check: Check | None = None) -> None:
+        assert check is None, "a folder serves a whole cluster, which no shard leaves"
+
         def erase() -> None:
             self._store.delete(names, 0.0)
             self._store.erase(0.0)

@@ -1,8 +1,9 @@
 """Blobs in one process's memory, for tests."""
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from stoker.blobs.interface import BlobMissing, BlobsFull, BlobSpace, MemberState, Names
+from stoker.blobs.interface import BlobMissing, BlobsFull, BlobSpace, Check, MemberState, Names
 from stoker.blobs.names import is_whole, shard_of_prefix
 
 
@@ -14,12 +15,14 @@ class MemoryBlobs:
         self.used_bytes = 0
         self.quota_bytes = quota_bytes
         self._pinned = False
+        self._writes: Counter[str] = Counter()
         self._deleted: dict[str, bytes] = {}
 
     async def put(self, blobs: Mapping[str, bytes]) -> None:
         for name, data in blobs.items():
             if not is_whole(name, data):
                 raise ValueError(f"{name} is not the name of these bytes")
+            self._writes[name] += 1
             if name not in self.items:
                 if self.used_bytes + len(data) > self.quota_bytes:
                     raise BlobsFull("the blob store is full")
@@ -38,7 +41,11 @@ class MemoryBlobs:
         starts = tuple(prefixes)
         return sorted(name for name in self.items if name.startswith(starts))
 
-    async def delete(self, names: Sequence[str]) -> None:
+    async def delete(self, names: Sequence[str], check: Check | None = None) -> None:
+        if check is not None:
+            before = self._writes.copy()
+            await check()
+            names = [name for name in names if self._writes[name] == before[name]]
         for name in names:
             if (data := self.items.pop(name, None)) is not None:
                 self.used_bytes -= len(data)

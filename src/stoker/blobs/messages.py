@@ -28,6 +28,8 @@ class Delete(Message):
     names: list[str]
     incarnation: str
     """Of the server, as it was before the sender made sure that the deletion is safe there."""
+    writes: int | None = None
+    """Its count of writes at that time. If given, the shards written to since then are spared."""
 
 
 class Pin(Message):

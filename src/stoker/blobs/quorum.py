@@ -19,6 +19,7 @@ from stoker.blobs.interface import (
     BlobsFull,
     BlobSpace,
     BlobsUnavailable,
+    Check,
     MemberState,
     Names,
 )
@@ -93,12 +94,16 @@ class QuorumBlobs:
             raise BlobsUnavailable(f"cannot read the blob {wanted[0]}: {'; '.join(failures)}")
         raise BlobMissing(f"no member of the ledger has a whole copy of the blob {wanted[0]}")
 
-    async def delete(self, names: Sequence[str]) -> None:
+    async def delete(self, names: Sequence[str], check: Check | None = None) -> None:
         async def delete_at(some: Names, member: Member) -> Answer:
             state = (await ask(member, Describe())).state
             assert state is not None
             await self._settle(member.name)
-            return await ask(member, Delete(some, state.incarnation))
+            request = Delete(some, state.incarnation)
+            if check is not None:
+                await check()
+                request.writes = state.writes
+            return await ask(member, request)
 
         for start in range(0, len(names), _DELETES_AT_ONCE):
             await self._from_majority(

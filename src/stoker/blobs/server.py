@@ -104,7 +104,7 @@ class BlobServer:
             case Delete():
                 if request.incarnation != self._incarnation:
                     raise ValueError("it has restarted since the deletion was prepared")
-                await offload(partial(store.delete, request.names, self._clock()))
+                await offload(partial(store.delete, request.names, self._clock(), request.writes))
             case Pin():
                 self._pinned_until = self._clock() + KEEP_S
             case Describe():
@@ -128,6 +128,7 @@ class BlobServer:
             unheard=self._unheard,
             copied=self._copied,
             damaged=self._store.damage_found,
+            writes=self._store.writes,
             # With this member they would make a majority, which may have confirmed a blob alone.
             awaited=self._uncopied if 2 * len(self._uncopied) >= len(self._peers) else [],
         )

@@ -42,7 +42,9 @@ class Store:
         self._deleted_bytes = self._arriving_bytes = 0
         self._folders: set[str] = set()
         self._drafts = count()
-        self.damage_found = 0
+        self.damage_found = self.writes = 0
+        self._last_writes: dict[str, int] = {}
+        """By folder."""
         for path in files.scan():
             with suppress(ValueError, OSError):
                 files.remove(path) if path.endswith(_DRAFT) else self._held.add(path)
@@ -90,6 +92,7 @@ class Store:
                     files.rename(draft, name)
                     self._forget(name)
                     self._held.add(name)
+                    self._last_writes[name.partition("/")[0]] = self.writes = self.writes + 1
             for folder in folders:
                 files.sync(folder)
         except OSError:
@@ -140,9 +143,11 @@ class Store:
             found += (name for name in names if name.startswith(prefix))
         return found
 
-    def delete(self, names: Iterable[str], now: float) -> None:
+    def delete(self, names: Iterable[str], now: float, writes: int | None = None) -> None:
         for name in names:
             with self._lock:
+                if writes is not None and self._last_writes.get(name.partition("/")[0], 0) > writes:
+                    continue
                 if name in self._held or name in self._damaged:
                     self._forget(name)
                     self._deleted[name] = now

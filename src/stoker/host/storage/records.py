@@ -24,8 +24,8 @@ from stoker.protocol.stored import FORMAT
 
 Ending = Literal["done", "failed", "cancelled", "closed"]
 ENDINGS = get_args(Ending)
-HeadState = Literal["open", "sealed", "clearing", "gone", "importing"]
-"""A cell's hosts serve only its open shards. `cells.transfer` explains the other states."""
+HeadState = Literal["open", "sealed", "gone", "importing"]
+"""A cell's hosts serve only its open shards. `moving.transfer` explains the other states."""
 
 ROOT = "0"
 """The path of a session's first agent."""
