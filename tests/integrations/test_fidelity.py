@@ -1,5 +1,6 @@
 """Inside Stoker a framework does what it does outside, or Stoker refuses and says why."""
 
+import builtins
 import copy
 from typing import Annotated
 
@@ -15,13 +16,13 @@ from langgraph.graph import START, StateGraph
 from langgraph.prebuilt import InjectedState, ToolRuntime
 from langgraph.store.memory import InMemoryStore
 from langgraph.types import CachePolicy, Command, RetryPolicy, interrupt
-from pydantic import Field
+from pydantic import Field, TypeAdapter
 from pydantic_ai.models.fallback import FallbackModel
 
 import stoker
 from stoker.testing import tool_call
 from stoker.workflow.encoding.codecs import codec_for
-from stoker.workflow.failures import _BUILT_IN, also_original, describe
+from stoker.workflow.failures import also_original, call_failed, describe
 from stoker.workflow.rules import following
 from tests.integrations.app import FRAMEWORKS, Graph, Page, Pydantic, Sdk, Verdict, app, look_up
 from tests.integrations.test_features import State
@@ -95,12 +96,27 @@ def test_a_result_that_ends_the_run_keeps_its_type(play):
     assert play(Sdk, main, [tool_call("look_up", topic="a")]).result is True
 
 
+class Declined(Exception):
+    pass
+
+
+class Expired(Declined, TimeoutError):
+    def __new__(cls, *, year):
+        return super().__new__(cls)
+
+    def __init__(self, *, year):
+        self.year = year
+
+
 @pytest.mark.parametrize(
     ("error", "policy", "calls"),
     [
         (ValueError(), {}, 1),
         (type("Declined", (ValueError,), {})(), {}, 1),
         (ConnectionResetError(), {}, 3),
+        (Declined(), {}, 3),
+        (Expired(year=2020), {"retry_on": Declined}, 3),
+        (type("Declined", (Exception,), {"__module__": "other"})(), {"retry_on": Declined}, 1),
         (KeyError(), {"retry_on": LookupError}, 3),
         (ValueError(), {"retry_on": stoker.CallFailed}, 3),
     ],
@@ -116,11 +132,50 @@ def test_a_retry_policy_judges_what_the_tool_raised(play, error, policy, calls):
     assert (session.state, len(session.calls)) == ("failed", calls)
 
 
+@pytest.mark.parametrize("way", ["directly", "as an argument", "through a child"])
+def test_a_tool_s_own_exception_class_is_caught(rehearse, way):
+    own = stoker.App("one")
+
+    @own.tool
+    def charge() -> str:
+        raise Expired(year=2020)
+
+    @own.tool
+    def file(receipt: str) -> str:
+        return receipt
+
+    @own.agent
+    async def child() -> str:
+        return await charge()
+
+    ways = {"directly": charge, "as an argument": lambda: file(charge()), "through a child": child}
+
+    @own.agent
+    @Graph.integration.durable
+    async def main() -> str:
+        try:
+            return await ways[way]()
+        except Declined as error:
+            with pytest.raises(AttributeError, match="Expired, but not its `year`"):
+                _ = error.year
+            return error.kind
+
+    assert rehearse(own, main).result == "Expired"
+
+
 def test_every_built_in_error_can_join_a_failure():
-    for name, kind in _BUILT_IN.items():
-        error = copy.deepcopy(also_original(stoker.CallFailed("tool", name, "why")))
-        assert isinstance(error, kind) and str(error) == f"tool failed: {name}: why"
-        assert describe(error).kind == name
+    for name, kind in vars(builtins).items():
+        if name.endswith("Error") and name == kind.__name__:
+            failure = describe(kind.__new__(kind))
+            error = copy.deepcopy(also_original(call_failed("tool", failure)))
+            assert isinstance(error, kind) and str(error).startswith(f"tool failed: {name}: ")
+            assert describe(error).classes == failure.classes
+
+
+def test_a_class_that_allows_no_subclass_is_known_by_its_bases():
+    with pytest.raises(ValueError, match="integer") as raised:
+        TypeAdapter(int).validate_python("one")
+    assert isinstance(also_original(call_failed("tool", describe(raised.value))), ValueError)
 
 
 def test_a_plain_agent_s_failures_have_no_other_class(rehearse):

@@ -4,34 +4,8 @@ import pytest
 from langchain.agents import create_agent
 from langchain_core.messages import SystemMessage
 
-import stoker
-from stoker.integrations.langgraph import durable
 from stoker.sandbox.worker.draws import Draws
 from tests.integrations.app import Graph
-
-
-class Declined(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=stoker.CallFailed, reason="a journal has only its name")
-def test_a_tool_s_own_exception_class_is_recognised(rehearse):
-    app = stoker.App("one")
-
-    @app.tool
-    def charge() -> None:
-        raise Declined
-
-    @app.agent
-    @durable
-    async def main() -> str:
-        try:
-            await charge()
-        except Declined:
-            return "declined"
-        return "paid"
-
-    assert rehearse(app, main).result == "declined"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the prompt gets a random id")

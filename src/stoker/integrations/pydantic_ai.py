@@ -47,7 +47,7 @@ class _Client(ChatClient):
         try:
             return await super()._complete(**fields)
         except CallFailed as error:
-            failure = also(ModelAPIError, error)  # `FallbackModel` looks for that.
+            failure = also((ModelAPIError,), error)  # `FallbackModel` looks for that.
             vars(failure).update(vars(ModelAPIError(self._pool.pool, error.message)))
             raise failure from None
 

@@ -21,10 +21,10 @@ from functools import partial
 from types import CoroutineType
 from typing import Any, Protocol
 
-from msgspec import Struct
+from msgspec import Struct, json
 
 from stoker.errors import BadRequest, NotFound, StokerError, TooLarge
-from stoker.protocol.outcomes import Result, Retry, failed
+from stoker.protocol.outcomes import Result, Retry, Status, Timing
 from stoker.workflow.calls import Parked
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.encoding.writing import SIMPLE
@@ -164,8 +164,7 @@ def find_routine(app: _Code, name: str, version: str) -> Routine:
 
 def result_of(error: BaseException) -> Result:
     """A value that does not fit, or is too large, would fail again, so it is not retried."""
-    failure = describe(error)
     retry = Retry.NEVER if isinstance(error, BadRequest | TooLarge | NotFound) else Retry.COUNTED
     if isinstance(error, Parked):
         retry = Retry.PARK
-    return failed(failure.kind, failure.message, retry, failure.traceback)
+    return Result(Status.FAILED, json.encode(describe(error)), Timing(), retry)

@@ -12,16 +12,16 @@ import msgspec
 
 from stoker.errors import BadRequest, StokerError, TooLarge
 from stoker.limits import PENDING_CALLS_MAX
-from stoker.protocol.outcomes import OK, Entry, Failure
+from stoker.protocol.outcomes import OK, Entry
 from stoker.workflow.calls import Call, Kind
-from stoker.workflow.failures import CallFailed, also_original
+from stoker.workflow.failures import CallFailed, Raised, also_original, call_failed, twin
 from stoker.workflow.replay.futures import Future, Work, is_done
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.timings import shown_timing
 from stoker.workflow.replay.unhandled import Unhandled
 from stoker.workflow.rules import CONTRACT_RULES
 
-_FAILURE = msgspec.json.Decoder(Failure)
+_FAILURE = msgspec.json.Decoder(Raised)
 _EMIT = Kind.EMIT
 _MADE_TOO_LATE = -(1 << 62)
 """As `Work.waiting`: a dependency had failed before the call was made. Any below 0 means failed."""
@@ -185,9 +185,7 @@ class PendingCalls:
                 self._succeed(work, value, data)
         else:
             work.abandon(entry)
-            failure = _FAILURE.decode(entry.value)
-            cause = failure.kind, failure.message, failure.traceback
-            failed = CallFailed(work.call.name, *cause)
+            failed = call_failed(work.call.name, _FAILURE.decode(entry.value))
             for_framework = self._loop.seeding is not None and work.call.kind is not Kind.MODEL
             self._fail(work, also_original(failed) if for_framework else failed)
         if self._queue:
@@ -244,9 +242,9 @@ class PendingCalls:
                 message = f"its dependency {needed.id} was cancelled"
                 return self._fail(work, CallFailed(work.call.name, "Cancelled", message), needed)
             if is_done(needed) and isinstance(error := needed._exception, CallFailed):
-                same = CallFailed(error.call, error.kind, error.message, error.traceback)
-                if not work.local:  # What a chat's edit inherits is news to that chat's next call.
-                    same._looks = error._looks
+                same = twin(error)
+                if work.local:  # What a chat's edit inherits is news to that chat's next call.
+                    same._looks = [0]
                 return self._fail(work, same, needed)
         raise AssertionError("no dependency failed")
 
