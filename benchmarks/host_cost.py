@@ -55,7 +55,7 @@ class Rig:
         self.sent, self.due, self.order = [], [], itertools.count()
         config = sim.layout("bench", [])
         endpoint = SimpleNamespace(send=lambda _, message: self.sent.append(encode(message)))
-        ctx = NodeContext(config, config.nodes[0], "i", endpoint, [], POLICY, wall=self.time)
+        ctx = NodeContext(config, config.nodes[0], "i", endpoint, None, POLICY, wall=self.time)
         self.rt = rt = Runtime(ctx, self.app.versions())
         rt.now = self.time
         self.ended = []

@@ -119,9 +119,7 @@ async def main():
     await ledger.txn([], [Put(binding_key("s"), stored.encode(Binding("s", "box", "me", 1)))])
     instances = [InstanceConfig(name="box", slots=36_000)]
     node = NodeConfig(name="node", role="instances", address="", instances=instances, workers=2)
-    boxes = open_sandboxes(
-        NodeContext(ClusterConfig(app=__file__), node, "me", None, [ledger], None)
-    )
+    boxes = open_sandboxes(NodeContext(ClusterConfig(app=__file__), node, "me", None, ledger, None))
     driver = Driver(boxes)
     running = asyncio.create_task(boxes.run(driver))
     print("routine        at once      bytes  sleep   calls/s   node us  workers us")

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 SANDBOX_POOL = "sandbox"
 STANDIN_ENGINE = "standin"
@@ -13,6 +14,8 @@ UNSTATED_SHARDS = 64
 """What a configuration or a data folder has if it names no count."""
 
 Role = Literal["host", "global", "instances"]
+Cell = Annotated[int, Meta(ge=0, lt=10_000)]
+"""The number of a part of the cluster that has its own ledger and nodes."""
 
 
 class _Table(Struct, forbid_unknown_fields=True, kw_only=True, omit_defaults=True):
@@ -54,6 +57,7 @@ class NodeConfig(_Table, kw_only=True):
 
     name: str
     role: Role
+    cell: Cell = 0
     address: str
     """`host:port` for other nodes."""
     http: str = ""
@@ -73,8 +77,9 @@ class LedgerMember(_Table, kw_only=True):
 
 
 class LedgerConfig(_Table, kw_only=True):
-    """One etcd cluster."""
+    """One etcd cluster. Each cell has one."""
 
+    cell: Cell = 0
     members: list[LedgerMember]
     quota_bytes: int = 8 << 30
     blob_quota_bytes: int = 0
@@ -135,6 +140,23 @@ class ClusterConfig(_Table, kw_only=True):
         """Whether the file gives this number, even if it gives the default. Only an absent key has
         the very object that is the default, which is also how it is left out when written."""
         return getattr(self, key) is not getattr(ClusterConfig(app=""), key)
+
+    @property
+    def cells(self) -> list[int]:
+        return sorted(ledger.cell for ledger in self.ledgers) or [0]
+
+    def of_cell(self, cell: int) -> "ClusterConfig":
+        """The same without the ledgers and nodes of the other cells."""
+        ledgers = [ledger for ledger in self.ledgers if ledger.cell == cell]
+        return replace(self, ledgers=ledgers, nodes=[it for it in self.nodes if it.cell == cell])
+
+    def hosts_beyond(self, cell: int) -> dict[int, list[str]]:
+        """The addresses of the hosts of every other cell."""
+        found: dict[int, list[str]] = {}
+        for node in self.nodes:
+            if node.role == "host" and node.cell != cell:
+                found.setdefault(node.cell, []).append(node.address)
+        return found
 
     @property
     def token_holders(self) -> dict[str, TenantConfig]:

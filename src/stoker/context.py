@@ -3,14 +3,15 @@
 import time
 from asyncio import Future
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
-from stoker.config import ClusterConfig, NodeConfig
+from stoker.config import ClusterConfig, LedgerConfig, NodeConfig
 from stoker.ledger.interface import Ledger
 from stoker.net.interface import Endpoint
 from stoker.policy.interface import Policy, Setting
+from stoker.protocol.sharding import born_in
 
 
 @dataclass(frozen=True, slots=True)
@@ -18,11 +19,12 @@ class NodeContext:
     """Nodes read durations from `loop.time()`, dates from `wall`, and chance from `rng`."""
 
     cluster: ClusterConfig
+    """With the ledger and nodes of this node's cell alone."""
     node: NodeConfig
     incarnation: str
     """Unique to this start of the process. No slash in it."""
     endpoint: Endpoint
-    ledgers: list[Ledger]
+    ledger: Ledger
     policy: Policy
     rng: Random = field(default_factory=Random)
     wall: Callable[[], float] = time.time
@@ -37,6 +39,17 @@ class NodeContext:
     """The folders that its workers must not read."""
     pending_mounts: Callable[[], Future[None] | None] | None = None
     """With `hidden`: what a call must wait for, if its worker lacks one of the node's mounts."""
+    founders: int = 1
+    """How many cells the cluster began with. 0 if this node's was not one of them."""
+    other_hosts: Mapping[int, Sequence[str]] = field(default_factory=dict)
+    """The addresses that the file gives for the hosts of the other cells."""
+    open_ledger: Callable[[LedgerConfig], Ledger] | None = None
+    """For another cell's. The caller closes it."""
+
+    @property
+    def born(self) -> range:
+        """The shards that this node's cell began with. Once a shard has a head, that decides."""
+        return born_in(self.node.cell, self.founders, self.cluster.shards)
 
     @property
     def tick_s(self) -> float:

@@ -1,4 +1,4 @@
-"""Who is in the cluster. Nodes enrol here; whether they are alive is learnt from their traffic."""
+"""Who is in a cell. Nodes enrol here; whether they are alive is learnt from their traffic."""
 
 import asyncio
 from collections.abc import Callable, Iterable
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from stoker.config import Role
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range, Write
+from stoker.ledger.replica import Replica
 from stoker.protocol import stored
 from stoker.protocol.signals import Instance
 
@@ -23,6 +24,7 @@ beat, and passes it on in each `Sync`."""
 VERSION = b"directory/version"
 MEMBERS = b"directory/member/"
 DRAINING = b"directory/draining/"
+SETTINGS = b"settings/"
 LINEAGE = b"cluster/lineage"
 """A token that each restore draws. A cluster that was never restored has none."""
 
@@ -71,6 +73,8 @@ class Membership:
         self.members: dict[str, Member] = {}
         self.draining: frozenset[str] = frozenset()
         """Names of nodes and of instances."""
+        self.settings = Replica(ledger, SETTINGS, self._new_version)
+        """Those of the whole cluster that change while it runs. Hosts pass them between cells."""
 
     async def keep(self, describe: Callable[[], Member]) -> None:
         """Stay enrolled and up to date until cancelled. The entry is compared on each poll, since
@@ -133,10 +137,17 @@ class Membership:
         again, and is still drained."""
         await self._change([Guard(VERSION, self.version)], Range.key(MEMBERS + name.encode()))
 
+    async def change_setting(self, name: str, value: bytes | None, at: float | None = None) -> None:
+        """None removes it. `at` is the time of day, which orders changes made in two cells."""
+        await self.settings.change(name, value, at)
+        await self.refresh()
+
     async def _change(self, guards: list[Guard], *writes: Write) -> bool:
+        return (await self._ledger.txn(guards, [*writes, self._new_version()])).ok
+
+    def _new_version(self) -> Put:
         self._changes += 1
-        version = stored.encode((self._incarnation, self._changes))
-        return (await self._ledger.txn(guards, [*writes, Put(VERSION, version)])).ok
+        return Put(VERSION, stored.encode((self._incarnation, self._changes)))
 
     async def refresh(self) -> None:
         """Catch up. Raises `LedgerUnavailable`."""
@@ -145,7 +156,8 @@ class Membership:
         version = found[0][1] if found else None
         if version == self.version:
             return
-        members, drains = await self._ledger.read([Range.prefix(MEMBERS), Range.prefix(DRAINING)])
+        spans = [Range.prefix(MEMBERS), Range.prefix(DRAINING), self.settings.span]
+        members, drains, settings = await self._ledger.read(spans)
         if self.version != known:  # another refresh overtook this one, and may be the older
             await self.refresh()
             return
@@ -153,5 +165,6 @@ class Membership:
         self._entries = {member.name: member for member in decoded}
         self.members = _current(self._entries.values())
         self.draining = frozenset(stored.decode(value, str) for _, value in drains)
+        self.settings.on_read(settings)
         self.version = version
         self._on_change()

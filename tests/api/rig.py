@@ -75,10 +75,10 @@ async def running():
         )
         instances = [model, InstanceConfig(name="box-0"), InstanceConfig(name="box-1")]
         config = plan(ClusterConfig(app="", shards=4), [instances], hosts=1, globals=1, ledgers=0)
-        ledgers, engine = [MemoryLedger()], open_engine(model)
+        ledger, engine = MemoryLedger(), open_engine(model)
         contexts = on_host, on_global, on_instances = [
             NodeContext(
-                config, n, n.name, TcpEndpoint(n.address, None), ledgers, load_policy("blind")
+                config, n, n.name, TcpEndpoint(n.address, None), ledger, load_policy("blind")
             )
             for n in config.nodes
         ]

@@ -59,9 +59,9 @@ class World:
     def start(self, config):
         process = self.processes[config.name] = Process(config.name)
         endpoint = SimEndpoint(self.network, config.name, config.address, process)
-        ledgers = [LedgerClient(self.ledger, config.name, process)]
+        ledger = LedgerClient(self.ledger, config.name, process)
         life = f"{config.name}-{running_loop().time()}"
-        ctx = NodeContext(self.config, config, life, endpoint, ledgers, BLIND, Random(0))
+        ctx = NodeContext(self.config, config, life, endpoint, ledger, BLIND, Random(0))
         is_global = config.role == "global"
         node = GlobalNode(ctx) if is_global else InstanceNode(ctx, {"m": self.engine}, None)
         self.nodes[config.name] = node

@@ -74,10 +74,10 @@ def gateway(until):
             for n, url in enumerate(urls)
         ]
         base = ClusterConfig(app="", shards=4, tenants=tenants, speed=speed)
-        config, ledgers = plan(base, [models], globals=0, ledgers=0), [MemoryLedger()]
+        config, ledger = plan(base, [models], globals=0, ledgers=0), MemoryLedger()
         *on_hosts, on_model = contexts = [
             NodeContext(
-                config, n, n.name, TcpEndpoint(n.address, None), ledgers, load_policy(policy)
+                config, n, n.name, TcpEndpoint(n.address, None), ledger, load_policy(policy)
             )
             for n in config.nodes
         ]

@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from stoker.config import LedgerConfig
 from stoker.host.shards.owned import OwnedShards
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, simulated
@@ -38,12 +37,12 @@ async def test_working_shards_move_in_rounds_of_a_few_sessions_an_heir(c, monkey
     assert all([await each.result() >= 60 for each in sessions])
 
 
-@simulated(shards=8, hosts=4, ledgers=[LedgerConfig(members=[])] * 2)
-async def test_a_dead_hosts_shards_move_at_once_on_every_ledger(c, monkeypatch):
+@simulated(shards=8, hosts=4)
+async def test_a_dead_hosts_shards_move_at_once(c, monkeypatch):
     await reach(lambda: [host.stats().shards for host in c.hosts.values()] == [2, 2, 2, 2])
     await asyncio.sleep(3)
-    calls, call = [], c.ledgers[1].call
-    monkeypatch.setattr(c.ledgers[1], "call", lambda *a, **k: calls.append(a[0]) or call(*a, **k))
+    calls, call = [], c.ledgers[0].call
+    monkeypatch.setattr(c.ledgers[0], "call", lambda *a, **k: calls.append(a[0]) or call(*a, **k))
     await asyncio.sleep(10)
     for name in c.hosts:  # Five beats and the uptime each second, and now and then the space.
         assert 55 <= calls.count(name) <= 70

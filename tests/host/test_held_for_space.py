@@ -73,9 +73,9 @@ async def test_a_host_that_is_slow_to_learn_of_a_pause_stores_nothing_meanwhile(
     await asyncio.sleep(60)
     read = SpaceMonitor._read_health
 
-    async def slowly(monitor, position):
+    async def slowly(monitor):
         await asyncio.sleep(2.5)  # as when a member does not answer
-        await read(monitor, position)
+        await read(monitor)
 
     monkeypatch.setattr(SpaceMonitor, "_read_health", slowly)
     await crash_hosts(c)

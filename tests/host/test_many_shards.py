@@ -159,7 +159,7 @@ async def test_a_host_that_writes_no_versions_is_seen_to_let_shards_go(c):
 
 @simulated(shards=8, hosts=1)
 async def test_an_owner_that_is_newer_than_the_last_beat_is_not_taken_for_dead(c):
-    store, ledger = c.ledgers[0].store, c.running["host-0"].ctx.ledgers[0]
+    store, ledger = c.ledgers[0].store, c.running["host-0"].ctx.ledger
     beat = replace(stored.decode(store.items[b"beat/host-0"], Heartbeat), incarnation="new")
     read, head = ledger.read, Head(9, "new", 1)
 

@@ -4,31 +4,25 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stoker.host.cluster.fitness import outreached
-from stoker.host.cluster.peers import Candidate
 from stoker.host.shards.placement import inheritance, needs
 
 HOSTS = list("abcdef")
 
 
-def plan(owners, hosts, ledgers, me):
+def plan(owners, hosts, me):
     """The shards that a host takes and gives, as `Ownership` does with no sessions."""
-    shards = [range(ledger, len(owners), ledgers) for ledger in range(ledgers)]
-    lacking = needs([Counter(owners[n] for n in each) for each in shards], hosts)
-    take, give = [], []
-    for each, lacks in zip(shards, lacking, strict=True):
-        orphans = [n for n in each if owners[n] not in hosts]
-        mine = [n for n in each if owners[n] == me]
-        take += inheritance(orphans, lacks, me)
-        if (count := lacks.get(me, -len(mine))) < 0 and not (orphans and me in lacks):
-            give += mine[count:]
-    return take, give
+    lacks = needs(Counter(owners), hosts)
+    orphans = [n for n, owner in enumerate(owners) if owner not in hosts]
+    mine = [n for n, owner in enumerate(owners) if owner == me]
+    gives = (count := lacks.get(me, -len(mine))) < 0 and not (orphans and me in lacks)
+    return inheritance(orphans, lacks, me), mine[count:] if gives else []
 
 
-def settle(owners, hosts, ledgers):
+def settle(owners, hosts):
     for _ in range(4 * len(owners) + 4):
         moved = False
         for host in hosts:
-            take, give = plan(owners, hosts, ledgers, host)
+            take, give = plan(owners, hosts, host)
             moved = moved or take or give
             for shard in give:
                 assert owners[shard] == host
@@ -45,11 +39,9 @@ def settle(owners, hosts, ledgers):
 @given(
     st.lists(st.sampled_from([*HOSTS, "", "dead"]), min_size=1, max_size=64),
     st.dictionaries(st.sampled_from(HOSTS), st.booleans(), min_size=1),
-    st.integers(1, 4),
 )
-def test_hosts_that_act_in_turn_settle_on_an_even_spread(owners, fit, ledgers):
-    hosts = {name: Candidate(fit[name], HOSTS.index(name) % ledgers) for name in fit}
-    counts = Counter(settle(owners, hosts, ledgers))
+def test_hosts_that_act_in_turn_settle_on_an_even_spread(owners, fit):
+    counts = Counter(settle(owners, fit))
     eligible = [host for host in fit if fit[host]] or list(fit)
     assert set(counts) <= set(eligible)
     assert max(counts.values()) - min(counts[host] for host in eligible) <= 1
@@ -59,20 +51,14 @@ def test_hosts_that_act_in_turn_settle_on_an_even_spread(owners, fit, ledgers):
 @given(st.permutations("abcde"), st.integers(1, 300))
 def test_every_survivor_has_its_own_part_of_a_dead_hosts_shards_in_any_order(order, count):
     owners = [HOSTS[n % 6] for n in range(count)]
-    hosts = dict.fromkeys("abcde", Candidate(True, 0))
-    parts = {host: plan(owners, hosts, 1, host)[0] for host in hosts}
+    hosts = dict.fromkeys("abcde", True)
+    parts = {host: plan(owners, hosts, host)[0] for host in hosts}
     assert max(map(len, parts.values())) - min(map(len, parts.values())) <= 2
     for host in order:
-        assert plan(owners, hosts, 1, host)[0] == parts[host]
+        assert plan(owners, hosts, host)[0] == parts[host]
         for shard in parts[host]:
             owners[shard] = host
-    assert "f" not in owners and settle(owners[:], hosts, 1) == owners
-
-
-def test_each_host_ends_up_committing_to_one_ledger():
-    hosts = {name: Candidate(True, n % 2) for n, name in enumerate("abcd")}
-    owners = settle([*"aabbccdd"] * 8, hosts, 2)
-    assert all(hosts[owner].home == shard % 2 for shard, owner in enumerate(owners))
+    assert "f" not in owners and settle(owners[:], hosts) == owners
 
 
 def test_a_host_yields_only_to_one_that_reaches_clearly_more():

@@ -118,7 +118,7 @@ class Rig:
         node = NodeConfig(name="n", role="instances", address="", instances=instances, workers=1)
         named = {name: TenantConfig() for name in tenants}
         cluster = ClusterConfig(app=app, data=_DATA.name, tenants=named)
-        self.ctx = NodeContext(cluster, node, ME, None, [self.ledger], None)
+        self.ctx = NodeContext(cluster, node, ME, None, self.ledger, None)
         self.boxes = make(self.ctx)
         self.freed = []
         self._answers = {}

@@ -78,8 +78,7 @@ def watch_blobs(cluster, evidence):
     custodies, build = [Custody(ledger, evidence) for ledger in cluster.ledgers], cluster._build
 
     def watched(ctx):
-        for ledger, custody in zip(ctx.ledgers, custodies, strict=True):
-            ledger.blobs = WatchedBlobs(ledger.blobs, custody)
+        ctx.ledger.blobs = WatchedBlobs(ctx.ledger.blobs, custodies[ctx.node.cell])
         return build(ctx)
 
     cluster._build = watched

@@ -11,7 +11,7 @@ from unittest.mock import patch
 
 from stoker import sim
 from stoker.client.errors import SessionFailed
-from stoker.config import InstanceConfig, LedgerConfig, NodeConfig
+from stoker.config import InstanceConfig, NodeConfig
 from stoker.control.node import InstanceNode
 from stoker.errors import Conflict, NotFound, Refused
 from stoker.policy.registry import load_policy
@@ -78,7 +78,7 @@ class Trial:
             hosts=hosts or rng.randint(2, 3),
             globals_=2,
             shards=shards,
-            ledgers=[LedgerConfig(members=[])] * rng.choice((1, 1, 2)),
+            cells=rng.choice((1, 1, 1)),
         )
         policy = policy or rng.choice((FICKLE, FICKLE, load_policy("aware")))
         weather = sim.Weather(  # slow weather widens the windows that a fault can fall into

@@ -101,10 +101,6 @@ class Sandboxes(Protocol):
     @property
     def versions(self) -> tuple[str, ...]: ...
 
-    @property
-    def missed_ledgers(self) -> list[int]:
-        """The positions of the ledgers whose sessions' objects it cannot serve now."""
-
     async def run(self, listener: SandboxListener) -> None:
         """Keep workers and the lease alive until cancelled."""
 

@@ -68,7 +68,7 @@ class GlobalNode:
         self._ctx = ctx
         self._overview = Overview()
         self._candidate = Candidate(ctx.node.name, ctx.incarnation)
-        self._membership = Membership(ctx.ledgers[0], ctx.incarnation, self._on_membership)
+        self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
 
     @property
     def acting(self) -> bool:
@@ -119,7 +119,7 @@ class GlobalNode:
             await asyncio.sleep(BEAT_S)
 
     async def _vote(self) -> None:
-        ledger, candidate, span = self._ctx.ledgers[0], self._candidate, Range.key(TERM_KEY)
+        ledger, candidate, span = self._ctx.ledger, self._candidate, Range.key(TERM_KEY)
         proposal = candidate.proposal(bool(self._overview.summaries(self._now())), self._now())
         if proposal is None:
             (items,) = await ledger.read([span])

@@ -37,7 +37,7 @@ class InstanceNode:
         self._sandbox_names = [i.name for i in ctx.node.instances if i.pool == SANDBOX_POOL]
         self._drivers: dict[str, EngineDriver] = {}
         self._alarms: dict[str, asyncio.TimerHandle] = {}
-        self._membership = Membership(ctx.ledgers[0], ctx.incarnation, self._on_membership)
+        self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
         self._changed: list[str] = []
         self._stopped = False
         self._runs_tools = False
@@ -108,8 +108,7 @@ class InstanceNode:
         self._report()
 
     def _report(self) -> None:
-        missed = () if self._sandboxes is None else self._sandboxes.missed_ledgers
-        self.board.report(self._loop.time(), self._ctx.warnings.values(), missed, self._runs_tools)
+        self.board.report(self._loop.time(), self._ctx.warnings.values(), self._runs_tools)
         self._flush()
 
     async def _tick(self) -> None:

@@ -191,7 +191,6 @@ class Switchboard:
         self,
         now: float,
         warnings: Iterable[str] = (),
-        missed: Iterable[int] = (),
         runs_tools: bool = False,
     ) -> None:
         """Send the loads, and forget the peers that have stopped sending theirs."""
@@ -201,9 +200,7 @@ class Switchboard:
                 mover.loads.pop(name, None)
         self._drop_orphans(now)
         loads = self._loads
-        report = Report(
-            self._node, self._incarnation, [*loads.values()], [*warnings], [*missed], runs_tools
-        )
+        report = Report(self._node, self._incarnation, [*loads.values()], [*warnings], runs_tools)
         for address in self._listeners:
             self.outbox.append(Send(address, report))
         for address, names in self._peer_nodes.items():

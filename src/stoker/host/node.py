@@ -9,7 +9,6 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.cluster.heartbeat import BEAT_S
@@ -62,7 +61,7 @@ class Host:
         self._ctx = ctx
         self._program = program
         self._builtin = builtin
-        self._membership = Membership(ctx.ledgers[0], ctx.incarnation, self._on_membership)
+        self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
         self._forwarder = Forwarder(
             ctx.endpoint, first_id=ctx.rng.getrandbits(48), shared=len(ctx.cluster.tenants) > 1
         )
@@ -90,7 +89,7 @@ class Host:
         )
         self._owned_shards.reconciler.membership_version = peers.membership_version
         self._ownership = Ownership(ctx, peers, self._owned_shards, self._forwarder.on_moved)
-        rt.wall, rt.serving = peers.wall, peers.confirms
+        rt.wall = peers.wall
         peers.prepared = lambda: (
             self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
         )
@@ -117,17 +116,15 @@ class Host:
                 await self._prepare()
                 self._presence.on_listening()
                 self._spawn(self._rt.executor.run())
-                for committer in self._owned_shards.committers:
-                    self._spawn(committer.run())
+                self._spawn(self._owned_shards.committer.run())
                 self._spawn(self._owned_shards.reconciler.ask())
                 self._spawn(self._owned_shards.reconciler.read())
                 self._spawn(self._membership.keep(self._member))
-                self._spawn(self._presence.retire_drained(self._peers.heartbeats[0]))
+                self._spawn(self._presence.retire_drained(self._peers.heartbeat))
                 self._spawn(self._upkeep.run(self._owned_shards.managers))
                 self._spawn(self._router.watch_hosts())
                 self._spawn(self._owned_shards.takeovers.replayer.run())
-                for ledger in range(len(self._ctx.ledgers)):
-                    self._spawn(self._ownership.run(ledger))
+                self._spawn(self._ownership.run())
                 try:
                     await self._tick()
                 finally:
@@ -161,8 +158,8 @@ class Host:
         return resident + len(self._rt.state.steps)
 
     def stats(self) -> rq.HostStats:
-        committers, reachable = self._owned_shards.committers, self._peers.all_confirmed
-        return host_stats(self._ctx.node.name, self._rt, committers, reachable, self._summary)
+        committer, reachable = self._owned_shards.committer, self._peers.confirmed
+        return host_stats(self._ctx.node.name, self._rt, committer, reachable, self._summary)
 
     def observe_turns(self, observer: Callable[[Callable[[], rq.Timeline]], None]) -> None:
         rt = self._rt
@@ -191,7 +188,7 @@ class Host:
             return
         match message:
             case steps.Report():
-                self._rt.handle(events.Reported(address, self._usable(message)))
+                self._rt.handle(events.Reported(address, message))
                 self._presence.on_heard([message.incarnation], self._rt.now())
             case steps.Holding():
                 self._owned_shards.reconciler.on_holding(address, message)
@@ -209,14 +206,6 @@ class Host:
                 self._forwarder.on_chased(address, message)
             case rq.Poke():
                 self._ownership.poke()
-
-    def _usable(self, report: steps.Report) -> steps.Report:
-        """Sandboxes that miss a ledger which this host reaches cannot serve all of its sessions."""
-        if not any(self._peers.heartbeats[each].confirmed for each in report.missed_ledgers):
-            return report
-        servers = self._rt.fleet.servers.items()
-        sandboxes = {name for name, server in servers if server.instance.pool == SANDBOX_POOL}
-        return replace(report, loads=[it for it in report.loads if it.instance not in sandboxes])
 
     def _on_publish(self, address: str, publish: steps.Publish) -> None:
         last = self._published
@@ -245,7 +234,7 @@ class Host:
         secret = Put(_SECRET, stored.encode(secrets.token_bytes(32)))
         while True:
             with suppress(LedgerUnavailable):
-                ledger = self._ctx.ledgers[0]
+                ledger = self._ctx.ledger
                 reads = [Range.key(_SECRET), Range.key(LINEAGE)]
                 reply = await ledger.txn([Guard(_SECRET, None)], [secret], reads)
                 for _, lineage in reply.reads[1]:
@@ -280,11 +269,10 @@ class Host:
             slept_s = rt.now()
             await asyncio.sleep(period_s)
             now = rt.now()
-            stalled = now - slept_s > SILENCE_S / 2 or self._peers.overdue
+            stalled = now - slept_s > SILENCE_S / 2 or self._peers.heartbeat.overdue
             self._presence.on_heard(self._peers.beating(), now)
-            for shard in () if self._peers.all_confirmed else rt.shards.values():
-                if not self._peers.confirms(shard.number):
-                    shard.interrupt()
+            for shard in () if self._peers.confirmed else rt.shards.values():
+                shard.interrupt()
             self._claim_in_transit()
             rt.handle(events.Tick(stalled))
             if now - summarised_s > self._ctx.tick_s - period_s / 2:
@@ -303,7 +291,8 @@ class Host:
     def _summarise(self, now: float) -> None:
         rt = self._rt
         live = sum([shard.live for shard in rt.state.shards.values()])
-        self._summary = rt.policy.summary(len(rt.shards) / rt.config.shards, live, now)
+        share = len(rt.shards) / (len(self._ownership.here) or 1)
+        self._summary = rt.policy.summary(share, live, now)
         for member in self._membership.members.values():
             if member.role == "global":
                 rt.send(member.address, steps.Summarise(self._summary))

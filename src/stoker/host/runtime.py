@@ -46,8 +46,6 @@ class Runtime:
         self.warnings = ctx.warnings
         self.rng = ctx.rng
         self.wall = ctx.wall
-        self.serving: Callable[[int], bool] = lambda shard: True
-        """Whether the host reaches the ledger, and so can answer clients."""
         self.send = ctx.endpoint.send
         self.clock = asyncio.get_running_loop()
         self.now = self.clock.time

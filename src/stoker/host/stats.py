@@ -1,6 +1,5 @@
 """One host's gauges and counters, for `stoker status` and the metrics."""
 
-from collections.abc import Iterable
 from statistics import quantiles
 
 from stoker.host.core.elsewhere import context_warnings
@@ -12,9 +11,9 @@ from stoker.protocol.signals import Summary
 
 
 def host_stats(
-    name: str, rt: Runtime, committers: Iterable[Committer], reachable: bool, summary: Summary
+    name: str, rt: Runtime, committer: Committer, reachable: bool, summary: Summary
 ) -> HostStats:
-    latencies = [s * 1000 for committer in committers for s in committer.latencies_s]
+    latencies = [s * 1000 for s in committer.latencies_s]
     cuts = quantiles(latencies, n=100, method="inclusive") if len(latencies) > 1 else [0.0] * 99
     agents = sum(len(s.tree.live) - 1 for s in rt.state.working.values() if s.tree)
     return HostStats(

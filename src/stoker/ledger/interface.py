@@ -1,12 +1,10 @@
 """A linearizable key-value store with guarded transactions."""
 
 from collections.abc import Sequence
-from typing import NamedTuple, Protocol, TypeVar
+from typing import NamedTuple, Protocol
 
 from stoker.blobs.interface import Blobs
 from stoker.errors import Unavailable
-
-T = TypeVar("T")
 
 TXN_BYTES_MAX = 1_000_000
 TXN_OPS_MAX = 100
@@ -95,11 +93,6 @@ class Ledger(Protocol):
     async def health(self) -> Health: ...
 
     async def close(self) -> None: ...
-
-
-def ledger_of(ledgers: Sequence[T], shard: int) -> T:
-    """The map from shards to clusters. The first cluster also holds the membership."""
-    return ledgers[shard % len(ledgers)]
 
 
 def check_txn(guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range]) -> int:

@@ -26,6 +26,11 @@ def shard_of(session: str, shards: int) -> int:
     return xxh3_64_intdigest(id_in(session).encode()) % shards
 
 
+def born_in(cell: int, founders: int, shards: int) -> range:
+    """The cells that found a cluster deal its shards among them. A later one begins with none."""
+    return range(cell, shards, founders) if founders else range(0)
+
+
 def encode_owned(owned: Container[int], shards: int) -> str:
     """The count of shards, and a hexadecimal number whose bit N is set if shard N is owned."""
     bits = "".join("01"[shard in owned] for shard in reversed(range(shards)))

@@ -255,8 +255,6 @@ class Report(Wire):
     incarnation: str
     loads: list[Load]
     warnings: list[str] = []
-    missed_ledgers: list[int] = []
-    """The positions of those that its sandboxes' lease does not cover."""
     runs_tools: bool = False
     """Its sandboxes run stateless calls, even if they are left out for lack of a lease."""
 

@@ -9,7 +9,7 @@ from math import ceil, inf
 
 from stoker.context import NodeContext
 from stoker.control.executors import Sandboxes, SandboxListener
-from stoker.ledger.interface import Items, LedgerUnavailable, Range, ledger_of
+from stoker.ledger.interface import Items, LedgerUnavailable, Range
 from stoker.limits import LEASE_S
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
@@ -18,7 +18,6 @@ from stoker.protocol.steps import Discard, Release, Run
 from stoker.sandbox.inline import InlineRunner
 from stoker.sandbox.jobs import Job, LeasedRunner, Prepare, Refusal
 from stoker.sandbox.pool.runner import WorkerPool
-from stoker.sandbox.renewals import Asked, Renewals
 from stoker.sandbox.stalls import Stalls
 from stoker.sandbox.state import Freed, SandboxState
 from stoker.workflow.app import App
@@ -26,7 +25,7 @@ from stoker.workflow.tooling import restore_limit_s
 
 RENEW_S = 0.4
 RETRY_S = 0.02
-"""The least time between two tries of a read, for ledgers that refuse at once."""
+"""The least time between two tries of a read, for a ledger that refuses at once."""
 SWEEP_S = 30.0
 SWEEP_SESSIONS, SWEEP_GAP_S = 200, 0.02
 """A sweep goes in slices, so that steps do not wait for it."""
@@ -54,8 +53,7 @@ class SandboxNode:
         self.state = SandboxState(ctx.incarnation, runner)
         self._listener: SandboxListener | None = None
         self._now: Callable[[], float] = float
-        self._renewals = Renewals()
-        self._reads_wanted = [asyncio.Event() for _ in ctx.ledgers]
+        self._reads_wanted = asyncio.Event()
         self._flushing = False
         self._watchdog_until: float | None = None
         """A renewal that the lease watchdog has not had yet. It waits until revoked work is
@@ -76,16 +74,10 @@ class SandboxNode:
     def serving(self) -> bool:
         return self._runner.ready and self._now() < self.state.lease_until
 
-    @property
-    def missed_ledgers(self) -> list[int]:
-        return [n for n in range(len(self._ctx.ledgers)) if n not in self._renewals.covered]
-
     async def run(self, listener: SandboxListener) -> None:
         self._loop = asyncio.get_running_loop()
         self._listener, self._now = listener, self._loop.time
-        duties = [self._runner.run(self), self._sweep()]
-        for position in range(len(self._ctx.ledgers)):
-            duties += [self._renew(position), self._read_bindings(position)]
+        duties = [self._runner.run(self), self._sweep(), self._renew(), self._read_bindings()]
         tasks = [asyncio.create_task(duty) for duty in duties]
         try:
             ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -198,8 +190,7 @@ class SandboxNode:
             self._runner.allow(self._watchdog_until)
             self._watchdog_until = None
         if state.wants_reads:
-            for wanted in self._reads_wanted:
-                wanted.set()
+            self._reads_wanted.set()
         for _ in range(len(state.notices)):
             notice = state.notices.popleft()
             if isinstance(notice, Freed):
@@ -215,32 +206,31 @@ class SandboxNode:
                 self._ctx.counters["sandbox_unbound"] += 1
                 listener.unbound(notice.run)
 
-    async def _renew(self, position: int) -> None:
-        ledger = self._ctx.ledgers[position]
+    async def _renew(self) -> None:
+        ledger = self._ctx.ledger
         prefix = [Range.prefix(revocations_prefix(self._ctx.incarnation))]
         while True:
-            asked = Asked(watchdog_until=self._runner.clock() + LEASE_S, sent_at=self._now())
-            self._renewals.asked[position] = asked
+            watchdog_until, sent_at = self._runner.clock() + LEASE_S, self._now()
             self._check_lease()
-            if asked.sent_at >= self.state.lease_until:
+            if sent_at >= self.state.lease_until:
                 # Nothing stateful runs, and no lease to come ends sooner: keep workers warm.
                 self._watchdog_until = None
-                self._runner.allow(min(self._renewals.asked.values()).watchdog_until)
+                self._runner.allow(watchdog_until)
             # A transaction has one short try. `read` allows for large answers, and so can still be
             # waiting on a member that is cut off when the lease ends.
             gap_s = RETRY_S
             with suppress(LedgerUnavailable):
-                self._on_renewal(position, (await ledger.txn([], [], prefix)).reads[0])
+                (found,) = (await ledger.txn([], [], prefix)).reads
+                self._on_renewal(found, sent_at, watchdog_until)
                 gap_s = RENEW_S
-            await asyncio.sleep(asked.sent_at + gap_s - self._now())
+            await asyncio.sleep(sent_at + gap_s - self._now())
 
-    def _on_renewal(self, position: int, found: Items) -> None:
+    def _on_renewal(self, found: Items, sent_at: float, watchdog_until: float) -> None:
         revoked = [stored.decode(value, Binding) for _, value in found]
         self._ctx.counters["sandbox_revocations_read"] += len(revoked)
         self._check_lease()
-        start = self._renewals.on_answer(position, unbroken=self.state.lease_until > -inf)
-        if self.state.renewed(start.sent_at, self._now(), revoked):
-            self._watchdog_until = start.watchdog_until
+        if self.state.renewed(sent_at, self._now(), revoked):
+            self._watchdog_until = watchdog_until
             self._watch_lease()
 
     def _watch_lease(self) -> None:
@@ -262,14 +252,12 @@ class SandboxNode:
             log.warning("the lease has lapsed: stateful work is stopped until it is renewed")
             self._flush_soon()
 
-    async def _read_bindings(self, position: int) -> None:
+    async def _read_bindings(self) -> None:
         """One batch at a time, so that an older answer never follows a newer one."""
-        ledger, wanted = self._ctx.ledgers[position], self._reads_wanted[position]
+        ledger, wanted = self._ctx.ledger, self._reads_wanted
         while await wanted.wait():
             wanted.clear()
-            if position in self.missed_ledgers:
-                continue
-            reads = self.state.take_reads(lambda n: ledger_of(self._ctx.ledgers, n) is ledger)
+            reads = self.state.take_reads()
             if not reads:
                 continue
             try:

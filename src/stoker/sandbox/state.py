@@ -7,7 +7,7 @@ dead before the lease that it held at the revocation ends, which is what the hos
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
@@ -202,13 +202,12 @@ class SandboxState:
     def wants_reads(self) -> bool:
         return bool(self._wanted) and self.lease_until > -inf
 
-    def take_reads(self, of_shard: Callable[[int], bool] = lambda _: True) -> list[BindingRead]:
-        """Each must be answered, by `read` or `read_failed`, before more of its shard are taken."""
+    def take_reads(self) -> list[BindingRead]:
+        """Each must be answered, by `read` or `read_failed`, before more are taken."""
         wanted = [self._sessions[id] for id in self._wanted] if self.wants_reads else []
         return [
             BindingRead(session.id, session.shard, self._term, self._wanted.pop(session.id))
             for session in wanted
-            if of_shard(session.shard)
         ]
 
     def read_failed(self, read: BindingRead) -> None:

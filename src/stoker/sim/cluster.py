@@ -10,8 +10,10 @@ from dataclasses import dataclass
 from random import Random
 from typing import Any, Self
 
+from msgspec.structs import replace
+
 from stoker.client import AsyncClient
-from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig, NodeConfig
+from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig, LedgerConfig, NodeConfig
 from stoker.context import NodeContext
 from stoker.control.executors import Engine
 from stoker.control.global_controller import GlobalNode
@@ -41,9 +43,11 @@ def layout(
     instances: Sequence[Sequence[InstanceConfig]],
     hosts: int = 2,
     globals_: int = 1,
+    cells: int = 1,
     **fields: Any,
 ) -> ClusterConfig:
-    """A cluster whose nodes are `host-N`, `global-N` and, for each list given, `instances-N`."""
+    """A cluster whose nodes are `host-N`, `global-N` and, for each list given, `instances-N`. Each
+    further cell has the same again, with `.CELL` after each name."""
     nodes = [NodeConfig(name=f"host-{n}", role="host", address="") for n in range(hosts)]
     nodes += [NodeConfig(name=f"global-{n}", role="global", address="") for n in range(globals_)]
     nodes += [
@@ -52,7 +56,15 @@ def layout(
     ]
     for node in nodes:
         node.address = f"{node.name}:1"
-    return ClusterConfig(app=app, nodes=nodes, **fields)
+    nodes += [_copy_for(cell, node) for cell in range(1, cells) for node in nodes]
+    ledgers = [LedgerConfig(cell=cell, members=[]) for cell in range(cells)]
+    return ClusterConfig(app=app, nodes=nodes, ledgers=ledgers, **fields)
+
+
+def _copy_for(cell: int, node: NodeConfig) -> NodeConfig:
+    name = f"{node.name}.{cell}"
+    instances = [replace(each, name=f"{each.name}.{cell}") for each in node.instances]
+    return replace(node, name=name, cell=cell, address=f"{name}:1", instances=instances)
 
 
 @dataclass(slots=True)
@@ -87,8 +99,9 @@ class SimCluster:
         self.wall = self._loop.clock_from(EPOCH)
         self._rng = Random(seed)
         self.network = Network(self.weather, self._fork())
-        count = len(config.ledgers) or 1
-        self.ledgers = [SimLedger(self.network, self._fork()) for _ in range(count)]
+        self.ledgers = [SimLedger(self.network, self._fork()) for _ in config.cells]
+        """By cell."""
+        self._founders = len(self.ledgers)
         self._engines = engines
         self._stopped = False
         self._policy = policy or load_policy(config.policy)
@@ -141,14 +154,17 @@ class SimCluster:
         process = Process(f"{name}/{incarnation}")
         skew_s = self.weather.skew_s and self._rng.uniform(-1, 1) * self.weather.skew_s
         ctx = NodeContext(
-            self.config,
+            self.config.of_cell(config.cell) if len(self.ledgers) > 1 else self.config,
             config,
             incarnation,
             SimEndpoint(self.network, name, config.address, process),
-            [LedgerClient(ledger, name, process) for ledger in self.ledgers],
+            LedgerClient(self.ledgers[config.cell], name, process),
             self._policy,
             self._fork(),
             self._loop.clock_from(EPOCH + skew_s),
+            founders=self._founders * (config.cell < self._founders),
+            other_hosts=self.config.hosts_beyond(config.cell),
+            open_ledger=lambda other: LedgerClient(self.ledgers[other.cell], name, process),
         )
         self._counters.append(ctx.counters)
         node = process.context.copy().run(self._build, ctx)

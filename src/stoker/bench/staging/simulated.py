@@ -22,7 +22,7 @@ from stoker.bench.users.load import Users
 from stoker.bench.users.service import StokerService
 from stoker.bench.workload.app import Workload
 from stoker.cluster.nodes import hugepages
-from stoker.config import InstanceConfig, LedgerConfig
+from stoker.config import InstanceConfig
 from stoker.standins.engine import IdleChats, StandinEngine
 
 _FOR_EVER_S = 1e9
@@ -63,7 +63,6 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
         globals_=layout.globals,
         instances=layout.instances(job, [""] * len(specs)),
         app="bench",
-        ledgers=[LedgerConfig(members=[])] * scenario.cluster.ledgers,
         **layout.settings(job),
     )
     cluster = sim.SimCluster(config, Workload(kit).app, open_engine, seed=scenario.seed)

@@ -10,7 +10,7 @@ from stoker.blobs.calls import batches
 from stoker.blobs.interface import KEEP_S, BlobMissing, Blobs, BlobsUnavailable
 from stoker.blobs.names import parse_name
 from stoker.errors import ConfigError
-from stoker.ledger.interface import Ledger, ledger_of
+from stoker.ledger.interface import Ledger
 from stoker.ledger.retry import patiently
 
 _BATCHES_A_CALL = 16
@@ -89,5 +89,5 @@ def _calls(ledgers: Sequence[Ledger], names: Iterable[str]) -> Iterator[tuple[Bl
 def _by_store(ledgers: Sequence[Ledger], names: Iterable[str]) -> list[tuple[Blobs, list[str]]]:
     stores: list[tuple[Blobs, list[str]]] = [(ledger.blobs, []) for ledger in ledgers]
     for name in names:
-        ledger_of(stores, parse_name(name).shard)[1].append(name)
+        stores[parse_name(name).shard % len(stores)][1].append(name)
     return stores

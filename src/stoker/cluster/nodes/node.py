@@ -73,7 +73,7 @@ async def run_nodes(
                 node,
                 incarnation,
                 endpoint,
-                ledgers,
+                ledgers[0],
                 policy,
                 cpu_s=time.thread_time,
                 counters=endpoint.counters,

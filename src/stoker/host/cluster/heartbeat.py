@@ -1,6 +1,6 @@
-"""A host's beats through one ledger, and which hosts it sees beating there.
+"""A host's beats through the ledger, and which hosts it sees beating there.
 
-"Alive" thus means "can commit to that ledger", which is the only kind that matters to its shards.
+"Alive" thus means "can commit to the ledger", which is the only kind that matters to a shard.
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from stoker.protocol import stored
 BEAT_S = 0.2
 SUSPECT_S = 1.0
 CONFIRMED_S = 2.0
-"""A host that has not heard from a ledger for this long refuses the requests that need it."""
+"""A host that has not heard from the ledger for this long refuses the requests that need it."""
 FULL = (
     "the ledger is out of space and takes no writes. Its members make room by themselves if their "
     "disks allow. Then delete sessions to free space, or raise `quota_bytes`"
@@ -40,7 +40,8 @@ class Heartbeat(Struct, array_like=True):
     address: str
     count: int
     fit: bool
-    home: int
+    unused: int
+    """Beats that earlier releases stored have a number here."""
     reach: dict[str, int]
     """How many instances of each pool it is sure that it reaches. Empty while it drains."""
     cut_off: bool = False

@@ -10,7 +10,6 @@ from stoker.host.runtime import Runtime
 from stoker.host.serving import views
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.shard import Shard
-from stoker.ledger.interface import ledger_of
 from stoker.protocol import requests as rq
 
 ClusterRequest = rq.ListSessions | rq.ReadStats | rq.Drain
@@ -33,7 +32,7 @@ async def list_sessions(
     proved = await ownership.prove(LIST_WAIT_S)
     listing, reply, looked_at = views.Listing(runtime, query), rq.SessionList([]), 0
     for shard in shards:
-        if shard.owned and ledger_of(proved, shard.number):
+        if shard.owned and proved:
             reply.shards.append(shard.number)
             if shard.damage:
                 reply.unreadable.append(shard.number)

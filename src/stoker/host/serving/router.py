@@ -93,7 +93,7 @@ class RequestRouter:
         wait_s = request.wait_s if isinstance(request, Poll) else 0.0
         due_s, retry_s = self._rt.now() + wait_s, RETRY_S
         while self._rt.now() < due_s + OWNER_WAIT_S:
-            self._require_ledger(shard)
+            self._require_ledger()
             address = self._ownership.owner_address(shard)
             try:
                 if shard in self._owned_shards.managers:
@@ -126,14 +126,14 @@ class RequestRouter:
                     callers = (step.session.caller for step in self._rt.state.steps.values())
                     own_work = len(self._owned_shards.held()) + sum(map(bool, callers))
                 known = (shard.number for shard in overview.accounted_for(self._rt))
-                served = list(filter(self._peers.confirms, known))
+                served = list(known) if self._peers.confirmed else []
                 return rq.Drained(own_work + overview.still_held(self._rt, request.name), served)
         shard = shard_of(request.session, self._ctx.cluster.shards)
         manager = self._owned_shards.managers.get(shard)
-        if manager is None or not self._peers.confirms(shard):
+        if manager is None or not self._peers.confirmed:
             raise ShardMoved("this host does not serve the session's shard now")
         reply = await self._service.serve(manager, request)
-        self._require_ledger(shard)
+        self._require_ledger()
         if isinstance(request, rq.Close) and request.delete and isinstance(reply, rq.SessionStatus):
             reply.result = None  # A large reply may have to be asked for again, and this cannot.
         return reply
@@ -148,8 +148,8 @@ class RequestRouter:
             unreached = self._forwarder.chase(beats, stalled=now() - slept_s > 2 * CHASE_S)
             self._peers.cut_off = unreached > len(beats) - unreached + 1
 
-    def _require_ledger(self, shard: int) -> None:
-        if not (heartbeat := self._peers.heartbeat_of(shard)).confirmed:
+    def _require_ledger(self) -> None:
+        if not (heartbeat := self._peers.heartbeat).confirmed:
             raise Unavailable(heartbeat.trouble)
 
     async def _list(self, query: rq.ListSessions) -> rq.SessionList:

@@ -132,7 +132,7 @@ class Service:
     async def _await_news(self, shard: Shard, id: str, wait_s: float) -> None:
         await shard.wait(id, wait_s)
         _require_owned(shard)
-        if not self._peers.confirms(shard.number):
+        if not self._peers.confirmed:
             raise ShardMoved("this host cannot confirm that it owns the shard")
 
     async def _barrier(self, shard: Shard, id: str) -> None:
@@ -141,7 +141,7 @@ class Service:
         in_time = await shard.wait(id, COMMIT_WAIT_S, commit=True)
         _require_owned(shard)
         if not in_time:
-            heartbeat = self._peers.heartbeat_of(shard.number)
+            heartbeat = self._peers.heartbeat
             if heartbeat.confirmed and id in shard.log.queues.backlog:
                 raise Unavailable(f"session {id!r} has large values that are still being written")
             raise Unavailable(heartbeat.trouble)

@@ -42,7 +42,9 @@ class Heads:
     def __init__(
         self, ledger: Ledger, shards: range, on_moved: Callable[[dict[int, Head]], None]
     ) -> None:
-        self.owned: defaultdict[str, set[int]] = defaultdict(set, {"": set(shards)})
+        self.owned: defaultdict[str, set[int]] = defaultdict(
+            set, {"": set(shards)} if shards else {}
+        )
         """The shards of each incarnation that has any. Those of "" have been let go."""
         self._ledger = ledger
         self._on_moved = on_moved

@@ -30,7 +30,7 @@ from stoker.host.storage.slicing import drive
 from stoker.host.storage.stored import Stored
 from stoker.host.storage.uptime import Uptime
 from stoker.host.storage.usage import packed_bytes
-from stoker.ledger.interface import Ledger, Range, Write, ledger_of
+from stoker.ledger.interface import Ledger, Range, Write
 from stoker.protocol.sharding import id_in
 
 logger = logging.getLogger(__name__)
@@ -80,7 +80,7 @@ class ShardManager:
         self._sliced_bytes = 0
         self._upkeep = upkeep
         self._space = upkeep.space
-        self._uptime = ledger_of(upkeep.uptimes, shard.number)
+        self._uptime = upkeep.uptime
         serial = runtime.rng.getrandbits(24)
         self.blobs = ShardBlobs(ledger.blobs, shard.number, shard.epoch, serial)
         self._date_s = partial(_date_s, shard, self._uptime)

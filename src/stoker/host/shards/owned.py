@@ -1,4 +1,4 @@
-"""The shards that this host runs: their shard managers and their committers."""
+"""The shards that this host runs: their shard managers and their committer."""
 
 import asyncio
 from collections.abc import Callable, Coroutine, Mapping
@@ -16,7 +16,6 @@ from stoker.host.shards.upkeep import Upkeep
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head
-from stoker.ledger.interface import ledger_of
 from stoker.net.commit_tick import CommitTick
 
 PACED_SESSIONS_MIN = 16
@@ -38,12 +37,11 @@ class OwnedShards:
     ) -> None:
         self.managers: dict[int, ShardManager] = {}
         self._commit_tick = CommitTick(ctx.cluster.tick_s)
-        self.committers = [
-            Committer(ledger, ctx.counters, self._commit_tick, self._pause_s, runtime.after_commit)
-            for ledger in ctx.ledgers
-        ]
+        self.committer = Committer(
+            ctx.ledger, ctx.counters, self._commit_tick, self._pause_s, runtime.after_commit
+        )
         self.reconciler = Reconciler(runtime)
-        self.takeovers = Takeovers(runtime, self.reconciler.await_claims)
+        self.takeovers = Takeovers(runtime, self.reconciler.await_claims, ctx.founders or 1)
         self.draining = draining
         self.reach, self.proven_reach = runtime.fleet.reach, runtime.fleet.proven_reach
         self.starved_pools = runtime.fleet.starved_pools
@@ -88,11 +86,10 @@ class OwnedShards:
 
     def _start(self, shard: int, head: Head) -> None:
         self._epochs[shard] = head.epoch
-        log = self._logs[shard] = ShardLog(shard, head, ledger_of(self.committers, shard).wake)
+        log = self._logs[shard] = ShardLog(shard, head, self.committer.wake)
         log.on_lost = partial(self._stop, shard)
         owned = self._rt.take_shard(log)
-        ledger = ledger_of(self._ctx.ledgers, shard)
-        manager = ShardManager(self._rt, owned, ledger, self._spawn, self._upkeep)
+        manager = ShardManager(self._rt, owned, self._ctx.ledger, self._spawn, self._upkeep)
         self.managers[shard] = manager
         self._tasks[shard] = self._spawn(manager.run())
 

@@ -18,7 +18,7 @@ from stoker.host.cluster.peers import Peers
 from stoker.host.shards import placement
 from stoker.host.shards.heads import VERSIONS, Heads, batches
 from stoker.host.storage.records import Head
-from stoker.ledger.interface import Items, LedgerUnavailable, ledger_of
+from stoker.ledger.interface import Items, LedgerUnavailable
 
 logger = logging.getLogger(__name__)
 
@@ -55,8 +55,6 @@ class _Beaten(NamedTuple):
 
 
 class Ownership:
-    """A `ledger` here is a position in the configuration's list."""
-
     def __init__(
         self,
         ctx: NodeContext,
@@ -68,66 +66,58 @@ class Ownership:
         self._peers = peers
         self._holder = holder
         self._on_moved = on_moved
-        self._heads = [
-            Heads(ledger, range(position, ctx.cluster.shards, len(ctx.ledgers)), self._observe)
-            for position, ledger in enumerate(ctx.ledgers)
-        ]
+        self._heads = Heads(ctx.ledger, ctx.born, self._observe)
+        self.here: Collection[int] = ctx.born
+        """The shards that are open in this cell."""
         self._stirred_s = self._round_s = -inf
         """When a shard or a host last moved or replayed, and when this one last gave a round."""
-        self._in_rounds: set[int] = set()
-        """The ledgers in which it has kept shards back for a later round."""
-        self._pokes = [asyncio.Event() for _ in ctx.ledgers]
+        self._in_rounds = False
+        """It has kept shards back for a later round."""
+        self._poked = asyncio.Event()
         self._now = asyncio.get_running_loop().time
 
     @property
     def all_owned(self) -> bool:
-        """Whether it reaches a ledger, and every shard of those that it reaches has an owner."""
-        owned = [
-            heads.owned.keys() <= heartbeat.hosts.keys()
-            for heads, heartbeat in zip(self._heads, self._peers.heartbeats, strict=True)
-            if heartbeat.confirmed
-        ]
-        return bool(owned) and all(owned)
+        """Whether it reaches the ledger, and every shard of the cell has an owner."""
+        return self._peers.confirmed and self._heads.owned.keys() <= self._peers.hosts.keys()
+
+    def cell_of(self, shard: int) -> int | None:
+        """The cell that has the shard, or to which it went from here. None if it was never here."""
+        return self._ctx.node.cell if shard in self.here else None
 
     def owner_address(self, shard: int) -> str | None:
-        owner = ledger_of(self._heads, shard).owner(shard)
-        beat = self._peers.heartbeat_of(shard).hosts.get(owner)
+        beat = self._peers.hosts.get(self._heads.owner(shard)) if shard in self.here else None
         return beat.address if beat else None
 
-    async def prove(self, wait_s: float) -> list[bool]:
-        """For each ledger, whether it has shown in time that the shards which this host then still
-        runs were its own after now. It writes to none of them."""
-
-        async def prove_one(ledger: int) -> bool:
-            with suppress(LedgerUnavailable, TimeoutError):
-                if self._peers.heartbeats[ledger].confirmed:
-                    await asyncio.wait_for(self._heads[ledger].refresh(), wait_s)
-                    return True
-            return False
-
-        return await asyncio.gather(*map(prove_one, range(len(self._heads))))
+    async def prove(self, wait_s: float) -> bool:
+        """Whether the ledger has shown in time that the shards which this host then still runs
+        were its own after now. It writes to none of them."""
+        with suppress(LedgerUnavailable, TimeoutError):
+            if self._peers.confirmed:
+                await asyncio.wait_for(self._heads.refresh(), wait_s)
+                return True
+        return False
 
     def poke(self) -> None:
-        for poked in self._pokes:
-            poked.set()
+        self._poked.set()
 
-    async def run(self, ledger: int) -> None:
-        """Beat through one ledger, and tend its shards. Reading or taking thousands of heads can
-        outlast the others' patience, so the beats never wait for that."""
+    async def run(self) -> None:
+        """Beat, and tend the shards. Reading or taking thousands of heads can outlast the
+        others' patience, so the beats never wait for that."""
         latest: asyncio.Queue[_Beaten] = asyncio.Queue(1)
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._beat(ledger, latest))
+            group.create_task(self._beat(latest))
             while True:
                 with suppress(LedgerUnavailable):
-                    await self._tend(ledger, await latest.get())
+                    await self._tend(await latest.get())
 
-    async def _beat(self, ledger: int, latest: asyncio.Queue[_Beaten]) -> None:
-        peers, poked = self._peers, self._pokes[ledger]
+    async def _beat(self, latest: asyncio.Queue[_Beaten]) -> None:
+        peers, poked = self._peers, self._poked
         while True:
             poked.clear()
-            before, owners = peers.hosts, {"", *self._heads[ledger].owned}
+            before, owners = peers.hosts, {"", *self._heads.owned}
             try:
-                found = await peers.beat(peers.heartbeats[ledger], VERSIONS)
+                found = await peers.beat(VERSIONS)
             except LedgerUnavailable:
                 await asyncio.sleep(BEAT_S / 4)
                 continue
@@ -149,50 +139,48 @@ class Ownership:
         self._stirred_s = self._now()
         self._on_moved(moved)
 
-    async def _tend(self, ledger: int, beaten: _Beaten) -> None:
-        """The plan is for all shards, and each ledger's task carries out its own part."""
-        me, heads = self._ctx.incarnation, self._heads[ledger]
-        heartbeat = self._peers.heartbeats[ledger]
+    async def _tend(self, beaten: _Beaten) -> None:
+        me, heads = self._ctx.incarnation, self._heads
+        heartbeat = self._peers.heartbeat
         if not all(beat.writes_versions for beat in heartbeat.hosts.values()):
             heads.forget_versions()
         await heads.catch_up(beaten.versions)
         if not self._peers.may_own or heads.owned.keys() - beaten.owners - heartbeat.hosts.keys():
             return
-        hosts = self._peers.candidates(heartbeat)
-        counts = [{name: len(its) for name, its in each.owned.items()} for each in self._heads]
-        lacking = placement.needs(counts, hosts)
-        lacks, mine = lacking[ledger], heads.owned.get(me, set())
+        hosts = self._peers.candidates()
+        lacks = placement.needs({name: len(its) for name, its in heads.owned.items()}, hosts)
+        mine = heads.owned.get(me, set())
         orphans = sorted(n for name, its in heads.owned.items() if name not in hosts for n in its)
         if (surplus := -lacks.get(me, -len(mine))) <= 0:
-            self._in_rounds.discard(ledger)
+            self._in_rounds = False
         elif me not in lacks or not orphans:
-            self._give(ledger, sorted(mine)[-surplus:], self._sessions_allowed(ledger, lacking))
+            self._give(sorted(mine)[-surplus:], self._sessions_allowed(lacks))
         # A head that names us but that we do not hold is a takeover whose answer was lost.
         wanted = mine.union(placement.inheritance(orphans, lacks, me))
         await self._take(heads, wanted.difference(self._holder.held()))
 
-    def _sessions_allowed(self, ledger: int, lacking: list[dict[str, int]]) -> float:
+    def _sessions_allowed(self, lacks: dict[str, int]) -> float:
         """How many working sessions this host may hand over now."""
-        me, now, lacks = self._ctx.incarnation, self._now(), lacking[ledger]
+        me, now = self._ctx.incarnation, self._now()
         calm_s = now - max(self._stirred_s, self._round_s)
         if me in lacks:
-            patience = self._peers.heartbeats[ledger].patience.limit_s(now) / SUSPECT_S
-            due = calm_s > BALANCE_GAP_S * patience and placement.next_giver(lacking) == me
+            patience = self._peers.heartbeat.patience.limit_s(now) / SUSPECT_S
+            due = calm_s > BALANCE_GAP_S * patience and placement.next_giver(lacks) == me
         elif self._holder.draining():
             due = calm_s > BEAT_S / 2 or now - self._round_s > DRAIN_GAP_MAX_S
         else:
             return inf
         return due * SESSIONS_AN_HEIR * max(sum(count > 0 for count in lacks.values()), 1)
 
-    def _give(self, ledger: int, shards: list[int], sessions_allowed: float) -> None:
+    def _give(self, shards: list[int], sessions_allowed: float) -> None:
         """Those with no working session go at once. Any that fall quiet later wait for a round, or
         a trickle of them would never leave the calm that the others need."""
-        if ledger in self._in_rounds and not sessions_allowed:
+        if self._in_rounds and not sessions_allowed:
             return
         for shard in reversed(shards):
             if sessions := self._holder.working_sessions(shard):
                 if sessions_allowed <= 0:
-                    self._in_rounds.add(ledger)
+                    self._in_rounds = True
                     continue
                 sessions_allowed -= sessions
                 self._round_s = self._now()

@@ -7,33 +7,16 @@ for a shard; its head lets one of them win.
 import heapq
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from itertools import product
-
-from stoker.host.cluster.peers import Candidate
 
 
-def needs(
-    counts: Sequence[Mapping[str, int]], hosts: Mapping[str, Candidate]
-) -> list[dict[str, int]]:
-    """For each ledger, from how many of its shards each owner has, alive or not: how many more each
-    host that should own shards is to have. Shards move only to even the counts out or to go home.
-    """
-    eligible = sorted(name for name, host in hosts.items() if host.fit) or sorted(hosts)
-    left = [sum(owners.values()) for owners in counts]
-    share, spare = divmod(sum(left), len(eligible) or 1)
+def needs(counts: Mapping[str, int], fit: Mapping[str, bool]) -> dict[str, int]:
+    """From how many shards each owner has, alive or not, and whether each live host is fit: how
+    many more each host that should own shards is to have."""
+    eligible = sorted(name for name in fit if fit[name]) or sorted(fit)
+    share, spare = divmod(sum(counts.values()), len(eligible) or 1)
     # The spare ones stay where they are. This order does not change while heirs take their parts.
-    order = sorted(eligible, key=lambda name: sum(c.get(name, 0) for c in counts) <= share)
-    room = {name: share + (place < spare) for place, name in enumerate(order)}
-    lacking = [{name: -owners.get(name, 0) for name in eligible} for owners in counts]
-    for only_home, only_held in product((True, False), repeat=2):
-        for (ledger, lacks), name in product(enumerate(lacking), eligible):
-            if hosts[name].home == ledger or not only_home:
-                count = min(room[name], left[ledger])
-                count = min(count, max(-lacks[name], 0)) if only_held else count
-                lacks[name] += count
-                room[name] -= count
-                left[ledger] -= count
-    return lacking
+    order = sorted(eligible, key=lambda name: counts.get(name, 0) <= share)
+    return {name: share + (place < spare) - counts.get(name, 0) for place, name in enumerate(order)}
 
 
 def inheritance(orphans: Sequence[int], lacks: Mapping[str, int], me: str) -> Sequence[int]:
@@ -50,6 +33,6 @@ def inheritance(orphans: Sequence[int], lacks: Mapping[str, int], me: str) -> Se
     return orphans[start : start + parts[me]]
 
 
-def next_giver(lacking: Sequence[Mapping[str, int]]) -> str | None:
+def next_giver(lacks: Mapping[str, int]) -> str | None:
     """The one host whose turn it is to give working shards up."""
-    return min((name for lacks in lacking for name in lacks if lacks[name] < 0), default=None)
+    return min((name for name in lacks if lacks[name] < 0), default=None)

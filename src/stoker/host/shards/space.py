@@ -1,5 +1,4 @@
-"""Watching the space of the ledgers and their blob stores, and holding back tenants that use too
-much of it.
+"""Watching the space of the ledger and its blob store, and holding back tenants that use too much.
 
 Each host stores what its shards' tenants hold, and adds up what all hosts have stored. Both happen
 whenever its shards have grown by a small share of a quota, and not only by the clock. So the speed
@@ -9,7 +8,6 @@ of a writer does not decide how far it gets past its limit.
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from functools import partial
 from math import inf
 
 from stoker.context import NodeContext
@@ -18,13 +16,13 @@ from stoker.host.storage.accounts import Accounts
 from stoker.host.storage.quotas import HEADROOM, Quotas
 from stoker.host.storage.records import HOLDINGS
 from stoker.host.storage.usage import UsageMeter
-from stoker.ledger.interface import LedgerUnavailable, Range, ledger_of
+from stoker.ledger.interface import LedgerUnavailable, Range
 from stoker.limits import MIB
 
 CALM_S, PRESSED_S, GAP_S = 5.0, 1.0, 0.1
 """Between readings: at most while no tenant is held back, at most while one is, and at least."""
 FIRST_READINGS_S = 3.0
-"""How long a host that starts waits for them. One ledger that is down must not stop the others."""
+"""How long a host that starts waits for them."""
 UNSEEN_SHARE = 1 / 32
 """Of a quota: what all hosts' shards together may grow by before that is stored and judged."""
 NOTICE_BYTES_FIRST = MIB
@@ -43,36 +41,34 @@ class SpaceMonitor:
         self._on_paused = on_paused
         self._hosts = sum(node.role == "host" for node in ctx.cluster.nodes) or 1
         times = min(self._hosts, UNSEEN_HOSTS_MAX)
-        self._accounts = [Accounts(ctx.incarnation, times) for _ in ctx.ledgers]
-        for accounts in self._accounts:
-            accounts.growth.on_spent = partial(self._on_growth, accounts)
+        self._accounts = Accounts(ctx.incarnation, times)
+        self._accounts.growth.on_spent = self._on_growth
         self._readers = {self._read_usage: 0.0, self._read_health: GAP_S, self._read_blobs: GAP_S}
         """The hosts' sums are read with no gap, in which each host could fill a whole share."""
         self._stale: list[asyncio.Event] = []
-        self._unjudged: dict[Accounts, None] = {}
+        self._unjudged = False
         self._have_read: set[Callable[[], Awaitable[None]]] = set()
         self._informed_s = inf
 
     def is_informed(self) -> bool:
         """Until then it knows of no pause, and the sessions that it took would store all that
         their last owner held back."""
-        all_read = len(self._have_read) == len(self._readers) * len(self._accounts)
+        all_read = len(self._have_read) == len(self._readers)
         return all_read or asyncio.get_running_loop().time() > self._informed_s
 
     async def run(self) -> None:
         self._informed_s = asyncio.get_running_loop().time() + FIRST_READINGS_S
         async with asyncio.TaskGroup() as group:
-            for position in range(len(self._accounts)):
-                group.create_task(self._publish(position))
-                for read, gap_s in self._readers.items():
-                    group.create_task(self._repeat(partial(read, position), position, gap_s))
+            group.create_task(self._publish())
+            for read, gap_s in self._readers.items():
+                group.create_task(self._repeat(read, gap_s))
 
     def watch(self, meter: UsageMeter) -> None:
-        (accounts := ledger_of(self._accounts, meter.log.shard)).watch(meter)
-        self._on_growth(accounts)
+        self._accounts.watch(meter)
+        self._on_growth()
 
     def forget(self, meter: UsageMeter) -> None:
-        ledger_of(self._accounts, meter.log.shard).forget(meter)
+        self._accounts.forget(meter)
 
     def refresh(self) -> None:
         """Let the other hosts know soon what this one holds and whom it has paused."""
@@ -82,21 +78,21 @@ class SpaceMonitor:
     def review_growth(self) -> None:
         """Judge a value before the next is taken, since many can come in one turn of the loop."""
         if self._unjudged:
-            unjudged, self._unjudged = self._unjudged, {}
-            for accounts in unjudged:
-                accounts.recount()
+            self._unjudged = False
+            self._accounts.recount()
             self._review()
 
-    def _allowance(self, accounts: Accounts) -> float:
-        quota = min((each.quota_bytes for each in accounts.spaces if each.quota_bytes), default=0)
+    def _allowance(self) -> float:
+        spaces = self._accounts.spaces
+        quota = min((each.quota_bytes for each in spaces if each.quota_bytes), default=0)
         return UNSEEN_SHARE * quota / self._hosts or NOTICE_BYTES_FIRST
 
-    def _on_growth(self, accounts: Accounts) -> None:
+    def _on_growth(self) -> None:
         """The core may be in the middle of an event, so the rest waits for a turn of the loop."""
-        accounts.growth.bytes_left = self._allowance(accounts)
+        self._accounts.growth.bytes_left = self._allowance()
         if not self._unjudged:
             asyncio.get_running_loop().call_soon(self.review_growth)
-        self._unjudged[accounts] = None
+        self._unjudged = True
         self.refresh()
 
     async def _until_due(self, stale: asyncio.Event) -> None:
@@ -105,53 +101,51 @@ class SpaceMonitor:
                 await stale.wait()
         stale.clear()
 
-    async def _publish(self, position: int) -> None:
-        accounts = self._accounts[position]
+    async def _publish(self) -> None:
+        accounts = self._accounts
         self._stale.append(stale := asyncio.Event())
         while True:
             await self._until_due(stale)
             accounts.recount()
             if writes := accounts.changes():
                 with suppress(LedgerUnavailable):
-                    await self._ctx.ledgers[position].txn([], writes)
+                    await self._ctx.ledger.txn([], writes)
                     accounts.on_stored(writes)
 
-    async def _repeat(
-        self, read: Callable[[], Awaitable[None]], position: int, gap_s: float
-    ) -> None:
-        accounts = self._accounts[position]
+    async def _repeat(self, read: Callable[[], Awaitable[None]], gap_s: float) -> None:
+        accounts = self._accounts
         self._stale.append(stale := asyncio.Event())
         while True:
             with suppress(Unavailable):
                 await read()
                 self._have_read.add(read)
                 growth = accounts.growth
-                growth.bytes_left = min(growth.bytes_left, self._allowance(accounts))
+                growth.bytes_left = min(growth.bytes_left, self._allowance())
                 accounts.recount()
                 self._review()
             await asyncio.sleep(gap_s)
             await self._until_due(stale)
 
-    async def _read_usage(self, position: int) -> None:
-        (found,) = await self._ctx.ledgers[position].read([Range.prefix(HOLDINGS)])
-        self._accounts[position].on_read(found)
+    async def _read_usage(self) -> None:
+        (found,) = await self._ctx.ledger.read([Range.prefix(HOLDINGS)])
+        self._accounts.on_read(found)
 
-    async def _read_health(self, position: int) -> None:
-        health = await self._ctx.ledgers[position].health()
+    async def _read_health(self) -> None:
+        health = await self._ctx.ledger.health()
         if health.quota_bytes and any(member.up and member.current for member in health.members):
-            ledger = self._accounts[position].ledger
+            ledger = self._accounts.ledger
             ledger.quota_bytes = health.quota_bytes
             ledger.used_bytes = max(each.used_bytes for each in health.members if each.current)
 
-    async def _read_blobs(self, position: int) -> None:
-        space = await self._ctx.ledgers[position].blobs.space()
-        blobs = self._accounts[position].blobs
+    async def _read_blobs(self) -> None:
+        space = await self._ctx.ledger.blobs.space()
+        blobs = self._accounts.blobs
         blobs.used_bytes, blobs.quota_bytes = space.used_bytes, int(space.quota_bytes / HEADROOM)
 
     def _review(self) -> None:
         quotas = self.quotas
         was_paused, was_overdrawn = quotas.paused, quotas.overdrawn
-        quotas.review(it for each in self._accounts for it in each.spaces if it.quota_bytes)
+        quotas.review(it for it in self._accounts.spaces if it.quota_bytes)
         self._ctx.warnings.pop("ledger space", None)
         if warning := quotas.warning:
             self._ctx.warnings["ledger space"] = warning

@@ -27,7 +27,10 @@ class Takeovers:
         self,
         runtime: Runtime,
         await_claims: Callable[[Sequence[Shard]], Coroutine[None, None, None]],
+        stride: int,
     ) -> None:
+        """The cell was born with every `stride`th shard."""
+        self._stride = stride
         self.replayer = Replayer(runtime)
         self._rt = runtime
         self._await_claims = await_claims
@@ -39,7 +42,7 @@ class Takeovers:
         return bool(self._unfinished)
 
     def recover(self, taken: list[Recovery]) -> Coroutine[None, None, None]:
-        """For shards of one ledger, whose heads have just moved. It is `busy` from now."""
+        """For shards whose heads have just moved. It is `busy` from now."""
         for each in taken:
             self._unfinished.append(each.shard)
             self.replayer.watch(each.shard)
@@ -67,11 +70,11 @@ class Takeovers:
     async def _read(self, taken: list[Recovery]) -> dict[int, list[Items]]:
         """The heads have moved, so nothing that an earlier owner sent can change what is read. But
         several reads are one snapshot only if no newer owner has written in between."""
-        ledger, stride = taken[0].ledger, len(self._rt.config.ledgers) or 1
+        ledger = taken[0].ledger
         while shards := [each.shard for each in taken if each.shard.owned]:
             with suppress(LedgerUnavailable):
                 ranges = {s.number: [*ranges_of(s.number), s.tombstones.keys] for s in shards}
-                found = await read_shards(ledger, ranges, stride)
+                found = await read_shards(ledger, ranges, self._stride)
                 heads = await read_heads(ledger, ranges)
                 for shard in shards:
                     if stored.decode(heads[shard.number], Head).epoch != shard.epoch:

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Mapping
-from functools import partial
 from itertools import count
 from typing import Protocol
 
@@ -12,7 +11,6 @@ from stoker.host.shards.space import SpaceMonitor
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.spilling import Spiller
 from stoker.host.storage.uptime import Uptime
-from stoker.ledger.interface import ledger_of
 
 TICK_S = 1.0
 QUIET_SHARDS_A_TICK = 100
@@ -30,21 +28,16 @@ class Upkeep:
     def __init__(self, ctx: NodeContext, space: SpaceMonitor) -> None:
         self.space = space
         self.spiller = Spiller(ctx.counters)
-        self.uptimes = [Uptime(ledger, ctx.wall) for ledger in ctx.ledgers]
+        self.uptime = Uptime(ctx.ledger, ctx.wall)
         self.moving = asyncio.Lock()
         """Held by the shard that is moving a session of an earlier format to blobs."""
         self._warnings = ctx.warnings
 
     async def run(self, managers: Mapping[int, Tended]) -> None:
         """`managers` are those of the shards that the host has, now and later."""
-
-        def serves(uptime: Uptime) -> bool:
-            return any(ledger_of(self.uptimes, shard) is uptime for shard in managers)
-
         async with asyncio.TaskGroup() as group:
             group.create_task(self.space.run())
-            for uptime in self.uptimes:
-                group.create_task(uptime.run(partial(serves, uptime)))
+            group.create_task(self.uptime.run(lambda: bool(managers)))
             for serial in count():
                 await asyncio.sleep(TICK_S)
                 self._tick(managers, serial)
