@@ -33,6 +33,7 @@ if TYPE_CHECKING:
     from stoker.workflow.failures import CallFailed
     from stoker.workflow.handles import Agent, Tool
     from stoker.workflow.messages import Message, Reply, ToolCall
+    from stoker.workflow.prompts import Prompt
     from stoker.workflow.replay.futures import Future
     from stoker.workflow.tooling import Step, step
     from stoker.workflow.verbs import Info, emit, info, now, random, receive, restart, uuid
@@ -42,8 +43,9 @@ __version__ = "0.4.0"
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
     "ConfigError", "Conflict", "Event", "Forbidden", "Future", "Gone", "Info", "Message", "Model",
-    "NotFound", "Provisional", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed",
-    "Status", "Step", "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable",
+    "NotFound", "Prompt", "Provisional", "Refused", "Reply", "Session", "SessionEnded",
+    "SessionFailed", "Status", "Step", "StokerError", "TooLarge", "Tool", "ToolCall",
+    "Unauthorized", "Unavailable",
     "emit", "info", "now", "random", "receive", "restart", "step", "uuid",
 ]  # fmt: skip
 
@@ -59,6 +61,7 @@ _HOMES = {
     "workflow.replay.futures": "Future",
     "workflow.handles": "Agent Tool",
     "workflow.messages": "Message Reply ToolCall",
+    "workflow.prompts": "Prompt",
     "workflow.tooling": "Step step",
     "workflow.verbs": "Info emit info now random receive restart uuid",
 }

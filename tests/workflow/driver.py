@@ -41,10 +41,12 @@ class Driver:
         first_index=0,
         replaying=False,
         rules=LOOP_RULES,
+        prompts=(),
         **more,
     ):
         self.app = stoker.App("test")
         self.app.routines, self.app.pools = app.routines, app.pools
+        self.app.prompts.update(prompts)
         self.app.agent(name="main")(function)
         start = Start("s", "s~1", "t", path, "main", args, 100.0, first_index, rules, **more)
         self.run = self.app.begin(start)

@@ -7,9 +7,12 @@ from stoker.protocol.outcomes import Timing
 from stoker.protocol.replies import plain_arguments, text_of
 from stoker.workflow.chats import Model
 from stoker.workflow.messages import Message, Reply
+from stoker.workflow.replay.run import current
 
 IDLE_CHATS_MAX = 16
 """With so many idle, a new conversation takes over the chat that was used longest ago."""
+
+_INSTRUCTING = ("system", "developer")
 
 Fields = dict[str, Any]
 
@@ -46,6 +49,13 @@ def _gist(message: Fields) -> object:
     return message.get("role"), message.get("name"), text_of(message.get("content")), calls
 
 
+def _named(message: Message) -> Message:
+    """A framework makes plain text of its instructions, so a prompt is known by its words."""
+    prompts = current("a chat").app.prompts.values() if message.get("role") in _INSTRUCTING else ()
+    same = (Message(message, content=each) for each in prompts if each == message.get("content"))
+    return next(same, message)
+
+
 class _Conversation:
     def __init__(self, model: Model) -> None:
         self.chat = model.chat()
@@ -72,7 +82,7 @@ class _Conversation:
         known = min(kept, len(self._seen))
         self._seen[known:], self._reply = map(_own_copy, messages[known:kept]), None
         added = [Message(_own_copy(message)) for message in messages[kept:]]
-        reply = await (future := self.chat.reply(added, **options))
+        reply = await (future := self.chat.reply([*map(_named, added)], **options))
         self._seen += added
         self._reply = _own_copy(reply.message)
         return Answer(future.id, reply, _counts(future.timing or Timing()))
@@ -89,7 +99,7 @@ class Conversations:
         idle = self._idle.setdefault(model, [])
         counts = [each.shared(messages) for each in idle]
         most = max(counts, default=0)
-        if any(message.get("role") not in ("system", "developer") for message in messages[:most]):
+        if any(message.get("role") not in _INSTRUCTING for message in messages[:most]):
             conversation, kept = idle.pop(counts.index(most)), most
         elif len(idle) >= IDLE_CHATS_MAX:
             conversation, kept = idle.pop(0), counts[0]

@@ -104,6 +104,8 @@ class Ended(NamedTuple):
     value: bytes
     next_index: int
     """Above every number that a call, chat or object of this run has."""
+    fits: tuple[str, ...] = ()
+    """Of a first agent's restart: the newer versions of the app that would take its arguments."""
 
 
 class Parked(Exception):
@@ -125,7 +127,8 @@ class MessagesDropped(Parked):
 def strayed(agent: str, how: str) -> Parked:
     return Parked(
         f"the agent {agent} strayed from its journal: {how}. An agent must take time, chance and "
-        "outside data from Stoker or from a tool, and changed code needs a new App version"
+        "outside data from Stoker or from a tool, and changed code needs a new App version. "
+        "Only the words of an `app.prompt` may change without one"
     )
 
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import math
+from array import array
 from collections.abc import Callable, Iterable, Sequence
 from copy import copy as shallow_copy
 from functools import lru_cache, partial
@@ -11,6 +12,7 @@ from typing import Any, TypeVar, overload
 
 import msgspec
 from msgspec import Struct
+from xxhash import xxh3_64_intdigest
 
 from stoker.config import SANDBOX_POOL
 from stoker.errors import BadRequest, ConfigError, StokerError, TooLarge
@@ -18,7 +20,7 @@ from stoker.limits import CHAT_BYTES_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
-from stoker.workflow.calls import Call, ChatState, Kind, MessagesDropped
+from stoker.workflow.calls import Call, ChatState, Kind, MessagesDropped, Parked
 from stoker.workflow.encoding import values as earlier
 from stoker.workflow.encoding.checked import checked_codec
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, reader_for, to_json
@@ -28,6 +30,7 @@ from stoker.workflow.encoding.values import Owned
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.handles import KEEP, Duration, Limits
 from stoker.workflow.messages import Draft, Message, Reply, draft, finish, system_message
+from stoker.workflow.prompts import NamedMessage
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import Run, current
 
@@ -40,12 +43,13 @@ class _Said(Struct):
 
 
 class _Packed(Struct):
-    """A chat on its way to another agent. Its messages stay text, so their digests hold."""
+    """A chat on its way to another agent. Its messages stay text, so their digests hold.
+    Prompts go by their names."""
 
     pool: str
     limits: Limits
     options: dict[str, Any]
-    messages: list[str]
+    messages: list[str | dict[str, Any]]
 
 
 _MISCOUNT_TOKENS = 8
@@ -105,7 +109,7 @@ class Model:
         **options: Any,
     ) -> Chat:
         """Begin a chat. `options` are request fields, such as `temperature` or `max_tokens`."""
-        chat = Chat(self._with(retries, timeout, duration, options), Transcript())
+        chat = Chat(self._with(retries, timeout, duration, options))
         if system is not None:
             chat.add(system_message(system))
         return chat
@@ -122,11 +126,15 @@ class Model:
 class _Log:
     """A chat's messages. Those past `count` belong to a call that has not settled."""
 
-    __slots__ = ("count", "state")
+    __slots__ = ("count", "marks", "named", "state")
 
     def __init__(self, state: ChatState) -> None:
         self.state = state
-        self.count = len(state.transcript)
+        self.count = 0
+        self.named: dict[int, NamedMessage] = {}
+        """The messages that are prompts, by position."""
+        self.marks: array[int] | None = None
+        """Once there is one: like the transcript's digests, but with each prompt's mark."""
 
     def __del__(self) -> None:
         # The run keeps the state until it ends, but nothing can read these messages again.
@@ -145,12 +153,27 @@ class _Log:
         if size > CHAT_BYTES_MAX:
             raise TooLarge(f"the chat is {size:,} bytes; CHAT_BYTES_MAX is {CHAT_BYTES_MAX:,}")
         for message in messages:
-            transcript.append(message)
+            self.append(message)
+
+    def append(self, message: bytes) -> None:
+        transcript, mark = self.state.transcript, message
+        if type(message) is NamedMessage:
+            self.named[len(transcript)], self.marks = message, self.marks or transcript.digests[:]
+            mark, message = message.mark, bytes(message)
+        if self.marks:
+            self.marks.append(xxh3_64_intdigest(mark, self.marks[-1]))
+        transcript.append(message)
+
+    def begin_as(self, other: _Log, count: int) -> None:
+        # The host may still hold the longer transcript, so it is replaced and never cut.
+        self.state.transcript = other.state.transcript.prefix(count)
+        self.count = len(self.state.transcript)
+        if other.marks:
+            self.marks = other.marks[: count + 1]
+            self.named = {at: each for at, each in other.named.items() if at < count}
 
     def keep(self, count: int) -> None:
-        # The host may still hold the longer transcript, so it is replaced and never cut.
-        self.state.transcript = self.state.transcript.prefix(count)
-        self.count = len(self.state.transcript)
+        self.begin_as(self, count)
         self.state.home_count = min(self.state.home_count, self.count)
 
 
@@ -167,13 +190,13 @@ class _Ask(Work):
         if not transcript.messages:
             raise BadRequest("the chat has no messages to answer")
         self.drafts = []
-        call.fingerprint = fingerprint(_MODEL, call.name, self.marked, transcript.digests[-1])
+        digests = self.log.marks or transcript.digests
+        call.fingerprint = fingerprint(_MODEL, call.name, self.marked, digests[-1])
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
         read = self._read(entry)
-        transcript = self.log.state.transcript
-        transcript.append(entry.value)
-        self.log.count = len(transcript.messages)
+        self.log.append(entry.value)
+        self.log.count = len(self.log.state.transcript.messages)
         return read
 
     def _read(self, entry: Entry) -> tuple[Any, bytes]:
@@ -246,7 +269,9 @@ def _add(log: _Log, drafts: list[Draft], values: list[bytes]) -> None:
 
 
 def _pack(model: Model, log: _Log, run: Run, values: list[bytes]) -> bytes:
-    messages = [message.decode() for message in log.read(run).messages]
+    messages: list[Any] = [message.decode() for message in log.read(run).messages]
+    for at, named in log.named.items():
+        messages[at] = named.packed()
     if not is_checked():
         return msgspec.json.encode(
             _Packed(model.pool, _stored(model._limits), model._options, messages)
@@ -257,9 +282,22 @@ def _pack(model: Model, log: _Log, run: Run, values: list[bytes]) -> bytes:
     return outcome(data, read, mutable=False)
 
 
-def _unpack(log: _Log, values: list[bytes]) -> None:
-    messages = msgspec.json.decode(values[0], type=_Packed).messages
-    _add(log, [(None, message.encode()) for message in messages], [])
+def _unpack(log: _Log, run: Run, values: list[bytes]) -> None:
+    _refill(log, run, msgspec.json.decode(values[0], type=_Packed))
+
+
+def _refill(log: _Log, run: Run, packed: _Packed) -> None:
+    for each in packed.messages:
+        if isinstance(each, str):
+            log.append(each.encode())
+            continue
+        try:
+            log.append(NamedMessage.unpack(each, run.app.prompts))
+        except KeyError as missing:
+            what = f"{run.origin.name} was passed a chat with the prompt {each['content'][0]!r}"
+            fix = "Keep a prompt, and give it no new field, while stored chats hold it"
+            run.abandon_step(Parked(f"{what}, but {missing} is not defined. {fix}"))
+    log.count = len(packed.messages)
 
 
 class _Addition:
@@ -323,10 +361,10 @@ class Chat(Owned):
 
     __slots__ = ("_added", "_additions", "_lane", "_log", "_model", "_run")
 
-    def __init__(self, model: Model, transcript: Transcript) -> None:
+    def __init__(self, model: Model) -> None:
         run = self._run = current("a chat")
         self._model = model
-        self._log = _Log(run.add_chat(transcript))
+        self._log = _Log(run.add_chat(Transcript()))
         self._lane: list[Work] = []
         self._added: Future[Any] | None = None
         """An edit that all that follows it depends on."""
@@ -426,15 +464,21 @@ class Chat(Owned):
     def history(self) -> list[Message]:
         """The messages so far, without those of calls that have not settled."""
         messages = self._log.read(self._run).messages[: self._log.count]
-        return [Message(msgspec.json.decode(message)) for message in messages]
+        history = [Message(msgspec.json.decode(message)) for message in messages]
+        for at, named in self._log.named.items():
+            if at < len(history):
+                history[at]["content"] = named.fields["content"]
+        return history
 
     def copy(self) -> Chat:
         """A separate chat that begins as this one will be once its present calls have settled."""
+        copy = Chat(self._model)
         if not self._lane and self._added is None and not self._needed_edits():
-            return Chat(self._model, self._log.read(self._run).prefix(self._log.count))
-        copy = Chat(self._model, Transcript())
+            self._log.read(self._run)
+            copy._log.begin_as(self._log, self._log.count)
+            return copy
         packed = self._edit(partial(_pack, self._model, self._log, self._run), [])
-        copy._added = copy._edit(partial(_unpack, copy._log), [packed])
+        copy._added = copy._edit(partial(_unpack, copy._log, self._run), [packed])
         copy._additions = [each for each in self._additions if each.matters()]
         return copy
 
@@ -446,5 +490,6 @@ class Chat(Owned):
         packed = msgspec.convert(plain, _Packed)
         if not isinstance(asyncio._get_running_loop(), Run):
             raise TypeError("a chat can be passed only from one agent to another")
-        model = Model(packed.pool, packed.limits, packed.options)
-        return Chat(model, Transcript(message.encode() for message in packed.messages))
+        chat = Chat(Model(packed.pool, packed.limits, packed.options))
+        _refill(chat._log, chat._run, packed)
+        return chat

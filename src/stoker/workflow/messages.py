@@ -13,6 +13,7 @@ from stoker.protocol.replies import text_of
 from stoker.workflow.encoding.codecs import is_checked, to_json
 from stoker.workflow.encoding.digits import read_number
 from stoker.workflow.encoding.holes import fill_each
+from stoker.workflow.prompts import NamedMessage, Prompt
 from stoker.workflow.replay.futures import Future
 
 _ROLES = ("system", "developer", "user", "assistant", "tool", "function")
@@ -92,14 +93,21 @@ def draft(parts: Iterable[Any], holes: list[Future[Any]]) -> list[Draft]:
         if type(part) is str:
             drafts.append((_USER, to_json(part, _WHAT)))
         elif isinstance(part, Text):
-            drafts.append((part.opening, to_json(part.value, _WHAT, holes)))
+            drafts.append(_with_content(part.opening, part.value, holes))
         elif isinstance(part, list | tuple):
             drafts += draft(part, holes)
         elif isinstance(part, dict) and _is_message(part):
-            drafts.append((None, to_json(part, _WHAT, holes)))
+            named = type(part.get("content")) is Prompt
+            drafts.append((None, NamedMessage.of(part) if named else to_json(part, _WHAT, holes)))
         else:
-            drafts.append((_USER, to_json(part, _WHAT, holes)))
+            drafts.append(_with_content(_USER, part, holes))
     return drafts
+
+
+def _with_content(opening: bytes, value: Any, holes: list[Future[Any]]) -> Draft:
+    if type(value) is Prompt:
+        return None, NamedMessage.of(msgspec.json.decode(opening + b"0}") | {"content": value})
+    return opening, to_json(value, _WHAT, holes)
 
 
 def _is_message(part: dict[Any, Any]) -> bool:

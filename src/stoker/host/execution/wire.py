@@ -116,7 +116,7 @@ class Ran(Part, tag=1):
     accepted: int | None
     """This object now has the state that is in the entry."""
     cancels: list[int]
-    ended: tuple[Status, bytes, int] | None
+    ended: tuple[Status, bytes, int, tuple[str, ...]] | None
     more: bool
     unhandled: Sequence[Failure] | None
     plain: bool

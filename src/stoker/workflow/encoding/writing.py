@@ -50,6 +50,10 @@ class Sealed:
     plain: Any
 
 
+class MereText(str):
+    """Travels as a `str`, whatever else it holds."""
+
+
 class _Base64(bytes):
     """Stands for bytes that Pydantic must not write as text."""
 
@@ -75,7 +79,7 @@ def is_same_data(one: Any, other: Any) -> bool:
 
 def is_mere_text(value: Any) -> bool:
     """Whether it travels as a `str`. Libraries make subclasses that add no state to their text."""
-    return (
+    return isinstance(value, MereText) or (
         isinstance(value, str)
         and object.__getstate__(value) is None
         and current_rules() >= CONTRACT_RULES
