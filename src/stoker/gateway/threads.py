@@ -6,7 +6,6 @@ import msgspec
 
 from stoker.gateway import echoes
 from stoker.gateway.orders import Message
-from stoker.protocol.transcript import Transcript
 from stoker.workflow.app import App
 from stoker.workflow.chats import Chat
 from stoker.workflow.messages import Reply
@@ -42,7 +41,7 @@ class Thread:
         self.pool = pool
         self.name = ""
         self.busy = False
-        self.chat = EncodedChat(App("gateway").model(pool), Transcript(seed=seed))
+        self.chat = EncodedChat(App("gateway").model(pool), seed)
         self.messages: list[bytes] = []
         """What the chat holds once its edits have had their turn."""
         self.digests = {0: ""}

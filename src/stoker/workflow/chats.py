@@ -361,10 +361,10 @@ class Chat(Owned):
 
     __slots__ = ("_added", "_additions", "_lane", "_log", "_model", "_run")
 
-    def __init__(self, model: Model) -> None:
+    def __init__(self, model: Model, seed: int = 0) -> None:
         run = self._run = current("a chat")
         self._model = model
-        self._log = _Log(run.add_chat(Transcript()))
+        self._log = _Log(run.add_chat(Transcript(seed=seed)))
         self._lane: list[Work] = []
         self._added: Future[Any] | None = None
         """An edit that all that follows it depends on."""

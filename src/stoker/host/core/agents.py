@@ -255,17 +255,20 @@ class Agents:
         if session.holding:
             self._leave(session, agent.start.agent, ended.status)
         if ended.status is Status.RESTARTED:
-            # Only when the first agent restarts is nothing of the session left to replay.
-            path, old = agent.start.agent, agent.start.loop_rules
-            frozen = agent.version in self._state.previous  # Nobody adapts it to new rules.
-            new = LOOP_RULES if agent.caller is None and not frozen else old
-            record = Restarted(path, ended.value, ended.next_index, at, new, old)
-            proposals.propose(session, record)
+            proposals.propose(session, self._restarted(agent, ended, at))
         elif agent.caller is None:
             proposals.propose(session, Finished(_ENDINGS[ended.status], ended.value, at))
             session.finishing = True
         else:
             proposals.settle(agent.caller, ended.status, ended.value)
+
+    def _restarted(self, agent: Agent, ended: Ended, at: float) -> Restarted:
+        """Only when the first agent restarts is nothing of the session left to replay."""
+        state, old = self._state, agent.start.loop_rules
+        newer = next((each for each in ended.fits if each == state.new_sessions_version()), "")
+        frozen = (newer or agent.version) in state.previous  # Nobody adapts it to new rules.
+        new = LOOP_RULES if agent.caller is None and not frozen else old
+        return Restarted(agent.start.agent, ended.value, ended.next_index, at, new, old, newer)
 
     def _leave(self, session: Session, path: str, status: Status) -> None:
         left = session.holding.pop(path, NO_LOOSE_ENDS)

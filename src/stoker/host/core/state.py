@@ -432,6 +432,7 @@ class HostState:
     counters: Counter[str]
     previous: frozenset[str] = frozenset()
     """The versions that the app keeps only for their sessions."""
+    new_sessions_version: Callable[[], str] = str
     lineage: str = ""
     """Set once, before any shard is taken."""
     ever_private: frozenset[str] = frozenset()

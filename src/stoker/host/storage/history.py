@@ -7,6 +7,7 @@ from operator import attrgetter
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from stoker.host.storage.records import (
@@ -179,6 +180,8 @@ class History(Struct):
                 # A cancellation outlives a restart, or the two could race and lose it.
                 cancels = [entry for entry in self._forget(agent) if entry.index == CANCEL_INDEX]
                 self.restarts[agent] = record
+                if record.version:
+                    self.opened = replace(self.opened, version=record.version)
                 self.size += weight(record)
                 for entry in cancels:
                     self._journal(entry)
