@@ -64,7 +64,7 @@ def also_original(error: CallFailed) -> CallFailed:
     return also(kinds, error)
 
 
-def _defined(base: type, names: tuple[str, ...]) -> Iterator[type]:
+def _defined(base: type[Exception], names: tuple[str, ...]) -> Iterator[type]:
     """The names come from a sandbox, so nothing is imported for them."""
     for kind in base.__subclasses__():
         if _full_name(kind) in names:
