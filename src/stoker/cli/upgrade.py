@@ -1,4 +1,4 @@
-"""The command that comes before an upgrade."""
+"""The command that comes before a deploy or an upgrade."""
 
 import sys
 from collections import defaultdict
@@ -15,26 +15,27 @@ IDS_SHOWN_MAX = 20
 
 @click.group()
 def upgrade() -> None:
-    """Prepare to move a cluster to this release."""
+    """Prepare to move a cluster to a changed app, or to this release."""
 
 
 @upgrade.command()
-@click.argument("backup", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("source", type=click.Path(dir_okay=False, path_type=Path))
 @click.argument("app")
 @click.option("--json", "as_json", is_flag=True, help="Print JSON, with every session's id.")
-def check(backup: Path, app: str, as_json: bool) -> None:
-    """List the sessions in BACKUP that would park under this release and APP.
+def check(source: Path, app: str, as_json: bool) -> None:
+    """List the live sessions that APP and this release could not carry on.
 
-    It replays each live agent and opens each object's snapshot. It calls no tool or model, and
-    reaches no cluster. The exit status is 1 if any session would park.
+    SOURCE is a running cluster's .toml file, or a backup. The check replays each live agent and
+    opens each object's snapshot. It calls no tool or model, and changes no session. The exit
+    status is 1 if it lists any.
     """
     from stoker.cluster.nodes import runtime
 
     runtime.settle_interpreter()  # Agents must iterate over sets as they do on a host.
-    from stoker.cluster.upgrade import check_backup
+    from stoker.cluster.upgrade import check_backup, check_cluster
 
     with redirect_stdout(sys.stderr):  # The app may print.
-        findings = check_backup(backup, app)
+        findings = (check_cluster if source.suffix == ".toml" else check_backup)(source, app)
     if as_json:
         echo_json(findings)
     else:

@@ -1,10 +1,14 @@
-"""Which of a backup's sessions would park under this release and a given app."""
+"""Which of a cluster's or a backup's sessions would park under this release and a given app."""
 
+import asyncio
+import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
 from msgspec import Struct
 
+from stoker.cluster.admin import take_backup
+from stoker.cluster.configuration.configfile import parse_config
 from stoker.cluster.data import backup
 from stoker.cluster.data.sessions import Damage, LiveSession, live_sessions
 from stoker.config import ClusterConfig
@@ -26,6 +30,14 @@ class Findings(Struct):
     live: int
     """How many sessions were checked."""
     would_park: list[Finding]
+
+
+def check_cluster(file: Path, app: str) -> Findings:
+    """It reads the ledger and its blobs as of one moment, and puts no load on the hosts."""
+    load_app(app)  # A mistake in it need not wait for the copy.
+    with tempfile.TemporaryDirectory() as folder:
+        asyncio.run(take_backup(parse_config(file), copy := Path(folder, "backup")))
+        return check_backup(copy, app)
 
 
 def check_backup(path: Path, app: str) -> Findings:

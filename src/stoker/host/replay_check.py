@@ -24,6 +24,8 @@ def why_parks(key: str, history: History, was_at_rest: bool, apps: Mapping[str, 
             run = app.begin(start)
             try:
                 replay = _Replay(run, start, history)
+                if was_at_rest and (reason := upgrades.why_ends(start, run.ended)):
+                    return reason
                 if in_doubt and not run.is_plain():
                     doubt = doubt or upgrades.why_in_doubt(start)
                 replay.open_snapshots(app)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 from functools import partial
 from math import inf
 from typing import Any
@@ -16,6 +17,7 @@ from stoker.host.execution.executor import WorkerSpec, open_executor
 from stoker.host.execution.interface import (
     AgentParked,
     AgentRan,
+    AgentTask,
     Executor,
     FeedAgent,
     StartAgent,
@@ -31,6 +33,13 @@ from stoker.protocol.steps import Done
 from stoker.workflow.calls import Program
 
 _FLUSH = events.Flush()
+
+
+@dataclass(slots=True, eq=False)
+class DryRun(AgentTask):
+    """A replay that the core never hears of."""
+
+    hear: Callable[[AgentRan | AgentParked], None]
 
 
 class Runtime:
@@ -128,6 +137,8 @@ class Runtime:
             self._alarm.cancel()
 
     def _on_agent(self, event: AgentRan | AgentParked) -> None:
+        if type(event.task) is DryRun:
+            return event.task.hear(event)
         self.handle(event)
         if not self._flush_due:
             self._flush_due = True

@@ -7,10 +7,13 @@ Such a session goes on unasked only where that is ruled out. See journal/adoptin
 
 from collections.abc import Collection
 
+import msgspec
+
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Rebound, Record, Row
+from stoker.protocol.outcomes import Failure, Status
 from stoker.protocol.requests import GATEWAY_AGENT
-from stoker.workflow.calls import KNOWN_LOOP_RULES, Start
+from stoker.workflow.calls import KNOWN_LOOP_RULES, Ended, Start
 from stoker.workflow.rules import CONTRACT_RULES
 
 
@@ -24,6 +27,17 @@ def why_unknown(history: History, versions: Collection[str]) -> str:
         f"has versions {list(versions)} and rules {list(KNOWN_LOOP_RULES)}. "
         "Keep the old app in `App(previous=[...])`"
     )
+
+
+def why_ends(start: Start, ended: Ended | None) -> str:
+    """Of an agent that was waiting. Empty unless its replay has taken it to an end."""
+    if ended is None or ended.status is Status.RESTARTED:
+        return ""
+    how = "end"
+    if ended.status is Status.FAILED:
+        failure = msgspec.json.decode(ended.value, type=Failure)
+        how = f"fail with {failure.kind}: {failure.message}"
+    return f"the agent {start.name} is waiting, but as soon as it woke it would {how}"
 
 
 def needs_adoption(history: History) -> bool:
