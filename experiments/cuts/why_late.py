@@ -78,7 +78,9 @@ def course_of(steps, begins_s, ends_s, row_s):
         issued = steps[(steps.issued_s >= at_s) & (steps.issued_s < at_s + row_s)]
         resolved = ((steps.resolved_s >= at_s) & (steps.resolved_s < at_s + row_s)).sum()
         models, tools = issued[issued["name"] == 0], issued[issued["name"] > 0]
-        late = [100 * is_late(each).sum() / max(is_short(each).sum(), 1) for each in (tools, models)]
+        late = [
+            100 * is_late(each).sum() / max(is_short(each).sum(), 1) for each in (tools, models)
+        ]
         missed = 100 - 100 * models.cached_tokens.sum() / max(models.known_tokens.sum(), 1)
         waits = [
             np.percentile([0, *(each.time_s - each.service_s)], [50, 99]).round(2)

@@ -122,6 +122,10 @@ class ClusterConfig(_Table, kw_only=True):
     """How long a session may wait for a message before it is closed."""
     commit_every_ms: float = 10.0
     """The tick on which busy hosts commit. A longer one saves CPU, and adds to each step."""
+    lease_grace_s: Annotated[float, Meta(ge=0, le=600)] = 0.0
+    """How long objects and their running methods outlast an outage of the ledger. `stoker init`
+    sets it. It is off otherwise, since objects wait this long after every node has restarted at
+    once, which is usual on one machine. See journal/ledger-outages.md."""
     allow_open: bool = False
     """Lets a cluster that has had tokens start with none. It is off, so that a lost or older file
     cannot open a cluster. Turn it on to give tokens up. See journal/data-folders.md."""

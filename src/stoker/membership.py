@@ -30,7 +30,7 @@ LINEAGE = b"cluster/lineage"
 
 
 class Member(Struct, frozen=True):
-    stored_format: ClassVar[int] = 3
+    stored_format: ClassVar[int] = 4
     name: str
     role: Role
     address: str
@@ -40,6 +40,8 @@ class Member(Struct, frozen=True):
     """The versions of the app that it can run, newest first. Empty if it runs no user code."""
     serial: int = 0
     """Above that of every node that had enrolled before this one started."""
+    grace_s: float = 0.0
+    """How long its sandboxes' lease may last on hosts' promises. See `protocol.grace`."""
 
 
 def _current(entries: Iterable[Member]) -> dict[str, Member]:

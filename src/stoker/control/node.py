@@ -12,6 +12,7 @@ from stoker.control.executors import Engine, Sandboxes
 from stoker.control.switchboard import Switchboard
 from stoker.membership import Member, Membership
 from stoker.net.frames import PIECE_BYTES
+from stoker.protocol.grace import Contact
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result
 from stoker.protocol.signals import Instance
@@ -86,8 +87,9 @@ class InstanceNode:
         ctx = self._ctx
         instances = tuple(controller.instance for controller in self.board.controllers.values())
         versions = () if self._sandboxes is None else self._sandboxes.versions
-        address = ctx.endpoint.address
-        return Member(ctx.node.name, "instances", address, ctx.incarnation, instances, versions)
+        grace_s = 0.0 if self._sandboxes is None else ctx.cluster.lease_grace_s
+        place = ctx.endpoint.address, ctx.incarnation
+        return Member(ctx.node.name, "instances", *place, instances, versions, grace_s=grace_s)
 
     def _on_membership(self) -> None:
         membership = self._membership
@@ -143,6 +145,9 @@ class InstanceNode:
         elif type(message) is Release:
             if self.board.admits(message.shard, message.epoch, sender) and self._sandboxes:
                 self._sandboxes.release(message)
+        elif type(message) is Contact:
+            if self._sandboxes and message.node == self._ctx.incarnation:
+                self._ctx.endpoint.send(sender, self._sandboxes.count(message))
         else:
             if type(message) is Sync and message.membership is not None:
                 self._membership.on_version(message.membership)

@@ -35,6 +35,7 @@ from stoker.membership import LINEAGE, Member, Membership
 from stoker.protocol import requests as rq
 from stoker.protocol import steps, stored
 from stoker.protocol.direct import Homed
+from stoker.protocol.grace import Counted
 from stoker.protocol.messages import Message
 from stoker.protocol.signals import Summary
 from stoker.workflow.calls import Program
@@ -192,6 +193,8 @@ class Host:
                 self._presence.on_heard([message.incarnation], self._rt.now())
             case steps.Holding():
                 self._owned_shards.reconciler.on_holding(address, message)
+            case Counted():
+                self._rt.fleet.promises.on_counted(message)
             case steps.Publish():
                 self._on_publish(address, message)
             case Homed():
@@ -275,6 +278,9 @@ class Host:
                 shard.interrupt()
             self._claim_in_transit()
             rt.handle(events.Tick(stalled))
+            members = self._membership.members.values()
+            for contact in rt.fleet.promises.tick(self._ctx.incarnation, members, stalled, now):
+                rt.send(*contact)
             if now - summarised_s > self._ctx.tick_s - period_s / 2:
                 summarised_s = now
                 self._summarise(now)

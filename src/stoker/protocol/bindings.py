@@ -5,16 +5,21 @@ A revocation is stored in the transaction that deletes the binding, and stays fo
 must read each binding again before it serves it.
 """
 
+from typing import ClassVar
+
 from msgspec import Struct
 
 
 class Binding(Struct, array_like=True, frozen=True):
     """Stored with `protocol.stored`, under both kinds of key."""
 
+    stored_format: ClassVar[int] = 4
     session: str
     instance: str
     incarnation: str
     fence: int
+    grace_s: float = 0.0
+    """That of the holder's node, which a later owner of the shard may never have known."""
 
 
 def binding_key(session: str) -> bytes:

@@ -1,6 +1,6 @@
 """Everything that one node may send to another."""
 
-from stoker.protocol import direct, moves, requests, steps
+from stoker.protocol import direct, grace, moves, requests, steps
 
 Message = (
     steps.Run | steps.Done | steps.Drop | steps.Drops | steps.Need | steps.Returned
@@ -8,5 +8,5 @@ Message = (
     | steps.Release | steps.Released | steps.Report | steps.Summarise | steps.Publish
     | moves.Offer | moves.Answer | requests.Ask | requests.Told | requests.Poke
     | requests.Chase | requests.Chased | steps.Trial | steps.Kept | steps.Fetch
-    | direct.Homed
+    | direct.Homed | grace.Contact | grace.Counted
 )  # fmt: skip

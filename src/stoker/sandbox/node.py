@@ -13,8 +13,10 @@ from stoker.ledger.interface import Items, LedgerUnavailable, Range
 from stoker.limits import LEASE_S
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
+from stoker.protocol.grace import Contact, Counted, Moment
 from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.protocol.steps import Discard, Release, Run
+from stoker.sandbox.grace import NEVER, Grace
 from stoker.sandbox.inline import InlineRunner
 from stoker.sandbox.jobs import Job, LeasedRunner, Prepare, Refusal
 from stoker.sandbox.pool.runner import WorkerPool
@@ -60,6 +62,8 @@ class SandboxNode:
         dead."""
         self._due: dict[int, tuple[asyncio.TimerHandle, dict[int, Job]]] = {}
         self._stalls = Stalls()
+        self._grace = Grace(ctx.cluster.lease_grace_s)
+        self._lease_from = NEVER
         self._lease_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -107,6 +111,14 @@ class SandboxNode:
     def release(self, message: Release) -> None:
         self.state.release(message)
         self._flush_soon()
+
+    def count(self, contact: Contact) -> Counted:
+        self._check_lease()
+        promised = self._grace.on_contact(contact, self._now())
+        if promised > self._lease_from and self.state.lease_until > -inf:
+            self._ctx.counters["sandbox_leases_promised"] += 1
+            self._extend_lease(promised, [])
+        return Counted(contact, self._moment())
 
     # What the runner reports.
 
@@ -210,27 +222,35 @@ class SandboxNode:
         ledger = self._ctx.ledger
         prefix = [Range.prefix(revocations_prefix(self._ctx.incarnation))]
         while True:
-            watchdog_until, sent_at = self._runner.clock() + LEASE_S, self._now()
+            sent = self._moment()
             self._check_lease()
-            if sent_at >= self.state.lease_until:
+            if sent.loop_s >= self.state.lease_until:
                 # Nothing stateful runs, and no lease to come ends sooner: keep workers warm.
                 self._watchdog_until = None
-                self._runner.allow(watchdog_until)
+                self._runner.allow(sent.watchdog_s + LEASE_S)
             # A transaction has one short try. `read` allows for large answers, and so can still be
             # waiting on a member that is cut off when the lease ends.
             gap_s = RETRY_S
             with suppress(LedgerUnavailable):
                 (found,) = (await ledger.txn([], [], prefix)).reads
-                self._on_renewal(found, sent_at, watchdog_until)
+                self._on_renewal(found, sent)
                 gap_s = RENEW_S
-            await asyncio.sleep(sent_at + gap_s - self._now())
+            await asyncio.sleep(sent.loop_s + gap_s - self._now())
 
-    def _on_renewal(self, found: Items, sent_at: float, watchdog_until: float) -> None:
+    def _moment(self) -> Moment:
+        return Moment(watchdog_s=self._runner.clock(), loop_s=self._now())
+
+    def _on_renewal(self, found: Items, sent: Moment) -> None:
         revoked = [stored.decode(value, Binding) for _, value in found]
         self._ctx.counters["sandbox_revocations_read"] += len(revoked)
         self._check_lease()
-        if self.state.renewed(sent_at, self._now(), revoked):
-            self._watchdog_until = watchdog_until
+        self._grace.on_read(sent.loop_s)
+        self._extend_lease(max(sent, self._lease_from), revoked)
+
+    def _extend_lease(self, start: Moment, revoked: list[Binding]) -> None:
+        self._lease_from = start
+        if self.state.renewed(start.loop_s, self._now(), revoked):
+            self._watchdog_until = start.watchdog_s + LEASE_S
             self._watch_lease()
 
     def _watch_lease(self) -> None:

@@ -17,6 +17,7 @@ from stoker.bench.planning.work import Turn
 from stoker.bench.runs import POOLED, Job
 from stoker.bench.users.load import Crowd
 from stoker.cluster.configuration import layout as cluster_layout
+from stoker.cluster.configuration.starter import LEASE_GRACE_S
 from stoker.cluster.configuration.validation import SHARDS_MAX
 from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig, shards_for
 from stoker.errors import ConfigError
@@ -83,11 +84,13 @@ class Layout:
         """Fields of the cluster's configuration."""
         chosen = job.scenario.cluster
         shards = SHARDS_MAX if chosen.ledgers and not job.sim else shards_for(self.hosts)
+        grace_s = LEASE_GRACE_S if chosen.lease_grace_s is None else chosen.lease_grace_s
         return {
             "policy": job.runtime_policy,
             "speed": job.speed,
             "policy_options": chosen.policy_options,
             "shards": chosen.shards or shards,
+            "lease_grace_s": grace_s,
         } | ({"commit_every_ms": chosen.commit_every_ms} if chosen.commit_every_ms else {})
 
     def instances(self, job: Job, urls: Sequence[str]) -> list[list[InstanceConfig]]:

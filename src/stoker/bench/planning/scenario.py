@@ -254,6 +254,8 @@ class Cluster(_Table, kw_only=True):
     standins: Count | None = None
     generators: Count | None = None
     commit_every_ms: Annotated[float, Meta(gt=0, le=100)] | None = None
+    lease_grace_s: Annotated[float, Meta(ge=0, le=600)] | None = None
+    """Left out, it is what `stoker init` writes."""
     policy_options: dict[str, float] = {}
     peer_options: dict[str, Any] = {}
     """Overrides of a peer's tuned settings."""

@@ -19,6 +19,7 @@ from stoker.errors import ConfigError
 
 SANDBOX_SLOTS = 32
 MODEL_TIMEOUT_S = 900.0
+LEASE_GRACE_S = 30.0
 
 
 def spread(app: str, machines: Sequence[str], models: Sequence[InstanceConfig]) -> ClusterConfig:
@@ -46,7 +47,9 @@ def spread(app: str, machines: Sequence[str], models: Sequence[InstanceConfig]) 
         if share := models[index :: len(machines)]:
             nodes.append(_node(f"models-{index}", "instances", machine, 6, *share))
     ledgers = [LedgerConfig(members=members)]
-    return ClusterConfig(app=app, shards=SHARDS_MAX, ledgers=ledgers, nodes=nodes)
+    return ClusterConfig(
+        app=app, shards=SHARDS_MAX, lease_grace_s=LEASE_GRACE_S, ledgers=ledgers, nodes=nodes
+    )
 
 
 def model_name(pool: str, index: int) -> str:

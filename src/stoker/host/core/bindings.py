@@ -4,6 +4,7 @@ A new binding is proposed only after the last one is over in the ledger. A bindi
 its holder said so, or its revocation has stood for longer than any lease.
 """
 
+from operator import attrgetter
 from typing import Literal
 
 from stoker.config import SANDBOX_POOL
@@ -49,10 +50,10 @@ class Bindings:
     def on_released(self, released: Released) -> None:
         if (session := self._state.bound.get(released.session)) is None:
             return
-        named = Binding(released.session, released.instance, released.incarnation, released.fence)
-        if session.history.binding == named and not session.lease.changing:
+        held, named = session.history.binding, attrgetter("instance", "incarnation", "fence")
+        if held and named(held) == named(released) and not session.lease.changing:
             self._state.counters["releases"] += 1
-            self._propose(session, named, "over")
+            self._propose(session, held, "over")
 
     def on_committed(self, session: Session) -> None:
         """The binding has changed in the ledger, or this host has just loaded it."""
@@ -64,19 +65,25 @@ class Bindings:
             state.bound[session.uid] = session
         if session.turn is not None:
             session.turn.sandbox = binding.instance if binding else None
-        if session.history.revoked:
+        if binding is not None and session.history.revoked:
             # The wait starts after the commit, and starts again on each new owner's own clock.
-            lease.timer = state.timers.set(state.now + LEASE_WAIT_S, session)
-            if binding is not None and (server := state.fleet.servers.get(binding.instance)):
+            wait_s = LEASE_WAIT_S + state.fleet.promises.grace_s(binding, state.now)
+            lease.timer = state.timers.set(state.now + wait_s, session)
+            if server := state.fleet.servers.get(binding.instance):
                 # A holder that cannot read its revocation may still hear us, and end the wait.
                 self._send_release(session, binding, server.node.member.address)
         state.leases_due[session] = None
 
     def on_waited_out(self, session: Session) -> None:
         session.lease.timer = None
-        binding = session.history.binding
-        if binding is not None and not session.lease.changing:
-            self._state.counters["leases_waited_out"] += 1
+        state, binding = self._state, session.history.binding
+        if binding is None or session.lease.changing:
+            return
+        over_s = state.fleet.promises.promised_s(binding, state.now) + LEASE_WAIT_S
+        if over_s > state.now:
+            session.lease.timer = state.timers.set(over_s, session)
+        else:
+            state.counters["leases_waited_out"] += 1
             self._propose(session, binding, "over")
 
     def forget(self, session: Session) -> None:
@@ -127,9 +134,10 @@ class Bindings:
         state = self._state
         for step in list(session.lease.waiting):
             if (server := self._dispatch.place(step)) is not None:
-                name, incarnation = server.instance.name, server.node.member.incarnation
+                name, node = server.instance.name, server.node.member
                 fence = session.history.fence + 1
-                self._propose(session, Binding(session.uid, name, incarnation, fence), "bound")
+                binding = Binding(session.uid, name, node.incarnation, fence, node.grace_s)
+                self._propose(session, binding, "bound")
                 return
             if not self._dispatch.refuse_unknown_pool(step):
                 state.leases_stuck[session] = None

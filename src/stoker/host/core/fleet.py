@@ -7,6 +7,7 @@ from math import inf
 
 from stoker.config import SANDBOX_POOL
 from stoker.host.core.failure_detector import FailureDetector
+from stoker.host.core.grace import Promises
 from stoker.limits import SILENCE_S
 from stoker.membership import POLL_S, Member
 from stoker.policy.interface import Dispatcher
@@ -75,6 +76,7 @@ class Fleet:
         self.pools: set[str] = set()
         self.slots: Counter[str] = Counter()
         """Of all the instances in the membership, by pool."""
+        self.promises = Promises()
         self._policy = policy
         self._patience = FailureDetector(SILENCE_S)
         self._newly_lost: set[str] = set()

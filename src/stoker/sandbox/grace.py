@@ -1,0 +1,34 @@
+"""A node's side of `protocol.grace`: whose promises its lease needs. No I/O, no clock."""
+
+from dataclasses import dataclass
+from math import inf
+
+from stoker.protocol.grace import CLOCK_MARGIN, COUNTED_S, Contact, Moment
+
+NEVER = Moment(-inf, -inf)
+
+
+@dataclass(slots=True)
+class _Host:
+    heard_s: float
+    promise: Moment = NEVER
+
+
+class Grace:
+    def __init__(self, length_s: float) -> None:
+        self._length_s = length_s
+        self._hosts: dict[str, _Host] = {}
+        self._read_s = -inf
+
+    def on_read(self, sent_s: float) -> None:
+        """The ledger has answered a read of the revocations."""
+        self._read_s, since_s = sent_s, sent_s - CLOCK_MARGIN * COUNTED_S
+        self._hosts = {name: host for name, host in self._hosts.items() if host.heard_s > since_s}
+
+    def on_contact(self, contact: Contact, now: float) -> Moment:
+        """Returns the moment from which all the hosts have promised a lease."""
+        host = self._hosts.setdefault(contact.host, _Host(now))
+        host.heard_s = now
+        if contact.promise and contact.promise.loop_s <= self._read_s + self._length_s:
+            host.promise = max(host.promise, contact.promise)
+        return min(host.promise for host in self._hosts.values())
