@@ -1,24 +1,21 @@
-"""A session that is slow to replay keeps a host's other sessions waiting only for its size."""
+"""Sessions that are slow to replay keep a host's other sessions waiting only for a moment."""
 
 import asyncio
-from types import SimpleNamespace
 
-import pytest
-
-from stoker import sim
-from stoker.host.shards.recovery import REPLAY_WAIT_S, SESSION_BYTES, SLICE_BYTES, Replayer
+from stoker.host.execution.local import LocalExecutor
+from stoker.host.shards.recovery import REPLAY_WAIT_S
+from tests.host.rig import reach, simulated
 
 
-@pytest.mark.parametrize(
-    ("size", "share"),
-    [(SESSION_BYTES, SESSION_BYTES / SLICE_BYTES), (SLICE_BYTES, 1), (50 * SLICE_BYTES, 1)],
-)
-def test_the_next_slice_waits_for_the_part_of_a_slice_that_is_still_replaying(size, share):
-    async def main():
-        now = asyncio.get_running_loop().time
-        shard = SimpleNamespace(owned=True, wait=lambda id, wait_s: asyncio.sleep(wait_s))
-        waking, began_s = [(shard, SimpleNamespace(id="slow", waking=True))], now()
-        await Replayer(SimpleNamespace(now=now))._await_replays(waking, size)
-        return now() - began_s
-
-    assert sim.run(main()) == pytest.approx(share * REPLAY_WAIT_S, abs=0.002)
+@simulated(shards=1, hosts=1, policy="blind")
+async def test_a_window_of_sessions_replays_at_once_and_slow_ones_leave_it(c, monkeypatch):
+    for number in range(9):
+        await c.user.open("once", {"label": f"s{number}", "seconds": 100})
+    began_s, now = [], asyncio.get_running_loop().time
+    monkeypatch.setattr("stoker.host.shards.recovery.WINDOW_SESSIONS", 3)
+    monkeypatch.setattr(LocalExecutor, "start", lambda *_: began_s.append(now()))
+    monkeypatch.setattr(LocalExecutor, "stop", lambda *_: None)
+    await c.fault("kill", "host", ["host-0"], 1)
+    await reach(lambda: len(began_s) == 9)
+    rounds = [round((each - began_s[0]) / REPLAY_WAIT_S, 1) for each in began_s]
+    assert rounds == [0, 0, 0, 1, 1, 1, 2, 2, 2]

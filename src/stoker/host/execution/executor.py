@@ -52,7 +52,7 @@ class AgentExecutor(Slices):
         counters: Counter[str],
         workers: WorkerSpec,
     ) -> None:
-        super().__init__(time.perf_counter)  # uvloop's clock is too coarse for a slice.
+        super().__init__(time.perf_counter, time.thread_time)  # uvloop's clock is too coarse.
         self._programs, self._on_event, self._counters = programs, on_event, counters
         self.incidents = Incidents(self._loop.time)
         self.pool = WorkerPool(workers, self.incidents, counters, self.run_slice)

@@ -39,6 +39,9 @@ RESCUE_WORKERS = min(max(_CORES - 1, 1), 8)
 RESCUE_ENTRIES = 100
 """Each is given this many at each look, shortest run first. Replays that all began at once would
 all end late, and a stall may soon be over."""
+REPLAY_WORKERS = min(_CORES, 4)
+REPLAY_ENTRIES = 300
+"""A worker that is replaying this many is given no more while another could be started."""
 IDLE_S = 30.0
 RESTART_PAUSE_S = 0.5
 FORKER_KILLS_MAX = 10
@@ -136,8 +139,11 @@ class WorkerPool:
         self._loop = asyncio.get_running_loop()
         self._unstarted: asyncio.Queue[WorkerProcess] = asyncio.Queue()
 
-    def choose(self, tenant: str, agent: str, place: Place, rescue: bool = False) -> WorkerProcess:
-        """A worker at this place or beyond. `rescue`: for one of many long replays, perhaps."""
+    def choose(
+        self, tenant: str, agent: str, place: Place, rescue: bool = False, replay: bool = False
+    ) -> WorkerProcess:
+        """A worker at this place or beyond. `replay`: for a run that has a journal. `rescue`: for
+        a long one whose worker is held up or lost."""
         owner: str | None = tenant
         if place is Place.ORDINARY:
             if tenant not in self.incidents.suspects:
@@ -153,7 +159,8 @@ class WorkerPool:
             return min(free, key=lambda worker: (worker.busy, len(worker.jobs)))
         for worker in reversed(own):  # The older ones empty, and end.
             if not (worker.stalled if place is Place.ORDINARY else worker.busy):
-                return worker
+                crowded = replay and owner is None and worker.replay_entries >= REPLAY_ENTRIES
+                return self._choose_for_replay(own) if crowded else worker
         if owner is None:
             return self._add(owner, place)
         alike = [worker for worker in alike if worker.tenant is not None]
@@ -165,6 +172,16 @@ class WorkerPool:
             if not alike or len(self.workers) < (WORKERS_MAX // 2 if own else WORKERS_MAX):
                 return self._add(owner, place)
         return min(own or alike, key=lambda worker: (worker.stalled, worker.busy, len(worker.jobs)))
+
+    def _choose_for_replay(self, shared: list[WorkerProcess]) -> WorkerProcess:
+        """A takeover is spread over several. They count as older, so they get no new runs."""
+        least = min(shared, key=lambda worker: (worker.stalled, worker.replay_entries))
+        if least.replay_entries < REPLAY_ENTRIES or len(shared) >= REPLAY_WORKERS:
+            helpers = [worker for worker in shared[:-1] if not worker.stalled]
+            return min(helpers, key=attrgetter("replay_entries"), default=least)
+        self._add(None, Place.ORDINARY)
+        self.workers.insert(0, self.workers.pop())
+        return self.workers[0]
 
     def has_free(self, tenant: str, agent: str, place: Place) -> bool:
         return not self.choose(tenant, agent, place).stalled

@@ -138,6 +138,8 @@ class WorkerProcess:
         """None if all tenants share it."""
         self.place = place
         self.jobs: dict[int, Job] = {}
+        self.replay_entries = 0
+        """Of the journals that it is replaying."""
         self.held_s = 0.0
         """How long it has shown no progress. Waiting for a core does not count."""
         self.used_s = asyncio.get_running_loop().time()

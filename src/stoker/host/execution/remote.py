@@ -45,8 +45,8 @@ class RemoteRun:
 
     __slots__ = (
         "_calls", "_calls_made", "_emit", "_events", "_fed", "_losses", "_mirror", "_owed",
-        "_place", "_pool", "_replay_count", "_replaying", "_sent", "_waiters", "_work", "agent",
-        "halted", "journal", "number", "queue", "task", "tenant", "worker",
+        "_place", "_pool", "_replay_count", "_replaying", "_sent", "_waiters", "_weight", "_work",
+        "agent", "halted", "journal", "number", "queue", "task", "tenant", "worker",
     )  # fmt: skip
 
     def __init__(
@@ -65,6 +65,8 @@ class RemoteRun:
         self._fed = self._events = self._calls_made = self._sent = 0
         self._owed = 1 + len(order.journal)
         """How many of its start and its entries have yet to have their last event."""
+        self._weight = 0
+        """What it counts for in its worker's `replay_entries`."""
         self._calls: list[Call] = []
         self._waiters: list[asyncio.Event] = []
         self._losses: tuple[tuple[Loss, int], ...] = ()
@@ -105,8 +107,9 @@ class RemoteRun:
 
     def _begin(self) -> None:
         start, version, pool = self.task.start, self.task.version, self._pool
-        rescue = self._fed >= LONG_REPLAY_ENTRIES
-        worker = self.worker = pool.choose(self.tenant, self.agent, self._place, rescue)
+        rescue, weight = self._fed >= LONG_REPLAY_ENTRIES, self._owed - 1
+        worker = self.worker = pool.choose(self.tenant, self.agent, self._place, rescue, weight > 0)
+        self._weigh(max(weight, 0))
         self.number = worker.add(self)
         self._calls, self._sent = [], 0
         begin = wire.Begin(
@@ -139,8 +142,14 @@ class RemoteRun:
         self._leave()
         self._begin()
 
+    def _weigh(self, weight: int) -> None:
+        assert self.worker is not None
+        self.worker.replay_entries += weight - self._weight
+        self._weight = weight
+
     def _leave(self) -> None:
         if self.worker is not None:
+            self._weigh(0)
             self.worker.remove(self.number)
         self.worker, self.number = None, 0
         self._wake_waiters()
@@ -252,6 +261,8 @@ class RemoteRun:
         self._owed -= not part.more
         if not self._owed:  # No step so far need end its worker.
             self._losses = ()
+            if self._weight:
+                self._weigh(0)
         ended = None if part.ended is None else Ended(*part.ended)
         news = part.more, part.unhandled, part.plain, part.unread
         self._emit(AgentRan(self.task, entry, calls, part.cancels, ended, *news))

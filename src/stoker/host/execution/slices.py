@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
-from stoker.host.execution.fairness import FairQueue
+from stoker.host.execution.fairness import SLICE_S, FairQueue
 
 _TURNS_BETWEEN_SLICES = 6
 """A request or a result takes several turns of the loop, and should wait for one slice at most."""
@@ -13,8 +13,8 @@ _TURN_S = 0.0001
 
 
 class Slices:
-    def __init__(self, clock: Callable[[], float]) -> None:
-        self._clock = clock
+    def __init__(self, clock: Callable[[], float], cpu_s: Callable[[], float] = float) -> None:
+        self._clock, self._cpu_s = clock, cpu_s
         self._loop = asyncio.get_running_loop()
         self._queue = FairQueue(clock, self._wake)
         self._has_work = asyncio.Event()
@@ -41,8 +41,13 @@ class Slices:
         while await self._has_work.wait():
             self.run_slice()
             while self._queue:
+                left_s = self._cpu_s()
                 await self._let_the_loop_turn()
+                back_s = self._cpu_s()
+                until_s = back_s + min(back_s - left_s, SLICE_S)
                 self._queue.run_slice(bulk=True)
+                while self._queue and self._cpu_s() < until_s:  # A busy loop turns seldom.
+                    self._queue.run_slice(bulk=True)
             self._waking = None
             self._has_work.clear()
 

@@ -41,7 +41,9 @@ class OwnedShards:
             ctx.ledger, ctx.counters, self._commit_tick, self._pause_s, runtime.after_commit
         )
         self.reconciler = Reconciler(runtime)
-        self.takeovers = Takeovers(runtime, self.reconciler.await_claims, ctx.founders or 1)
+        self.takeovers = Takeovers(
+            runtime, self.reconciler.await_claims, ctx.founders or 1, ctx.cpu_s
+        )
         self.draining = draining
         self.reach, self.proven_reach = runtime.fleet.reach, runtime.fleet.proven_reach
         self.starved_pools = runtime.fleet.starved_pools

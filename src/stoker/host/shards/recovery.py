@@ -1,10 +1,11 @@
 """Resuming the sessions of all the shards that a host has taken over, from one queue."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import accumulate, islice
+from typing import NamedTuple
 
 from stoker.errors import StokerError, Unavailable
 from stoker.host.core.backlog import ReplayQueue
@@ -22,13 +23,17 @@ RETRY_S = 0.1
 READ_SESSIONS = 64
 """How far fetching runs ahead of the replay."""
 SLICE_BYTES = 400_000
-"""How much is replayed before the event loop gets a turn: about 10 ms of work. A step of one of
-the host's other sessions waits for three or four slices."""
+"""How much is unpacked between two looks at the clock: a few milliseconds of work."""
 SLICE_GAP_S = 0.0
-REPLAY_WAIT_S = 0.25
-"""A slice waits for the agents of the last but one to replay, or all would end together and late.
-Those of the last keep the workers busy meanwhile. After so long it goes ahead, and slow agents
-replay beside it. Part of a slice gets that part of the time."""
+STRETCH_S_MAX = 0.015
+"""In each turn of the event loop a takeover gets as much time as all else has had, up to this. A
+step of one of the host's other sessions takes about five turns."""
+WINDOW_BYTES = 16_000_000
+"""Of sessions whose agents are replaying. With more, all would end together and late. With less,
+the workers would idle while a busy host's loop turns."""
+REPLAY_WAIT_S = 0.5
+"""A session that takes longer leaves the window, so that slow agents hold up no others."""
+WINDOW_SESSIONS, WINDOW_LOOK_S = 128, 0.002
 SESSION_BYTES = 10_000
 """What starting a session counts for, of a slice."""
 
@@ -55,14 +60,24 @@ class Recovery:
         return stored.decode(value, Head).epoch == self.shard.epoch
 
 
+class _Waking(NamedTuple):
+    shard: Shard
+    session: Session
+    size: int
+    until_s: float
+
+
 class Replayer:
-    def __init__(self, runtime: Runtime) -> None:
+    def __init__(self, runtime: Runtime, cpu_s: Callable[[], float]) -> None:
         self._rt = runtime
+        self._cpu_s = cpu_s
+        self._stretch_ends_s = 0.0
+        """In CPU time."""
         self._queue = ReplayQueue[Shard]()
         self._shards: dict[Shard, Recovery] = {}
         """Those whose sessions are in the queue."""
         self._fetching: set[tuple[Shard, str]] = set()
-        self._waking: list[tuple[Shard, Session]] = []
+        self._window: list[_Waking] = []
         self._stirred = asyncio.Event()
         self._turns = asyncio.Lock()
         self._tasks = asyncio.TaskGroup()
@@ -88,38 +103,39 @@ class Replayer:
         self._stirred.set()
 
     async def run(self) -> None:
-        earlier: tuple[list[tuple[Shard, Session]], int] = [], 0
         async with self._tasks:
             while await self._stirred.wait():
                 self._stirred.clear()
                 while self._next_ready():
-                    size = await self._slice(work := self._resume_ready())
-                    while size:
-                        await self._await_replays(*earlier)
-                        earlier, self._waking = (self._waking, size), []
-                        size = await self._slice(work) if size >= SLICE_BYTES else 0
+                    await self.in_slices(self._resume_ready())
+                    if not self._has_room():
+                        await asyncio.sleep(WINDOW_LOOK_S)
                 if not self._shards:
-                    earlier = [], 0
+                    self._window.clear()
 
     async def in_slices(self, work: Iterator[int]) -> None:
         """`work` yields the size of each piece that it has done."""
-        while await self._slice(work) >= SLICE_BYTES:
+        while await self._stretch(work):
             pass
 
-    async def _slice(self, work: Iterator[int]) -> int:
+    async def _stretch(self, work: Iterator[int]) -> bool:
+        """False once there is no more."""
         async with self._turns:
+            left_s = self._cpu_s()
             await asyncio.sleep(SLICE_GAP_S)
-            size = 0
-            for size in accumulate(work):
-                if size >= SLICE_BYTES:
-                    break
-            return size
+            until_s = (back_s := self._cpu_s()) + min(back_s - left_s, STRETCH_S_MAX)
+            while any(size >= SLICE_BYTES for size in accumulate(work)):
+                if self._cpu_s() >= until_s:
+                    return True
+            return False
 
-    async def _await_replays(self, waking: list[tuple[Shard, Session]], size: int) -> None:
-        deadline_s = self._rt.now() + REPLAY_WAIT_S * min(size / SLICE_BYTES, 1)
-        for shard, session in waking:
-            while shard.owned and session.waking and (left_s := deadline_s - self._rt.now()) > 0:
-                await shard.wait(session.id, left_s)
+    def _has_room(self) -> bool:
+        now = self._rt.now()
+        self._window = [
+            it for it in self._window if now < it.until_s and it.session.waking and it.shard.owned
+        ]
+        sizes = [it.size for it in self._window]
+        return len(sizes) < WINDOW_SESSIONS and sum(sizes) < WINDOW_BYTES
 
     def _on_awaited(self, shard: Shard, id: str, waited_s: float) -> None:
         self._queue.on_awaited(shard, id, self._rt.now() - waited_s)
@@ -157,7 +173,7 @@ class Replayer:
             self._stirred.set()
 
     def _resume_ready(self) -> Iterator[int]:
-        while entry := self._next_ready():
+        while self._has_room() and (entry := self._next_ready()):
             self._queue.remove(*entry)
             yield from self._resume(*entry)
 
@@ -168,11 +184,12 @@ class Replayer:
         except Exception as error:
             self._tasks.create_task(self._park(shard, id, error))
             return
+        size, until_s = SESSION_BYTES + history.size, self._rt.now() + REPLAY_WAIT_S
         if shard.owned:
             self._rt.handle(Recovered(shard.state, id, history, found.row, found.tail))
-            self._waking.append((shard, shard.sessions[id]))
+            self._window.append(_Waking(shard, shard.sessions[id], size, until_s))
             self._on_resumed(shard)
-        yield SESSION_BYTES + history.size
+        yield size
 
     async def _park(self, shard: Shard, id: str, error: Exception) -> None:
         """Unless the cause is a newer owner, who has deleted what was not found."""

@@ -20,6 +20,7 @@ logger = logging.getLogger(__name__)
 
 READ_SHARDS = 256
 """So many are served as soon as they have been read."""
+LOGGED_SESSIONS_MIN = 100
 
 
 class Takeovers:
@@ -28,10 +29,11 @@ class Takeovers:
         runtime: Runtime,
         await_claims: Callable[[Sequence[Shard]], Coroutine[None, None, None]],
         stride: int,
+        cpu_s: Callable[[], float],
     ) -> None:
         """The cell was born with every `stride`th shard."""
         self._stride = stride
-        self.replayer = Replayer(runtime)
+        self.replayer = Replayer(runtime, cpu_s)
         self._rt = runtime
         self._await_claims = await_claims
         self._unfinished: list[Shard] = []
@@ -63,9 +65,22 @@ class Takeovers:
                 claims.cancel()
         for each in taken:
             self.replayer.add(each)
+        if count >= LOGGED_SESSIONS_MIN:
+            for each in taken:
+                await each.replayed.wait()
+            logger.info("replayed %d sessions after %.1f s", count, self._rt.now() - began_s)
 
     async def _fill(self, taken: list[Recovery]) -> None:
-        await self.replayer.in_slices(self._sort(taken, await self._read(taken)))
+        """Fill the shards' backlogs. From then on, the sessions that are in none are served. They
+        all begin in one turn of the loop, since the host then counts its tenants' space again."""
+        sorted_ = {each: Contents() for each in taken}
+        await self.replayer.in_slices(self._sort(sorted_, await self._read(taken)))
+        for recovery, contents in sorted_.items():
+            if (shard := recovery.shard).owned and not shard.damage:
+                read = ShardRead(shard.state, contents.idle, contents.active, contents.live)
+                self._rt.handle(read)
+            recovery.read.set()
+            shard.interrupt_polls()
 
     async def _read(self, taken: list[Recovery]) -> dict[int, list[Items]]:
         """The heads have moved, so nothing that an earlier owner sent can change what is read. But
@@ -83,13 +98,14 @@ class Takeovers:
             await asyncio.sleep(RETRY_S)
         return {}
 
-    def _sort(self, taken: list[Recovery], found: dict[int, list[Items]]) -> Iterator[int]:
-        """Fill each shard's backlog. From then on, the sessions that are not in it are served."""
-        for recovery in taken:
+    def _sort(
+        self, taken: dict[Recovery, Contents], found: dict[int, list[Items]]
+    ) -> Iterator[int]:
+        for recovery, contents in taken.items():
             shard, compactor = recovery.shard, recovery.compactor
             if not shard.owned:
                 continue
-            contents, (rows, copies, log, tombstones) = Contents(), found.pop(shard.number)
+            rows, copies, log, tombstones = found.pop(shard.number)
             try:
                 shard.tombstones.inherit(tombstones, self._rt.now())
                 yield from contents.sort(rows, copies, log, compactor.usage.inherit_row)
@@ -100,8 +116,3 @@ class Takeovers:
                 )
             if shard.owned and not shard.damage:
                 compactor.inherit(log, contents)
-                self._rt.handle(
-                    ShardRead(shard.state, contents.idle, contents.active, contents.live)
-                )
-            recovery.read.set()
-            shard.interrupt_polls()
