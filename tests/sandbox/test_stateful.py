@@ -7,12 +7,14 @@ import psutil
 import pytest
 
 from stoker.limits import LEASE_WAIT_S
+from stoker.protocol.grace import Contact
 from stoker.protocol.outcomes import Retry
 from stoker.protocol.steps import Discard, Release
 from stoker.sandbox.node import inline_sandboxes, open_sandboxes
 from stoker.sandbox.pool import crew
 from tests.sandbox.rig import (
     BOX,
+    ME,
     alive,
     doomed,
     failure,
@@ -119,6 +121,26 @@ async def test_the_holder_that_reaches_the_ledger_but_not_its_host_stops_in_time
         target = on(2, kept, object_id="p")
         assert value(await rig.call(f"{counter}.add", target=target, session="other")) == 2
         assert (tmp_path / "effects").stat().st_size == size
+
+
+async def test_hosts_promises_keep_a_worker_alive_until_they_stop(tmp_path):
+    def with_grace(ctx):
+        ctx.cluster.lease_grace_s = 60
+        return open_sandboxes(ctx)
+
+    async with sandboxes(with_grace) as rig:
+        rig.bind()
+        holder = rig.call("SyncCounter.spin", {"started": str(tmp_path / "a")}, target=on(1))
+        (pid,), moment = await pids_in(tmp_path / "a"), None
+        rig.ledger.cut = True
+        for _ in range(round(LEASE_WAIT_S / 0.1)):
+            moment = rig.boxes.count(Contact("host", ME, 0.0, moment)).moment
+            await asyncio.sleep(0.1)
+        assert alive(pid) and rig.boxes.serving
+        assert (await holder).retry is Retry.FREE
+        assert not alive(pid)
+        rig.boxes.count(Contact("host", ME, 0.0, rig.boxes.count(Contact("host", ME, 0.0)).moment))
+        assert not rig.boxes.serving
 
 
 @pytest.mark.parametrize("counter", ["SyncCounter", "SyncPlainCounter"])
