@@ -276,6 +276,9 @@ class Host:
             self._presence.on_heard(self._peers.beating(), now)
             for shard in () if self._peers.confirmed else rt.shards.values():
                 shard.interrupt()
+            if not self._owned_shards.takeovers.busy:  # A replay takes all that is spare.
+                late_s = now - slept_s - period_s
+                self._door.concurrency.on_tick(late_s, rt.executor.is_behind(), now)
             self._claim_in_transit()
             rt.handle(events.Tick(stalled))
             members = self._membership.members.values()

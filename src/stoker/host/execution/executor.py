@@ -83,6 +83,10 @@ class AgentExecutor(Slices):
         self.pool.flush()
         super().run_slice()
 
+    def is_behind(self) -> bool:
+        ordinary = (each for each in self.pool.workers if each.place is Place.ORDINARY)
+        return sum(each.is_behind() for each in ordinary) > 0
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.pool.run())

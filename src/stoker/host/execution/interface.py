@@ -101,6 +101,9 @@ class Executor(Protocol):
         """Do one slice of the waiting work now. The host calls this after each commit, to spare
         a turn of its loop. Whatever waits is done soon in any case."""
 
+    def is_behind(self) -> bool:
+        """Whether agents have waited for a worker the whole time since this was last called."""
+
     async def check_args(self, tenant: str, version: str, agent: str, args: bytes) -> None:
         """Raises `NotFound` or `BadRequest`."""
 

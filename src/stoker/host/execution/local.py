@@ -40,6 +40,9 @@ class LocalExecutor(Slices):
     def stop(self, order: StopAgent) -> None:
         self._drop(self._runs.pop(order.task))
 
+    def is_behind(self) -> bool:
+        return False
+
     async def check_args(self, tenant: str, version: str, agent: str, args: bytes) -> None:
         self._programs[version].check_args(agent, args)
 

@@ -151,6 +151,7 @@ class WorkerProcess:
         )
         self.pipe.after_reading = on_reports
         self._on_order, self._orders = on_order, 0
+        self._orders_due = 0
         self._slot: mmap.mmap | None = None
         self._seen = _Slot()
         self._cpu_s: float | None = None
@@ -187,6 +188,11 @@ class WorkerProcess:
     @property
     def busy(self) -> bool:
         return self._read_slot().orders_done != self._orders
+
+    def is_behind(self) -> bool:
+        """Whether it has never run out of work since this was last called."""
+        due, self._orders_due = self._orders_due, self._orders
+        return self._read_slot().orders_done < due
 
     @property
     def stalled(self) -> bool:

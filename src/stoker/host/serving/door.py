@@ -5,6 +5,7 @@ from collections import OrderedDict
 
 from stoker.errors import Refused
 from stoker.host.runtime import Runtime
+from stoker.host.serving.overload import ConcurrencyLimit
 from stoker.host.storage.quotas import Quotas
 from stoker.limits import RETRY_AFTER_MAX_S
 
@@ -13,12 +14,14 @@ MOMENT_S, WAIT_MAX_S = 0.05, 0.75
 """A request waits here, and is not refused, while the policy says to try again so soon."""
 REFUSALS_MAX = 100_000
 FULL = "the cluster is at capacity, so it opens no new session now"
+SHORT_OF_CPU = "the session's host is short of CPU, so it opens no new session now"
 
 
 class Door:
     def __init__(self, runtime: Runtime, quotas: Quotas) -> None:
         self.secret = b""
         self._rt = runtime
+        self.concurrency = ConcurrencyLimit(runtime.state.working)
         self._quotas = quotas
         self._due_s: OrderedDict[tuple[str, str], float] = OrderedDict()
         """When each session that is in the policy's line was told to come back."""
@@ -40,6 +43,8 @@ class Door:
             wait_s = RETRY_AFTER_MAX_S
         elif under_way:
             return 0.0
+        elif wait_s := self.concurrency.admit(tenant, rt.now()):
+            reason = SHORT_OF_CPU
         else:
             reason, wait_s = FULL, self._ask_policy(session, tenant, root, wall - first_try)
         if 0 < wait_s <= MOMENT_S and waited_s < WAIT_MAX_S:

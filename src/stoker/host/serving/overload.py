@@ -1,0 +1,50 @@
+"""A host that is short of CPU limits its working sessions. See journal/overloaded-hosts.md."""
+
+from collections import Counter
+from collections.abc import Mapping
+from math import inf
+
+from stoker.host.core.state import Session
+from stoker.limits import RETRY_AFTER_MAX_S
+
+REVIEW_S, TICKS_MIN = 1.0, 3
+LAG_S = 0.03
+"""A loop whose timers are usually later than this has more work than time."""
+SESSIONS_MIN = 256
+"""So many may always work. If a few sessions can fill a host, keeping others out cures nothing."""
+SHRINK, GROW = 0.95, 1.03
+RETRIES_PER_S = 50
+"""Refusals cost CPU too, so those refused are given times to come back that are this dense."""
+
+
+class ConcurrencyLimit:
+    def __init__(self, working: Mapping[str, Session]) -> None:
+        self.limit = inf
+        self._working = working
+        self._behind: list[bool] = []
+        self._reviewed_s = self._retry_s = -inf
+        self._by_tenant = Counter[str]()
+
+    def on_tick(self, late_s: float, worker_behind: bool, now: float) -> None:
+        self._behind.append(worker_behind or late_s > LAG_S)
+        if now < self._reviewed_s + REVIEW_S or len(self._behind) < TICKS_MIN:
+            return
+        count = len(self._working)
+        if 2 * sum(self._behind) > len(self._behind) and count >= SESSIONS_MIN:
+            self.limit = max(SHRINK * count, SESSIONS_MIN)
+        else:
+            self.limit = GROW * max(self.limit, count) if 2 * count > self.limit else inf
+        self._behind, self._reviewed_s = [], now
+        sessions = self._working.values() if self.limit < inf else ()
+        self._by_tenant = Counter(session.tenant for session in sessions)
+
+    def admit(self, tenant: str, now: float) -> float:
+        """0, or the seconds after which to try again. A tenant that has under half of an equal
+        share is not kept out by the others' crowds."""
+        count = len(self._working)
+        if count < self.limit or 2 * self._by_tenant[tenant] * len(self._by_tenant) < count:
+            self._by_tenant[tenant] += 1
+            return 0.0
+        self._retry_s = min(max(self._retry_s, now + REVIEW_S), now + RETRY_AFTER_MAX_S)
+        self._retry_s += 1 / RETRIES_PER_S
+        return self._retry_s - now
