@@ -14,6 +14,8 @@ UNSTATED_SHARDS = 64
 """What a configuration or a data folder has if it names no count."""
 
 Role = Literal["host", "global", "instances"]
+Weight = Annotated[float, Meta(ge=0.001, le=1000)]
+TokenBudget = Annotated[int, Meta(ge=0, le=2**53)]
 Cell = Annotated[int, Meta(ge=0, lt=10_000)]
 """The number of a part of the cluster that has its own ledger and nodes."""
 
@@ -100,8 +102,11 @@ class TenantConfig(_Table, kw_only=True):
     token_sha256: str = ""
     operator: bool = False
     private_cache: bool = False
-    weight: Annotated[float, Meta(ge=0.001, le=1000)] = 1.0
+    weight: Weight = 1.0
     """Its claim on a full pool, beside other tenants'."""
+    tokens_per_day: TokenBudget | None = None
+    tokens_per_month: TokenBudget | None = None
+    """Of prompts and output together. Once either is used up, it can start nothing new."""
 
 
 class ClusterConfig(_Table, kw_only=True):

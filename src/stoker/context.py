@@ -12,6 +12,7 @@ from stoker.ledger.interface import Ledger
 from stoker.net.interface import Endpoint
 from stoker.policy.interface import Policy, Setting
 from stoker.protocol.sharding import born_in
+from stoker.settings import Tenants, Vetting
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,6 +52,13 @@ class NodeContext:
         """The shards that this node's cell began with. Once a shard has a head, that decides."""
         return born_in(self.node.cell, self.founders, self.cluster.shards)
 
+    vetting: Vetting = field(default_factory=Vetting)
+    tenants: Tenants = field(init=False)
+    """As they are now. `cluster` has only the file's."""
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "tenants", Tenants(self.cluster.tenants))
+
     @property
     def tick_s(self) -> float:
         """The period of loads, summaries and directives."""
@@ -58,6 +66,5 @@ class NodeContext:
 
     @property
     def setting(self) -> Setting:
-        cluster = self.cluster
-        weights = {name: each.weight for name, each in cluster.tenants.items() if each.weight != 1}
+        cluster, weights = self.cluster, self.tenants.weights
         return Setting(self.node.name, self.rng, cluster.speed, cluster.policy_options, weights)

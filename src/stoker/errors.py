@@ -20,6 +20,12 @@ class Unauthorized(StokerError):
     code, http_status = "unauthorized", 401
 
 
+class OverBudget(StokerError):
+    """The tenant has used up a budget of tokens, so it can start nothing new."""
+
+    code, http_status = "over_budget", 402
+
+
 class Forbidden(StokerError):
     """The caller may not do this."""
 

@@ -1,7 +1,7 @@
 """Who is in a cell. Nodes enrol here; whether they are alive is learnt from their traffic."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from math import inf
 from typing import ClassVar
@@ -14,7 +14,9 @@ from stoker.errors import ConfigError
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range, Write
 from stoker.ledger.replica import Replica
 from stoker.protocol import stored
+from stoker.protocol.cells import Entry
 from stoker.protocol.signals import Instance
+from stoker.settings import PLACEMENT, SERVER, AddedServer, Placement, decoded
 
 POLL_S = 0.5
 TOLD_S = 1.5
@@ -40,19 +42,25 @@ class Member(Struct, frozen=True):
     """The versions of the app that it can run, newest first. Empty if it runs no user code."""
     serial: int = 0
     """Above that of every node that had enrolled before this one started."""
+    added: tuple[str, ...] = ()
+    """The instances that it carries for a `Placement`, and not for its file."""
     grace_s: float = 0.0
     """How long its sandboxes' lease may last on hosts' promises. See `protocol.grace`."""
 
 
-def _current(entries: Iterable[Member]) -> dict[str, Member]:
-    """Entries outlive their nodes, so an address or an instance belongs to its latest claimant."""
+def _current(entries: Iterable[Member], placed: Mapping[str, Placement]) -> dict[str, Member]:
+    """Entries outlive their nodes, so an address or an instance belongs to its latest claimant,
+    unless it has been placed on another."""
     members: dict[str, Member] = {}
     addresses: set[str] = set()
     instances: set[str] = set()
     for entry in sorted(entries, key=lambda entry: (entry.serial, entry.name), reverse=True):
         if entry.address not in addresses:
             addresses.add(entry.address)
-            own = tuple(each for each in entry.instances if each.name not in instances)
+            moved = {it for it in entry.added if it in placed and placed[it].node != entry.name}
+            own = tuple(
+                it for it in entry.instances if not (it.name in instances or it.name in moved)
+            )
             instances.update(each.name for each in own)
             members[entry.name] = replace(entry, instances=own)
     return dict(sorted(members.items()))
@@ -75,6 +83,10 @@ class Membership:
         self.members: dict[str, Member] = {}
         self.draining: frozenset[str] = frozenset()
         """Names of nodes and of instances."""
+        self.drained_by_hand: frozenset[str] = frozenset()
+        """The others are added instances that have lost their placements."""
+        self.servers: dict[str, AddedServer] = {}
+        self.placements: dict[str, Placement] = {}
         self.settings = Replica(ledger, SETTINGS, self._new_version)
         """Those of the whole cluster that change while it runs. Hosts pass them between cells."""
 
@@ -144,6 +156,13 @@ class Membership:
         await self.settings.change(name, value, at)
         await self.refresh()
 
+    async def change_settings(self, values: Mapping[str, bytes | None], at: float) -> None:
+        """They supersede those last read. Under a hundred land together."""
+        known = self.settings.entries
+        at_us = max([int(at * 1e6), *(known[name].at_us + 1 for name in values if name in known)])
+        await self.settings.merge({name: Entry(at_us, it or b"") for name, it in values.items()})
+        await self.refresh()
+
     async def _change(self, guards: list[Guard], *writes: Write) -> bool:
         return (await self._ledger.txn(guards, [*writes, self._new_version()])).ok
 
@@ -163,10 +182,14 @@ class Membership:
         if self.version != known:  # another refresh overtook this one, and may be the older
             await self.refresh()
             return
-        decoded = (stored.decode(value, Member) for _, value in members)
-        self._entries = {member.name: member for member in decoded}
-        self.members = _current(self._entries.values())
-        self.draining = frozenset(stored.decode(value, str) for _, value in drains)
+        entries = (stored.decode(value, Member) for _, value in members)
+        self._entries = {member.name: member for member in entries}
         self.settings.on_read(settings)
+        self.servers = decoded(self.settings, SERVER, AddedServer)
+        self.placements = placed = decoded(self.settings, PLACEMENT, Placement)
+        self.members = _current(self._entries.values(), placed)
+        self.drained_by_hand = frozenset(stored.decode(value, str) for _, value in drains)
+        carried = {name for member in self.members.values() for name in member.added}
+        self.draining = self.drained_by_hand | (carried - placed.keys())
         self.version = version
         self._on_change()

@@ -91,6 +91,7 @@ class GlobalNode:
                     await self._act()
 
     def _on_membership(self) -> None:
+        self._ctx.tenants.follow(self._membership.settings)
         membership = self._membership
         self._overview.on_membership(membership.members.values(), membership.draining)
 

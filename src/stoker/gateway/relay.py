@@ -4,7 +4,7 @@ import asyncio
 import codecs
 import sys
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import Context
 from itertools import chain, islice
@@ -57,12 +57,11 @@ class Outcome(NamedTuple):
 
 class Relay:
     def __init__(
-        self, sessions: rq.Sessions, speed: float, shards: int, shared: bool = False
+        self, sessions: rq.Sessions, speed: float, shards: int, tenants: Collection[str] = ()
     ) -> None:
-        """`shared`: the cluster has several tenants."""
         self._sessions = sessions
         self._shards = shards
-        self._shared = shared
+        self._tenants = tenants
         self._args = msgspec.json.encode({"quiet_s": QUIET_S / speed})
         self._grace_s = GRACE_S / speed
         self._followers: dict[tuple[str, str], Follower] = {}
@@ -181,7 +180,7 @@ class Relay:
         return chain([name], spare_ids(name, self._shards))
 
     async def _find(self, name: str, who: Identity) -> rq.SessionStatus | None:
-        for session in islice(self._ids(name), 2 if self._shared else 1):
+        for session in islice(self._ids(name), 2 if len(self._tenants) > 1 else 1):
             with suppress(NotFound):
                 status = (await self._read(session, who.tenant, sys.maxsize)).status
                 if status.agent != AGENT:

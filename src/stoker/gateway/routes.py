@@ -64,9 +64,9 @@ def error_response(writer: Writer, failure: Failed) -> web.Response:
 class _Gateway:
     def __init__(self, ctx: NodeContext, sessions: Sessions, direct: DirectCalls) -> None:
         self._direct = direct
-        self._shared = len(ctx.cluster.tenants) > 1
+        self._tenants = ctx.tenants
         self._urls = ctx.cluster.allow_media_urls
-        self._relay = Relay(sessions, ctx.cluster.speed, ctx.cluster.shards, self._shared)
+        self._relay = Relay(sessions, ctx.cluster.speed, ctx.cluster.shards, ctx.tenants)
 
     async def close(self, _: web.Application) -> None:
         await self._relay.close()
@@ -86,7 +86,7 @@ class _Gateway:
 
     async def chat(self, request: web.Request) -> web.StreamResponse:
         key, path = request.headers.get("Idempotency-Key", ""), request.path
-        settings = path, bool(key), self._shared, self._urls
+        settings = path, bool(key), len(self._tenants) > 1, self._urls
         chat = await parse(request, read_request, await read_body(request), *settings)
         self._check_model(chat.pool)
         id = secrets.token_hex(12)
@@ -145,7 +145,7 @@ class _Gateway:
 
 def mount(app: web.Application, ctx: NodeContext, sessions: Sessions, direct: DirectCalls) -> None:
     gateway = _Gateway(ctx, sessions, direct)
-    app[SESSIONS] = cast(Sessions, GuardedSessions(sessions, ctx.cluster.tenants))
+    app[SESSIONS] = cast(Sessions, GuardedSessions(sessions, ctx.tenants))
     for path, api in APIS.items():
         app.router.add_post(path, gateway.chat)
         app[ERROR_SHAPES][path] = api.writer.error

@@ -77,6 +77,7 @@ class Fleet:
         self.slots: Counter[str] = Counter()
         """Of all the instances in the membership, by pool."""
         self.promises = Promises()
+        self._expected: set[str] = set()
         self._policy = policy
         self._patience = FailureDetector(SILENCE_S)
         self._newly_lost: set[str] = set()
@@ -100,10 +101,13 @@ class Fleet:
             if member is None or member.incarnation != node.member.incarnation:
                 if member is None and node.member.name not in members:  # It has been forgotten.
                     self._forgotten_s |= {server.instance.pool: now for server in node.servers}
-                self._remove(self.nodes.pop(address), now)
+                self._remove(self.nodes.pop(address).servers[:], now)
         for address, member in current.items():
             node = self.nodes.setdefault(address, Node(member, now, now))
-            node.member = member
+            node.member, listed = member, {instance.name for instance in member.instances}
+            if gone := [server for server in node.servers if server.instance.name not in listed]:
+                self._forgotten_s |= {server.instance.pool: now for server in gone}
+                self._remove(gone, now)
             for instance in member.instances:
                 server = self._server(node, instance, now)
                 server.draining = instance.name in draining or member.name in draining
@@ -112,6 +116,20 @@ class Fleet:
         for server in self.servers.values():
             self.slots[server.instance.pool] += server.instance.slots
         self.pools.update(self.slots)
+
+    def expect_pools(self, pools: set[str], now: float) -> None:
+        """Those of the added servers. Their calls wait while they have no instance."""
+        self._forgotten_s |= dict.fromkeys(self._expected - pools, now)
+        self._expected = pools
+        self.pools |= pools
+
+    def running(self, now: float) -> list[Member]:
+        """The nodes that report, or have not had the time to."""
+        since_s = now - UNANSWERED_S
+        nodes = self.nodes.values()
+        return [
+            it.member for it in nodes if max(it.reported_s, it.joined_s, self._excused_s) > since_s
+        ]
 
     def on_report(self, address: str, report: Report, now: float) -> None:
         node = self.nodes.get(address)
@@ -170,7 +188,7 @@ class Fleet:
         for pool, since_s in list(self._forgotten_s.items()):
             if now - max(since_s, self._excused_s) > ENROLMENT_S:
                 del self._forgotten_s[pool]
-                if pool not in self.slots:
+                if pool not in self.slots and pool not in self._expected:
                     self.pools.discard(pool)
 
     def reach(self) -> dict[str, int]:
@@ -250,13 +268,13 @@ class Fleet:
         node.servers.append(server)
         return server
 
-    def _remove(self, node: Node, now: float) -> None:
-        for server in node.servers:
+    def _remove(self, servers: list[Server], now: float) -> None:
+        for server in servers:
             server.lost = True
             self._tell(server, now)
             self._newly_lost.add(server.instance.name)
             del self.servers[server.instance.name]
-        node.servers.clear()
+            server.node.servers.remove(server)
 
     def _tell(self, server: Server, now: float) -> None:
         willing = server.load is not None and not server.load.refusing

@@ -36,7 +36,7 @@ class SpaceMonitor:
     def __init__(
         self, ctx: NodeContext, on_paused: Callable[[dict[str, str], frozenset[str]], None]
     ) -> None:
-        self.quotas = Quotas(ctx.cluster.tenants)
+        self.quotas = Quotas(ctx.tenants)
         self._ctx = ctx
         self._on_paused = on_paused
         self._hosts = sum(node.role == "host" for node in ctx.cluster.nodes) or 1

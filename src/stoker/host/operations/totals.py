@@ -1,0 +1,185 @@
+"""Adding a ledger's bills to its totals, and reading those. See journal/usage.md.
+
+used/MONTH/TENANT/CELL    a tenant's counts by day and pool
+bill/direct/HOST/N        a batch of a host's direct calls
+bill/merged/N             several bills as one
+billed/HOST               the last such batch that has landed
+billed                    how far the bills have been added up
+"""
+
+import asyncio
+from collections.abc import Callable
+from datetime import date
+from itertools import groupby
+
+from msgspec import Struct
+
+from stoker.errors import BadRequest, TooLarge
+from stoker.host.storage.bills import BILLS, Tally, pack, unpack
+from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, Guard, Ledger, Put, Range, Write
+from stoker.protocol import stored
+from stoker.protocol.operations import Used
+
+USED = b"used/"
+PROGRESS = b"billed"
+GAP_S = 0.1
+"""After each full transaction, so that totals take at most 1,000 of a ledger's writes a second."""
+MONTHS_MAX = 24
+ROWS_MAX = 100_000
+SLICE_LINES = 2000
+
+_KEYS_MAX = TXN_OPS_MAX - 2
+_BYTES_MAX = TXN_BYTES_MAX // 4
+
+
+class _Progress(Struct, array_like=True, frozen=True):
+    serial: int = 0
+    bill: bytes = b""
+    """The one that has been added in part, for its first so many tenants."""
+    tenants: int = 0
+
+
+class _Overtaken(Exception):
+    """Another host adds the bills up too, or a transaction that had timed out has landed."""
+
+
+async def _value(ledger: Ledger, key: bytes) -> bytes | None:
+    return dict((await ledger.read([Range.key(key)]))[0]).get(key)
+
+
+def _prefix(month: str, tenant: str | None) -> bytes:
+    return USED + (f"{month}/" if tenant is None else f"{month}/{tenant}/").encode()
+
+
+class Adder:
+    """Each of its transactions changes `PROGRESS`, and is guarded by it. Nothing else deletes a
+    bill or writes a total. So any number of hosts may try, and each bill is added once."""
+
+    def __init__(self, ledger: Ledger, cell: int, today: Callable[[], date]) -> None:
+        self._ledger = ledger
+        self._cell = cell
+        self._today = today
+        self._guard = Guard(PROGRESS, None)
+        self._progress = _Progress()
+
+    async def add_up(self) -> None:
+        """All the bills that there are now. Raises `LedgerUnavailable`."""
+        value = await _value(self._ledger, PROGRESS)  # All that is read later is at least as new.
+        self._guard = Guard(PROGRESS, value)
+        self._progress = stored.decode(value, _Progress) if value else _Progress()
+        bills = dict((await self._ledger.read([Range.prefix(BILLS)]))[0])
+        try:
+            if (begun := self._progress.bill) in bills:
+                await self._add(begun, bills.pop(begun))
+            while bills:
+                if not await self._merge_some(bills):
+                    await self._add(first := next(iter(bills)), bills.pop(first))
+        except _Overtaken:
+            return
+
+    async def _merge_some(self, bills: dict[bytes, bytes]) -> bool:
+        """A tenant's total is then written once, however many shards have billed it."""
+        keys, tally, size = list[bytes](), Tally(), 0
+        for key, value in bills.items():
+            if len(keys) == _KEYS_MAX or (size := size + len(value)) > _BYTES_MAX:
+                break
+            keys.append(key)
+        if len(keys) < 2:
+            return False
+        for key in keys:
+            tally.merge(unpack(bills.pop(key)))
+            await asyncio.sleep(0)
+        merged = Put(b"%bmerged/%d" % (BILLS, self._progress.serial), tally.take())
+        await self._commit([*map(Range.key, keys), merged])
+        bills[merged.key] = merged.value
+        return True
+
+    async def _add(self, key: bytes, bill: bytes) -> None:
+        tenants = [(name, [*lines]) for name, lines in groupby(unpack(bill), lambda it: it[0][0])]
+        while True:
+            day, done = self._today().isoformat(), self._progress.tenants
+            batch = tenants[done : done + _KEYS_MAX]
+            keys = [b"%b%d" % (_prefix(day[:7], name), self._cell) for name, _ in batch]
+            found = await self._ledger.read([*map(Range.key, keys)])
+            writes, size = list[Write](), 0
+            for total_key, items, (_, lines) in zip(keys, found, batch, strict=True):
+                total = Tally(unpack(items[0][1]) if items else ())
+                total.merge(((day, pool), counts) for (_, pool), counts in lines)
+                writes.append(Put(total_key, value := pack(total.items())))
+                if (size := size + len(value)) > _BYTES_MAX:
+                    break
+            if done + len(writes) == len(tenants):
+                return await self._commit([*writes, Range.key(key)])
+            await self._commit(writes, key, done + len(writes))
+            await asyncio.sleep(GAP_S)
+
+    async def _commit(self, writes: list[Write], bill: bytes = b"", tenants: int = 0) -> None:
+        progress = _Progress(self._progress.serial + 1, bill, tenants)
+        put = Put(PROGRESS, stored.encode(progress))
+        if not (await self._ledger.txn([self._guard], [*writes, put])).ok:
+            raise _Overtaken
+        self._guard, self._progress = Guard(*put), progress
+
+
+class DirectBiller:
+    """Bills a host's direct calls, which are in no log."""
+
+    def __init__(self, ledger: Ledger, host: str, incarnation: str, unbilled: Tally) -> None:
+        self._ledger = ledger
+        self._key = b"%b/%b" % (PROGRESS, host.encode())
+        self._incarnation = incarnation
+        self._unbilled = unbilled
+        self._count = 0
+        self._bill: Put | None = None
+        """It is sent again, unchanged, until it is known to have landed."""
+
+    async def flush(self) -> None:
+        """Raises `LedgerUnavailable`."""
+        if self._bill is None and self._unbilled:
+            self._count += 1
+            key = f"direct/{self._incarnation}/{self._count}".encode()
+            self._bill = Put(BILLS + key, self._unbilled.take())
+        while (bill := self._bill) is not None:
+            receipt = Put(self._key, stored.encode(bill.key))
+            guard = Guard(self._key, await _value(self._ledger, self._key))
+            if guard == receipt or (await self._ledger.txn([guard], [bill, receipt])).ok:
+                self._bill = None
+
+
+async def read_totals(
+    ledger: Ledger, tenant: str | None, since: date, until: date, by_day: bool
+) -> list[Used]:
+    """There may be several rows for one tenant and pool: see `summed`."""
+    months = range(since.year * 12 + since.month - 1, until.year * 12 + until.month)
+    if since > until or len(months) > MONTHS_MAX:
+        raise BadRequest(f"`since` must be no later than `until`, and within {MONTHS_MAX} months")
+    rows, work, first, last = list[Used](), 0, since.isoformat(), until.isoformat()
+    for month in months:
+        prefix = _prefix(f"{month // 12:04d}-{month % 12 + 1:02d}", tenant)
+        for key, value in (await ledger.read([Range.prefix(prefix)]))[0]:
+            name, lines, tally = key.split(b"/")[2].decode(), unpack(value), Tally()
+            tally.merge(((d * by_day, pool), it) for (d, pool), it in lines if first <= d <= last)
+            for (day, pool), (steps, prompt, cached, output, microseconds) in tally.items():
+                dated = date.fromisoformat(day) if by_day else None
+                rows.append(
+                    Used(name, pool, steps, prompt, cached, output, microseconds / 1e6, dated)
+                )
+            if by_day and len(rows) > ROWS_MAX:
+                raise TooLarge(f"that is over {ROWS_MAX:,} rows: name a tenant, or fewer days")
+            if (work := work + len(lines) + 10) > SLICE_LINES:
+                work = 0
+                await asyncio.sleep(0)
+    return rows
+
+
+def summed(rows: list[Used]) -> list[Used]:
+    """One row for each day, tenant and pool, in that order."""
+    sums: dict[tuple[date, str, str], Used] = {}
+    for row in rows:
+        if (total := sums.setdefault((row.day or date.min, row.tenant, row.pool), row)) is not row:
+            total.steps += row.steps
+            total.prompt_tokens += row.prompt_tokens
+            total.cached_tokens += row.cached_tokens
+            total.output_tokens += row.output_tokens
+            total.seconds = round(total.seconds + row.seconds, 6)
+    return [sums[key] for key in sorted(sums)]

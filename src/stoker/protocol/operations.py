@@ -1,0 +1,114 @@
+"""What operators ask of a running cluster: its usage, its tenants and its model servers."""
+
+from datetime import date
+from typing import Annotated, Literal
+
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from stoker.config import InstanceConfig, TokenBudget, Weight
+from stoker.protocol.steps import Wire
+
+
+class ReadUsage(Wire):
+    """Replies with `UsageReport`. Days are in UTC, and both ends count. By default, this month."""
+
+    tenant: str | None = None
+    since: date | None = None
+    until: date | None = None
+    by_day: bool = False
+
+
+class Used(Struct, omit_defaults=True):
+    """What one tenant has used of one pool. `cached_tokens` are among the `prompt_tokens`."""
+
+    tenant: str
+    pool: str
+    steps: int
+    prompt_tokens: int
+    cached_tokens: int
+    output_tokens: int
+    seconds: float
+    """For which its steps were in service. In the pool `sandbox`, this is sandbox time."""
+    day: date | None = None
+
+
+class UsageReport(Struct, tag=True, tag_field="type"):
+    since: date
+    until: date
+    rows: list[Used]
+
+
+class TenantChange(Struct, forbid_unknown_fields=True):
+    """What is left out stays as it is. An empty digest revokes the token. A null lifts a budget."""
+
+    operator: bool | UnsetType = UNSET
+    private_cache: bool | UnsetType = UNSET
+    weight: Weight | UnsetType = UNSET
+    tokens_per_day: TokenBudget | UnsetType | None = UNSET
+    tokens_per_month: TokenBudget | UnsetType | None = UNSET
+    token_sha256: Annotated[str, Meta(pattern=r"^([0-9a-f]{64})?(?!\n)$")] | UnsetType = UNSET
+
+
+class ReadTenants(Wire):
+    """Replies with `TenantList`, as do the next two, with the one tenant or none."""
+
+
+class SetTenant(Wire):
+    name: str
+    change: TenantChange
+
+
+class RemoveTenant(Wire):
+    name: str
+
+
+class TenantView(Struct):
+    name: str
+    has_token: bool
+    operator: bool
+    private_cache: bool
+    weight: float
+    tokens_per_day: int | None
+    tokens_per_month: int | None
+
+
+class TenantList(Struct, tag=True, tag_field="type"):
+    tenants: list[TenantView]
+
+
+class ReadServers(Wire):
+    """Replies with `ServerList`, as do the next two, with the one server or none."""
+
+
+class AddServer(Wire):
+    """It replaces an added server of the same name, once that has finished its requests."""
+
+    config: InstanceConfig
+
+
+class RemoveServer(Wire):
+    name: str
+
+
+class Carried(Struct):
+    name: str
+    node: str
+    state: Literal["starting", "up", "draining", "lost"]
+
+
+class ServerView(Struct):
+    """A model server that was added while the cluster ran, or a DNS name for many."""
+
+    config: InstanceConfig
+    removing: bool
+    instances: list[Carried]
+
+
+class ServerList(Struct, tag=True, tag_field="type"):
+    servers: list[ServerView]
+
+
+OfTenants = ReadTenants | SetTenant | RemoveTenant
+OfServers = ReadServers | AddServer | RemoveServer
+Operation = ReadUsage | OfTenants | OfServers
+OperationReply = UsageReport | TenantList | ServerList
