@@ -113,7 +113,7 @@ def test_a_head_that_changes_meanwhile_is_left_and_the_rest_of_its_batch_is_take
         return ledger.apply(guards, writes, reads)
 
     async def main():
-        heads = Heads(ledger, range(9), lambda moved: None)
+        heads = Heads(ledger, 9, range(9), lambda moved: None)
         await heads.refresh()
         ledger.apply([], [Put(head_key(7), stored.encode(Head(4, "rival", 1)))])
         ledger.txn = txn

@@ -7,6 +7,7 @@ reads it, and the store keeps deleted blobs for a while, so clients alone would 
 
 import re
 from collections import Counter
+from dataclasses import replace
 
 import msgspec
 
@@ -26,13 +27,18 @@ class Custody:
     def __init__(self, ledger, evidence):
         self.confirmed, self.deleted, self.named = set(), set(), Counter()
         self._evidence, self._store, self._apply = evidence, ledger.store, ledger.store.apply
-        self._by_key = {}
+        self._by_key, self._on_disks = {}, bool(ledger.disks)
         self.on_commit = lambda named, freed: None
         ledger.store.apply = self._applying
 
     def on_delete(self, names):
         self.deleted.update(names)
         self._evidence.expect("lost_blob", "deleted", [n for n in names if self.named[n]], [])
+
+    def expect_stored(self, names):
+        """Members' disks have a checker of their own."""
+        lacking = [name for name in names if name not in self._store.blobs.items]
+        self._evidence.expect("lost_blob", "not stored", [] if self._on_disks else lacking, [])
 
     def _applying(self, guards, writes, reads=()):
         outcome = self._apply(guards, writes, reads)
@@ -53,6 +59,7 @@ class Custody:
             self.named.update(names)
             self._evidence.expect("early_name", key, sorted({*names} - self.confirmed), [])
             self._evidence.expect("lost_blob", key, sorted({*names} & self.deleted), [])
+            self.expect_stored(names)
 
 
 class WatchedBlobs:
@@ -68,18 +75,24 @@ class WatchedBlobs:
         await self._blobs.put(blobs)
         self._custody.confirmed.update(blobs)
 
-    async def delete(self, names):
-        self._custody.on_delete(names)
-        await self._blobs.delete(names)
+    async def delete(self, names, check=None):
+        """One with a check may name blobs that are in use again, so it is judged by its effect."""
+        self._custody.on_delete([] if check else names)
+        await self._blobs.delete(names, check)
+        self._custody.expect_stored([name for name in names if self._custody.named[name]])
 
 
 def watch_blobs(cluster, evidence):
     """Call it before the cluster starts. Returns a `Custody` for each ledger."""
     custodies, build = [Custody(ledger, evidence) for ledger in cluster.ledgers], cluster._build
 
+    def watch(ledger, cell):
+        ledger.blobs = WatchedBlobs(ledger.blobs, custodies[cell])
+        return ledger
+
     def watched(ctx):
-        ctx.ledger.blobs = WatchedBlobs(ctx.ledger.blobs, custodies[ctx.node.cell])
-        return build(ctx)
+        watch(ctx.ledger, ctx.node.cell)
+        return build(replace(ctx, open_ledger=lambda it: watch(ctx.open_ledger(it), it.cell)))
 
     cluster._build = watched
     return custodies

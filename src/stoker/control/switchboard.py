@@ -19,6 +19,7 @@ from stoker.protocol.moves import Answer, Offer
 from stoker.protocol.signals import Instance, Load
 from stoker.protocol.steps import (
     Advise,
+    Departed,
     Drop,
     Drops,
     Fetch,
@@ -115,6 +116,11 @@ class Switchboard:
             controller = self.controllers.get(message.instance)
             if self.admits(message.shard, message.epoch, sender) and controller:
                 controller.on_fetch(message, now)
+        elif type(message) is Departed:
+            known = self.owners.epochs
+            ended = {shard: e + 1 for shard, e in message.epochs.items() if known[shard] <= e}
+            known |= ended
+            self._drop_steps(ended, now)
         elif type(message) is Publish:
             self._on_publish(message, now)
 
@@ -209,11 +215,14 @@ class Switchboard:
 
     def _drop_orphans(self, now: float) -> None:
         for shard in self.owners.orphaned(now):
-            for name, controller in self.controllers.items():
-                steps = [step for step in controller.steps() if step.run.shard == shard]
-                for step in reversed(steps):  # Or the queued would start as the running end.
-                    controller.on_drop(Drop(name, step.key, shard, 0), now)
+            self._drop_steps([shard], now)
             self.owners.forget(shard)
+
+    def _drop_steps(self, shards: Collection[int], now: float) -> None:
+        for name, controller in self.controllers.items() if shards else ():
+            steps = [step for step in controller.steps() if step.run.shard in shards]
+            for step in reversed(steps):  # Or the queued would start as the running end.
+                controller.on_drop(Drop(name, step.key, step.run.shard, 0), now)
 
     def held(self) -> int:
         return sum(1 for controller in self.controllers.values() for _ in controller.steps())

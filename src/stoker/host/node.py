@@ -2,13 +2,14 @@
 
 import asyncio
 import secrets
-from collections.abc import Callable, Container, Coroutine
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Container, Coroutine
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import cast
 
 from msgspec.structs import replace
 
+from stoker.config import LedgerConfig
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.cluster.heartbeat import BEAT_S
@@ -16,6 +17,9 @@ from stoker.host.cluster.peers import Peers
 from stoker.host.cluster.presence import Presence
 from stoker.host.core import events
 from stoker.host.execution.executor import WorkerSpec
+from stoker.host.moving.cleanup import Cleanup
+from stoker.host.moving.exporter import Exporter
+from stoker.host.moving.plan import plan_in
 from stoker.host.runtime import Runtime
 from stoker.host.serving.direct import DirectService
 from stoker.host.serving.door import Door
@@ -29,7 +33,8 @@ from stoker.host.shards.space import SpaceMonitor
 from stoker.host.shards.upkeep import Upkeep
 from stoker.host.stats import host_stats
 from stoker.host.storage.privacy import record_private
-from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
+from stoker.host.storage.records import Head
+from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
 from stoker.membership import LINEAGE, Member, Membership
 from stoker.protocol import requests as rq
@@ -89,7 +94,9 @@ class Host:
             ctx, self._owned_shards, self._membership, tuple(program.versions())
         )
         self._owned_shards.reconciler.membership_version = peers.membership_version
-        self._ownership = Ownership(ctx, peers, self._owned_shards, self._forwarder.on_moved)
+        self._exporter = Exporter(ctx, rt, self._owned_shards, self._open_ledger)
+        self._cleanup = Cleanup(ctx, rt, peers, self._open_ledger)
+        self._ownership = Ownership(ctx, peers, self._owned_shards, self._on_moved)
         rt.wall = peers.wall
         peers.prepared = lambda: (
             self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
@@ -126,6 +133,8 @@ class Host:
                 self._spawn(self._router.watch_hosts())
                 self._spawn(self._owned_shards.takeovers.replayer.run())
                 self._spawn(self._ownership.run())
+                for moving in (self._exporter, self._cleanup):
+                    self._spawn(moving.run(partial(plan_in, self._membership.settings)))
                 try:
                     await self._tick()
                 finally:
@@ -178,6 +187,24 @@ class Host:
 
     def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         return self._group.create_task(work)
+
+    def _on_moved(self, heads: dict[int, Head]) -> None:
+        self._forwarder.on_moved(heads)
+        self._cleanup.on_moved(heads)
+
+    @asynccontextmanager
+    async def _open_ledger(self, cell: int) -> AsyncIterator[Ledger]:
+        config = self._ledger_of(cell)
+        if config is None or self._ctx.open_ledger is None:
+            raise Unavailable("none of its hosts has been heard from")
+        ledger = self._ctx.open_ledger(config)
+        try:
+            yield ledger
+        finally:
+            await ledger.close()
+
+    def _ledger_of(self, cell: int) -> LedgerConfig | None:
+        return LedgerConfig(cell=cell, members=[])
 
     # Messages
 

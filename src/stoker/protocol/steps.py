@@ -197,6 +197,12 @@ class Sync(Wire):
     """Its version, if the host has just read that. The node then need not poll the ledger."""
 
 
+class Departed(Wire):
+    """Host to node: these shards left the cell in these epochs, so nobody wants their steps."""
+
+    epochs: dict[int, int]
+
+
 class Holding(Wire):
     """Node to host: the keys of these shards, by instance: queued, offered, running or finished."""
 

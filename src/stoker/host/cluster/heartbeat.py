@@ -24,7 +24,7 @@ FULL = (
     "the ledger is out of space and takes no writes. Its members make room by themselves if their "
     "disks allow. Then delete sessions to free space, or raise `quota_bytes`"
 )
-_BEATS = b"beat/"
+BEATS = b"beat/"
 
 
 class Adoption(Struct, array_like=True, frozen=True, order=True):
@@ -83,7 +83,7 @@ class HeartbeatMonitor:
         self.patience = FailureDetector(SUSPECT_S)
         self._ctx = ctx
         self._ledger = ledger
-        self._key = _BEATS + ctx.node.name.encode()
+        self._key = BEATS + ctx.node.name.encode()
         self._strain = Strain()
         self._confirmed_s = -1e9
         self._gaps_s = deque([0.0], maxlen=3)
@@ -125,7 +125,7 @@ class HeartbeatMonitor:
         beat.strained = self._strain.strained
         put = Put(self._key, stored.encode(beat))
         try:
-            reply = await self._ledger.txn([], [put], [Range.prefix(_BEATS), *reads])
+            reply = await self._ledger.txn([], [put], [Range.prefix(BEATS), *reads])
         except LedgerUnavailable as error:
             # While members restart to make room, the cause is still that it was full.
             self.full = self.full or error.full
@@ -149,7 +149,7 @@ class HeartbeatMonitor:
         elapsed_s = min(gap_s, 1.5 * BEAT_S)
         self.hosts = {}
         for key, value in beats:
-            name = key[len(_BEATS) :].decode()
+            name = key[len(BEATS) :].decode()
             beat, watch = stored.decode(value, Heartbeat), self.watches.get(name)
             if watch is None or watch.beat.incarnation != beat.incarnation:
                 watch = self.watches[name] = Watch(beat, -inf if beat.draining else now)

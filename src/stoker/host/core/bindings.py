@@ -99,6 +99,11 @@ class Bindings:
         binding = history.binding
         if lease.changing or history.revoked or not session.shard.owned:
             return
+        if session.shard.leaving:
+            self._state.leases_stuck[session] = None
+            if binding is not None:
+                self._propose(session, binding, "revoked")
+            return
         if binding is None:
             self._bind(session)
             return

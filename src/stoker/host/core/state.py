@@ -66,6 +66,8 @@ class ShardState:
     number: int
     epoch: int
     owned: bool = True
+    leaving: bool = False
+    """The shell wants to move it to another cell, so its sessions must hold no sandbox."""
     sessions: dict[str, Session] = field(default_factory=dict)
     rows: dict[str, Row] = field(default_factory=dict)
     """Of the sessions that are neither in memory nor in the backlog."""

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import groupby
 
 from stoker.host.storage.owner_versions import OWNER_VERSIONS, new_versions, version_key
@@ -33,29 +33,38 @@ def _by_shard(pages: Iterable[Items]) -> dict[int, bytes]:
     return {int(key[len(HEADS) :]): value for page in pages for key, value in page}
 
 
-def _stage(head: Head) -> tuple[int, bool]:
-    """It rises with each change of owner."""
-    return head.epoch, not head.owner
+def _stage(head: Head) -> tuple[int, int]:
+    """It rises with each change of owner or state."""
+    return head.epoch, -1 if head.owner else head.seq
 
 
 class Heads:
     def __init__(
-        self, ledger: Ledger, shards: range, on_moved: Callable[[dict[int, Head]], None]
+        self,
+        ledger: Ledger,
+        shards: int,
+        born: Collection[int],
+        on_moved: Callable[[dict[int, Head]], None],
     ) -> None:
-        self.owned: defaultdict[str, set[int]] = defaultdict(
-            set, {"": set(shards)} if shards else {}
-        )
-        """The shards of each incarnation that has any. Those of "" have been let go."""
+        """A shard with no head is this cell's only if it was `born` here."""
+        self.here = set(born)
+        """The shards that are open in this cell."""
+        self.owned = defaultdict[str, set[int]](set, {"": set(born)} if born else {})
+        """Those of each incarnation that has any. Those of "" have been let go."""
         self._ledger = ledger
         self._on_moved = on_moved
-        self._heads = dict.fromkeys(shards, _UNBORN)
-        """Only their epochs and owners are kept up to date."""
-        self._blocks = {key: _span(list(block)) for key, block in groupby(shards, version_key)}
+        self._heads = dict.fromkeys(range(shards), _UNBORN)
+        """Only their epochs, owners and states are kept up to date."""
+        self._blocks = {key: _span([*its]) for key, its in groupby(range(shards), version_key)}
         self._versions: dict[bytes, bytes] = {}
         """What each block's was before its heads were last read."""
 
     def owner(self, shard: int) -> str:
         return self._heads[shard].owner
+
+    def other_cell(self, shard: int) -> int | None:
+        """The one that the shard has left for, or is coming from."""
+        return self._heads[shard].cell
 
     def forget_versions(self) -> None:
         self._versions.clear()
@@ -69,7 +78,7 @@ class Heads:
         stale = {key: now[key] for key in self._blocks if now[key] != self._versions.get(key)}
         if stale:
             found = _by_shard(await self._ledger.read([self._blocks[key] for key in stale]))
-            self._observe({shard: _decode(value) for shard, value in found.items()})
+            self._observe({shard: decode_head(value) for shard, value in found.items()})
             self._versions |= stale
 
     async def take(self, owners: dict[int, str], me: str) -> dict[int, Head]:
@@ -79,9 +88,9 @@ class Heads:
         changed, so that an old owner who still writes to a few cannot hold up the rest.
         """
         found = await self._read(owners)
-        old = {n: found.get(n) for n, owner in owners.items() if self.owner(n) == owner}
+        old = {n: found.get(n) for n, owner in owners.items() if n in self.owned.get(owner, ())}
         while old:
-            new = {n: _decode(value).taken_by(me) for n, value in old.items()}
+            new = {n: decode_head(value).taken_by(me) for n, value in old.items()}
             guards = [Guard(head_key(n), value) for n, value in old.items()]
             puts = [Put(head_key(n), stored.encode(head)) for n, head in new.items()]
             if (await self._ledger.txn(guards, puts + new_versions(new.items()))).ok:
@@ -93,15 +102,18 @@ class Heads:
 
     async def _read(self, shards: Iterable[int]) -> dict[int, bytes]:
         found = await read_heads(self._ledger, shards)
-        self._observe({shard: _decode(value) for shard, value in found.items()})
+        self._observe({shard: decode_head(value) for shard, value in found.items()})
         return found
 
     def _observe(self, heads: dict[int, Head]) -> None:
         """Reads may overtake each other, so an older head is passed over."""
         moved = {n: head for n, head in heads.items() if _stage(head) > _stage(self._heads[n])}
         for shard, head in moved.items():
-            self.owned[before := self.owner(shard)].remove(shard)
-            self.owned[head.owner].add(shard)
+            self.owned[before := self.owner(shard)].discard(shard)
+            self.here.discard(shard)
+            if head.state == "open":
+                self.here.add(shard)
+                self.owned[head.owner].add(shard)
             if not self.owned[before]:
                 del self.owned[before]
         self._heads |= moved
@@ -109,7 +121,7 @@ class Heads:
             self._on_moved(moved)
 
 
-def _decode(value: bytes | None) -> Head:
+def decode_head(value: bytes | None) -> Head:
     return _UNBORN if value is None else stored.decode(value, Head)
 
 

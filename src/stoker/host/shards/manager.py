@@ -131,6 +131,14 @@ class ShardManager:
             elif now >= self._due_s:
                 self._due_s = self._after(COMPACT_EVERY_S)
 
+    def compact_soon(self) -> Callable[[], bool]:
+        """Returns a test of whether the log has lost all that it has now."""
+        logged = self.shard.log.logged
+        if self._compactor.has_log:
+            self._due_s = self._rt.now()
+            self._poked.set()
+        return lambda: self._compactor.trimmed >= logged or not self.shard.owned
+
     async def _stand_still(self, error: Exception) -> None:
         """Keep the shard and write nothing to it. Any other host would fare no better."""
         logger.error("%s", error, exc_info=error)

@@ -101,6 +101,12 @@ class OwnedShards:
             self._stop(shard)
             self._logs[shard].leave(self._poke_hosts)
 
+    def seal(self, shard: int, cell: int) -> None:
+        """Give it up for good, to another cell."""
+        self._ctx.counters["shards_sealed"] += 1
+        self._stop(shard)
+        self._logs[shard].leave(self._poke_hosts, cell)
+
     def lose(self, shard: int) -> None:
         self._logs[shard].lost()
 

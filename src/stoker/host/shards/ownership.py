@@ -30,6 +30,8 @@ BALANCE_GAP_S = 1.0
 gone, for this long."""
 DRAIN_GAP_MAX_S = 2.0
 """A round of a drain waits only for the replays, and at most this long."""
+LEAVING_S = 10.0
+"""Hosts send shards to other cells at their own paces, so balance waits this long after each."""
 TAKES_AT_ONCE = 12
 """Transactions. What is left waits for the next beat, and a new plan."""
 
@@ -60,17 +62,19 @@ class Ownership:
         ctx: NodeContext,
         peers: Peers,
         holder: Holder,
-        on_moved: Callable[[Collection[int]], None],
+        on_moved: Callable[[dict[int, Head]], None],
     ) -> None:
         self._ctx = ctx
         self._peers = peers
         self._holder = holder
         self._on_moved = on_moved
-        self._heads = Heads(ctx.ledger, ctx.born, self._observe)
-        self.here: Collection[int] = ctx.born
+        self._heads = Heads(ctx.ledger, ctx.cluster.shards, ctx.born, self._observe)
+        self.here = self._heads.here
         """The shards that are open in this cell."""
         self._stirred_s = self._round_s = -inf
         """When a shard or a host last moved or replayed, and when this one last gave a round."""
+        self._left_s = -inf
+        """When a shard last left the cell."""
         self._in_rounds = False
         """It has kept shards back for a later round."""
         self._poked = asyncio.Event()
@@ -82,8 +86,8 @@ class Ownership:
         return self._peers.confirmed and self._heads.owned.keys() <= self._peers.hosts.keys()
 
     def cell_of(self, shard: int) -> int | None:
-        """The cell that has the shard, or to which it went from here. None if it was never here."""
-        return self._ctx.node.cell if shard in self.here else None
+        """The cell that has the shard, or had it when this one last knew. None if it never knew."""
+        return self._ctx.node.cell if shard in self.here else self._heads.other_cell(shard)
 
     def owner_address(self, shard: int) -> str | None:
         beat = self._peers.hosts.get(self._heads.owner(shard)) if shard in self.here else None
@@ -136,6 +140,8 @@ class Ownership:
         for shard, head in moved.items():
             if held.get(shard, inf) < head.epoch:
                 self._holder.lose(shard)
+            if head.state in ("sealed", "gone") and held:
+                self._left_s = self._now()
         self._stirred_s = self._now()
         self._on_moved(moved)
 
@@ -153,7 +159,7 @@ class Ownership:
         orphans = sorted(n for name, its in heads.owned.items() if name not in hosts for n in its)
         if (surplus := -lacks.get(me, -len(mine))) <= 0:
             self._in_rounds = False
-        elif me not in lacks or not orphans:
+        elif me not in lacks or not (orphans or self._now() < self._left_s + LEAVING_S):
             self._give(sorted(mine)[-surplus:], self._sessions_allowed(lacks))
         # A head that names us but that we do not hold is a takeover whose answer was lost.
         wanted = mine.union(placement.inheritance(orphans, lacks, me))

@@ -159,6 +159,7 @@ class ShardLog:
         """Those that have not committed, by the `id` of their stubs."""
         self._purges = 0
         self._leaving = False
+        self._sealed_for: int | None = None
         self._commit: Commit | None = None
 
     @property
@@ -244,9 +245,10 @@ class ShardLog:
         self._background_writes.append(background_write)
         self._wake(self)
 
-    def leave(self, done: Callable[[], None]) -> None:
-        """Commit the records that wait only for the ledger. Then let the shard go."""
-        self._leaving = True
+    def leave(self, done: Callable[[], None], cell: int | None = None) -> None:
+        """Commit the records that wait only for the ledger. Then let the shard go, to this cell's
+        hosts or to another `cell`."""
+        self._leaving, self._sealed_for = True, cell
         self.queues.drop_unspilled()
         self._background_writes.clear()
         self.barrier(done)
@@ -318,6 +320,8 @@ class ShardLog:
         commit.size += self._take_background_writes(commit.writes, commit.batch.callbacks)
         owner = "" if self._leaving and self.queues.empty else self.head.owner
         commit.head = Head(self.head.epoch, owner, commit.seq, self.head.uptime_s)
+        if not owner and self._sealed_for is not None:
+            commit.head = replace(commit.head, state="sealed", cell=self._sealed_for)
         key, value = self._head_guard.key, stored.encode(commit.head)
         commit.head_guard = Guard(key, value)
         commit.writes.append(Put(key, value))

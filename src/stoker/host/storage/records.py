@@ -34,6 +34,7 @@ UNHANDLED_MAX = 10
 """A session's status lists at most this many failures."""
 
 HEADS = b"head/"
+SHARD_KINDS = (b"aside", b"chunk", b"deleted", b"log", b"row")
 HOLDINGS = b"holdings/"
 OLD_USAGES = b"usage/"
 """What stood for the holdings before format 4."""
@@ -281,8 +282,6 @@ class Row(Struct, array_like=True, gc=False):
     """The blobs that those records name."""
     blob_bytes: int = 0
     events_dropped: int = 0
-    release: str = ""
-    """Names the code that last ran or replayed it."""
 
     def blob_names(self) -> list[str]:
         return list(chain(self.base, *self.tails, self.spilled))
@@ -298,6 +297,11 @@ def first_seq(epoch: int) -> int:
 
 def head_key(shard: int) -> bytes:
     return b"%s%04d" % (HEADS, shard)
+
+
+def shard_prefixes(shard: int) -> list[bytes]:
+    """Of all that moves with a shard to another cell."""
+    return [b"%s/%04d/" % (kind, shard) for kind in SHARD_KINDS]
 
 
 def log_prefix(shard: int) -> bytes:

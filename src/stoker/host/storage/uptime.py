@@ -17,6 +17,11 @@ STEP_MAX_S = 2.0
 """The most that one write adds."""
 
 
+async def read_uptime(ledger: Ledger) -> float:
+    (found,) = await ledger.read([Range.key(UPTIME_KEY)])
+    return stored.decode(found[0][1], float) if found else 0.0
+
+
 class Uptime:
     def __init__(self, ledger: Ledger, wall: Callable[[], float]) -> None:
         self.known = asyncio.Event()

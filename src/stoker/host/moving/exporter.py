@@ -1,0 +1,168 @@
+"""Sending away the shards of this host that the plan puts in other cells, quiet ones first.
+
+Their blobs are copied in batches while they still serve. They then leave in rounds, each with no
+more working sessions than the other cell replays in about a second.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractAsyncContextManager
+from functools import partial
+
+from stoker.context import NodeContext
+from stoker.errors import Unavailable
+from stoker.host.core.events import ReleaseSandbox
+from stoker.host.moving.plan import Plan
+from stoker.host.moving.target import Target, Unfit
+from stoker.host.moving.transfer import SHARDS_MAX, Transfer
+from stoker.host.moving.turns import turn
+from stoker.host.runtime import Runtime
+from stoker.host.shards.manager import ShardManager
+from stoker.host.shards.owned import OwnedShards
+from stoker.host.shards.shard import Shard
+from stoker.host.storage.records import ENDINGS
+from stoker.ledger.interface import Ledger, Range
+from stoker.ledger.retry import patiently
+from stoker.limits import MIB
+from stoker.protocol.bindings import binding_key
+
+LOOK_S, POLL_S = 1.0, 0.01
+BATCH_BYTES = 64 * MIB
+COPY_BYTES_PER_S = 50 * MIB
+"""By all of a cell's hosts together. The disks that they use also hold the ledgers."""
+ROUND_BYTES_AN_HEIR, HEIRS_MAX = 4 * MIB, 3
+SESSION_BYTES = MIB // 4
+"""What a working session counts for in a round, beside its size."""
+COMPACT_WAIT_S = 10.0
+UNBIND_WAIT_S = 1.0
+"""A shard whose sandboxes take longer to let go stays for a later round."""
+
+OpenLedger = Callable[[int], AbstractAsyncContextManager[Ledger]]
+
+
+def _replay_bytes(shard: Shard) -> int:
+    return sum(SESSION_BYTES + it.history.size for it in shard.sessions.values() if it.turn)
+
+
+def _blob_bytes(shard: Shard) -> int:
+    return sum(row.blob_bytes for id in (*shard.rows, *shard.sessions) if (row := shard.row_of(id)))
+
+
+def _versions(shard: Shard) -> set[str]:
+    """Of the app, that its sessions still need."""
+    stored = {row.version for row in shard.rows.values() if row.state not in ENDINGS}
+    return stored | {s.history.opened.version for s in shard.sessions.values() if not s.finishing}
+
+
+def _is_unbound(shard: Shard) -> bool:
+    return all(session.unbound for session in shard.sessions.values())
+
+
+def _first(shards: Iterable[Shard], size: Callable[[Shard], int], room: int) -> Iterator[Shard]:
+    """Those with the least to replay, until the room is used. There is at least one."""
+    for count, shard in enumerate(sorted(shards, key=lambda it: (_replay_bytes(it), it.number))):
+        if ((room := room - size(shard)) < 0 and count) or count == SHARDS_MAX:
+            return
+        yield shard
+
+
+class Exporter:
+    def __init__(
+        self, ctx: NodeContext, runtime: Runtime, owned: OwnedShards, open_ledger: OpenLedger
+    ) -> None:
+        self._ctx = ctx
+        self._rt = runtime
+        self._owned = owned
+        self._open_ledger = open_ledger
+
+    async def run(self, plan: Callable[[], Plan | None]) -> None:
+        warnings, moved = self._ctx.warnings, False
+        while True:
+            await asyncio.sleep(POLL_S if moved else LOOK_S)
+            before, troubles = self._ctx.counters["shards_sealed"], []
+            for cell, shards in self._misplaced(plan()).items():
+                try:
+                    async with self._open_ledger(cell) as ledger:
+                        await self._send_batch(shards, ledger, cell)
+                except Unavailable as error:
+                    troubles.append(f"Shards cannot move to cell {cell}: {error}.")
+            moved = self._ctx.counters["shards_sealed"] > before
+            warnings.pop("moving", None)
+            if troubles:
+                warnings["moving"] = " ".join(troubles)
+
+    def _misplaced(self, plan: Plan | None) -> dict[int, list[Shard]]:
+        found: dict[int, list[Shard]] = {}
+        for number, shard in self._rt.shards.items() if plan else ():
+            assert plan is not None
+            if plan.cells[number] != self._ctx.node.cell and (shard.damage or not shard.recovering):
+                found.setdefault(plan.cells[number], []).append(shard)
+        return found
+
+    async def _send_batch(self, shards: list[Shard], ledger: Ledger, cell: int) -> None:
+        ctx, target = self._ctx, Target(ledger)
+        await target.look()
+        batch = list(_first(await self._movable(shards, target), _blob_bytes, BATCH_BYTES))
+        await target.require_room(sum(map(_blob_bytes, batch)))
+        transfer = Transfer(ctx.ledger, ctx.node.cell, ledger, cell)
+        batch = await self._prepare(batch, transfer)
+        room = ROUND_BYTES_AN_HEIR * min(len(target.hosts), HEIRS_MAX)
+        while leaving := list(_first(batch, _replay_bytes, room)):
+            batch = [shard for shard in batch if shard not in leaving]
+            async with turn(ledger, ctx.incarnation):
+                await target.await_calm()
+                leaving = await self._prepare(leaving, transfer)
+                sealed = await self._seal(await self._movable(leaving, target), target, cell)
+                await patiently(partial(transfer.finish, sealed))
+
+    async def _movable(self, shards: list[Shard], target: Target) -> list[Shard]:
+        """Those whose sessions would run in the other cell as here. Raises if none would."""
+        target.require_pools(self._rt.fleet.reach())
+        causes = {shard: await self._obstacle(shard, target) for shard in shards}
+        if causes and all(causes.values()):
+            raise Unfit(causes[shards[0]])
+        return [shard for shard in shards if not causes[shard]]
+
+    async def _obstacle(self, shard: Shard, target: Target) -> str:
+        for id in list(shard.unreadable):
+            if (await self._ctx.ledger.read([Range.prefix(binding_key(f"{id}~"))]))[0]:
+                return f"session {id} cannot be read, and so cannot give its sandbox up"
+        return shard.damage or self._lacking(shard, target)
+
+    def _lacking(self, shard: Shard, target: Target) -> str:
+        lacking = target.lacks(self._rt.state.versions)
+        for version in sorted(_versions(shard).intersection(lacking)) if lacking else ():
+            return f"sessions need version {version} of the app, which a host there lacks"
+        return ""
+
+    async def _prepare(self, shards: list[Shard], transfer: Transfer) -> list[Shard]:
+        """Empty their logs into blobs, and copy those. Returns the shards that may be sealed."""
+        compacted = [manager.compact_soon() for manager in self._managers(shards)]
+        await self._until(lambda: all(done() for done in compacted), COMPACT_WAIT_S)
+        hosts = sum(node.role == "host" for node in self._ctx.cluster.nodes) or 1
+        epochs = {shard.number: shard.epoch for shard in shards if shard.owned}
+        expected = await transfer.prepare(epochs, COPY_BYTES_PER_S / hosts)
+        return [shard for shard in shards if shard.owned and shard.number in expected]
+
+    async def _seal(self, shards: list[Shard], target: Target, cell: int) -> list[int]:
+        """A sandbox reads only its own cell's revocations, so no binding may outlast the seal."""
+        for shard in shards:
+            shard.state.leaving = True
+            for session in list(shard.sessions.values()):
+                self._rt.handle(ReleaseSandbox(session))
+        await self._until(lambda: all(map(_is_unbound, shards)), UNBIND_WAIT_S)
+        sealed = [s for s in shards if s.owned and _is_unbound(s) and not self._lacking(s, target)]
+        for shard in sealed:
+            self._owned.seal(shard.number, cell)
+        for shard in shards:
+            shard.state.leaving = False
+        await self._until(lambda: all(shard.log.gone for shard in sealed), COMPACT_WAIT_S)
+        return [shard.number for shard in sealed]
+
+    def _managers(self, shards: list[Shard]) -> list[ShardManager]:
+        return [self._owned.managers[shard.number] for shard in shards if shard.owned]
+
+    async def _until(self, done: Callable[[], bool], wait_s: float) -> None:
+        until_s = self._rt.now() + wait_s
+        while not done() and self._rt.now() < until_s:  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)

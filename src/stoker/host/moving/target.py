@@ -1,0 +1,67 @@
+"""Whether a cell can take shards, as its ledger shows. After the seal it is too late to ask."""
+
+import asyncio
+from collections.abc import Collection
+
+from stoker.errors import Unavailable
+from stoker.host.cluster.heartbeat import BEAT_S, BEATS, SUSPECT_S, Heartbeat
+from stoker.host.storage.quotas import HEADROOM
+from stoker.ledger.interface import Ledger, Range
+from stoker.protocol import stored
+
+FULL_SHARE = 0.6
+"""Of a quota. Beyond it, a large tenant would soon be refused there."""
+CALM_WAIT_S = 5.0
+
+
+class Unfit(Unavailable):
+    """The text says why, for an operator."""
+
+
+class Target:
+    """Its calls raise `Unavailable`."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self.hosts: list[Heartbeat] = []
+        """Those that were alive and fit at the last look."""
+        self._ledger = ledger
+        self._now = asyncio.get_running_loop().time
+
+    async def look(self) -> None:
+        """A beat outlasts its host, so only one that changes counts."""
+        before, until_s = {it.incarnation: it.count for it in await self._beats()}, self._now()
+        self.hosts = []
+        while len(self.hosts) < len(before) and self._now() < until_s + SUSPECT_S:
+            await asyncio.sleep(BEAT_S / 2)
+            beats = await self._beats()
+            self.hosts = [it for it in beats if it.count != before.get(it.incarnation, it.count)]
+        if not self.hosts:
+            raise Unfit("none of its hosts is ready")
+
+    async def await_calm(self) -> None:
+        """Until its hosts have replayed the last shards that came."""
+        until_s = self._now() + CALM_WAIT_S
+        await self.look()
+        while any(host.recovering for host in self.hosts) and self._now() < until_s:
+            await self.look()
+
+    def require_pools(self, pools: Collection[str]) -> None:
+        for pool in sorted(pools):
+            if not any(host.reach.get(pool) for host in self.hosts):
+                raise Unfit(f"it has no instance of the pool {pool!r}")
+
+    def lacks(self, versions: Collection[str]) -> list[str]:
+        """Of these versions of the app."""
+        return sorted({it for it in versions for host in self.hosts if it not in host.versions})
+
+    async def require_room(self, blob_bytes: int) -> None:
+        space, health = await self._ledger.blobs.space(), await self._ledger.health()
+        if space.used_bytes + blob_bytes > FULL_SHARE * space.quota_bytes / HEADROOM:
+            raise Unfit(f"its blob store would be over {FULL_SHARE:.0%} full")
+        used_bytes = max((member.used_bytes for member in health.members), default=0)
+        if health.quota_bytes and used_bytes > FULL_SHARE * health.quota_bytes:
+            raise Unfit(f"its ledger is over {FULL_SHARE:.0%} full")
+
+    async def _beats(self) -> list[Heartbeat]:
+        (found,) = await self._ledger.read([Range.prefix(BEATS)])
+        return [beat for _, value in found if (beat := stored.decode(value, Heartbeat)).fit]
