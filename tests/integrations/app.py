@@ -27,10 +27,10 @@ class Sdk:
     own_tool = staticmethod(agents.function_tool)
     dump = load = list
 
-    def __init__(self, model, tools=(), output=None):
+    def __init__(self, model, tools=(), output=None, instructions="Help."):
         self.history = []
         self.agent = agents.Agent(
-            "a", instructions="Help.", model=model, tools=[*tools], output_type=output
+            "a", instructions=instructions, model=model, tools=[*tools], output_type=output
         )
 
     async def ask(self, question, stream=False):
@@ -49,9 +49,11 @@ class Pydantic:
     own_tool = pydantic_ai.Tool
     dump, load = for_pydantic.dump_messages, pydantic_ai.ModelMessagesTypeAdapter.validate_json
 
-    def __init__(self, model, tools=(), output=str):
+    def __init__(self, model, tools=(), output=str, instructions="Help."):
         self.history = []
-        self.agent = pydantic_ai.Agent(model, instructions="Help.", tools=tools, output_type=output)
+        self.agent = pydantic_ai.Agent(
+            model, instructions=instructions, tools=tools, output_type=output
+        )
 
     async def ask(self, question, stream=False):
         if stream:
@@ -67,9 +69,11 @@ class Graph:
     own_tool = staticmethod(lambda function: function)
     dump, load = convert_to_openai_messages, list
 
-    def __init__(self, model, tools=(), output=None):
+    def __init__(self, model, tools=(), output=None, instructions="Help."):
         self.history = []
-        self.agent = create_agent(model, [*tools], system_prompt="Help.", response_format=output)
+        self.agent = create_agent(
+            model, [*tools], system_prompt=instructions, response_format=output
+        )
 
     async def ask(self, question, stream=False):
         given = {"messages": [*self.history, ("user", question)]}

@@ -210,3 +210,22 @@ def test_a_cancelled_session_cleans_up_and_ends(play, kind, stream):
 
 def test_a_host_knows_to_keep_it_apart_from_plain_agents(kind):
     assert [app.is_heavy(name) for name in (kind.__name__, "relay", "gone")] == [True, False, False]
+
+
+def test_instructions_that_are_a_named_prompt_may_be_reworded(rehearse, kind):
+    own = stoker.App("one")
+    own.prompt("system", "Help.")
+
+    async def main():
+        agent = kind(kind.model, instructions=own.prompts["system"])
+        while True:
+            stoker.emit(await agent.ask(await stoker.receive(str)))
+
+    agent = own.agent(kind.integration.durable(main))
+    session = rehearse(own, agent, models={"coder": lambda request: request.messages[0]["content"]})
+    session.send("one")
+    own.prompts.clear()
+    own.prompt("system", "Help more.")
+    session.send("two")
+    session.send("three")
+    assert (session.events[0], session.events[-1]) == ("Help.", "Help more.")

@@ -5,6 +5,7 @@ import msgspec
 import pytest
 
 import stoker
+from stoker.protocol.outcomes import Timing
 from stoker.workflow import chats
 from tests.workflow.driver import Driver, echo, model
 
@@ -226,3 +227,22 @@ def test_an_add_that_is_truncated_away_neither_adds_a_failure_nor_hides_one(hand
     while d.confirm_cancels() or d.out:
         d.say(*d.out, "a")
     assert d.result is None if handled else d.failure.kind == "Boom"
+
+
+@pytest.mark.parametrize("rules", [1, 2, 3, 4])
+def test_a_reply_shows_its_usage_but_does_not_carry_it(rules):
+    @stoker.App("tools").tool
+    def typed(reply: stoker.Reply) -> None: ...
+
+    async def main() -> tuple[list[int], stoker.Reply]:
+        reply = await model.chat().reply("hi")
+        await asyncio.gather(typed(reply), stoker.emit(reply))
+        return list(reply.usage), reply
+
+    driver = Driver(main, rules=rules)
+    driver.say(0, "hello", timing=Timing(prompt_tokens=9, cached_tokens=-1, output_tokens=2))
+    plain = {"message": {"role": "assistant", "content": "hello"}, "finish_reason": ""}
+    assert (driver.args(1), driver.args(2)) == ({"reply": plain}, plain)
+    driver.answer(1)
+    driver.answer(2)
+    assert driver.result == [[9, 0, 2], plain]

@@ -29,7 +29,15 @@ from stoker.workflow.encoding.outlines import outline_options
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.handles import KEEP, Duration, Limits
-from stoker.workflow.messages import Draft, Message, Reply, draft, finish, system_message
+from stoker.workflow.messages import (
+    Draft,
+    Message,
+    Reply,
+    TokenUsage,
+    draft,
+    finish,
+    system_message,
+)
 from stoker.workflow.prompts import NamedMessage
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import Run, current
@@ -203,6 +211,9 @@ class _Ask(Work):
         if self.returns is Reply:
             read = partial(_read_reply, entry.value, entry.finish_reason)
             data = msgspec.json.encode(reply := read())
+            if (timing := entry.timing) is not None:
+                cached, made = max(timing.cached_tokens, 0), max(timing.output_tokens, 0)
+                reply.usage = TokenUsage(timing.prompt_tokens, cached, made)
             return reply, outcome(data, read, mutable=True) if is_checked() else data
         said = _SAID.decode(entry.value, "the reply")
         if is_checked() and not said.refusal and type(said.content) is list:

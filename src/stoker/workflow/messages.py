@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import msgspec
@@ -60,11 +61,25 @@ class ToolCall(Struct):
         return Text(opening, value)
 
 
-class Reply(Struct):
+class TokenUsage(NamedTuple):
+    """As the engine counted them, or 0. The cached tokens are among those of the prompt."""
+
+    prompt_tokens: int = 0
+    cached_tokens: int = 0
+    output_tokens: int = 0
+
+
+class Reply(Struct, dict=True):
     message: Message
     """The assistant's message, as the OpenAI API gives it."""
     finish_reason: str
     """`stop` or `tool_calls` if it is whole. `length` or `content_filter` if it was cut short."""
+
+    @cached_property
+    def usage(self) -> TokenUsage:
+        """Only the agent that asked has it. It is no field, since the state of a cache must not
+        find its way into a prompt or an event with the reply."""
+        return TokenUsage()
 
     @property
     def content(self) -> str:
