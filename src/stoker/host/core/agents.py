@@ -321,8 +321,8 @@ class Agents:
         for chat in agent.chats.values():
             key = agent.key("#", chat.number)
             state.chats.pop(key, None)
-            if for_good and chat.home is not None:
-                state.policy.chat_ended(key, chat.home, state.now)
+            if chat.home is not None:
+                self._turns.drop_chat(agent.session, key, chat.home, for_good)
         if for_good and agent.states:
             objects = [agent.key("@", number) for number in agent.states]
             self._bindings.discard(agent.session, objects)

@@ -1,14 +1,21 @@
 """A session's turns and their agents, as the policy is told of them."""
 
+from collections import OrderedDict
+
 from stoker.host.core.effects import Outbox, TurnEnded
 from stoker.host.core.state import Agent, HostState, Session
 from stoker.policy.interface import AgentInfo, TurnInfo
+
+UNLOADED_MAX = 65_536
+"""The chats of sessions that left memory before so many others have left the caches too."""
 
 
 class Turns:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
         self._state = state
         self._outbox = outbox
+        self._unloaded: OrderedDict[str, dict[str, str]] = OrderedDict()
+        """The home of each chat, by session. A session that is closed is not replayed first."""
 
     def begin(self, session: Session, since: float | None = None) -> TurnInfo:
         """`since` is the wall time at which it began, if that was before now."""
@@ -28,9 +35,12 @@ class Turns:
         return session.turn
 
     def end(self, session: Session, finished: bool) -> None:
+        state = self._state
+        if session.history.finished is not None:
+            for chat, home in self._unloaded.pop(session.uid, {}).items():
+                state.policy.chat_ended(chat, home, state.now)
         if (turn := session.turn) is None:
             return
-        state = self._state
         for agent in reversed(session.tree.live.values()) if session.tree else ():
             self.leave(agent, finished)
         state.policy.turn_ended(turn, finished, state.now)
@@ -55,3 +65,13 @@ class Turns:
         if agent.info is not None:
             self._state.policy.agent_ended(agent.info, finished, self._state.now)
             agent.info = None
+
+    def drop_chat(self, session: Session, chat: str, home: str, for_good: bool) -> None:
+        """Its server keeps a chat warm until it hears that the chat has ended."""
+        if for_good:
+            self._state.policy.chat_ended(chat, home, self._state.now)
+        else:
+            self._unloaded.setdefault(session.uid, {})[chat] = home
+            self._unloaded.move_to_end(session.uid)
+            if len(self._unloaded) > UNLOADED_MAX:
+                self._unloaded.popitem(last=False)
