@@ -79,6 +79,8 @@ class Office:
             while True:
                 agents, *work = await stoker.receive(tuple[int, str, list[float], int])
                 await asyncio.gather(*(lane(tenant, *work) for _ in range(agents)))
+                if not agents:
+                    await uses[work[0]](*work[1])
 
         return app
 

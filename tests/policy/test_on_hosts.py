@@ -12,9 +12,11 @@ from stoker.config import InstanceConfig
 from stoker.errors import Refused
 from stoker.policy.default.gate import SANDBOX_TOLERANCE
 from stoker.policy.default.policy import TwoLevelPolicy
+from stoker.policy.default.shadow import ShadowCache
 from stoker.protocol import requests as rq
 from stoker.protocol.signals import Allowance, Load
 from tests.host.rig import Parrot, reach
+from tests.policy.office import in_office
 
 
 class Fleet(TwoLevelPolicy):
@@ -201,3 +203,21 @@ async def test_an_agent_that_was_taken_over_is_not_held(fleet, hosts, slots):
         await asyncio.sleep(0.05)
         assert not heir.stats().summary.gated_agents
     assert len(fleet.began) == 150
+
+
+def test_a_session_that_is_closed_while_out_of_memory_releases_its_chats(monkeypatch):
+    released = []
+    monkeypatch.setattr(ShadowCache, "release", lambda self, chat: released.append(chat))
+
+    @in_office(slots=4)
+    async def play(office):
+        await office.work(
+            sessions := await office.admitted("user"), "model", 0.5, steps=1, agents=0
+        )
+        await asyncio.sleep(200)
+        assert office.cluster.hosts["host-0"].stats().counters["sessions_evicted"] and not released
+        await office.ask(rq.Close(*sessions[0]))
+        await asyncio.sleep(1)
+
+    play()
+    assert len(released) == 1
