@@ -10,6 +10,7 @@ if TYPE_CHECKING:
         Client,
         Event,
         Provisional,
+        Question,
         Session,
         SessionEnded,
         SessionFailed,
@@ -35,23 +36,36 @@ if TYPE_CHECKING:
     from stoker.workflow.messages import Message, Reply, ToolCall
     from stoker.workflow.prompts import Prompt
     from stoker.workflow.replay.futures import Future
+    from stoker.workflow.showing import show
     from stoker.workflow.tooling import Step, step
-    from stoker.workflow.verbs import Info, emit, info, now, random, receive, restart, uuid
+    from stoker.workflow.verbs import (
+        Info,
+        ask_user,
+        emit,
+        info,
+        label,
+        now,
+        random,
+        receive,
+        restart,
+        uuid,
+    )
 
 __version__ = "0.4.0"
 
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
     "ConfigError", "Conflict", "Event", "Forbidden", "Future", "Gone", "Info", "Message", "Model",
-    "NotFound", "Prompt", "Provisional", "Refused", "Reply", "Session", "SessionEnded",
+    "NotFound", "Prompt", "Provisional", "Question", "Refused", "Reply", "Session", "SessionEnded",
     "SessionFailed", "Status", "Step", "StokerError", "TooLarge", "Tool", "ToolCall",
     "Unauthorized", "Unavailable",
-    "emit", "info", "now", "random", "receive", "restart", "step", "uuid",
+    "ask_user", "emit", "info", "label", "now", "random", "receive", "restart", "show", "step",
+    "uuid",
 ]  # fmt: skip
 
 # Loaded on first use, so that the command line and sandbox workers start quickly.
 _HOMES = {
-    "client": "AsyncClient AsyncSession Client Event Provisional Session Status",
+    "client": "AsyncClient AsyncSession Client Event Provisional Question Session Status",
     "client.errors": "SessionEnded SessionFailed",
     "errors": "BadRequest ConfigError Conflict Forbidden Gone NotFound Refused StokerError "
     "TooLarge Unauthorized Unavailable",
@@ -62,8 +76,9 @@ _HOMES = {
     "workflow.handles": "Agent Tool",
     "workflow.messages": "Message Reply ToolCall",
     "workflow.prompts": "Prompt",
+    "workflow.showing": "show",
     "workflow.tooling": "Step step",
-    "workflow.verbs": "Info emit info now random receive restart uuid",
+    "workflow.verbs": "Info ask_user emit info label now random receive restart uuid",
 }
 
 if not TYPE_CHECKING:

@@ -12,6 +12,7 @@ PENDING_CALLS_MAX = 10_000
 """Unsettled calls of one agent."""
 AGENT_DEPTH_MAX = 32
 INBOX_MESSAGES_MAX = 1_000
+OPEN_QUESTIONS_MAX = 100
 NAME_CHARS_MAX = 128
 """Session ids, message ids and tenants."""
 RETRY_AFTER_MAX_S = 60.0

@@ -58,6 +58,12 @@ async def echo() -> int:
 
 
 @app.agent
+async def survey() -> None:
+    stoker.emit(await stoker.ask_user("Where?", returns=Point))
+    await stoker.ask_user("Why?")
+
+
+@app.agent
 async def count(to: int) -> None:
     for number in range(1, to + 1):
         stoker.emit(number)

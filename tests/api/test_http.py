@@ -207,7 +207,8 @@ async def test_ready_follows_the_host_and_health_does_not(rig):
 async def test_every_route_answers_as_the_openapi_document_says(http):
     document = await (await http.get("/openapi.json")).json()
     validate(document)
-    bodies = {"open_session": {"agent": "echo"}, "send_message": {"any": "value"}}
+    bodies = {"open_session": {"agent": "survey"}, "send_message": {"any": "value"}}
+    bodies["answer_question"] = {"x": 1, "y": 2}
     operations = [
         (method, path, operation)
         for path, methods in document["paths"].items()
@@ -216,7 +217,7 @@ async def test_every_route_answers_as_the_openapi_document_says(http):
     assert {(m.upper(), path) for m, path, _ in operations} == {(r.method, r.path) for r in ROUTES}
     operations.sort(key=lambda each: each[2]["operationId"] == "delete_session")
     for method, path, operation in operations:
-        url = path.format(id="s", message_id="m", name="global-0")
+        url = path.format(id="s", message_id="m", name="global-0", seq=1)
         url += "?through=0" * (operation["operationId"] == "drop_events")
         async with http.request(method, url, json=bodies.get(operation["operationId"])) as response:
             assert response.status == 200, await response.text()

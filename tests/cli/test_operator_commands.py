@@ -47,6 +47,18 @@ def test_a_conversation(stoker):
     assert last["result"] == json.loads(stoker("result", id)) == 3
 
 
+def test_questions_and_their_answers(stoker):
+    id = stoker("start", "survey").strip()
+    assert stoker("questions", id).startswith(f"Where?\nTo answer: stoker answer {id} 1 --value")
+    assert json.loads(stoker("questions", id, "--json"))["schema"]["required"] == ["x", "y"]
+    assert "does not fit its type" in stoker("answer", id, "1", "here", code=1)
+    stoker("answer", id, "1", "--value", '{"x": 1, "y": 2}')
+    stoker("answer", id, "1", "--file", "-", input='{"y": 2, "x": 1}')
+    assert "another answer" in stoker("answer", id, "1", "--value", '{"x": 0, "y": 0}', code=1)
+    stoker("answer", id, "3", "Because.")
+    assert stoker("follow", id) == 'Where?\n{"x":1,"y":2}\nWhy?\n'
+
+
 def test_dropping_events(stoker):
     id = stoker("start", "echo").strip()
     stoker("send", id, "one")

@@ -35,7 +35,8 @@ class Opening(Struct, forbid_unknown_fields=True, omit_defaults=True):
 class Status(Struct, gc=False):
     """A session. `turn_s` is the age of the turn under way, or the length of the last one.
     `notes` say what the JSON of `result` cannot, such as a time's zone. `unread` counts the
-    messages that no agent has read, and `unhandled` lists up to ten failures not yet handled."""
+    messages that no agent has read, and `unhandled` lists up to ten failures not yet handled.
+    `questions` has the `seq` of each event that waits for an answer."""
 
     id: str
     tenant: str
@@ -55,6 +56,7 @@ class Status(Struct, gc=False):
     unread: int = 0
     unhandled: tuple[Failure, ...] = ()
     events_dropped: int = 0
+    questions: tuple[int, ...] = ()
 
     @property
     def stopped(self) -> bool:
@@ -64,12 +66,14 @@ class Status(Struct, gc=False):
 
 class Emitted(Struct, gc=False):
     """A value that the session emitted. Sequence numbers start at 1 and have no gaps.
-    `notes` say what its JSON cannot, such as a time's zone."""
+    `notes` say what its JSON cannot, such as a time's zone. While it is an open question, `schema`
+    is the JSON Schema of the answer."""
 
     seq: int
     at: float
     value: Raw
     notes: Raw | UnsetType = UNSET
+    schema: Raw | UnsetType = UNSET
 
 
 class EventPage(Struct, gc=False):
@@ -176,12 +180,15 @@ def present_status(status: requests.SessionStatus) -> Status:
         status.id, status.tenant, status.agent, status.version, status.state, status.created_at,
         status.updated_at, status.turns, status.events, status.turn_s, status.pending, result,
         status.error, status.generation, notes, status.unread, status.unhandled,
-        status.events_dropped,
+        status.events_dropped, status.questions,
     )  # fmt: skip
 
 
 def present_events(reply: requests.Events) -> list[Emitted]:
-    return [Emitted(event.seq, event.at, *_present_output(event.value)) for event in reply.events]
+    return [
+        Emitted(it.seq, it.at, *_present_output(it.value), Raw(it.schema) if it.schema else UNSET)
+        for it in reply.events
+    ]
 
 
 def present(reply: requests.Reply) -> Body:

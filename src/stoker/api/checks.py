@@ -13,6 +13,7 @@ DEFAULT_TENANT = "default"
 NESTING_MAX = 64
 PAGE_SESSIONS_MAX = 5000
 WAIT_MAX_S = 60.0
+QUESTION_PATTERN = "[1-9][0-9]{0,14}"
 NAME_PATTERN = rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}"
 
 QUICK_BYTES_MAX = 2 * MIB
@@ -69,6 +70,12 @@ def is_quick_to_parse(json: bytes) -> bool:
     escapes = marks.count(b"\\")
     weight = len(json) + ESCAPE_BYTES * escapes + ITEM_BYTES * (len(marks) - escapes)
     return weight <= QUICK_BYTES_MAX
+
+
+def check_question(seq: object) -> int:
+    if not re.fullmatch(QUESTION_PATTERN, str(seq)):
+        raise BadRequest(f"a question is named by its event's `seq`, and not by {str(seq)[:40]!r}")
+    return int(str(seq))
 
 
 def check_message(body: bytes) -> bytes:

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from stoker.api.bodies import STREAM_ITEMS, ErrorBody
-from stoker.api.checks import NAME_PATTERN
+from stoker.api.checks import NAME_PATTERN, QUESTION_PATTERN
 from stoker.api.routes import ROUTES, Route
 
 Schemas = dict[object, dict[str, Any]]
@@ -73,6 +73,8 @@ def _parameters(route: Route) -> list[dict[str, Any]]:
     for name in re.findall(r"{(\w+)}", route.path):
         tenant = f"(~{NAME_PATTERN})?" if name == "id" else ""
         pattern = {"pattern": f"^{NAME_PATTERN}{tenant}$"} if name.endswith("id") else {}
+        if name == "seq":
+            pattern = {"pattern": f"^{QUESTION_PATTERN}$"}
         schema = {"type": "string", **pattern}
         parameters.append({"name": name, "in": "path", "required": True, "schema": schema})
     query = msgspec.json.schema(route.query)["$defs"][route.query.__name__]

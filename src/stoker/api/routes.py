@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from stoker.api import bodies, queries
 from stoker.api.access import CALLER
 from stoker.api.budget import FREE_BYTES
-from stoker.api.checks import check_message, check_name, check_session_key
+from stoker.api.checks import check_message, check_name, check_question, check_session_key
 from stoker.api.exchange import (
     PARSERS,
     ROOM,
@@ -208,6 +208,23 @@ async def send_message(request: web.Request, query: queries.Writing) -> web.Stre
     value = await parse(request, check_message, await read_body(request))
     question = requests.Send(session, tenant, message_id, value, query.stream)
     return await _answer(request, _pinned(request, question, query))
+
+
+@_route("GET /v1/sessions/{id}/questions", queries.Paging, bodies.EventPage)
+async def get_questions(request: web.Request, query: queries.Paging) -> web.StreamResponse:
+    """Read the events that wait for an answer, oldest first, until a page is empty."""
+    question = requests.ReadQuestions(*_session(request, query), query.after)
+    return await _answer(request, _pinned(request, question, query))
+
+
+@_route("PUT /v1/sessions/{id}/answers/{seq}", queries.Writing, bodies.Status, msgspec.Raw)
+async def answer_question(request: web.Request, query: queries.Writing) -> web.StreamResponse:
+    """Answer the question that is event `seq`. The body must fit its `schema`, and is durable once
+    this answers. Repeating it is safe; another answer, or a withdrawn question, is a conflict."""
+    session, seq = _session(request, query), check_question(request.match_info["seq"])
+    value = await parse(request, check_message, await read_body(request))
+    send = requests.Send(*session, "", value, query.stream, question=seq)
+    return await _answer(request, _pinned(request, send, query))
 
 
 @_route("GET /v1/sessions/{id}", queries.Describing, bodies.Status)

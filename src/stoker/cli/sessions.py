@@ -22,7 +22,7 @@ from stoker.observe.wording import duration, state_of
 from stoker.protocol.requests import Provisional, State
 
 if TYPE_CHECKING:
-    from stoker.client import Client, Session, Status
+    from stoker.client import Client, Question, Session, Status
 
 _SESSION = click.argument("session_id", metavar="ID")
 
@@ -144,6 +144,7 @@ def drop_events(client: Client, as_json: bool, session_id: str, through: int) ->
 
 
 def _follow(session: Session, after: int, tokens: bool, as_json: bool) -> None:
+    from stoker.client import Question
     from stoker.workflow.encoding.clients import read_output
 
     floor = Floor()
@@ -156,6 +157,8 @@ def _follow(session: Session, after: int, tokens: bool, as_json: bool) -> None:
             else:
                 echo(floor.clear(), err=True, nl=False)
                 echo_value(item.value)
+                if isinstance(item, Question):
+                    echo(_how_to_answer(session, item), err=True)
     finally:
         echo(floor.clear(), err=True, nl=False)
     status = session.status()
@@ -186,15 +189,59 @@ def send(
     tokens: bool,
 ) -> None:
     """Send a message to a session."""
-    if [text, value, file].count(None) != 2:
-        raise click.UsageError("give the message once: as TEXT, --value or --file")
-    message = _read_file(file) if file else text
-    if value is not None:
-        message = _parse_json("--value", value.encode(errors="surrogateescape"))
+    message = _one_value("message", text, value, file)
     message_id = secrets.token_hex(12) if message_id is None else message_id
     with _naming(message_id):
         status = client.session(session_id).send(message, id=message_id, stream=tokens)
     _echo_state(status, as_json)
+
+
+def _one_value(what: str, text: str | None, value: str | None, file: BinaryIO | None) -> Any:
+    if [text, value, file].count(None) != 2:
+        raise click.UsageError(f"give the {what} once: as TEXT, --value or --file")
+    if value is not None:
+        return _parse_json("--value", value.encode(errors="surrogateescape"))
+    return _read_file(file) if file else text
+
+
+def _how_to_answer(session: Session, question: Question) -> str:
+    schema = msgspec.json.encode(question.schema).decode()
+    return f"To answer: stoker answer {session.id} {question.seq} --value JSON, to fit {schema}"
+
+
+@click.command()
+@_SESSION
+@connected
+def questions(client: Client, as_json: bool, session_id: str) -> None:
+    """Print a session's open questions."""
+    session = client.session(session_id)
+    for question in session.questions():
+        if as_json:
+            echo_json(question)
+        else:
+            echo_value(question.value)
+            echo(_how_to_answer(session, question))
+
+
+@click.command()
+@_SESSION
+@click.argument("question", type=click.IntRange(min=1))
+@click.argument("text", required=False)
+@click.option("--value", help="Answer with this JSON in place of TEXT.")
+@click.option("--file", type=click.File("rb"), help="Answer with this file's JSON; - is stdin.")
+@connected
+def answer(
+    client: Client,
+    as_json: bool,
+    session_id: str,
+    question: int,
+    text: str | None,
+    value: str | None,
+    file: BinaryIO | None,
+) -> None:
+    """Answer a session's question number QUESTION."""
+    given = _one_value("answer", text, value, file)
+    _echo_state(client.session(session_id).answer(question, given), as_json)
 
 
 @click.command()
@@ -279,7 +326,7 @@ def _echo_state(status: Status, as_json: bool) -> None:
 
 
 COMMANDS = [
-    *(start, follow, send, result, list_sessions, show, drop_events),
+    *(start, follow, send, questions, answer, result, list_sessions, show, drop_events),
     _steering("cancel", "Cancel a session's agent, and let it clean up."),
     _steering("close", "End a session now, running none of its code."),
     _steering("resume", "Replay a parked session again."),

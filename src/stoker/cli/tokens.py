@@ -1,4 +1,4 @@
-"""Showing the provisional output of several model calls on one terminal."""
+"""Showing the provisional output of several calls on one terminal."""
 
 from stoker.protocol.requests import Provisional
 
@@ -13,10 +13,12 @@ class Floor:
         self._heard_s = 0.0
         self._waiting: dict[str, str] = {}
         self._parts: dict[str, type] = {}
+        self._titles: dict[str, str] = {}
 
     def hear(self, piece: Provisional, now: float) -> str:
         """The text to show now. A retry, which starts again at offset 0, gets a new heading."""
         said = self._labelled(piece)
+        self._titles[piece.future] = f"{piece.label or piece.future} {piece.tool}".rstrip()
         if piece.future == self._speaker and piece.offset:
             self._heard_s = now
             return said
@@ -27,7 +29,7 @@ class Floor:
             return ""
         before = self.clear()
         self._speaker, self._heard_s = piece.future, now
-        return f"{before}[{piece.future}] {text}"
+        return f"{before}[{self._titles[piece.future]}] {text}"
 
     def _labelled(self, piece: Provisional) -> str:
         """The reasoning, the answer and each tool call begin on a line of their own."""
@@ -41,7 +43,7 @@ class Floor:
 
     def clear(self) -> str:
         """End the speaker's line, and give up all that waited."""
-        lines = [f"[{future}] {text}\n" for future, text in self._waiting.items()]
+        lines = [f"[{self._titles[future]}] {text}\n" for future, text in self._waiting.items()]
         text = ("\n" if self._speaker else "") + "".join(lines)
         self._speaker, self._waiting = None, {}
         return text

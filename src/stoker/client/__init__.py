@@ -1,7 +1,7 @@
 """The Python client: `AsyncClient`, and `Client`, which is the same and blocks."""
 
 from stoker.api.bodies import Status
-from stoker.client.asynchronous import AsyncClient, AsyncSession, Event
+from stoker.client.asynchronous import AsyncClient, AsyncSession, Event, Question
 from stoker.client.blocking import Client, Session
 from stoker.client.errors import PartialListing, SessionEnded, SessionFailed
 from stoker.protocol.requests import Provisional
@@ -13,6 +13,7 @@ __all__ = [
     "Event",
     "PartialListing",
     "Provisional",
+    "Question",
     "Session",
     "SessionEnded",
     "SessionFailed",

@@ -11,11 +11,11 @@ from random import Random, SystemRandom
 from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, cast
 
-from msgspec import Raw, UnsetType
+from msgspec import Raw, UnsetType, json
 from msgspec.structs import replace
 
 from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
-from stoker.api.checks import PAGE_SESSIONS_MAX, check_name, check_session_key
+from stoker.api.checks import PAGE_SESSIONS_MAX, check_name, check_question, check_session_key
 from stoker.client.errors import ClientClosed, InDoubt, PartialListing, SessionFailed, why_stopped
 from stoker.client.failover import Doubt, Failover
 from stoker.client.links import DirectLink, HttpLink, Link, session_of
@@ -62,6 +62,13 @@ class Event(Generic[T]):
     seq: int
     at: float
     value: T
+
+
+@dataclass(frozen=True, slots=True)
+class Question(Event[T]):
+    """An event that was waiting for an answer when it was read. `schema` describes that answer."""
+
+    schema: dict[str, Any]
 
 
 class AsyncClient:
@@ -274,6 +281,29 @@ class AsyncSession:
                 raise
         return await self._change(replace(request, value=earlier), warning)
 
+    async def answer(
+        self, question: Event[Any] | int, value: object, *, stream: bool = False
+    ) -> Status:
+        """Answer a question, given as its event or its `seq`. Returns once that is durable.
+
+        Raises `BadRequest` if the value does not fit, which leaves the question open, and
+        `Conflict` if the question was withdrawn or has another answer.
+        """
+        seq = check_question(question.seq if isinstance(question, Event) else question)
+        encoded = write_message(value, "the answer")
+        request = requests.Send(self.id, self.tenant, "", encoded, stream, question=seq)
+        return await self._change(request, "The answer may have landed")
+
+    async def questions(self, returns: type[T] = ANY) -> Sequence[Question[T]]:
+        """The open ones, oldest first. This does not move `cursor`."""
+        found: list[Event[T]] = []
+        while True:
+            request = requests.ReadQuestions(self.id, self.tenant, found[-1].seq if found else 0)
+            page = await self._ask(request, EventPage)
+            found += (_read_event(each, returns) for each in page.events)
+            if not page.events or found[-1].seq == page.status.questions[-1]:
+                return cast(list[Question[T]], found)
+
     async def next_event(self, returns: type[T] = ANY) -> Event[T]:
         """Wait for the event after `cursor`. Raises `SessionEnded` if there will be none."""
         return await self._next_event(returns, inf)
@@ -426,9 +456,15 @@ class AsyncSession:
                     raise SessionFailed(item)
 
     def _deliver(self, emitted: Emitted, returns: type[T]) -> Event[T]:
-        value = _decode(f"event {emitted.seq}", emitted.value, emitted.notes, returns)
-        self.cursor = emitted.seq
-        return Event(emitted.seq, emitted.at, value)
+        event, self.cursor = _read_event(emitted, returns), emitted.seq
+        return event
+
+
+def _read_event(emitted: Emitted, returns: type[T]) -> Event[T]:
+    value = _decode(f"event {emitted.seq}", emitted.value, emitted.notes, returns)
+    if isinstance(emitted.schema, Raw):
+        return Question(emitted.seq, emitted.at, value, json.decode(emitted.schema))
+    return Event(emitted.seq, emitted.at, value)
 
 
 @contextmanager

@@ -16,7 +16,7 @@ from math import inf
 from ssl import SSLContext
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from stoker.client.asynchronous import ANY, AsyncClient, AsyncSession, Event, T
+from stoker.client.asynchronous import ANY, AsyncClient, AsyncSession, Event, Question, T
 from stoker.client.errors import ClientClosed
 from stoker.client.forks import FORKABLES
 from stoker.errors import ConfigError
@@ -146,6 +146,7 @@ class Session(_Blocking):
         self._twin.cursor = seq
 
     send = _blocking(AsyncSession.send)
+    answer = _blocking(AsyncSession.answer)
     status = _blocking(AsyncSession.status)
     timeline = _blocking(AsyncSession.timeline)
     cancel = _blocking(AsyncSession.cancel)
@@ -160,6 +161,9 @@ class Session(_Blocking):
 
     def messages(self, returns: type[T] = ANY) -> Sequence[Event[T]]:
         return self._thread.run(self._twin.messages(returns))
+
+    def questions(self, returns: type[T] = ANY) -> Sequence[Question[T]]:
+        return self._thread.run(self._twin.questions(returns))
 
     def next_event(self, returns: type[T] = ANY, *, timeout_s: float | None = None) -> Event[T]:
         """Raises `TimeoutError` after `timeout_s`."""

@@ -142,9 +142,10 @@ def _call_for(request: Request) -> _Call:
             body = msgspec.json.encode(bodies.Opening(agent, msgspec.Raw(args), ticket))
             query["notes"] = _notes_flag(args)
             return _Call("PUT", path, bodies.Status, query | {"stream": int(stream)}, body)
-        case requests.Send(message_id=message_id, value=value, stream=stream):
+        case requests.Send(message_id=message_id, value=value, stream=stream, question=seq):
+            path += f"/answers/{seq}" if seq else f"/messages/{message_id}"
             query |= {"stream": int(stream), "notes": _notes_flag(value)}
-            return _Call("PUT", f"{path}/messages/{message_id}", bodies.Status, query, value)
+            return _Call("PUT", path, bodies.Status, query, value)
         case requests.Describe(wait_s=wait_s):
             return _Call("GET", path, bodies.Status, query | {"wait_s": wait_s})
         case requests.ReadEvents(after=after, wait_s=wait_s):
@@ -154,6 +155,8 @@ def _call_for(request: Request) -> _Call:
             return _Call("DELETE", path, bodies.Status, query)
         case requests.ReadMessages(after=after):
             return _Call("GET", f"{path}/messages", bodies.EventPage, query | {"after": after})
+        case requests.ReadQuestions(after=after):
+            return _Call("GET", f"{path}/questions", bodies.EventPage, query | {"after": after})
         case requests.DropEvents(through=through):
             return _Call("DELETE", f"{path}/events", bodies.Status, query | {"through": through})
         case requests.ReadTimeline():

@@ -346,9 +346,10 @@ class Controller:
             if transcript is None:
                 return None
             step = Held(run.key, run.session, self.instance.pool, run.hint, now, movable)
-            step.chat, step.transcript, step.streamed_chars = work.chat, transcript, 0
+            step.chat, step.transcript = work.chat, transcript
         else:
             step = Held(run.key, run.session, work.name, run.hint, now, movable)
+        step.streamed_chars = 0
         step.run, step.attempt, step.phase, step.warmed_s = run, run.attempt, QUEUED, 0.0
         return step
 

@@ -93,6 +93,7 @@ class SandboxListener(Protocol):
     def unbound(self, run: Run) -> None:
         """The step's binding is dead here. The step is forgotten; `released` may follow."""
 
+    def shown(self, run: Run, text: str) -> None: ...
     def released(self, instance: str, session: str, shard: int, fence: int) -> None: ...
 
 

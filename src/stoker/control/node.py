@@ -208,6 +208,10 @@ class InstanceNode:
         self.board.controllers[run.instance].on_finished(run, result, self._loop.time())
         self._flush()
 
+    def shown(self, run: Run, text: str) -> None:
+        self.board.controllers[run.instance].on_text(run, text)
+        self._flush()
+
     def needs_state(self, run: Run) -> None:
         self.board.controllers[run.instance].on_refused(run, Need, self._loop.time())
         self._flush()

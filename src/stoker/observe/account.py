@@ -112,7 +112,7 @@ def _cut_off(span: Span) -> Span:
 
 def _matters(span: Span, finished: bool) -> bool:
     """Waiting for the user is not part of a turn, nor is a timer that outlasts it."""
-    if span.kind == "sleep":
+    if span.kind in ("sleep", "question"):
         return span.status is not None or not finished
     return span.kind != "receive"
 

@@ -127,3 +127,5 @@ class Entry(Struct, array_like=True, gc=False, tag=0):
     state: bytes | None = None
     state_version: str = ""
     finish_reason: str = ""
+    lent: tuple[str, int] | None = None
+    """The object that `state` belongs to, if it has been passed between agents."""

@@ -70,6 +70,8 @@ class Send(SessionRequest):
     deferrable: bool = False
     """The agent sheds its history once its calls have ended. While the session is nearly full of
     messages, this one is `Unavailable`, which leaves room for those calls' results."""
+    question: int = 0
+    """It answers the question that is this event, and `message_id` is unused."""
 
 
 class Cancel(SessionRequest):
@@ -112,6 +114,12 @@ class ReadEvents(SessionRequest):
 class ReadMessages(SessionRequest):
     """Replies with `Events`, whose values are the messages that the session still holds, oldest
     first. Each has the time at which its agent was given it, or 0 if that has yet to happen."""
+
+    after: int = 0
+
+
+class ReadQuestions(SessionRequest):
+    """Replies with `Events`: those past `after` that are open questions."""
 
     after: int = 0
 
@@ -170,6 +178,8 @@ class SessionStatus(Struct, tag=True, tag_field="type"):
     unhandled: tuple[Failure, ...] = ()
     """The first few failures that its agents have not awaited, read, cancelled or passed on."""
     events_dropped: int = 0
+    questions: tuple[int, ...] = ()
+    """The numbers of the events that are open questions."""
 
 
 class Generation(Struct, tag=True, tag_field="type"):
@@ -184,10 +194,12 @@ class Event(Struct):
     seq: int
     at: float
     value: bytes
+    schema: bytes = b""
+    """While it is an open question: the JSON Schema of its answer."""
 
 
 class Provisional(Struct, omit_defaults=True):
-    """Model output that has not committed: more of the answer's `text`, of the `reasoning`, or of
+    """Output that has not committed: more of a tool's or a model's `text`, of `reasoning`, or of
     a `tool_call`. `offset` counts the characters of all three that came before it, and 0 resets
     what was shown for that future."""
 
@@ -198,6 +210,10 @@ class Provisional(Struct, omit_defaults=True):
     reasoning_field: str = ""
     """The engine's name for the reasoning in a message."""
     tool_call: ToolDelta | None = None
+    label: str = ""
+    """That of the nearest `stoker.label` block around the call."""
+    tool: str = ""
+    """The tool or method that wrote `text`. Empty for a model."""
 
     @classmethod
     def of(cls, future: str, offset: int, delta: Delta) -> "Provisional":
@@ -227,7 +243,7 @@ class Span(Struct, array_like=True, gc=False):
     agent: str
     index: int
     kind: str
-    """`model`, `tool`, `method`, `agent`, `sleep`, `receive` or `emit`."""
+    """`model`, `tool`, `method`, `agent`, `sleep`, `receive`, `emit` or `question`."""
     name: str
     after: tuple[int, ...]
     """Its dependencies, and the call whose outcome led the agent to make it."""
@@ -317,7 +333,7 @@ class Oversize(Struct, tag=True, tag_field="type"):
 
 OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
-    | DropEvents | ReadMessages
+    | DropEvents | ReadMessages | ReadQuestions
 )  # fmt: skip
 Request = OfSession | ListSessions | ReadStats | Drain | Forget
 Reply = (
@@ -335,7 +351,7 @@ def value_bytes(reply: Reply) -> int:
     if isinstance(reply, Events):
         size = value_bytes(reply.status)
         for event in reply.events:
-            size += len(event.value) + _ITEM_BYTES
+            size += len(event.value) + len(event.schema) + _ITEM_BYTES
         for piece in reply.provisional:
             size += len(piece.delta) + _ITEM_BYTES
         return size

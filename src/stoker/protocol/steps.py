@@ -61,6 +61,8 @@ class Invoke(Wire):
     """The session's loop rules. 0: the newest."""
     lineage: str = ""
     """The token of the restore that made the cluster, if one did."""
+    stream: bool = False
+    """A client is following the session's provisional output."""
 
 
 class Run(Wire):
@@ -165,7 +167,7 @@ class Moved(Wire):
 
 
 class Tokens(Wire):
-    """Controller to host: provisional output of a step whose prompt has `stream`."""
+    """Controller to host: provisional output of a step whose work has `stream`."""
 
     key: str
     attempt: int

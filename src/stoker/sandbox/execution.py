@@ -12,6 +12,7 @@ from stoker.sandbox.jobs import Prepare
 from stoker.workflow.app import App
 from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.rules import current_rules, follow
+from stoker.workflow.showing import SINK, Throttled
 from stoker.workflow.tooling import Step, find_routine, result_of, run_as
 
 
@@ -38,6 +39,7 @@ async def execute(
     prepared: Callable[[str], None],
     saving: Callable[[], None] | None = None,
     saved: bytes | None = None,
+    shown: Callable[[str], None] | None = None,
 ) -> Result:
     """Needs a task of its own. Whatever the tool raises becomes the result, even `sys.exit`.
 
@@ -53,6 +55,8 @@ async def execute(
     try:
         routine = find_routine(app, invoke.name, invoke.version)
         run_as(_step_of(run, invoke))
+        if invoke.stream and shown:
+            SINK.set(Throttled(shown, asyncio.get_running_loop().time))
         returned = None if run.timeout_s is None else saving
         if target is None:
             return Result(Status.OK, await routine.call(invoke.args, None, returned), Timing())

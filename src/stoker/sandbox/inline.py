@@ -35,9 +35,14 @@ class InlineRunner:
                 task.cancel()
 
     def begin(self, job: Job) -> None:
-        events = self._events
+        events, shown = self._events, partial(self._events.shown, job)
         work = execute(
-            self._app, self._objects, job.run, job.prepare, lambda _: events.started(job)
+            self._app,
+            self._objects,
+            job.run,
+            job.prepare,
+            lambda _: events.started(job),
+            shown=shown,
         )
         task = asyncio.create_task(_Watched(work, self._blown) if job.invoke.target else work)
         self._tasks[job.number] = task

@@ -148,6 +148,10 @@ class SandboxNode:
             self._due[job.due] = (timer, {})
         self._due[job.due][1][job.number] = job
 
+    def shown(self, job: Job, text: str) -> None:
+        if self._listener is not None and job.verdict is None:
+            self._listener.shown(job.run, text)
+
     def ended(self, job: Job, result: Result) -> None:
         self._stop_timing(job)
         self.state.ended(job, result)

@@ -125,8 +125,17 @@ class Received(Wire, tag=11):
     number: int
 
 
+class Shown(Wire, tag=12):
+    """From `stoker.show`. A task that the call has left may say it after `Ended`."""
+
+    number: int
+    text: str
+
+
 ToWorker = Begin | Stop | Forget
-FromWorker = Catalog | Broken | Received | Prepared | Saving | Ended | Stopped | Gone | Unstoppable
+FromWorker = (
+    Catalog | Broken | Received | Prepared | Saving | Ended | Stopped | Gone | Unstoppable | Shown
+)
 _WEIGHERS: Weighers = {
     Begin: lambda begin: work_bytes(begin.run.work),
     Ended: lambda ended: ended.result.size,

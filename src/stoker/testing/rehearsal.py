@@ -14,14 +14,14 @@ from stoker.testing.runner import Runner
 from stoker.testing.scripts import ModelRequest, Script, ScriptedModels
 from stoker.testing.stage import EPOCH, Player, Stage
 from stoker.workflow.app import App
-from stoker.workflow.calls import Kind, Start
+from stoker.workflow.calls import FROM_THE_USER, Kind, Start
 from stoker.workflow.encoding.clients import write_arguments, write_message
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.handles import Agent
 
 
 class Rehearsal:
-    """Opens a session, and runs it until it ends or waits for a message. Use it in a plain `def`.
+    """Opens a session, and runs it until it ends or waits for the user. Use it in a plain `def`.
 
     `models` has a script for each pool. `tools` replaces tools, or methods named `Class.method`;
     the others really run. With `crash`, each agent is thrown away after every step and replayed,
@@ -50,6 +50,7 @@ class Rehearsal:
         self._runner = Runner()
         self._models = ScriptedModels(models or {})
         self._inbox: list[bytes] = []
+        self._answers: dict[int, bytes] = {}
         self._stage = Stage(self._runner.loop, app, self._models, tools or {}, crash, may_remember)
         start = Start("rehearsal", "rehearsal", tenant, "0", name, data, EPOCH)
         self._root = Player(self._stage, start, lambda _: None)
@@ -98,9 +99,19 @@ class Rehearsal:
         return self._stage.events
 
     @property
+    def questions(self) -> dict[int, Any]:
+        """The open ones, as plain JSON values, by their `seq`."""
+        return {seq: self.events[seq - 1] for seq in self._stage.questions.values()}
+
+    @property
     def calls(self) -> list[str]:
         """The tools, methods, model pools and agents that were called, in the order started."""
         return self._stage.calls
+
+    @property
+    def shown(self) -> dict[str, str]:
+        """What tools have given to `stoker.show`, by label. Without one it is under `""`."""
+        return self._stage.shown
 
     @property
     def requests(self) -> list[ModelRequest]:
@@ -120,6 +131,21 @@ class Rehearsal:
         self._inbox.append(write_message(value))
         self._runner.run(self._settle())
 
+    def answer(self, question: int, value: Any) -> None:
+        """Answer one of `questions`, and run until the session waits again."""
+        stage, answer = self._stage, write_message(value, "the answer")
+        for (player, index), seq in list(stage.questions.items()):
+            if seq == question:
+                stage.app.check_message(player.run, index, answer)
+                self._answers[seq] = answer
+                with self._runner.entered():
+                    stage.soon(player.commit, index, Result(Status.OK, answer, Timing()))
+        if question not in self._answers:
+            raise Conflict(f"question {question} is not open: it was withdrawn, or was never asked")
+        if self._answers[question] != answer:
+            raise Conflict(f"question {question} already has another answer")
+        self._runner.run(self._settle())
+
     def advance(self, seconds: float) -> None:
         """Let time pass while the session waits for a message, so that its timers can ring."""
         self._runner.run(asyncio.sleep(seconds))
@@ -135,13 +161,13 @@ class Rehearsal:
         stage, root = self._stage, self._root
         await asyncio.sleep(0)
         while stage.error is None:
-            waits = [call for call in root.out.values() if call.kind is not Kind.SLEEP]
-            receive = next((call for call in waits if call.kind is Kind.RECEIVE), None)
+            waits = {*root.waits()} - {Kind.SLEEP}
+            receive = next((call for call in root.out.values() if call.kind is Kind.RECEIVE), None)
             if not stage.queued and receive is not None and self._inbox:
                 message = self._inbox.pop(0)
                 stage.app.check_message(root.run, receive.index, message)
                 root.commit(receive.index, Result(Status.OK, message, Timing()))
-            elif not stage.queued and (waits == [receive] or not root.out):
+            elif not stage.queued and ((waits and waits <= {*FROM_THE_USER}) or not root.out):
                 await asyncio.sleep(0)  # A step that has just parked reports that a turn later.
                 if stage.error is None:
                     return

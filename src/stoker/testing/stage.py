@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import inspect
 import warnings
-from collections.abc import Callable, Collection, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import nullcontext
 from copy import copy
 from dataclasses import replace
 from functools import cached_property, wraps
@@ -14,6 +16,7 @@ from typing import Any
 
 import msgspec
 
+from stoker.limits import OPEN_QUESTIONS_MAX
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Result, Retry, Status, Timing, failed
 from stoker.protocol.outputs import split_output
 from stoker.testing.clock import SkippingLoop
@@ -25,6 +28,7 @@ from stoker.workflow.calls import Call, Ended, Kind, Parked, Start
 from stoker.workflow.objects.lifecycle import forget_classes
 from stoker.workflow.replay.futures import describe_call
 from stoker.workflow.replay.run import Run
+from stoker.workflow.showing import SINK
 from stoker.workflow.tooling import Routine, Step, result_of, running
 
 EPOCH = 1_800_000_000.0
@@ -45,6 +49,7 @@ class Player:
         self._journal: list[Entry] = []
         self.run = stage.app.begin(start)
         self.ended: Ended | None = None
+        self.label = ""
 
     def begin(self) -> None:
         self.run.start(replaying=False)
@@ -54,7 +59,11 @@ class Player:
         if self.ended is not None or not (index == CANCEL_INDEX or index in self.out):
             return
         self._stage.count_entry()
-        mark = 0 if index == CANCEL_INDEX else self.out.pop(index).fingerprint
+        call = self.out.pop(index, None)
+        mark = 0 if call is None else call.fingerprint
+        if call is not None and result.state_version:
+            self._stage.saved[_object_of(call, self._start.agent)] = result
+        self._stage.questions.pop((self, index), None)
         self.children.pop(index, None)
         self.tasks.pop(index, None)
         entry = Entry(
@@ -115,19 +124,41 @@ class Player:
                 stage.soon(self.commit, call.index, Result(ended.status, ended.value, Timing()))
 
             self.children[call.index] = Player(stage, start, on_end)
+            self.children[call.index].label = call.label or self.label
             stage.soon(self.children[call.index].begin)
-        elif call.kind is Kind.EMIT:
+        elif call.kind is Kind.QUESTION and len(stage.questions) >= OPEN_QUESTIONS_MAX:
+            message = f"a session may have {OPEN_QUESTIONS_MAX} open questions"
+            stage.soon(self.commit, call.index, failed("TooLarge", message))
+        elif call.kind in (Kind.EMIT, Kind.QUESTION):
             stage.events.append(msgspec.json.decode(split_output(call.args)[0]))
-            stage.soon(self.commit, call.index, Result(Status.OK, b"null", Timing()))
+            if call.kind is Kind.QUESTION:
+                stage.questions[self, call.index] = len(stage.events)
+            else:
+                stage.soon(self.commit, call.index, Result(Status.OK, b"null", Timing()))
         elif call.kind is not Kind.RECEIVE:
             # The step outlives the run that made it.
-            lasting = msgspec.structs.replace(call, chat=copy(call.chat))
+            lasting = msgspec.structs.replace(call, chat=copy(call.chat), object=copy(call.object))
             self.tasks[call.index] = stage.spawn(self._perform(lasting, key))
         if call.kind in (Kind.AGENT, Kind.MODEL, Kind.TOOL, Kind.METHOD):
             stage.calls.append(call.name)
 
     async def _perform(self, call: Call, key: str) -> None:
-        self.commit(call.index, await self._stage.perform(call, key))
+        stage, name = self._stage, _object_of(call, self._start.agent)
+
+        def show(text: str) -> None:
+            label = call.label or self.label
+            stage.shown[label] = stage.shown.get(label, "") + text
+
+        SINK.set(show)
+        async with stage.turns[name] if call.lent else nullcontext():
+            if call.lent and call.object and (saved := stage.saved.get(name)):
+                call.object.state, call.object.state_version = saved.state, saved.state_version
+            self.commit(call.index, await stage.perform(call, key))
+
+    def waits(self) -> Iterator[Kind]:
+        """What it and its descendants wait for."""
+        for index, call in self.out.items():
+            yield from self.children[index].waits() if index in self.children else [call.kind]
 
     def _finish(self, ended: Ended) -> None:
         if ended.status is not Status.RESTARTED:
@@ -146,6 +177,10 @@ class Player:
         self.out.clear()
         for child in self.children.values():
             child.close()
+
+
+def _object_of(call: Call, agent: str) -> str | None:
+    return "{}#{}".format(*call.lent or (agent, call.object.number)) if call.object else None
 
 
 def _doings(out: dict[int, Call], run: Run) -> list[tuple[str, object]]:
@@ -196,7 +231,12 @@ class Stage:
     ) -> None:
         self.app, self.crash = app, crash
         self.events: list[Any] = []
+        self.shown: dict[str, str] = {}
         self.calls: list[str] = []
+        self.questions: dict[tuple[Player, int], int] = {}
+        """The number of each open one's event, by its agent and its call's index."""
+        self.saved: dict[str | None, Result] = {}
+        self.turns: defaultdict[str | None, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.changed = asyncio.Event()
         self.error: BaseException | None = None
         self.queued = 0
@@ -266,7 +306,7 @@ class Stage:
             request = ModelRequest(call.name, messages, msgspec.json.decode(call.args))
             return await self._models.answer(request)
         routine, target = self._routines[call.name], call.object
-        name = None if target is None else f"{key.rpartition('.')[0]}#{target.number}"
+        name = _object_of(call, key.rpartition(".")[0])
         advice: list[str] = []
 
         async def guarded() -> Any:

@@ -30,6 +30,10 @@ class Kind(StrEnum):
     SLEEP = "sleep"
     RECEIVE = "receive"
     EMIT = "emit"
+    QUESTION = "question"
+
+
+FROM_THE_USER = Kind.RECEIVE, Kind.QUESTION
 
 
 @dataclass(slots=True, eq=False)
@@ -64,7 +68,7 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     name: str
     """A tool's or agent's name, `Class.method`, or a model pool."""
     args: bytes
-    """A JSON object by parameter name. For a model, the options; for an emit, the value."""
+    """A JSON object by parameter name. For a model, the options; for an event, the value."""
     fingerprint: int
     at: float
     """The agent's clock when it became ready. For a sleep, the wall time to wake."""
@@ -76,6 +80,12 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     """Its transcript is the whole prompt until this call is settled or cancelled."""
     object: ObjectState | None = None
     length: Length = Length.UNKNOWN
+    label: str = ""
+    """For its provisional output. It is no part of the fingerprint."""
+    schema: bytes = b""
+    """For a question: the JSON Schema of its answer."""
+    lent: tuple[str, int] | None = None
+    """Once its object has been passed to a child: the object's maker, and its number there."""
 
 
 class Start(NamedTuple):
@@ -184,7 +194,7 @@ class Program(Protocol):
         """Raises `NotFound` or `BadRequest`."""
 
     def check_message(self, run: AgentRun, index: int, value: bytes) -> None:
-        """Raises `BadRequest` if the receive call `index` could not take this value."""
+        """Raises `BadRequest` if the receive or question `index` could not take this value."""
 
     def begin(self, start: Start) -> AgentRun:
         """Raises `Parked` if there is no such agent."""

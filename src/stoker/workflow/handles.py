@@ -9,14 +9,16 @@ from collections.abc import Callable
 from functools import update_wrapper
 from typing import Any, Generic, Literal, NamedTuple, NoReturn, TypeVar
 
+import msgspec
+
 from stoker.errors import BadRequest, ConfigError, TooLarge
 from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.signals import Length
 from stoker.workflow.calls import Call, Kind
 from stoker.workflow.encoding.holes import fill
-from stoker.workflow.encoding.signatures import Signature
-from stoker.workflow.encoding.values import Owned
+from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
+from stoker.workflow.encoding.values import HOLE, Owned
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import Run, current
 
@@ -61,8 +63,9 @@ class Limits(NamedTuple):
 
 
 class _Invocation(Work):
-    __slots__ = ("hole_count", "signature")
+    __slots__ = ("hole_count", "signature", "target")
     signature: Signature
+    target: StatefulObject
     hole_count: int
     """How many of its futures are among its arguments."""
 
@@ -70,7 +73,10 @@ class _Invocation(Work):
         call = self.call
         if values := values[: self.hole_count]:
             call.args = fill(call.args, values, f"the argument list of {call.name}")
-        seed = 0 if call.object is None else call.object.number + 1
+        seed = 0
+        if call.object is not None:
+            seed = call.object.number + 1
+            call.lent = self.target._id if self.target._is_lent else None
         call.fingerprint = fingerprint(call.kind, call.name, call.args, seed)
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
@@ -91,6 +97,19 @@ class _Construction(Work):
         assert target is not None
         target.init_args = fill(self.call.args, values, f"the argument list of {self.call.name}")
         return None, b""
+
+
+class _Loan(Work):
+    """Names an object for a child agent, once the calls that were made on it before have settled.
+    From then on the host orders its calls and keeps its state."""
+
+    __slots__ = ("target",)
+    local = True
+    target: StatefulObject
+
+    def prepare(self, values: list[bytes]) -> tuple[None, bytes]:
+        self.target._is_lent = True
+        return None, msgspec.json.encode((self.target._id, self.target._state.init_args.decode()))
 
 
 class _Handle(Generic[R]):
@@ -129,6 +148,7 @@ class _Handle(Generic[R]):
             if target._run is not run:
                 raise BadRequest(f"{signature.name} was called on another agent's object")
             call.kind, call.object, work.lane = Kind.METHOD, target._state, target._lane
+            work.target = target
             if target._built is not None:
                 holes.append(target._built)
         return run.pending.submit(work)
@@ -195,13 +215,15 @@ class BoundTool(Generic[R]):
 class StatefulObject(Owned):
     """What an agent holds in place of an object that lives on a sandbox."""
 
-    __slots__ = ("_built", "_lane", "_methods", "_name", "_run", "_state")
+    __slots__ = ("_built", "_id", "_is_lent", "_lane", "_methods", "_name", "_run", "_state")
 
     def __init__(
         self, run: Run, name: str, methods: dict[str, Tool[Any]], args: bytes, holes: list[Any]
     ) -> None:
         self._run, self._name, self._methods = run, name, methods
         self._state = run.add_object(bytes(args))
+        self._id, self._is_lent = (run.origin.agent, self._state.number), False
+        """As in `Call.lent`."""
         self._lane: list[Work] = []
         self._built: Future[Any] | None = None
         if holes:
@@ -220,9 +242,35 @@ class StatefulObject(Owned):
 
     def _as_argument(self) -> NoReturn:
         raise TypeError(
-            f"a {self._name} is stateful and belongs to the agent that made it, "
-            "so it cannot be passed or returned"
+            f"a {self._name} is stateful and belongs to the agent that made it, so it cannot be "
+            f"returned, or passed to anything but an agent's parameter annotated `{self._name}`"
         )
+
+
+class _ObjectParameter(NamedTuple):
+    """The codec of an agent's parameter that is annotated with a stateful class."""
+
+    name: str
+    methods: dict[str, Tool[Any]]
+
+    def encode_for_agent(self, value: Any, what: str, holes: list[Any]) -> bytes:
+        if not isinstance(value, StatefulObject) or value._methods is not self.methods:
+            raise BadRequest(f"{what} must be a {self.name}, and not of a subclass")
+        if value._run is not current(what):
+            raise BadRequest(f"{what} is another agent's object")
+        built = [] if value._built is None else [value._built]
+        loan = _Loan(Call(-1, Kind.METHOD, self.name, b"", 0, 0.0), built, value._lane)
+        loan.target = value
+        holes.append(value._run.pending.submit(loan))
+        return HOLE
+
+    def read_argument(self, data: msgspec.Raw, what: str, checked: bool) -> StatefulObject:
+        if not checked:
+            raise BadRequest(f"{what} is a stateful object, which only another agent can give")
+        id, init_args = msgspec.json.decode(data, type=tuple[tuple[str, int], str])
+        held = StatefulObject(current(what), self.name, self.methods, init_args.encode(), [])
+        held._id, held._is_lent = id, True
+        return held
 
 
 def make_stateful(cls: Any, constructor: Signature, methods: dict[str, Tool[Any]]) -> None:
@@ -240,3 +288,4 @@ def make_stateful(cls: Any, constructor: Signature, methods: dict[str, Tool[Any]
         return StatefulObject(run, cls.__name__, methods, data, holes)
 
     cls.__new__ = staticmethod(new)
+    setattr(cls, OWN_CODEC, _ObjectParameter(cls.__name__, methods))

@@ -4,16 +4,20 @@ from __future__ import annotations
 
 import asyncio
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from random import Random
 from typing import Any, NoReturn, TypeVar, overload
 from uuid import UUID
 
-from stoker.errors import StokerError
+from stoker.errors import BadRequest, StokerError
+from stoker.limits import NAME_CHARS_MAX
 from stoker.workflow.encoding.codecs import reader_for, to_event
-from stoker.workflow.replay.emits import Emit
-from stoker.workflow.replay.futures import Future
+from stoker.workflow.handles import StatefulObject
+from stoker.workflow.replay.emits import Emit, Question
+from stoker.workflow.replay.futures import LABEL, Future
 from stoker.workflow.replay.run import current
 
 T = TypeVar("T")
@@ -57,13 +61,46 @@ def receive(kind: Any = Any, /) -> Future[Any]:
     """The client's next message. One receive may be open at a time, and it holds no slot."""
     run = current("stoker.receive()")
     if "." in run.origin.agent:
-        raise StokerError("only a session's first agent receives messages: pass them on from there")
+        raise StokerError(
+            "only a session's first agent receives messages: pass them on from there, "
+            "or use stoker.ask_user"
+        )
     return run.inbox.receive(reader_for(kind, "the message"), _callers_line())
+
+
+@overload
+def ask_user(question: Any, /) -> Future[str]: ...
+@overload
+def ask_user(question: Any, /, *, returns: type[T]) -> Future[T]: ...
+@overload
+def ask_user(question: Any, /, *, returns: Any) -> Future[Any]: ...
+def ask_user(question: Any, /, *, returns: Any = str) -> Future[Any]:
+    """Send the client an event, and wait for its answer to that. Cancelling withdraws it."""
+    run = current("stoker.ask_user()")
+    codec, holes = reader_for(returns, "the answer"), list[Future[Any]]()
+    return run.pending.submit(Question(run.emits, to_event(question, holes), holes, codec))
+
+
+@contextmanager
+def label(name: str) -> Iterator[None]:
+    """Name the streamed output of the calls, tasks and child agents that begin in this block."""
+    current("stoker.label()")
+    if type(name) is not str or len(name) > NAME_CHARS_MAX or not name.isprintable():
+        raise BadRequest(f"a label must be one line of text, of up to {NAME_CHARS_MAX} characters")
+    outer = LABEL.get()
+    LABEL.set(name)
+    try:
+        yield
+    finally:
+        LABEL.set(outer)  # An abandoned task is closed in another context, where `reset` raises.
 
 
 def restart(*args: Any, **kwargs: Any) -> NoReturn:
     """Once its calls have settled, run this agent afresh with new arguments and no history."""
     run = current("stoker.restart()")
+    for given in (*args, *kwargs.values()):
+        if isinstance(given, StatefulObject) and given._id[0] == run.origin.agent:
+            raise BadRequest(f"a restart ends this agent's {given._name}, so it cannot be passed")
     holes: list[Future[Any]] = []
     run.restart(run.signature.encode(args, kwargs, holes), holes, _callers_line())
     raise asyncio.CancelledError

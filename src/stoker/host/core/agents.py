@@ -178,6 +178,9 @@ class Agents:
             if agent.results:
                 excerpts.share(agent.results, transcript.messages[-len(agent.results) - 1 :][::-1])
                 agent.results.clear()
+        elif call.lent is not None:
+            assert agent.session.tree is not None
+            agent.session.tree.live[call.lent[0]].states.setdefault(call.lent[1], None)
         elif call.object is not None:
             agent.states.setdefault(call.object.number, None)
         return future
@@ -294,7 +297,7 @@ class Agents:
             self._stop(tree, agent)
             for future in agent.futures.values():
                 self._calls.freeze(future)
-        calls = (tree.todo, tree.held, tree.paused, tree.receivers)
+        calls = (tree.todo, tree.held, tree.paused, tree.receivers, tree.questions, tree.loans)
         for queue in (*calls, tree.unlaunched, tree.withheld, tree.ends):
             queue.clear()
 

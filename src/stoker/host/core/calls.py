@@ -1,4 +1,4 @@
-"""Acting on agents' calls, other than those of agents: steps, events, sleeps and receives.
+"""Acting on agents' calls, other than those of agents: steps, events, sleeps and users' input.
 
 A session has at most a pool's worth of steps in flight. More could only queue, in front of other
 sessions' steps on every node that they pass. The rest are held here, where they cost nothing.
@@ -6,7 +6,7 @@ Steps that take only a moment spend their time in those queues and not in slots,
 sessions far fewer of them are let out. See journal/brief-steps.md.
 """
 
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, deque
 from math import inf
 
 from stoker.config import SANDBOX_POOL
@@ -15,8 +15,9 @@ from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import OVER, SETTLED, SKEW_S, Future, HostState, Session, Step, Tree
 from stoker.host.core.turns import Turns
-from stoker.host.storage.records import Delivered, Emitted, Ticked
-from stoker.protocol.outcomes import Status
+from stoker.host.storage.records import Answered, Delivered, Emitted, Ticked
+from stoker.limits import OPEN_QUESTIONS_MAX
+from stoker.protocol.outcomes import Status, failed
 from stoker.workflow.calls import Call, Kind
 
 STEPS_BEYOND_SLOTS = 32
@@ -27,7 +28,8 @@ calls grow longer, or its commits slower, it falls below that rate and gets them
 OTHERS_S = 5.0
 """A session counts as alone on its host once no other has been seen at work for this long."""
 STEP_KINDS = frozenset((Kind.MODEL, Kind.TOOL, Kind.METHOD))
-_ORDERED_KINDS = (Kind.EMIT, Kind.RECEIVE)
+_ORDERS = {Kind.EMIT: "out", Kind.QUESTION: "out", Kind.RECEIVE: "in"}
+"""The kinds of calls that keep their order among each other."""
 
 
 class Calls:
@@ -50,6 +52,8 @@ class Calls:
             self._emit(future)
         elif future.unwanted:
             self._withdraw(tree, future)
+        elif kind is Kind.QUESTION:
+            self._ask(tree, future)
         elif kind is Kind.SLEEP:
             state = self._state
             delay_s = max(future.call.at - self._proposals.wall(future.owner.session), 0)
@@ -89,6 +93,25 @@ class Calls:
         else:
             self._proposals.settle(future, Status.OK, b"null", not_before=future.call.at)
 
+    def _ask(self, tree: Tree, future: Future) -> None:
+        call, path = future.call, future.owner.start.agent
+        asked = future.owner.session.history.questions.values()
+        marks = {(each.agent, each.index): each.fingerprint for each in asked}
+        tree.questions[path, call.index] = future
+        if marks.get((path, call.index)) == call.fingerprint:
+            return  # It was asked before this replay.
+        if len(marks.keys() | tree.questions.keys()) > OPEN_QUESTIONS_MAX:
+            message = f"a session may have {OPEN_QUESTIONS_MAX} open questions"
+            del tree.questions[path, call.index]
+            self._proposals.settle(future, Status.FAILED, failed("TooLarge", message).value)
+        else:
+            self._emit(future)
+
+    def answer(self, future: Future, question: int, value: bytes, digest: int) -> None:
+        future.settled, session = True, future.owner.session
+        record = Answered(question, value, digest, self._proposals.wall(session))
+        self._proposals.propose(session, record)
+
     def _emit(self, future: Future) -> None:
         call, agent = future.call, future.owner
         has_room = self._state.may_store(agent.session, len(call.args))
@@ -97,9 +120,9 @@ class Calls:
             self._proposals.settle(future, Status.FAILED, failure.value)
         # A gateway's notice answers a request that there was room for, so it is never refused.
         elif agent.session.is_gateway or not self._proposals.refuse_if_full(future, len(call.args)):
-            future.settled = True
-            at = self._proposals.wall(agent.session)
-            record = Emitted(agent.start.agent, call.index, call.fingerprint, at, call.args)
+            future.settled = call.kind is Kind.EMIT
+            path, at = agent.start.agent, self._proposals.wall(agent.session)
+            record = Emitted(path, call.index, call.fingerprint, at, call.args, call.schema)
             self._proposals.offer(agent.session, record)
 
     def _withdraw(self, tree: Tree, future: Future) -> None:
@@ -107,6 +130,9 @@ class Calls:
             move(self._state, future.step, SETTLED)
         elif future.call.kind is Kind.RECEIVE and future in tree.receivers:
             tree.receivers.remove(future)
+        elif future.call.kind is Kind.QUESTION:  # It must not be shown after its withdrawal.
+            key = future.owner.start.agent, future.call.index
+            tree.withheld = deque(each for each in tree.withheld if (each.agent, each.index) != key)
         self._proposals.settle(future, Status.CANCELLED, b"")
 
     # Holding calls back
@@ -116,11 +142,12 @@ class Calls:
         A gateway's session sleeps until it may forget its chats, which frees space."""
         if call.kind is Kind.SLEEP and session.is_gateway:
             return False
-        if call.kind in _ORDERED_KINDS and any(each.call.kind is call.kind for each in tree.paused):
+        order = _ORDERS.get(call.kind)
+        if order and any(_ORDERS.get(each.call.kind) == order for each in tree.paused):
             return True
         if self._state.may_store(session, len(call.args)):
             return False
-        return not (call.kind is Kind.EMIT and self._proposals.gives_up(session))
+        return not (order == "out" and self._proposals.gives_up(session))
 
     def unhold(self, tree: Tree, future: Future) -> None:
         tree.paused.pop(future, None)
@@ -203,3 +230,5 @@ class Calls:
             self._state.timers.cancel(future.timer)
             future.timer = None
             del tree.sleeps[future]
+        elif tree.questions:
+            tree.questions.pop((future.owner.start.agent, future.call.index), None)

@@ -277,14 +277,15 @@ class Dispatch:
         known = call.chat.home == step.instance and not whole
         base = min(call.chat.home_count, len(transcript.messages)) if known else 0
         salt, optional = session.salt
-        stream = (
-            session.provisional is not None and self._state.now < session.listened_s + LISTENING_S
-        )
         return Prompt(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
-            salt, stream, step.suspicion, optional,
+            salt, self._is_followed(session), step.suspicion, optional,
             verbatim=session.history.opened.agent == GATEWAY_AGENT,
         )  # fmt: skip
+
+    def _is_followed(self, session: Session) -> bool:
+        is_recent = self._state.now < session.listened_s + LISTENING_S
+        return is_recent and session.provisional is not None
 
     def _invoke(self, step: Step, whole: bool) -> Invoke:
         call, history = step.future.call, step.session.history
@@ -293,10 +294,13 @@ class Dispatch:
             state = item.state if whole or item.fence != history.fence else None
             name = step.future.owner.key("@", item.number)
             order = call.index
+            if call.lent is not None:
+                name = "{}/{}@{}".format(step.session.uid, *call.lent)
+                order += history.loan(call.lent).count << 32
             target = Target(name, history.fence, order, item.init_args, item.state_version, state)
         return Invoke(
             call.name, call.args, history.opened.version, target, step.session.tenant,
-            history.loop_rules, self._state.lineage,
+            history.loop_rules, self._state.lineage, self._is_followed(step.session),
         )  # fmt: skip
 
     def _drop(self, instance: str, key: str, shard_number: int) -> None:

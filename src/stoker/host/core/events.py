@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from stoker.host.core.state import Caller, Session, ShardState
+from stoker.host.core.state import Caller, Future, Session, ShardState
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Item, Opened, Record, Row
@@ -108,6 +108,15 @@ class Wake(Struct):
 class Post(Struct):
     session: Session
     message_id: str
+    value: bytes
+    digest: int
+
+
+class Answer(Struct):
+    """The question must be open, and `future` its unsettled call."""
+
+    future: Future
+    question: int
     value: bytes
     digest: int
 
@@ -225,7 +234,7 @@ class Flush(Struct):
 Event = (
     ShardTaken | ShardRead | ShardLost | Unload | Committed
     | Open | Loaded | Recovered | ReadFailed | Evict | Deleted
-    | Wake | Post | Cancel | Close | Unpark | DropEvents | Listen | ReleaseSandbox | Resume
+    | Wake | Post | Cancel | Close | Unpark | DropEvents | Listen | ReleaseSandbox | Resume | Answer
     | AgentRan | AgentParked
     | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released
     | Reported | Claimed | RoundBegan | MembershipChanged | Directed | TenantsPaused

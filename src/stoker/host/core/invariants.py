@@ -84,6 +84,8 @@ def _check_tree(state: HostState, session: Session, tree: Tree) -> None:
         *tree.todo,
         *tree.paused,
         *tree.receivers,
+        *tree.questions.values(),
+        *(f for borrowers in tree.loans.values() for f in borrowers.waiting),
         *tree.sleeps,
         *(f for q in tree.held.values() for f in q),
     }

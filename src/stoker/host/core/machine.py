@@ -68,6 +68,7 @@ class HostCore:
             ev.Deleted: lambda e: sessions.delete(e.shard, e.id),
             ev.Wake: self._on_wake,
             ev.Post: lambda e: sessions.post(e.session, e.message_id, e.value, e.digest),
+            ev.Answer: lambda e: calls.answer(e.future, e.question, e.value, e.digest),
             ev.Cancel: lambda e: sessions.cancel(e.session),
             ev.Close: lambda e: sessions.close(e.session, "closed"),
             ev.Unpark: lambda e: sessions.unpark(e.session),
@@ -253,6 +254,8 @@ class HostCore:
             self.outbox.append(Show(caller, tokens))
         else:
             piece = Provisional.of(tokens.key.partition("/")[2], tokens.offset, tokens.text)
+            piece.label = step.future.call.label or step.future.owner.label
+            piece.tool = "" if step.chat else step.name
             self._sessions.on_tokens(step.session, piece)
 
     def _on_membership(self, event: ev.MembershipChanged) -> None:

@@ -117,6 +117,8 @@ class Proposals:
         entry = _entry(future, result.status, result.value, session.wall(state.now, state.wall))
         entry.timing, entry.finish_reason = result.timing, result.finish_reason
         entry.state, entry.state_version = result.state, result.state_version
+        if result.state_version:
+            entry.lent = future.call.lent
         if result.cache_shared:  # These would tell one tenant what another has asked.
             entry.timing = replace(result.timing, cached_tokens=-1, recompute_s=0.0, warmed_s=0.0)
         if session.clean_up_limit and not withhold and future.call.at < session.cancelled_at:

@@ -9,6 +9,7 @@ from stoker.host.core.backlog import Heard
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import STEP_KINDS, Calls
 from stoker.host.core.effects import Defer, Notify, Outbox, notify
+from stoker.host.core.loans import Loans
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import Future, HostState, Session, ShardState, Tree
@@ -17,6 +18,7 @@ from stoker.host.storage.history import History
 from stoker.host.storage.records import (
     ROOT,
     Adopted,
+    Answered,
     Delivered,
     Dropped,
     Emitted,
@@ -24,6 +26,7 @@ from stoker.host.storage.records import (
     Finished,
     Halted,
     Left,
+    Lent,
     Opened,
     Posted,
     Rebound,
@@ -46,7 +49,8 @@ CALLS_AT_ONCE = 32
 """How many of a session's calls one event acts on. The rest wait for its tenant's next turn."""
 CLEAN_UP_BYTES = 256_000
 """What a cancelled session may still store while its tenant is paused."""
-PROVISIONAL_MAX = 4096
+PROVISIONAL_MAX, PROVISIONAL_CHARS_MAX = 4096, 2_000_000
+"""A client that falls further behind than this misses some provisional output."""
 
 
 class Sessions:
@@ -69,6 +73,7 @@ class Sessions:
         self._calls = calls
         self._agents = agents
         self._salts = salts
+        self._loans = Loans(state, proposals)
 
     # Coming into memory, and leaving it
 
@@ -223,6 +228,7 @@ class Sessions:
             self.defer(session, tree)
         elif tree.waking and not (tree.starting or tree.unlaunched):
             tree.waking, tree.heard = False, None
+            self._loans.advance(session, tree)
             self._heed(session, tree)
             notify(self._outbox, session)
             self._review(session, tree, finished=False)
@@ -241,6 +247,8 @@ class Sessions:
             return
         if future.unwanted:
             self._calls.unhold(tree, future)
+        elif future.call.lent is not None and not self._loans.admits(session, tree, future):
+            return
         elif (self._state.paused or tree.unheeded) and self._must_pause(session, tree, future):
             tree.paused[future] = None
             self._heed(session, tree)
@@ -274,9 +282,10 @@ class Sessions:
         if session.turn is None or session.unsettled or tree.busy:
             return
         soon = self._proposals.wall(session) + LONG_SLEEP_S
-        if tree.receivers or all(future.call.at > soon for future in tree.sleeps):
+        if tree.receivers or tree.questions or all(each.call.at > soon for each in tree.sleeps):
             self._turns.end(session, finished)
-            if not any(any(agent.states.values()) for agent in tree.live.values()):
+            has_objects = any(any(agent.states.values()) for agent in tree.live.values())
+            if not (has_objects or session.history.loans):
                 self._bindings.release(session)
 
     def unpause(self, session: Session) -> None:
@@ -374,13 +383,16 @@ class Sessions:
     def listen(self, session: Session) -> None:
         session.listened_s = self._state.now
         if session.provisional is None:
-            session.provisional = deque(maxlen=PROVISIONAL_MAX)
+            session.provisional = deque()
             # Cursors rise across owners and evictions, so an old one never hides new text.
             session.provisional_cursor = int(self._state.wall * 1e6)
 
     def on_tokens(self, session: Session, piece: Provisional) -> None:
-        if session.provisional is not None:
-            session.provisional.append(piece)
+        if (kept := session.provisional) is not None:
+            kept.append(piece)
+            session.provisional_chars += len(piece.text)
+            while len(kept) > PROVISIONAL_MAX or session.provisional_chars > PROVISIONAL_CHARS_MAX:
+                session.provisional_chars -= len(kept.popleft().text)
             session.provisional_cursor += 1
             notify(self._outbox, session)
 
@@ -403,6 +415,8 @@ class Sessions:
             self._on_other(session, record)
         if (tree := session.tree) is not None:
             if entry is not None:
+                if tree.loans:
+                    self._loans.on_settled(session, tree, entry)
                 self._agents.deliver(session, tree, entry)
             if entry is None or tree.held or tree.withheld or tree.unlaunched:
                 # Otherwise its agent stirs it, once that has had the entry.
@@ -423,8 +437,10 @@ class Sessions:
                 self.wake(session, in_turn=True, first=True)
             case Posted(message_id):
                 del session.posting[message_id]
-            case Delivered() if session.tree is not None:
+            case Delivered() | Answered() if session.tree is not None:
                 self._turns.begin(session)
+            case Lent() if session.tree is not None:
+                self._loans.on_lent(session, session.tree, record)
             case Emitted():
                 notify(self._outbox, session)
             case Restarted() if session.tree is not None and not session.finishing:

@@ -81,6 +81,16 @@ class ShardState:
 
 
 @dataclass(slots=True, eq=False)
+class Borrowers:
+    """The calls on an object that several agents hold."""
+
+    waiting: dict[Future, None] = field(default_factory=dict)
+    running: Future | None = None
+    changing: bool = False
+    """A new holder is on the way to the ledger."""
+
+
+@dataclass(slots=True, eq=False)
 class Tree:
     """A session's agents while they are in memory, and the calls that they have made."""
 
@@ -107,6 +117,9 @@ class Tree:
     narrowed: bool = False
     """Its tool calls are so brief that it may have only a few in flight."""
     receivers: deque[Future] = field(default_factory=deque)
+    questions: dict[tuple[str, int], Future] = field(default_factory=dict)
+    """By agent and index."""
+    loans: dict[tuple[str, int], Borrowers] = field(default_factory=dict)
     last_receive: int | None = None
     """The index of the latest call that was handed a message."""
     unread: int = 0
@@ -139,7 +152,7 @@ class Tree:
 
     @property
     def busy(self) -> bool:
-        """Something is under way besides timers and receives."""
+        """Something is under way besides timers, receives and questions."""
         return bool(self.steps or self.unfed) or any(
             (self.todo, self.held, self.paused, self.withheld, self.ends, self.unlaunched)
         )
@@ -223,6 +236,7 @@ class Session:
     spans: list[Span] = field(default_factory=list)
     provisional: deque[Provisional] | None = None
     provisional_cursor: int = 0
+    provisional_chars: int = 0
     listened_s: float = 0.0
     clock_origin: float = -inf
     """What its own clock would have shown when the host's monotonic one showed 0."""
@@ -331,6 +345,10 @@ class Agent(AgentTask):
     def key(self, separator: str, number: int) -> str:
         """A name, unique in the cluster, for one of its calls, chats or objects."""
         return f"{self.name}{separator}{number}"
+
+    @property
+    def label(self) -> str:
+        return "" if self.caller is None else self.caller.call.label or self.caller.owner.label
 
 
 class Future(Struct, eq=False):

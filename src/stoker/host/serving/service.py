@@ -5,7 +5,7 @@ commit that was made after the request came has landed.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import chain, islice
 
 import msgspec
@@ -26,6 +26,7 @@ from stoker.host.serving import naming
 from stoker.host.serving.door import Door
 from stoker.host.serving.views import (
     as_output,
+    event_of,
     listed,
     messages_of,
     status_of,
@@ -35,7 +36,7 @@ from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.recovery import Unreadable
 from stoker.host.shards.shard import BARRIER, Shard
 from stoker.host.shards.tombstones import names_of, uid_of
-from stoker.host.storage.history import is_same_message, message_digest
+from stoker.host.storage.history import answer_id, is_same_message, message_digest
 from stoker.host.storage.records import ENDINGS, ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
@@ -99,6 +100,8 @@ class Service:
             await self._bar_opening(manager, request)
         shard, session = manager.shard, await self._session(manager, request)
         match request:
+            case rq.Send() if request.question:
+                await self._answer(shard, session, request)
             case rq.Send():
                 await self._send(shard, session, request)
             case rq.Cancel():
@@ -115,9 +118,13 @@ class Service:
                 await self._await_replay(shard, session)
         await self._barrier(shard, session.id)
         if isinstance(request, rq.ReadMessages):
-            page = _page_of(messages_of(session), request.after)
-            shown = [rq.Event(each.seq, each.at, as_output(each.value)) for each in page]
-            return rq.Events(shown, self._status(session))
+            held = islice(enumerate(messages_of(session), 1), max(request.after, 0), None)
+            page = _page_of(rq.Event(seq, at, as_output(value)) for seq, (at, value) in held)
+            return rq.Events(page, self._status(session))
+        if isinstance(request, rq.ReadQuestions):
+            numbers = (seq for seq in session.history.questions if seq > request.after)
+            page = _page_of(event_of(session.history, seq) for seq in numbers)
+            return rq.Events(page, self._status(session))
         if isinstance(request, rq.ReadTimeline):
             return timeline_of(self._rt, session)
         if isinstance(request, rq.Close) and request.delete:
@@ -297,13 +304,45 @@ class Service:
             self._check_room(session, request)
             rt.handle(events.Post(session, request.message_id, value, digest))
 
+    async def _answer(self, shard: Shard, session: Session, request: rq.Send) -> None:
+        rt, history, number = self._rt, session.history, request.question
+        _check_size(request.value)
+        digest, what = message_digest(request.value), f"question {number} of {session.name!r}"
+        if request.stream:
+            rt.handle(events.Listen(session))
+        checked = None
+        while (first := history.message_ids.get(answer_id(number))) is None:
+            _require_resident(shard, session)
+            if (asked := history.questions.get(number)) is None:
+                raise Conflict(f"{what} is not open: it was withdrawn, or was never asked")
+            self._check_room(session, request)
+            rt.handle(events.Wake(session))
+            if (tree := session.tree) is None:
+                raise Conflict(f"{what} cannot be answered until the parked session is resumed")
+            future = tree.questions.get((asked.agent, asked.index))
+            if future is None or future.call.fingerprint != asked.fingerprint:
+                if not (tree.waking or tree.paused):
+                    raise Conflict(f"{what} is no longer asked by its agent's code")
+                if not await shard.wait(session.id, REPLAY_WAIT_S):
+                    raise Unavailable(f"session {session.name!r} is still being replayed")
+            elif future.settled:
+                await self._barrier(shard, session.id)
+            elif future is not checked:
+                await rt.executor.check_message(future.owner, asked.index, request.value)
+                checked = future
+            else:
+                rt.handle(events.Answer(future, number, request.value, digest))
+                return
+        if not is_same_message(first, digest):
+            raise Conflict(f"{what} already has another answer, and only the first counts")
+
     def _check_room(self, session: Session, request: rq.Send) -> None:
         value = request.value
         if session.finishing:
             raise Conflict(f"session {session.name!r} has ended")
         if request.deferrable and _is_crowded(session, len(value)):
             raise Unavailable(f"session {session.name!r} has no room until its calls under way end")
-        if session.unclaimed_messages >= INBOX_MESSAGES_MAX:
+        if session.unclaimed_messages >= INBOX_MESSAGES_MAX and not request.question:
             if session.is_gateway:  # which reads them all in time
                 raise Unavailable(f"session {session.name!r} has yet to take its earlier requests")
             raise TooLarge(f"a session may have {INBOX_MESSAGES_MAX} unread messages")
@@ -465,13 +504,14 @@ def _events_of(session: Session, after: int) -> list[rq.Event]:
         raise Conflict(
             f"session {session.name!r} has dropped its first events: read with `after={dropped}`"
         )
-    return _page_of(session.history.events, after, dropped)
+    numbers = range(max(after, 0) + 1, session.history.event_count + 1)
+    return _page_of(event_of(session.history, seq) for seq in numbers) if numbers else []
 
 
-def _page_of(values: list[tuple[float, bytes]], after: int, dropped: int = 0) -> list[rq.Event]:
-    page, size, start = list[rq.Event](), 0, max(after, 0) - dropped
-    for seq, (at, value) in enumerate(values[start : start + PAGE_EVENTS_MAX], dropped + start + 1):
-        page.append(rq.Event(seq, at, value))
-        if (size := size + len(value)) > PAGE_BYTES:
+def _page_of(found: Iterable[rq.Event]) -> list[rq.Event]:
+    page, size = list[rq.Event](), 0
+    for event in islice(found, PAGE_EVENTS_MAX):
+        page.append(event)
+        if (size := size + len(event.value) + len(event.schema)) > PAGE_BYTES:
             break
     return page

@@ -16,10 +16,11 @@ from stoker.host.core.state import GATED, Session
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
+from stoker.host.storage.history import History
 from stoker.host.storage.records import ENDINGS, NO_LOOSE_ENDS, ROOT, Row
 from stoker.protocol.outcomes import OK, Failure, Timing
 from stoker.protocol.outputs import ENVELOPE_OPENING, NOTES_MARK
-from stoker.protocol.requests import ListSessions, SessionStatus, Span, Timeline
+from stoker.protocol.requests import Event, ListSessions, SessionStatus, Span, Timeline
 from stoker.protocol.sharding import id_in
 from stoker.workflow.calls import handed_on
 from stoker.workflow.replay.receives import receive_call
@@ -35,6 +36,7 @@ def status_of(
             id, found.tenant, found.agent, found.version, found.state, found.created_at,
             found.updated_at, found.turns, found.events, found.turn_s, generation=found.generation,
             unread=loose.unread, unhandled=loose.unhandled, events_dropped=found.events_dropped,
+            questions=found.questions,
         )  # fmt: skip
     history, tree, loose = found.history, found.tree, found.loose_ends()
     opened, finished = history.opened, history.finished
@@ -43,7 +45,7 @@ def status_of(
         history.updated_at, history.turns, history.event_count, _turn_s(found, runtime.now()),
         pending=tree.steps + tree.calls_waiting if tree else 0, error=found.parked,
         generation=generation_of(found.uid), unread=loose.unread, unhandled=loose.unhandled,
-        events_dropped=history.events_dropped,
+        events_dropped=history.events_dropped, questions=tuple(history.questions),
     )  # fmt: skip
     if finished is not None and finished.state == "failed":
         status.error = _failure_in(finished.value)
@@ -78,6 +80,12 @@ def messages_of(session: Session) -> list[tuple[float, bytes]]:
     received = (each for each in history.journals.get(ROOT, ()) if each.fingerprint == mark)
     found += ((entry.at, bytes(entry.value)) for entry in received if entry.status is OK)
     return found + [(0.0, value) for value in history.inbox]
+
+
+def event_of(history: History, seq: int) -> Event:
+    asked = history.questions.get(seq)
+    at, value = history.events[seq - history.events_dropped - 1]
+    return Event(seq, at, value, asked.schema if asked else b"")
 
 
 def as_output(message: bytes) -> bytes:

@@ -87,12 +87,15 @@ class _Chunk:
 
 def _needed(records: list[Record], history: History) -> list[Record]:
     """All but the steps of ended agents. The record that ended one has committed, so it is in the
-    log or a chunk, and whoever reads it forgets that journal."""
+    log or a chunk, and whoever reads it forgets that journal. A lent object's state outlives it."""
     journals = history.journals
     return [
         record
         for record in records
-        if type(r := outline(record)) is not Entry or r.agent in journals or r.timing is None
+        if type(r := outline(record)) is not Entry
+        or r.agent in journals
+        or r.timing is None
+        or r.lent
     ]
 
 
@@ -295,6 +298,7 @@ class Compactor:
             session.wake_at(), seq, (), chunk.stored_bytes, 0, self._uptime_s(),
             generation_of(opened.uid), held=_if_any(session.held()),
             loose_ends=_if_any(session.loose_ends()), events_dropped=history.events_dropped,
+            questions=tuple(history.questions),
         )  # fmt: skip
         writes: list[Write] = []
         key = chunk_key(number, session.id, seq, 0)

@@ -14,12 +14,14 @@ from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     ROOT,
     Adopted,
+    Answered,
     Delivered,
     Dropped,
     Emitted,
     Finished,
     Halted,
     Left,
+    Lent,
     LooseEnds,
     Opened,
     Posted,
@@ -56,7 +58,7 @@ def weight(record: Record) -> int:
         return RECORD_BYTES + len(record.value) + len(record.state or b"")
     if isinstance(record, Opened | Restarted):
         return RECORD_BYTES + len(record.args)
-    if isinstance(record, Posted | Emitted | Finished):
+    if isinstance(record, Posted | Emitted | Finished | Answered):
         return RECORD_BYTES + len(record.value)
     return record.weight if type(record) is Spilled else RECORD_BYTES
 
@@ -88,6 +90,25 @@ def _digest(value: bytes) -> int:
 def child_start(parent: Start, call: Call) -> Start:
     path = f"{parent.agent}.{call.index}"
     return parent._replace(agent=path, name=call.name, args=call.args, at=call.at, first_index=0)
+
+
+def answer_id(question: int) -> str:
+    """Its key among the ids of messages, none of which has this form."""
+    return f"?{question}"
+
+
+class Loan(Struct, array_like=True, frozen=True, gc=False):
+    """An object that several agents hold. No one agent's journal can keep its state."""
+
+    holder: str = ""
+    count: int = 0
+    """How often it has changed hands."""
+    saved: Entry | None = None
+    """That of the last call to leave a snapshot since it was first lent."""
+
+    @property
+    def size(self) -> int:
+        return weight(self.saved) if self.saved else 0
 
 
 class History(Struct):
@@ -123,6 +144,10 @@ class History(Struct):
     """By the runs that have ended."""
     events_dropped: int = 0
     """How many came before `events`."""
+    questions: dict[int, Emitted] = {}
+    """The open ones, without their values, by the number of their event."""
+    loans: dict[str, dict[int, Loan]] = {}
+    """By the agent that made the object, and its number there."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -159,18 +184,24 @@ class History(Struct):
         """Add a committed record, whose weight is `size` if that is known. Returns the journal
         entry that it makes, if any."""
         if type(record) is Entry:
-            return self._journal(record, size)
+            return self._journal(record, size) if record.lent is None else self._save(record)
         match record:
-            case Emitted(agent, index, fingerprint, at, value):
+            case Emitted(agent, index, fingerprint, at, value, schema):
                 self.events.append((at, value))
                 self.size += weight(record)
-                return self._journal(Entry(agent, index, fingerprint, Status.OK, b"null", at))
-            case Delivered(agent, index, fingerprint, at):
+                if not schema:
+                    return self._journal(Entry(agent, index, fingerprint, Status.OK, b"null", at))
+                self._close_questions(agent, index)  # Changed code may have asked another here.
+                self.questions[self.event_count], self.updated_at = replace(record, value=b""), at
+            case Answered(question, value, digest, at):
+                asked = self.questions[question]
+                self.message_ids[answer_id(question)] = digest
+                self.size += RECORD_BYTES
+                return self._from_user(asked, value, at)
+            case Delivered():
                 value = self.inbox.pop(0)
                 self.size -= len(value)
-                self.turns += 1
-                self.turn_at = at
-                return self._journal(Entry(agent, index, fingerprint, Status.OK, value, at))
+                return self._from_user(record, value, record.at)
             case Posted(message_id, value, digest):
                 self.inbox.append(value)
                 digest = message_digest(value) if digest is None else digest
@@ -186,8 +217,9 @@ class History(Struct):
                 for entry in cancels:
                     self._journal(entry)
             case Finished():
-                for agent in [*self.journals, *self.restarts, *self.leaving]:
+                for agent in [*self.journals, *self.restarts, *self.leaving, *self.loans]:
                     self._forget(agent)
+                self.questions = {}
                 self.finished, self.halted, self.suspects = record, "", {}
                 self.size += weight(record)
                 self.updated_at = record.at
@@ -211,6 +243,9 @@ class History(Struct):
                 self.leaving[agent] = loose_ends
             case Dropped(through):
                 self._drop_events(through)
+            case Lent((maker, number), agent):
+                old = self.loan(record.object)
+                self.loans.setdefault(maker, {})[number] = Loan(agent, old.count + 1, old.saved)
             case Spilled():
                 raise AssertionError("a large record must be read before it is applied")
         return None
@@ -220,7 +255,30 @@ class History(Struct):
         self.size -= len(entry.state or b"")
         entry.state = b""
 
+    def loan(self, object: tuple[str, int]) -> Loan:
+        return self.loans.get(object[0], {}).get(object[1]) or Loan()
+
+    def _save(self, entry: Entry) -> Entry:
+        assert entry.lent is not None
+        old, (maker, number) = self.loan(entry.lent), entry.lent
+        self.loans[maker][number] = replace(old, saved=entry)
+        self.size += weight(entry) - old.size
+        if old.saved is not None:
+            old.saved.state = b""  # The log's tail may name it for minutes yet.
+        return self._journal(replace(entry, state=None, state_version="", lent=None))
+
+    def _from_user(self, call: Emitted | Delivered, value: bytes, at: float) -> Entry:
+        self.turns += 1
+        self.turn_at = at
+        return self._journal(Entry(call.agent, call.index, call.fingerprint, Status.OK, value, at))
+
+    def _close_questions(self, agent: str, index: int | None = None) -> None:
+        for number, asked in list(self.questions.items()):
+            if asked.agent == agent and index in (None, asked.index):
+                del self.questions[number]
+
     def _drop_events(self, through: int) -> None:
+        through = min(through, min(self.questions, default=through + 1) - 1)
         count = max(through - self.events_dropped, 0)
         self.size -= sum(RECORD_BYTES + len(value) for _, value in self.events[:count])
         del self.events[:count]
@@ -246,6 +304,8 @@ class History(Struct):
         self.updated_at = entry.at
         if self.suspects:
             self.suspects.get(entry.agent, {}).pop(entry.index, None)
+        if self.questions:
+            self._close_questions(entry.agent, entry.index)
         if entry.timing is None:
             self._forget(f"{entry.agent}.{entry.index}")  # if this is a child's result
         return entry
@@ -254,6 +314,10 @@ class History(Struct):
         journal = self.journals.pop(agent, [])
         if self.suspects:
             self.suspects.pop(agent, None)
+        if self.questions:
+            self._close_questions(agent)
+        if self.loans:
+            self.size -= sum(loan.size for loan in self.loans.pop(agent, {}).values())
         if self.resumed:
             self.resumed.pop(agent, None)
         if self.leaving:

@@ -14,6 +14,7 @@ from stoker.host.storage import packing
 from stoker.host.storage.history import RECORD_BYTES, weight
 from stoker.host.storage.queues import RecordBatch, RecordQueues
 from stoker.host.storage.records import (
+    Answered,
     Emitted,
     Finished,
     Head,
@@ -103,7 +104,7 @@ def _stub_for(record: Record, size: int) -> Spilled:
         return Spilled(replace(record, value=b"", state=None), size)
     if isinstance(record, Opened | Restarted):
         return Spilled(replace(record, args=b""), size)
-    assert isinstance(record, Posted | Emitted | Finished)
+    assert isinstance(record, Posted | Emitted | Finished | Answered)
     return Spilled(replace(record, value=b""), size)
 
 

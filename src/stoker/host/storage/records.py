@@ -82,6 +82,8 @@ class Emitted(_Record, tag=4):
     fingerprint: int
     at: float
     value: bytes
+    schema: bytes = b""
+    """With one it is a question, whose call stays open."""
 
 
 class Restarted(_Record, tag=5):
@@ -175,10 +177,26 @@ class Left(_Record, tag=14):
     loose_ends: LooseEnds
 
 
+class Answered(_Record, tag=17):
+    """A client's value resolves the call that asked this question."""
+
+    question: int
+    value: bytes
+    digest: int
+    at: float
+
+
+class Lent(_Record, tag=18):
+    """Until the next of these, only `agent` calls the object."""
+
+    object: tuple[str, int]
+    agent: str
+
+
 class Spilled(_Record, tag=15):
     """Stands for a large record, in the log and in chunks. The core never applies one."""
 
-    outline: Entry | Opened | Posted | Emitted | Restarted | Finished
+    outline: Entry | Opened | Posted | Emitted | Restarted | Finished | Answered
     """The record without its values."""
     weight: int
     blobs: tuple[str, ...] = ()
@@ -193,7 +211,7 @@ class Dropped(_Record, tag=16):
 
 Record = (
     Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound | Halted | Purged
-    | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped
+    | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | Answered | Lent
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""
@@ -282,6 +300,7 @@ class Row(Struct, array_like=True, gc=False):
     """The blobs that those records name."""
     blob_bytes: int = 0
     events_dropped: int = 0
+    questions: tuple[int, ...] = ()
 
     def blob_names(self) -> list[str]:
         return list(chain(self.base, *self.tails, self.spilled))

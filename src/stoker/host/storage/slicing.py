@@ -86,6 +86,7 @@ def encode(value: History | list[Record]) -> Iterator[bytes]:
         return iter([packing.encode(value)])
     fields = {name: copy(field) for name, field in asdict(value).items()}
     fields["journals"] = {agent: journal[:] for agent, journal in value.journals.items()}
+    fields["loans"] = {maker: dict(loans) for maker, loans in value.loans.items()}
     return _history_fields(fields)
 
 
@@ -112,6 +113,7 @@ def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
         size += run_size
         yield from _members(dict(run), run_size)
     ends_size = sum(weight(record) for record in (fields["opened"], fields["finished"]) if record)
+    ends_size += sum(loan.size for loans in fields["loans"].values() for loan in loans.values())
     yield from _members(fields | {"size": size + ends_size}, ends_size)
 
 

@@ -23,6 +23,7 @@ from stoker.sandbox.pipe import (
     Prepared,
     Received,
     Saving,
+    Shown,
     Stop,
     Stopped,
     Traits,
@@ -275,6 +276,9 @@ class WorkerPool:
         elif isinstance(message, Saving):
             job = worker.jobs[message.number]
             self._events.saving(job, self._traits(job).restore_timeout_s)
+        elif isinstance(message, Shown):
+            if message.number in worker.jobs:
+                self._events.shown(worker.jobs[message.number], message.text)
         elif isinstance(message, Received):
             worker.acknowledged.add(message.number)
         elif isinstance(message, Catalog):

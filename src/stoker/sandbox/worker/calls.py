@@ -8,6 +8,7 @@ import os
 import signal
 import socket
 import sys
+import threading
 from collections.abc import Coroutine
 from contextlib import suppress
 from contextvars import copy_context
@@ -32,6 +33,7 @@ from stoker.sandbox.pipe import (
     Prepared,
     Received,
     Saving,
+    Shown,
     Stop,
     Stopped,
     ToWorker,
@@ -137,6 +139,7 @@ class _Worker:
                     self._prepared,
                     partial(self._saving, scope),
                     begin.saved,
+                    partial(self._show, begin.number),
                 )
             except BaseException as error:
                 # A `GeneratorExit` from an awaited task closes `execute`, and is raised here.
@@ -187,6 +190,15 @@ class _Worker:
 
     def _prepared(self, object_id: str) -> None:
         self._start_timeout(self._of_objects[object_id].number)
+
+    def _show(self, number: int, text: str) -> None:
+        if os.getpid() != self._pid:
+            return
+        if threading.current_thread() is not threading.main_thread():
+            self._loop.call_soon_threadsafe(self._show, number, text, context=self._own_context)
+            return
+        self.pipe.send(Shown(number, text))
+        self.pipe.flush()  # The call may block the loop.
 
     def _start_timeout(self, number: int) -> None:
         self.pipe.send(Prepared(number))

@@ -21,6 +21,8 @@ from stoker.workflow.encoding.shapes import why_unusable
 from stoker.workflow.encoding.values import check_size
 from stoker.workflow.rules import CONTRACT_RULES, current_rules
 
+OWN_CODEC = "__stoker_codec__"
+"""An attribute of a stateful class: how one of its objects is passed to an agent."""
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
 _Parameter = tuple[Codec, bytes, str]
@@ -86,6 +88,8 @@ class Signature:
                 why = f"the annotations of {self.name} cannot be used: {error}"
                 raise ConfigError(why) from None
             result = Result(codecs.pop("return"))
+            for name in self._names if self._is_agents else ():
+                codecs[name] = getattr(hints.get(name), OWN_CODEC, codecs[name])
             self._by_rules[checked] = {n: self._parameter(n, c) for n, c in codecs.items()}, result
         return self._by_rules[checked]
 

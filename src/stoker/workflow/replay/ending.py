@@ -16,7 +16,7 @@ import msgspec
 
 from stoker.errors import StokerError
 from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import Kind, Parked
+from stoker.workflow.calls import FROM_THE_USER, Parked
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.failures import describe
 from stoker.workflow.replay.futures import Future, Work
@@ -213,7 +213,7 @@ class Ending:
             self._spared = {
                 index
                 for index, work in calls.items()
-                if work.maker not in makers and work.call.kind is not Kind.RECEIVE
+                if work.maker not in makers and work.call.kind not in FROM_THE_USER
             }
         for task in leftovers:
             task.cancel_as_leftover()
@@ -235,7 +235,7 @@ class Ending:
         run, self.only_calls_left = self._run, True
         run.cancel_receives()
         for work in reversed(list(run.pending.open.values())):
-            if not self.has_returned or work.call.kind is Kind.RECEIVE:
+            if not self.has_returned or work.call.kind in FROM_THE_USER:
                 work.future.cancel()
         run.cancel_timers()
 

@@ -13,7 +13,7 @@ import msgspec
 from stoker.errors import BadRequest, StokerError, TooLarge
 from stoker.limits import PENDING_CALLS_MAX
 from stoker.protocol.outcomes import OK, Entry
-from stoker.workflow.calls import Call, Kind
+from stoker.workflow.calls import FROM_THE_USER, Call, Kind
 from stoker.workflow.failures import CallFailed, Raised, also_original, call_failed, twin
 from stoker.workflow.replay.futures import Future, Work, is_done
 from stoker.workflow.replay.loop import AgentLoop
@@ -22,7 +22,7 @@ from stoker.workflow.replay.unhandled import Unhandled
 from stoker.workflow.rules import CONTRACT_RULES
 
 _FAILURE = msgspec.json.Decoder(Raised)
-_EMIT = Kind.EMIT
+_EMIT, _QUESTION = Kind.EMIT, Kind.QUESTION
 _MADE_TOO_LATE = -(1 << 62)
 """As `Work.waiting`: a dependency had failed before the call was made. Any below 0 means failed."""
 
@@ -147,12 +147,12 @@ class PendingCalls:
             return
         work.holes, work.started = (), self.fed
         self._fresh.append(work)
-        if call.kind is _EMIT:
+        if call.kind is _EMIT or call.kind is _QUESTION:
             self._leave_lane(work)
 
     def is_resting(self) -> bool:
-        """It waits at most for a message or a timer."""
-        return all(work.call.kind is Kind.RECEIVE for work in self.open.values())
+        """It waits at most for the user or a timer."""
+        return all(work.call.kind in FROM_THE_USER for work in self.open.values())
 
     def starting(self) -> list[Work]:
         """What `hand_over` is about to hand over."""
