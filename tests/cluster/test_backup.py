@@ -6,7 +6,7 @@ from stoker.blobs.names import name_blob
 from stoker.cluster.data.backup import back_up, load, restore
 from stoker.cluster.data.shape import check_shape
 from stoker.cluster.data.usage import USAGE_KEY, record_usage
-from stoker.config import ClusterConfig
+from stoker.config import ClusterConfig, LedgerConfig
 from stoker.errors import ConfigError
 from stoker.host.storage.records import Piece, log_key
 from stoker.ledger.checksums import seal
@@ -17,7 +17,7 @@ from stoker.membership import LINEAGE, VERSION, Member, Membership
 from stoker.protocol import stored
 from stoker.system.durable import durable_file
 
-EIGHT = ClusterConfig(app="", shards=8)
+EIGHT = ClusterConfig(app="", shards=8, ledgers=[LedgerConfig(cell=n, members=[]) for n in (0, 1)])
 
 
 def fresh():
@@ -48,7 +48,7 @@ async def test_a_restore_gives_the_same_keys_and_never_overwrites(saved):
     await Membership(target[0], "a").enrol(Member("host", "host", "127.0.0.1:1", "a"))
     with pytest.raises(ConfigError, match="never overwrites"):
         await restore(target, EIGHT, path)
-    with pytest.raises(ConfigError, match="the backup has 8 shards on 2"):
+    with pytest.raises(ConfigError, match="the backup has 8 shards in the cells"):
         await restore(fresh(), ClusterConfig(app="", shards=16), path)
 
 
@@ -127,7 +127,9 @@ async def test_the_shards_and_the_ledgers_cannot_change():
     await check_shape([first, second], 8)
     await check_shape([first, second], 8)
     for ledgers, shards in (([first, second], 16), ([second, first], 8), ([first], 8)):
-        with pytest.raises(ConfigError, match=r"was created as ledger . of 2 with shards = 8"):
+        with pytest.raises(
+            ConfigError, match=r"was created (as cell . with shards = 8|with 2 cells)"
+        ):
             await check_shape(ledgers, shards)
 
 
@@ -163,8 +165,9 @@ async def test_a_backup_holds_the_blobs_that_it_names_though_they_are_deleted_me
     (first, second), named = await with_blobs()
     read = second.read
 
-    async def collect_and_read(ranges):  # The first ledger's keys have been saved by now.
-        await first.blobs.delete([*first.blobs.items])
+    async def collect_and_read(ranges):
+        if not ranges[0].start.startswith(b"cluster/"):  # The first ledger's keys are saved by now.
+            await first.blobs.delete([*first.blobs.items])
         return await read(ranges)
 
     second.read = collect_and_read

@@ -8,17 +8,20 @@ import pytest
 from msgspec.structs import replace
 
 from stoker.cluster.configuration.layout import plan
+from stoker.cluster.data.admission import admit, dismiss
 from stoker.cluster.data.backup import back_up, restore
 from stoker.cluster.data.joining import join, start_afresh
 from stoker.cluster.data.shape import check_shape
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.host.storage.records import Head
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
-from stoker.membership import Member, Membership
+from stoker.membership import LINEAGE, Member, Membership
 from stoker.net import tcp
 from stoker.net.tcp import TcpEndpoint
-from stoker.protocol.requests import Told
+from stoker.protocol import stored
+from stoker.protocol.requests import Poke, Told
 
 
 class Turning(MemoryLedger):
@@ -40,30 +43,34 @@ def fresh(count=1):
 @pytest.fixture
 def file(tmp_path):
     """A configuration with addresses of its own, and its data in the named folder."""
-    return lambda data: plan(ClusterConfig(app="", data=str(tmp_path / data)), ledgers=0)
+
+    def make(data, cells=1):
+        return plan(ClusterConfig(app="", data=str(tmp_path / data)), hosts=3, ledgers=cells)
+
+    return make
 
 
 async def enrol(ledgers, node):
-    await Membership(ledgers[0], "i").enrol(Member(node.name, node.role, node.address, "i"))
+    await Membership(ledgers[node.cell], "i").enrol(Member(node.name, node.role, node.address, "i"))
 
 
 async def start(config, ledgers, index=0):
     """Join and enrol as one node does, and return the cluster's id."""
-    cluster = await join(config, [config.nodes[index]], ledgers, {})
+    cluster, _ = await join(config, [config.nodes[index]], ledgers, {})
     await enrol(ledgers, config.nodes[index])
     return cluster
 
 
-async def assert_refused(config, ledgers, cause):
+async def assert_refused(config, ledgers, cause, index=0):
     before = [dict(ledger.items) for ledger in ledgers]
     with pytest.raises(ConfigError, match=cause):
-        await start(config, ledgers)
+        await start(config, ledgers, index)
     assert [dict(ledger.items) for ledger in ledgers] == before
 
 
 @pytest.mark.parametrize("stagger", range(12))
 async def test_nodes_that_start_together_agree_on_one_cluster(file, stagger):
-    config, ledgers = file("a"), fresh(3)
+    config, ledgers = file("a", 3), fresh(3)
 
     async def after(index):
         for _ in range(index * stagger):
@@ -85,12 +92,12 @@ async def test_a_file_that_points_at_another_clusters_ledger(file):
 
 
 async def test_a_file_that_mixes_the_ledgers_of_two_clusters(file):
-    config, ours, theirs = file("a"), fresh(2), fresh(2)
+    config, ours, theirs = file("a", 2), fresh(2), fresh(2)
     await start(config, ours)
-    await start(file("b"), theirs)
-    await assert_refused(config, [ours[0], theirs[1]], r"ledgers\[1\] belongs to another cluster")
-    await assert_refused(config, [ours[0], *fresh()], r"ledgers\[1\] is empty")
-    await assert_refused(file("c"), [*fresh(), theirs[1]], "another cluster")
+    await start(file("b", 2), theirs, 1)
+    await assert_refused(config, [ours[0], theirs[1]], "none of its nodes", 1)
+    await assert_refused(config, [ours[0], *fresh()], "cell 1 is empty", 1)
+    await assert_refused(file("c", 2), [*fresh(), theirs[1]], "cell 0 is empty")
 
 
 async def test_nodes_can_be_added_moved_and_started_on_a_new_ledger(file):
@@ -102,6 +109,41 @@ async def test_nodes_can_be_added_moved_and_started_on_a_new_ledger(file):
     assert await start(file("a"), ledgers) == cluster
     wiped = fresh()
     assert await start(config, wiped) == await start(config, wiped, 1) != cluster
+
+
+async def test_a_cell_that_has_run_starts_without_the_others(file):
+    config, ledgers = file("a", 2), fresh(2)
+    assert await start(config, ledgers, 1) == await start(config, [None, ledgers[1]], 1)
+
+
+async def test_a_later_cell_waits_to_be_admitted_and_is_born_with_no_shards(file):
+    config, ledgers = file("a", 2), fresh(2)
+    cluster = await start(config.of_cell(0), ledgers[:1])
+    ledgers[0].apply([], [Put(LINEAGE, b"kept")])
+    await Membership(ledgers[0], "i").change_setting("x", b"1")
+    joining = asyncio.create_task(join(config, [config.nodes[1]], ledgers, {}))
+    assert not (await asyncio.wait([joining], timeout=0.05))[0] and not ledgers[1].items
+    for _ in range(2):
+        await admit(config, dict(enumerate(ledgers)), 1)
+    assert await joining == (cluster, 0)
+    assert all(ledgers[1].items[key] == ledgers[0].items[key] for key in (LINEAGE, b"settings/x"))
+    await assert_refused(config, [ledgers[0], wiped := Turning()], "cell 1 is empty", 1)
+    with pytest.raises(ConfigError, match="cell 1 is empty"):
+        await admit(config, {0: ledgers[0], 1: wiped}, 1)
+    await dismiss(dict(enumerate(ledgers)), 1)
+    await admit(config, {0: ledgers[0], 1: wiped}, 1)
+
+
+async def test_only_requests_pass_between_nodes_of_two_cells(file, until):
+    addresses, got = [node.address for node in file("a").nodes], []
+    a, b = (TcpEndpoint(addresses[cell], None, "one", cell) for cell in (0, 1))
+    try:
+        await b.listen(lambda _, message: got.append(message))
+        a.send(b.address, Poke())
+        a.send(b.address, Told(1, b""))
+        assert await until(lambda: got) == [Told(1, b"")]
+    finally:
+        await asyncio.gather(a.close(), b.close())
 
 
 async def test_a_copied_folder_cannot_join_beside_its_original(file, tmp_path):
@@ -118,21 +160,22 @@ async def test_a_copied_folder_cannot_join_beside_its_original(file, tmp_path):
 
 
 async def test_data_of_release_030_gains_an_identity(file):
-    config, ledgers = file("a"), fresh(2)
+    config, ledgers = file("a", 2), fresh(2)
     await check_shape(ledgers, config.shards)
     await enrol(ledgers, config.nodes[0])
-    await assert_refused(file("b"), ledgers, "none of its nodes")
+    await assert_refused(file("b", 2), ledgers, "none of its nodes")
     assert await start(config, ledgers) == await start(config, ledgers, 1)
 
 
 async def test_a_restore_is_another_cluster_and_knows_none_of_the_originals_nodes(file, tmp_path):
-    config, ledgers, saved = file("a"), fresh(2), tmp_path / "saved"
+    config, ledgers, saved = file("a", 2), fresh(2), tmp_path / "saved"
     original = await start(config, ledgers)
     await Membership(ledgers[0], "i").set_draining("host-0", True)
-    ledgers[0].apply([], [Put(key, b"x") for key in (b"beat/host-0", b"global/term", b"head/0")])
+    ledgers[0].apply([], [Put(key, b"x") for key in (b"beat/host-0", b"global/term")])
+    ledgers[0].apply([], [Put(b"head/0", stored.encode(Head(1, "", 0)))])
     await back_up(ledgers, config.shards, saved)
 
-    await restore(beside := fresh(2), other := file("b"), saved)
+    await restore(beside := fresh(2), other := file("b", 2), saved)
     kept = [key for key in beside[0].items if not key.startswith(b"cluster/")]
     assert kept == [b"directory/version", b"head/0"]  # The restore writes that version itself.
     await assert_refused(config, beside, "none of its nodes")
@@ -178,17 +221,19 @@ async def test_nodes_of_two_clusters_exchange_nothing_and_both_say_why(
 
 
 async def test_a_backup_refuses_the_ledgers_of_two_clusters(file, tmp_path):
-    config, ours, theirs = file("a"), fresh(2), fresh(2)
+    config, ours, theirs = file("a", 2), fresh(2), fresh(2)
     await start(config, ours)
-    await start(file("b"), theirs)
+    await start(file("b", 2), theirs, 1)
     with pytest.raises(ConfigError, match=r"ledgers\[1\] belongs to another cluster"):
         await back_up([ours[0], theirs[1]], config.shards, tmp_path / "backup")
+    with pytest.raises(ConfigError, match="32 of 64 shards are in none of the cells"):
+        await back_up(ours[:1], config.shards, tmp_path / "backup")
     assert not (tmp_path / "backup").exists()
 
 
 async def test_an_empty_ledger_is_refused_before_any_node_has_enrolled(file, tmp_path):
-    config, ledgers = file("a"), fresh(2)
+    config, ledgers = file("a", 2), fresh(2)
     await start(config, ledgers)
     await back_up(ledgers, config.shards, tmp_path / "backup")
     await restore(restored := fresh(2), config, tmp_path / "backup")
-    await assert_refused(config, [restored[0], *fresh()], r"ledgers\[1\] is empty")
+    await assert_refused(config, [restored[0], *fresh()], "cell 1 is empty", 1)

@@ -7,13 +7,14 @@ import pytest
 from stoker.cluster.data.backup import back_up, restore
 from stoker.cluster.data.joining import start_afresh
 from stoker.cluster.data.shape import check_shape
-from stoker.config import ClusterConfig
+from stoker.config import ClusterConfig, LedgerConfig
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.membership import Member, Membership
 
 CONFIG = ClusterConfig(app="", shards=8)
+TWO = ClusterConfig(app="", shards=8, ledgers=[LedgerConfig(cell=n, members=[]) for n in (0, 1)])
 
 
 async def save(path, size, count=1):
@@ -30,7 +31,7 @@ class Killed(Exception):
     pass
 
 
-@pytest.mark.parametrize("writes", range(1, 7))
+@pytest.mark.parametrize("writes", range(1, 6))
 async def test_a_restore_that_is_killed_after_any_write_succeeds_when_repeated(tmp_path, writes):
     left = iter(range(writes - 1, -1, -1))
 
@@ -43,8 +44,8 @@ async def test_a_restore_that_is_killed_after_any_write_succeeds_when_repeated(t
 
     data = await save(path := tmp_path / "backup", 1000, count=2)
     with pytest.raises(Killed):
-        await restore(targets := [Killing(), Killing()], CONFIG, path)
-    await restore(targets, CONFIG, path)
+        await restore(targets := [Killing(), Killing()], TWO, path)
+    await restore(targets, TWO, path)
     await check_shape(targets, CONFIG.shards)
     assert data.items() <= dict(targets[1].items).items()
 
@@ -74,5 +75,5 @@ async def test_a_backup_that_is_over_the_quota_is_refused_before_any_write(tmp_p
     await save(path := tmp_path / "backup", 2 << 20, count=2)
     targets = [MemoryLedger(quota_bytes=1 << 20) for _ in range(2)]
     with pytest.raises(ConfigError, match=r"ledgers\[1\], whose `quota_bytes`"):
-        await restore(targets, CONFIG, path)
+        await restore(targets, TWO, path)
     assert not any(target.items for target in targets)

@@ -229,7 +229,7 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
     app[SESSIONS] = sessions
     app[POLLS] = SharedPolls(app[_TIMESHARE])
     app[SURVEYS] = {}
-    app[WATCH] = Watch(sessions, [ctx.ledger], ctx.cluster.nodes)
+    app[WATCH] = Watch(sessions)
     for route in ROUTES:
         app.router.add_route(route.method, route.path, route.handle)
     app.router.add_get("/metrics/cluster", _cluster_metrics)

@@ -100,7 +100,7 @@ def _one_machine_options(command: _Command) -> _Command:
         _option(
             "--sandboxes",
             None,
-            "How many run tools; 2 in a new folder.",
+            "How many run tools; 2 for each cell in a new folder.",
             type=click.IntRange(1, 64),
         ),
         _model_options,
@@ -117,8 +117,9 @@ def _one_machine_options(command: _Command) -> _Command:
 @click.option(
     "--hosts",
     type=click.IntRange(1, 64),
-    help="Processes that run agents; 2 in a new folder.",
+    help="Processes that run agents; 2 for each cell in a new folder.",
 )
+@_option("--cells", None, "Parts with their own ledger and nodes.", type=click.IntRange(1, 16))
 def up(**options: Any) -> None:
     """Run APP on a replicated cluster on this machine.
 
@@ -169,14 +170,18 @@ def node(config: Path, name: str, embedded: bool) -> None:
 @click.argument("machines", nargs=-1, required=True)
 @_model_options
 @_option("--out", "stoker-cluster/cluster.toml", "In a folder with no code.", type=_FILE)
-def init(app: str, machines: tuple[str, ...], models: list[InstanceConfig], out: Path) -> None:
+@_option("--cells", 1, "Parts with their own ledger and nodes.", type=click.IntRange(1))
+def init(
+    app: str, machines: tuple[str, ...], models: list[InstanceConfig], out: Path, cells: int
+) -> None:
     """Write a configuration that spreads APP over three or more MACHINES.
 
     Name each by its IP address or host name. Certificates and an operator's token are made too.
+    Each cell gets three or more of the machines, in the order given.
     """
     from stoker.cluster import admin
 
-    click.echo(admin.initialise(out, app, machines, models))
+    click.echo(admin.initialise(out, app, machines, models, cells))
 
 
 @click.command()
@@ -220,7 +225,7 @@ def token(config: Path, tenant: str, operator: bool) -> None:
 @_config_argument
 @click.argument("file", type=_FILE)
 def backup(config: Path, file: Path) -> None:
-    """Save a running cluster's ledger to FILE."""
+    """Save a running cluster's data, from every cell, to FILE."""
     from stoker.cluster import admin
     from stoker.cluster.configuration.configfile import parse_config
 

@@ -87,7 +87,7 @@ class DirectLink:
         return streams.follow(self._sessions, request)
 
     async def overview(self) -> Overview:
-        return await Watch(self._sessions, ledgers=[], nodes=[]).overview()
+        return await Watch(self._sessions).overview()
 
     def owns(self, session: str) -> bool:
         return False

@@ -66,13 +66,13 @@ async def restore_backup(config: ClusterConfig, path: Path) -> str:
 
 
 def initialise(
-    path: Path, app: str, machines: Sequence[str], models: Sequence[InstanceConfig]
+    path: Path, app: str, machines: Sequence[str], models: Sequence[InstanceConfig], cells: int = 1
 ) -> str:
     if path.exists():
         raise ConfigError(f"{path} exists already: move it away, or pass another --out")
     if absolute_app(app, Path.cwd()) != app:
         app = os.path.relpath(app, path.parent)
-    config = spread(app, machines, models)
+    config = spread(app, machines, models, cells)
     token, digest = credentials.new_token()
     config.data, config.tls = "data", _TLS
     config.tenants["operator"] = TenantConfig(token_sha256=digest, operator=True)

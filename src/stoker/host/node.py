@@ -9,9 +9,9 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from stoker.config import LedgerConfig
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
+from stoker.host.cluster.cells import Cells
 from stoker.host.cluster.heartbeat import BEAT_S
 from stoker.host.cluster.peers import Peers
 from stoker.host.cluster.presence import Presence
@@ -26,6 +26,7 @@ from stoker.host.serving.door import Door
 from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.router import RequestRouter
 from stoker.host.serving.service import Service
+from stoker.host.serving.spreading import Spreader
 from stoker.host.serving.views import timeline_with
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
@@ -39,7 +40,7 @@ from stoker.limits import SILENCE_S
 from stoker.membership import LINEAGE, Member, Membership
 from stoker.protocol import requests as rq
 from stoker.protocol import steps, stored
-from stoker.protocol.direct import Homed
+from stoker.protocol.direct import Homed, Streamed
 from stoker.protocol.grace import Counted
 from stoker.protocol.messages import Message
 from stoker.protocol.signals import Summary
@@ -101,8 +102,13 @@ class Host:
         peers.prepared = lambda: (
             self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
         )
+        self.cells = Cells(ctx, self._membership, peers, self._ownership, self._forwarder)
         self.direct = DirectService(
-            rt, self._door, lambda: [b.address for b in peers.others()], self._draining
+            rt,
+            self._door,
+            lambda: [b.address for b in peers.others()],
+            self._draining,
+            partial(Spreader, ctx, self.cells),
         )
         self._router = RequestRouter(
             ctx,
@@ -113,6 +119,8 @@ class Host:
             peers=peers,
             membership=self._membership,
             forwarder=self._forwarder,
+            cells=self.cells,
+            call_for=self.direct.spreader.answer,
             cluster_stats=self._cluster_stats,
         )
 
@@ -133,6 +141,7 @@ class Host:
                 self._spawn(self._router.watch_hosts())
                 self._spawn(self._owned_shards.takeovers.replayer.run())
                 self._spawn(self._ownership.run())
+                self._spawn(self.cells.run())
                 for moving in (self._exporter, self._cleanup):
                     self._spawn(moving.run(partial(plan_in, self._membership.settings)))
                 try:
@@ -181,7 +190,8 @@ class Host:
         names = (m.name for m in self._membership.members.values() if m.address == self._publisher)
         return rq.ClusterStats(
             program.name, program.version, program.agent_names(), config.policy, config.shards,
-            [self.stats()], [], next(names, None) if acting else None,
+            [replace(self.stats(), cell=self._ctx.node.cell)],
+            [], next(names, None) if acting else None,
             self._published.directive if self._published else None,
         )  # fmt: skip
 
@@ -194,17 +204,14 @@ class Host:
 
     @asynccontextmanager
     async def _open_ledger(self, cell: int) -> AsyncIterator[Ledger]:
-        config = self._ledger_of(cell)
-        if config is None or self._ctx.open_ledger is None:
+        card = self.cells.atlas.cards.get(cell)
+        if card is None or self._ctx.open_ledger is None:
             raise Unavailable("none of its hosts has been heard from")
-        ledger = self._ctx.open_ledger(config)
+        ledger = self._ctx.open_ledger(card.ledger)
         try:
             yield ledger
         finally:
             await ledger.close()
-
-    def _ledger_of(self, cell: int) -> LedgerConfig | None:
-        return LedgerConfig(cell=cell, members=[])
 
     # Messages
 
@@ -226,8 +233,11 @@ class Host:
                 self._on_publish(address, message)
             case Homed():
                 self.direct.homes.hear(message)
+            case Streamed():
+                self.direct.spreader.on_streamed(message)
             case rq.Ask():
-                self._spawn(self._forwarder.answer(address, message, self._router.answer))
+                serve = self._router.answer_other_cell if message.of_cell else self._router.answer
+                self._spawn(self._forwarder.answer(address, message, serve))
             case rq.Told():
                 self._forwarder.on_told(address, message)
             case rq.Chase():
@@ -280,6 +290,7 @@ class Host:
             membership, rt = self._membership, self._rt
             rt.handle(events.MembershipChanged(membership.members, membership.draining))
             self._presence.on_membership()
+            self.cells.stir()
             self._owned_shards.reconciler.announce_membership()
 
     def _program_for(self, agent: str) -> Program:

@@ -14,6 +14,10 @@ from stoker.protocol import stored
 from stoker.protocol.cells import Entry
 
 
+def newer(entries: Mapping[str, Entry], than: Mapping[str, Entry]) -> dict[str, Entry]:
+    return {name: it for name, it in entries.items() if name not in than or it > than[name]}
+
+
 class Replica:
     def __init__(self, ledger: Ledger, prefix: bytes, new_version: Callable[[], Put]) -> None:
         """Each change also writes `new_version()`, which tells readers to look again."""
@@ -51,13 +55,8 @@ class Replica:
             if (await self._ledger.txn([Guard(key, before)], [put, self._new_version()])).ok:
                 return
 
-    def newer(self, theirs: Mapping[str, Entry]) -> dict[str, Entry]:
-        """Those of another copy's entries that win over the ones last read here."""
-        ours = self.entries
-        return {name: it for name, it in theirs.items() if name not in ours or it > ours[name]}
-
     async def merge(self, theirs: Mapping[str, Entry]) -> None:
-        wanted = [(self._key(name), entry) for name, entry in self.newer(theirs).items()]
+        wanted = [(self._key(name), entry) for name, entry in newer(theirs, self.entries).items()]
         while batch := wanted[: TXN_OPS_MAX - 1]:
             found = await self._ledger.read([Range.key(key) for key, _ in batch])
             held = dict(item for items in found for item in items)

@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from stoker.limits import MIB
-from stoker.protocol import moves, requests, steps
+from stoker.protocol import direct, moves, requests, steps
 
 COPIED_BYTES_MAX = MIB
 """Up to this size, a copy is quicker than a search for large values."""
@@ -88,7 +88,9 @@ BETWEEN_NODES: Weighers = {
 }
 
 
-def request_bytes(request: requests.Request) -> int:
+def request_bytes(request: requests.Question) -> int:
     if type(request) is requests.Open:
         return len(request.args)
+    if type(request) is direct.CallFor:
+        return sum(map(len, request.call.messages))
     return len(request.value) if type(request) is requests.Send else 0

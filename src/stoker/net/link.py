@@ -10,7 +10,9 @@ from typing import NamedTuple, Protocol, cast
 import msgspec
 
 from stoker.net.frames import ACK_FRAME, PIECE_BYTES, BadFrame, Buffer, FrameDecoder
+from stoker.protocol.direct import Streamed
 from stoker.protocol.messages import Message
+from stoker.protocol.requests import Ask, Chase, Chased, Told
 
 PROTOCOL_VERSION = 7
 GREETING_S = 3.0
@@ -31,6 +33,7 @@ class Hello(NamedTuple):
     """Drawn by the dialler. Where a pair has two connections, both ends prefer the higher."""
     version: int = PROTOCOL_VERSION
     cluster: str = ""
+    """Its id, and beyond cell 0 a slash and the cell."""
 
     def encode(self) -> bytes:
         address, cluster = self.address.encode(), self.cluster.encode()
@@ -56,6 +59,11 @@ def read_hello(data: bytes) -> tuple[Hello, bytes] | None:
     return Hello(address, rank, version, rest[1:end].decode(errors="replace")), rest[end:]
 
 
+def _of_hosts(messages: list[Message]) -> list[Message]:
+    """Nothing else passes between cells. A node that has left one may still be sent its work."""
+    return [it for it in messages if isinstance(it, Ask | Told | Chase | Chased | Streamed)]
+
+
 class LinkOwner(Protocol):
     address: str
     cluster: str
@@ -78,6 +86,7 @@ class Link(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._dialled = bool(peer)
         self._greeting = b""
+        self._same_cell = False
         self._frames = FrameDecoder(_DECODER)
         self.peer = peer
         self.rank = rank
@@ -104,7 +113,7 @@ class Link(asyncio.Protocol):
             if not self.ready:
                 data = self._greet(data)
             for messages in frames.feed(data):
-                self._owner.deliver(self.peer, messages)
+                self._owner.deliver(self.peer, messages if self._same_cell else _of_hosts(messages))
         except BadFrame as error:
             self._owner.link_refused(self, str(error))
             self.transport.abort()
@@ -130,7 +139,8 @@ class Link(asyncio.Protocol):
             self._say_hello()
         if hello.version != PROTOCOL_VERSION:
             raise BadFrame(f"protocol {hello.version}, and this node speaks {PROTOCOL_VERSION}")
-        if hello.cluster != self._owner.cluster:
+        self._same_cell = hello.cluster == self._owner.cluster
+        if hello.cluster.partition("/")[0] != self._owner.cluster.partition("/")[0]:
             self._owner.link_foreign(hello.address)
             self.transport.close()  # Our greeting still goes out, so that the other end learns why.
             return b""

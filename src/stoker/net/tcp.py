@@ -80,10 +80,12 @@ class _Peer:
 class TcpEndpoint:
     """Messages to one peer keep their order, except that smaller ones overtake very large ones."""
 
-    def __init__(self, address: str, tls: TlsConfig | None = None, cluster: str = "") -> None:
+    def __init__(
+        self, address: str, tls: TlsConfig | None = None, cluster: str = "", cell: int = 0
+    ) -> None:
         """It exchanges messages only with endpoints of the same `cluster`."""
         self.address = address
-        self.cluster = cluster
+        self.cluster = f"{cluster}/{cell}" if cell else cluster
         self.warnings: dict[str, str] = {}
         self._foreign_expiry: asyncio.TimerHandle | None = None
         self.counters: Counter[str] = Counter()

@@ -1,25 +1,23 @@
 """Gathers the overview on demand. Nothing runs while nobody looks, and viewers share one."""
 
 import asyncio
-from collections.abc import Sequence
 
-from stoker.config import NodeConfig
-from stoker.errors import Unavailable
-from stoker.ledger.interface import Health, Ledger
+import msgspec
+
+from stoker.blobs.interface import MemberState
+from stoker.ledger.interface import Health
 from stoker.observe.overview import Overview, Window, summarise
 from stoker.protocol.requests import ClusterStats, ReadStats, Sessions
 
 FRESH_S = 1.0
 FIRST_WINDOW_S = 0.5
 
+_decode_ledger = msgspec.msgpack.Decoder(tuple[Health, dict[str, MemberState | None]]).decode
+
 
 class Watch:
-    def __init__(
-        self, sessions: Sessions, ledgers: Sequence[Ledger], nodes: Sequence[NodeConfig]
-    ) -> None:
+    def __init__(self, sessions: Sessions) -> None:
         self._sessions = sessions
-        self._ledgers = ledgers
-        self._nodes = nodes
         self._window = Window()
         self._gathering = asyncio.Lock()
         self._last: tuple[float, Overview] | None = None
@@ -32,23 +30,15 @@ class Watch:
                 if not self._window.length_s:  # A rate takes two samples.
                     await asyncio.sleep(FIRST_WINDOW_S)
                     stats = await self._sample()
-                ledgers, stores = await asyncio.gather(
-                    asyncio.gather(*map(_health, self._ledgers)),
-                    asyncio.gather(*(ledger.blobs.members() for ledger in self._ledgers)),
-                )
-                blobs = {name: state for store in stores for name, state in store.items()}
-                self._last = clock(), summarise(stats, ledgers, self._window, self._nodes, blobs)
+                found = [_decode_ledger(cell.ledger) for cell in stats.cells if cell.ledger]
+                ledgers = [health for health, _ in found]
+                blobs = {name: it for _, store in found for name, it in store.items()}
+                nodes = [node for cell in stats.cells for node in cell.nodes]
+                self._last = clock(), summarise(stats, ledgers, self._window, nodes, blobs)
             return self._last[1]
 
     async def _sample(self) -> ClusterStats:
-        stats = await self._sessions.ask(ReadStats())
+        stats = await self._sessions.ask(ReadStats(of_ledgers=True))
         assert isinstance(stats, ClusterStats)
         self._window.add(stats, asyncio.get_running_loop().time())
         return stats
-
-
-async def _health(ledger: Ledger) -> Health:
-    try:
-        return await ledger.health()
-    except Unavailable:
-        return Health([], 0)

@@ -1,7 +1,7 @@
 """Direct calls: model calls that a host makes for a waiting client, and never stores."""
 
 from collections.abc import Callable
-from typing import Protocol
+from typing import Any, Protocol
 
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
@@ -31,7 +31,32 @@ class DirectCall(Struct, gc=False):
     """The positions of the assistant's messages."""
     turn_from: int
     """The position of the user's last message."""
-    listener: Listener | None
+    listener: Any
+    """A `Listener` or None. It is None between hosts."""
+
+
+class CallFor(Wire):
+    """Make this call for a host of another cell. Replies with `Called`."""
+
+    call: DirectCall
+    serial: int
+    stream_to: str = ""
+
+    @property
+    def tenant(self) -> str:
+        return self.call.tenant
+
+
+class Streamed(Wire):
+    """What the listener of a `CallFor` is to get."""
+
+    serial: int
+    offset: int
+    text: Delta
+
+
+class Called(Struct, tag=True, tag_field="type"):
+    result: Result
 
 
 class Home(Struct, array_like=True, gc=False, frozen=True):

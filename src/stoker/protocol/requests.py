@@ -6,7 +6,10 @@ from typing import Literal, Protocol
 
 from msgspec import Struct
 
+from stoker.config import NodeConfig
+from stoker.protocol.cells import Compare, Compared
 from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
+from stoker.protocol.direct import Called, CallFor
 from stoker.protocol.outcomes import Failure, Status, Timing
 from stoker.protocol.signals import Directive, Load, Summary
 from stoker.protocol.steps import Wire
@@ -141,6 +144,8 @@ class ListSessions(Wire):
 
 class ReadStats(Wire):
     """Replies with `ClusterStats`, from every host."""
+
+    of_ledgers: bool = False
 
 
 class Drain(Wire):
@@ -295,6 +300,7 @@ class HostStats(Struct):
     """How many of its sessions list an unhandled failure."""
     sessions_ended_unread: int = 0
     """How many have ended with a message that no agent read."""
+    cell: int = 0
 
 
 class InstanceStats(Struct):
@@ -304,6 +310,17 @@ class InstanceStats(Struct):
     slots: int
     state: Literal["up", "draining", "lost"]
     load: Load | None
+
+
+class CellStats(Struct):
+    cell: int
+    answered: bool
+    global_controller: str | None = None
+    directive: Directive | None = None
+    nodes: list[NodeConfig] = []
+    """Those that its file names."""
+    ledger: bytes = b""
+    """If asked for: its `Health` and each member's `MemberState`, as MessagePack."""
 
 
 class ClusterStats(Struct, tag=True, tag_field="type"):
@@ -316,6 +333,8 @@ class ClusterStats(Struct, tag=True, tag_field="type"):
     instances: list[InstanceStats]
     global_controller: str | None
     directive: Directive | None
+    """Both are of the cell that was asked."""
+    cells: list[CellStats] = []
 
 
 class Drained(Struct, tag=True, tag_field="type", omit_defaults=True):
@@ -339,6 +358,9 @@ Request = OfSession | ListSessions | ReadStats | Drain | Forget
 Reply = (
     SessionStatus | Events | Timeline | Generation | SessionList | ClusterStats | Drained | Oversize
 )
+Question = Request | Compare | CallFor
+Answer = Reply | Compared | Called
+"""These two are between hosts."""
 
 _ITEM_BYTES = 64
 
@@ -362,7 +384,9 @@ class Ask(Wire):
     """Host to host: answer this from your own shards."""
 
     id: int
-    request: Request
+    request: Question
+    of_cell: bool = False
+    """From all the shards of your cell."""
 
 
 class Told(Wire):

@@ -40,9 +40,11 @@ def plan(
     """Fill in `base.nodes`, and add to `base.ledgers`. Each group of instances is one process.
 
     The names are `host-N`, `global-N`, `instances-N` (in the order of `groups`) and
-    `ledger-CLUSTER-MEMBER`, all from 0. `ip_of` gives each its address.
+    `ledger-CELL-MEMBER`, all from 0. `ip_of` gives each its address. Each ledger is a cell,
+    and the nodes of each role are dealt among the cells in turn.
     """
 
+    cells = len(base.ledgers) + ledgers or 1
     taken = {listener.port for listener in listeners(base)}
     ports = (port for port in iter(free_port, None) if port not in taken)
 
@@ -57,15 +59,20 @@ def plan(
     def node(role: Role, index: int, instances: Sequence[InstanceConfig] = ()) -> NodeConfig:
         name = f"{role}-{index}"
         return NodeConfig(
-            name=name, role=role, address=address(name), http=address(name), instances=[*instances]
+            name=name,
+            role=role,
+            cell=index % cells,
+            address=address(name),
+            http=address(name),
+            instances=[*instances],
         )
 
     return replace(
         base,
         ledgers=base.ledgers
         + [
-            LedgerConfig(members=[member(f"ledger-{cluster}-{n}") for n in range(members)])
-            for cluster in range(ledgers)
+            LedgerConfig(cell=cell, members=[member(f"ledger-{cell}-{n}") for n in range(members)])
+            for cell in range(len(base.ledgers), len(base.ledgers) + ledgers)
         ],
         nodes=[
             *(node("host", n) for n in range(hosts)),

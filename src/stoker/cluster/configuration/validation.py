@@ -39,6 +39,7 @@ def validate(config: ClusterConfig, embedded: bool = False) -> None:
     )
     _check_ledgers(config)
     _check_nodes(config.nodes)
+    _check_cells(config)
     members = [member.name for ledger in config.ledgers for member in ledger.members]
     instances = config.instances
     names = [*members, *(node.name for node in config.nodes), *(each.name for each in instances)]
@@ -131,7 +132,7 @@ def _check_numbers(config: ClusterConfig) -> None:
 
 
 def _check_ledgers(config: ClusterConfig) -> None:
-    _require(len(config.ledgers) <= config.shards, "there are more ledgers than shards")
+    _require(len(config.ledgers) <= config.shards, "there are more cells than shards")
     for index, ledger in enumerate(config.ledgers):
         count = len(ledger.members)
         _require(count in (1, 3, 5, 7), f"ledgers[{index}] has {count} members: use 3 or 5")
@@ -139,6 +140,28 @@ def _check_ledgers(config: ClusterConfig) -> None:
             ledger.quota_bytes >= QUOTA_BYTES_MIN,
             f"ledgers[{index}]: `quota_bytes` must be at least {QUOTA_BYTES_MIN}",
         )
+
+
+def _check_cells(config: ClusterConfig) -> None:
+    cells = config.cells
+    _require(
+        len(set(cells)) == len(cells),
+        "two [[ledgers]] tables have the same `cell`. Each ledger is a cell with nodes of its own: "
+        "give the tables `cell = 0`, `cell = 1` and so on in their order, and each node its `cell`",
+    )
+    pools = {cell: set[str]() for cell in cells}
+    for node in config.nodes:
+        _require(node.cell in pools, f"{node.name}: no [[ledgers]] table has `cell = {node.cell}`")
+        pools[node.cell].update(each.pool for each in node.instances)
+    hosted = {node.cell for node in config.nodes if node.role == "host"}
+    every_pool = set[str]().union(*pools.values())
+    for cell in cells:
+        _require(cell in hosted, f'cell {cell} has no node with role = "host"')
+        for pool in sorted(every_pool - pools[cell]):
+            raise ConfigError(
+                f"cell {cell} has no instance of the pool {pool!r}, and its sessions can use no "
+                "other cell's. To share a server, list it in each cell with a part of its `slots`"
+            )
 
 
 def _check_node(node: NodeConfig) -> None:

@@ -10,6 +10,7 @@ from math import ceil
 from pathlib import Path
 from typing import NamedTuple, cast
 
+from msgspec import DecodeError
 from msgspec.structs import replace
 
 from stoker.cluster.data import backup_blobs
@@ -25,12 +26,13 @@ from stoker.cluster.data.backup_file import (
 )
 from stoker.cluster.data.identity import RUNNING_NODES, Identity
 from stoker.cluster.data.inference import infer_usage
-from stoker.cluster.data.shape import SHAPE_KEY, Shape
+from stoker.cluster.data.shape import SHAPE_KEY, Shape, read_key
 from stoker.cluster.data.usage import EVIDENCE, USAGE_KEY, Usage
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.host.moving.turns import TURN_KEY, hold_moves
 from stoker.host.storage.reader import blobs_needed
-from stoker.host.storage.records import HEADS, chunk_prefix, log_prefix, row_prefix
+from stoker.host.storage.records import HEADS, Head, chunk_prefix, log_prefix, row_prefix
 from stoker.host.storage.uptime import UPTIME_KEY
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.interface import (
@@ -49,13 +51,14 @@ from stoker.ledger.snapshot import DATA, snapshot
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.membership import DRAINING, LINEAGE, VERSION
 from stoker.protocol import stored
+from stoker.protocol.sharding import born_in
 
 _TRIES = 3
 """A backup starts again if its moment's keys or blobs are gone: it stalled, or space ran out."""
 _SHARD_RANGES_MAX = 64
 """Short ranges spare the ledger, but each takes round trips of its own."""
 _SESSIONS = (Range.key(UPTIME_KEY), *map(Range.prefix, (HEADS, b"log/", b"row/")))
-_STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY))
+_STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY), Range.key(TURN_KEY))
 _WRITTEN = (*_STAMPS, Range.key(USAGE_KEY), Range.key(LINEAGE))
 _NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))
 """The restored cluster has nodes of its own, and the restore writes the rest anew."""
@@ -96,32 +99,59 @@ async def _back_up(
     path: Path,
     lost: Set[str] = frozenset(),
 ) -> int:
-    keys, names = 0, dict[str, None]()
+    shapes = await _shapes(ledgers, shards)
+    keys, names = 0, [dict[str, None]() for _ in ledgers]
     async with backup_blobs.pinned(ledgers):
         with creating(path) as file:
             with writing_records(file) as write:
-                write(Header(shards, len(ledgers), time.time(), digests))
-                async for page in _pages(ledgers, shards):
-                    write(page)
-                    keys += len(page.items)
-                    names |= dict.fromkeys(await blobs_needed(ledgers[page.position], page.items))
-                write(end := End([name for name in names if name not in lost]))
-            await backup_blobs.save_blobs(ledgers, end.blobs, file)
+                write(Header(shards, len(ledgers), time.time(), digests, shapes))
+                async with hold_moves(ledgers, f"backup.{secrets.token_hex(6)}"):
+                    async for page in _pages(ledgers, shapes):
+                        write(page)
+                        keys += len(page.items)
+                        needed = await blobs_needed(ledgers[page.position], page.items)
+                        names[page.position] |= dict.fromkeys(it for it in needed if it not in lost)
+                write(End(list(chain(*names)), list(map(len, names))))
+            await backup_blobs.save_blobs(ledgers, list(map(list, names)), file)
     return keys
 
 
-async def _pages(ledgers: Sequence[Ledger], shards: int) -> AsyncIterator[Page]:
-    firsts = range(0, shards, ceil(shards / _SHARD_RANGES_MAX))
-    cuts = [cut for n in firsts for cut in (log_prefix(n), row_prefix(n), _chunks_start(n))]
-    identity = await _read_stamp(ledgers[0], IDENTITY_KEY)
+async def _shapes(ledgers: Sequence[Ledger], shards: int) -> list[Shape]:
+    identity, shapes = await _read_stamp(ledgers[0], IDENTITY_KEY), []
     for position, ledger in enumerate(ledgers):
         if await _read_stamp(ledger, IDENTITY_KEY) not in (identity, None):
             raise ConfigError(f"ledgers[{position}] belongs to another cluster than ledgers[0]")
         if (stamp := await _read_stamp(ledger)) is None:
             raise ConfigError("no node has used this ledger, so there is nothing to back up")
-        stored.decode(stamp, Shape).require(Shape(shards, len(ledgers), position))
+        shapes.append(shape := stored.decode(stamp, Shape))
+        shape.require(shards, shape.position)
+    return shapes
+
+
+async def _pages(ledgers: Sequence[Ledger], shapes: list[Shape]) -> AsyncIterator[Page]:
+    """Raises at the end, unless every shard is in them."""
+    shards, saved = shapes[0].shards, set[int]()
+    firsts = range(0, shards, ceil(shards / _SHARD_RANGES_MAX))
+    cuts = [cut for n in firsts for cut in (log_prefix(n), row_prefix(n), _chunks_start(n))]
+    for position, (ledger, shape) in enumerate(zip(ledgers, shapes, strict=True)):
+        here = dict.fromkeys(born_in(shape.position, shape.ledgers, shards), True)
         async for items in snapshot(ledger, cuts):
+            here |= {int(k[len(HEADS) :]): _is_open(v) for k, v in items if k.startswith(HEADS)}
             yield Page(position, [each for each in items if not _in(_STAMPS, each)])
+        saved.update(shard for shard in here if here[shard])
+    if missing := shards - len(saved):
+        raise ConfigError(
+            f"{missing} of {shards} shards are in none of the cells that the file names, so "
+            "nothing was saved. Use a file that has every cell"
+        )
+
+
+def _is_open(head: bytes) -> bool:
+    """One that is damaged is saved as it is."""
+    try:
+        return stored.decode(head, Head).state == "open"
+    except (DecodeError, ConfigError):
+        return True
 
 
 def _in(spans: Sequence[Range], item: tuple[bytes, bytes]) -> bool:
@@ -168,30 +198,33 @@ def _items_in(spans: Sequence[Range], path: Path) -> Items:
 async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) -> Summary:
     """Fill ledgers that no node has used, as a new cluster. Nodes refuse them until it is done."""
     header, usage = summary = summarise(path)
-    shards = config.shards
-    if (header.shards, header.ledgers) != (shards, len(ledgers)):
+    shapes = header.shapes
+    if (header.shards, cells := [shape.position for shape in shapes]) != (
+        config.shards,
+        config.cells,
+    ):
         raise ConfigError(
-            f"the backup has {header.shards} shards on {header.ledgers} ledger(s), and the "
-            f"configuration has {shards} on {len(ledgers)}. Set `shards = {header.shards}` in it, "
-            f"with {header.ledgers} [[ledgers]]"
+            f"the backup has {header.shards} shards in the cells {cells}, and the configuration "
+            f"has {config.shards} in {config.cells}. Set `shards = {header.shards}` in it, with a "
+            "[[ledgers]] table for each of the backup's cells"
         )
     usage.check_keeps_as_long(config)
-    shapes = [Shape(shards, len(ledgers), position) for position in range(len(ledgers))]
     stamps = [await _read_stamp(ledger) for ledger in ledgers]
-    # Nodes check the first ledger first, and it is finished last: its mark speaks for them all.
+    # The first ledger is marked first and finished last.
     unfinished = stamps[0] is not None and stored.decode(stamps[0], Shape).restoring
     # The membership's version names the backup until the first node enrols, and so replaces it.
     receipt = Put(VERSION, stored.encode(_digest(path)))
-    if any(stamps) and not unfinished:
-        found = await patiently(partial(ledgers[0].read, RUNNING_NODES))
-        if all(stamps) and list(chain(*found)) == [(receipt.key, receipt.value)]:
+    running = [await patiently(partial(ledger.read, RUNNING_NODES)) for ledger in ledgers]
+    found = {item for spans in running for item in chain(*spans)}
+    if (any(stamps) and not unfinished) or any(key != VERSION for key, _ in found):
+        if all(stamps) and found == {(receipt.key, receipt.value)}:
             return summary
         raise ConfigError(
             "the ledger is in use, and a restore never overwrites. Stop every node and member, "
             "move the members' data away, start the members alone, and restore again"
         )
     await _check_room(ledgers, path)
-    await backup_blobs.check_room(ledgers, blobs := SavedBlobs(path))
+    await backup_blobs.check_room(ledgers, (blobs := SavedBlobs(path)).by_ledger)
     marks = [stored.encode(replace(shape, restoring=secrets.token_hex(8))) for shape in shapes]
     for ledger, stamp, mark in zip(ledgers, stamps, marks, strict=True):
         # The clearing changes its own guard, so a late repeat cannot delete what is restored.
@@ -204,11 +237,10 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
                 await _write(ledgers[record.position], mark, batch, mark)
     lineage = Put(LINEAGE, stored.encode(secrets.token_hex(4)))
     facts: list[Write] = [Put(USAGE_KEY, stored.encode(usage)), lineage, receipt]
-    await _write(ledgers[0], marks[0], facts, marks[0])
     identity = Put(IDENTITY_KEY, stored.encode(Identity.draw(config)))
     for ledger, mark, shape in reversed(list(zip(ledgers, marks, shapes, strict=True))):
         stamp = stored.encode(shape)
-        await _write(ledger, mark, [Put(SHAPE_KEY, stamp), identity], stamp)
+        await _write(ledger, mark, [Put(SHAPE_KEY, stamp), identity, *facts], stamp)
     return summary
 
 
@@ -232,8 +264,7 @@ async def _check_room(ledgers: Sequence[Ledger], path: Path) -> None:
 
 
 async def _read_stamp(ledger: Ledger, key: bytes = SHAPE_KEY) -> bytes | None:
-    (found,) = await patiently(partial(ledger.read, [Range.key(key)]))
-    return dict(found).get(key)
+    return await patiently(partial(read_key, ledger, key))
 
 
 async def _write(ledger: Ledger, before: bytes | None, writes: list[Write], after: bytes) -> None:

@@ -2,18 +2,22 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from functools import partial
 from typing import BinaryIO
 
 from stoker.blobs.calls import batches
 from stoker.blobs.interface import KEEP_S, BlobMissing, Blobs, BlobsUnavailable
 from stoker.blobs.names import parse_name
+from stoker.cluster.data.backup_file import SavedBlobs
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Ledger
 from stoker.ledger.retry import patiently
 
 _BATCHES_A_CALL = 16
+
+Names = Sequence[Sequence[str]]
+"""For each ledger."""
 
 
 class BlobsGone(BlobMissing):
@@ -44,8 +48,8 @@ async def pinned(ledgers: Sequence[Ledger]) -> AsyncIterator[None]:
         pinning.cancel()
 
 
-async def save_blobs(ledgers: Sequence[Ledger], names: Sequence[str], file: BinaryIO) -> None:
-    """`names` are in the order of their ledgers. Raises `BlobsGone` with all that no member has."""
+async def save_blobs(ledgers: Sequence[Ledger], names: Names, file: BinaryIO) -> None:
+    """Raises `BlobsGone` with all that no member has."""
     missing: set[str] = set()
     for store, batch in _calls(ledgers, names):
         try:
@@ -64,10 +68,10 @@ async def _get(store: Blobs, names: list[str]) -> list[bytes]:
     return await patiently(partial(store.get, names), unless=BlobMissing)
 
 
-async def check_room(ledgers: Sequence[Ledger], names: Iterable[str]) -> None:
-    for position, (store, own) in enumerate(_by_store(ledgers, names)):
+async def check_room(ledgers: Sequence[Ledger], names: Names) -> None:
+    for position, (ledger, own) in enumerate(zip(ledgers, names, strict=False)):
         if size := sum(parse_name(name).size for name in own):
-            room = (await patiently(store.space)).quota_bytes
+            room = (await patiently(ledger.blobs.space)).quota_bytes
             if size > room:
                 raise ConfigError(
                     f"the backup holds {size:,} bytes of blobs for ledgers[{position}], whose "
@@ -76,18 +80,11 @@ async def check_room(ledgers: Sequence[Ledger], names: Iterable[str]) -> None:
                 )
 
 
-async def restore_blobs(ledgers: Sequence[Ledger], saved: Mapping[str, bytes]) -> None:
-    for store, batch in _calls(ledgers, saved):
+async def restore_blobs(ledgers: Sequence[Ledger], saved: SavedBlobs) -> None:
+    for store, batch in _calls(ledgers, saved.by_ledger):
         await patiently(partial(store.put, {name: saved[name] for name in batch}))
 
 
-def _calls(ledgers: Sequence[Ledger], names: Iterable[str]) -> Iterator[tuple[Blobs, list[str]]]:
-    for store, own in _by_store(ledgers, names):
-        yield from ((store, batch) for batch in batches(own, _BATCHES_A_CALL))
-
-
-def _by_store(ledgers: Sequence[Ledger], names: Iterable[str]) -> list[tuple[Blobs, list[str]]]:
-    stores: list[tuple[Blobs, list[str]]] = [(ledger.blobs, []) for ledger in ledgers]
-    for name in names:
-        stores[parse_name(name).shard % len(stores)][1].append(name)
-    return stores
+def _calls(ledgers: Sequence[Ledger], names: Names) -> Iterator[tuple[Blobs, list[str]]]:
+    for ledger, own in zip(ledgers, names, strict=False):
+        yield from ((ledger.blobs, batch) for batch in batches(own, _BATCHES_A_CALL))

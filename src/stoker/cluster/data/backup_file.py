@@ -6,7 +6,7 @@ since their names give their sizes and checksums, so one can be read without the
 
 import contextlib
 from collections.abc import Callable, Iterator, Mapping
-from itertools import accumulate
+from itertools import accumulate, islice
 from pathlib import Path
 from typing import Any, BinaryIO, ClassVar
 
@@ -15,6 +15,7 @@ import zstandard
 from msgspec import Struct
 
 from stoker.blobs.names import is_whole, parse_name
+from stoker.cluster.data.shape import Shape
 from stoker.errors import ConfigError
 from stoker.ledger import checksums
 from stoker.ledger.interface import Items
@@ -34,6 +35,12 @@ class Header(Struct, tag=True):
     taken_at: float
     token_digests: list[str] | None = None
     """Those in the cluster's file. The ledger learns of a revocation only when a host starts."""
+    cells: list[Shape] = []
+    """Of each ledger, by the position that its pages have. Earlier releases had only founders."""
+
+    @property
+    def shapes(self) -> list[Shape]:
+        return self.cells or [Shape(self.shards, self.ledgers, n) for n in range(self.ledgers)]
 
 
 class Page(Struct, tag=True):
@@ -43,6 +50,8 @@ class Page(Struct, tag=True):
 
 class End(Struct, tag=True):
     blobs: list[str] = []
+    counts: list[int] = []
+    """How many of them each ledger has, in order."""
 
     @property
     def blob_sizes(self) -> list[int]:
@@ -124,6 +133,8 @@ class SavedBlobs(Mapping[str, bytes]):
         (end,) = (record for record in read_records(path) if isinstance(record, End))
         sizes = end.blob_sizes
         starts = accumulate(sizes, initial=path.stat().st_size - sum(sizes))
+        names = iter(end.blobs)
+        self.by_ledger = [list(islice(names, count)) for count in end.counts]
         self._path = path
         self._starts = dict(zip(end.blobs, starts, strict=False))
 

@@ -15,6 +15,7 @@ from msgspec import Struct
 from stoker.config import ClusterConfig
 from stoker.control.election import TERM_KEY
 from stoker.errors import ConfigError
+from stoker.host.cluster.atlas import ATLAS
 from stoker.ledger.interface import Range
 from stoker.membership import MEMBERS, VERSION, Member
 from stoker.system.durable import durable_file
@@ -26,6 +27,7 @@ RUNNING_NODES = (
     Range.key(VERSION),
     Range.prefix(b"beat/"),
     Range.key(TERM_KEY),
+    ATLAS,
 )
 """The keys that say which processes run, and where. They are untrue of any copy of the ledger."""
 
@@ -33,13 +35,15 @@ RUNNING_NODES = (
 class Identity(Struct, frozen=True):
     id: str
     nodes: dict[str, str]
-    """The addresses, by name, in the file that it was drawn for."""
+    """The addresses, by name, in the file that it was drawn for. Beyond cell 0, only of hosts."""
     predecessor: str | None
     """The cluster that those nodes may have belonged to before. None: any."""
 
     @classmethod
     def draw(cls, config: ClusterConfig, predecessor: str | None = None) -> "Identity":
-        nodes = {node.name: node.address for node in config.nodes}
+        nodes = {
+            node.name: node.address for node in config.nodes if node.role == "host" or not node.cell
+        }
         return cls(secrets.token_hex(8), nodes, predecessor)
 
     def admit(self, config: ClusterConfig, mark: "Mark", enrolled: Iterable[Member]) -> None:

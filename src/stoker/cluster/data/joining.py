@@ -1,12 +1,23 @@
 """What a process settles with the ledgers before any of its nodes starts."""
 
+import asyncio
 import logging
-from collections.abc import Iterator, Sequence
+import secrets
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
+from typing import NamedTuple
 
+from stoker.cluster.data.admission import copy_facts, elder, mixed, refuse_if_lost
 from stoker.cluster.data.identity import RUNNING_NODES, Identity, Mark
-from stoker.cluster.data.shape import SHAPE_KEY, Shape, check_shape, stamp_once, until_answered
-from stoker.cluster.data.usage import record_usage
+from stoker.cluster.data.shape import (
+    SHAPE_KEY,
+    check_shape,
+    read_key,
+    read_shape,
+    stamp_once,
+    until_answered,
+)
+from stoker.cluster.data.usage import USAGE_KEY, record_usage
 from stoker.config import ClusterConfig, NodeConfig
 from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
@@ -20,45 +31,65 @@ from stoker.protocol import stored
 log = logging.getLogger(__name__)
 
 
+_ADMISSION_POLL_S = 0.5
+
+
+class Joined(NamedTuple):
+    cluster: str
+    founders: int
+
+
 async def join(
     config: ClusterConfig,
     nodes: Sequence[NodeConfig],
     ledgers: Sequence[Ledger],
     warnings: dict[str, str],
-) -> str:
-    """Wait for the ledgers, and return the cluster's id. Raises `ConfigError` if the nodes or one
-    of the ledgers belong to another cluster. Later trouble of that kind goes in `warnings`."""
+) -> Joined:
+    """Wait for the ledger of the nodes' cell. The others are used only at the cell's first start.
+    Raises `ConfigError` if the nodes or a ledger belong to another cluster. Later trouble of that
+    kind goes in `warnings`."""
     for node in nodes:  # One whose address is taken may be a stray, and must leave no trace.
         check_free(node.name, node.address)
-    marks = [Mark(config, node.name) for node in nodes]
-    membership = Membership(ledgers[0], "")
+    marks, cell = [Mark(config, node.name) for node in nodes], nodes[0].cell
+    by_cell = dict(zip(config.cells, ledgers, strict=True))
+    membership = Membership(ledger := by_cell[cell], secrets.token_hex(6))
     await until_answered(membership.refresh)
     enrolled = list(membership.members.values())
-    identity = await until_answered(partial(_identify, config, marks, ledgers, enrolled))
-    for ledger in ledgers:
-        if isinstance(ledger, EtcdLedger):
-            stamp = await _read_identity(ledger)
-            ledger.insist_on(stamp or b"", partial(_note_verdict, warnings))
+    if not await _read_identity(ledger):
+        await until_answered(partial(_begin, config, marks[0], by_cell, cell))
+    stamp = await _read_identity(ledger) or b""
+    identity = stored.decode(stamp, Identity)
+    shape = await until_answered(partial(read_shape, ledger))
+    shape.require(config.shards, cell)
+    for mark in marks:
+        identity.admit(config, mark, enrolled)
+    if isinstance(ledger, EtcdLedger):
+        ledger.insist_on(stamp, partial(_note_verdict, warnings))
     for node in nodes:
         await _refuse_a_twin(config, node, identity, membership.members)
+    if len(ledgers) > 1:
+        await until_answered(partial(_part_from_the_others, config, by_cell, cell, membership))
     serves_clients = any(node.role == "host" for node in nodes)
-    await until_answered(partial(record_usage, ledgers[0], config, serves_clients))
+    await until_answered(partial(record_usage, ledger, config, serves_clients))
     for mark in marks:
         mark.set(identity.id)
-    return identity.id
+    return Joined(identity.id, shape.ledgers)
 
 
-async def start_afresh(config: ClusterConfig, ledger: Ledger) -> None:
-    """Make the one ledger of a stopped cluster a new cluster, and forget where its nodes were.
+async def start_afresh(config: ClusterConfig, *ledgers: Ledger) -> None:
+    """Make the ledgers of a stopped cluster a new cluster, and forget where its nodes were.
     Its folder may be a copy, with the original running at those addresses."""
-    await check_shape([ledger], config.shards)
-    await until_answered(partial(record_usage, ledger, config, True))
+    await check_shape(ledgers, config.shards)
     put = Put(IDENTITY_KEY, stored.encode(Identity.draw(config)))
-    guard = Guard(IDENTITY_KEY, await _read_identity(ledger))  # A late repeat then does nothing.
-    membership = Membership(ledger, "")
-    await until_answered(membership.refresh)
-    drains = [Range.key(DRAINING + name.encode()) for name in _renamed(config, membership)]
-    await until_answered(partial(ledger.txn, [guard], [put, *RUNNING_NODES, *drains]))
+    for cell, ledger in enumerate(ledgers):
+        if cell:
+            await until_answered(partial(copy_facts, ledgers[0], ledger, cell))
+        await until_answered(partial(record_usage, ledger, config, True))
+        guard = Guard(IDENTITY_KEY, await _read_identity(ledger))  # So a late repeat does nothing.
+        membership = Membership(ledger, "")
+        await until_answered(membership.refresh)
+        drains = [Range.key(DRAINING + name.encode()) for name in _renamed(config, membership)]
+        await until_answered(partial(ledger.txn, [guard], [put, *RUNNING_NODES, *drains]))
 
 
 def _renamed(config: ClusterConfig, membership: Membership) -> Iterator[str]:
@@ -73,48 +104,64 @@ def _renamed(config: ClusterConfig, membership: Membership) -> Iterator[str]:
 
 async def _read_identity(ledger: Ledger) -> bytes | None:
     """As it is stored, which may be in an earlier format than this release would write."""
-    (found,) = await until_answered(partial(ledger.read, [Range.key(IDENTITY_KEY)]))
-    return dict(found).get(IDENTITY_KEY)
+    return await until_answered(partial(read_key, ledger, IDENTITY_KEY))
 
 
-async def _identify(
-    config: ClusterConfig, marks: list[Mark], ledgers: Sequence[Ledger], enrolled: list[Member]
-) -> Identity:
-    """Nothing is written until every ledger has been found fit.
+async def _begin(
+    config: ClusterConfig, mark: Mark, ledgers: Mapping[int, Ledger], cell: int
+) -> None:
+    """Give the cell's ledger an identity: a new one, or that of the cluster that it founded with
+    the others. If it did not, wait until it is added.
 
-    Nodes stamp the ledgers first to last, shapes before identities, and then enrol. These are read
-    in the opposite order, so a node that starts meanwhile cannot make a sound cluster look mixed.
+    Every founder's shape is stamped before any identity, and the first ledger's identity before the
+    rest. So once any ledger has an identity, one with no shape is new or has lost its data.
     """
-    founded = bool(enrolled) or any(await ledgers[0].read([Range.key(IDENTITY_KEY)]))
-    keys = [Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY)]
-    found = [await ledger.read(keys) for ledger in reversed(ledgers)][::-1]
-    used = [bool(shape) for shape, _ in found]
-    held = [stored.decode(each[0][1], Identity) if each else None for _, each in found]
-    for position, each in enumerate(held):
-        for _, stamp in found[position][0]:
-            stored.decode(stamp, Shape).require(Shape(config.shards, len(ledgers), position))
-        if each not in (None, held[0]):
-            raise _mixed(position, "belongs to another cluster than ledgers[0]")
-        if used[position] > used[0]:
-            raise _mixed(position, "holds another cluster's data, since ledgers[0] is empty")
-    identity = held[0] or Identity.draw(config, marks[0].cluster)
-    if held[0]:
-        for mark in marks:
-            identity.admit(config, mark, enrolled)
-    elif enrolled:  # Data of release 0.3.0 has only its membership to go by.
-        Identity(identity.id, {}, "").admit(config, marks[0], enrolled)
-    if founded and not all(used):
-        raise _mixed(used.index(False), "is empty, and this cluster kept sessions there")
+    ledger = ledgers[cell]
+    source = await elder(ledgers, cell) or await _found(config, mark, list(ledgers.values()))
+    if await read_key(ledger, SHAPE_KEY) is None:
+        await refuse_if_lost(source, ledger, cell)
+        log.warning("cell %d waits to be made part of the cluster: run `stoker cell add`", cell)
+        while not await read_key(ledger, IDENTITY_KEY):  # noqa: ASYNC110
+            await asyncio.sleep(_ADMISSION_POLL_S)
+    identity = stored.decode(await _read_identity(source) or b"", Identity)
+    if not await read_key(ledger, IDENTITY_KEY):
+        identity.admit(config, mark, [])
+        await stamp_once(ledger, IDENTITY_KEY, identity)
+
+
+async def _found(config: ClusterConfig, mark: Mark, ledgers: Sequence[Ledger]) -> Ledger:
+    """Returns the first ledger, which then has an identity. Another node's may be the one kept."""
+    if config.cells != list(range(len(ledgers))):
+        raise ConfigError("the cells of a new cluster are numbered from 0, with no gaps")
+    identity = Identity.draw(config, mark.cluster)
+    await (membership := Membership(ledgers[0], "")).refresh()
+    if membership.members and not await read_key(ledgers[0], IDENTITY_KEY):
+        # Data of release 0.3.0 has only its membership to go by.
+        Identity(identity.id, {}, "").admit(config, mark, membership.members.values())
+    used = [await read_key(ledger, SHAPE_KEY) is not None for ledger in reversed(ledgers)][::-1]
+    if any(used) and not used[0]:
+        raise mixed(used.index(True), "holds another cluster's data, since cell 0's is empty")
+    if membership.members and not all(used):
+        raise mixed(used.index(False), "is empty, and this cluster kept sessions there")
     await check_shape(ledgers, config.shards)
-    for position, ledger in enumerate(ledgers):
-        stamped = held[position] or await stamp_once(ledger, IDENTITY_KEY, identity)
-        if stamped != identity:  # Another node drew first, and its cluster must admit these.
-            return await _identify(config, marks, ledgers, enrolled)
-    return identity
+    await stamp_once(ledgers[0], IDENTITY_KEY, identity)
+    return ledgers[0]
 
 
-def _mixed(position: int, problem: str) -> ConfigError:
-    return ConfigError(f"ledgers[{position}] {problem}. Correct its addresses, or restore a backup")
+async def _part_from_the_others(
+    config: ClusterConfig, ledgers: Mapping[int, Ledger], cell: int, membership: Membership
+) -> None:
+    """A node may have served another cell, as every node of release 0.4.0 served the first."""
+    ledger, own = ledgers[cell], config.of_cell(cell)
+    if await read_key(ledger, USAGE_KEY) is None and (source := await elder(ledgers, cell)):
+        await (theirs := Membership(source, "")).refresh()
+        for name in theirs.draining & {each.name for each in own.nodes + own.instances}:
+            await membership.set_draining(name, True)
+        await copy_facts(source, ledger, cell)
+    for node in config.nodes:
+        if node.cell != cell and node.name in membership.members:
+            await membership.retire(node.name)
+            await membership.refresh()
 
 
 async def _refuse_a_twin(

@@ -12,8 +12,9 @@ from stoker.ledger.sqlite import SqliteLedger
 
 @contextlib.asynccontextmanager
 async def open_ledgers(config: ClusterConfig) -> AsyncIterator[list[Ledger]]:
-    """A configuration with no ledgers is one of `stoker dev`."""
-    ledgers: list[Ledger] = [EtcdLedger(ledger, config.tls) for ledger in config.ledgers]
+    """In the order of their cells. A configuration with no ledgers is one of `stoker dev`."""
+    tables = sorted(config.ledgers, key=lambda ledger: ledger.cell)
+    ledgers: list[Ledger] = [EtcdLedger(ledger, config.tls) for ledger in tables]
     ledgers = ledgers or [SqliteLedger(Path(config.data) / "ledger.sqlite")]
     try:
         yield ledgers

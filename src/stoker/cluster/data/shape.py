@@ -23,28 +23,46 @@ _COMPLAINT_GAP_S = 5.0
 class Shape(Struct, frozen=True, omit_defaults=True):
     shards: int
     ledgers: int
+    """How many cells the cluster began with, or 0 for a cell that was added."""
     position: int
+    """The ledger's cell."""
     restoring: str = ""
     """Names the restore that has begun and not finished."""
 
-    def __str__(self) -> str:
-        return f"ledger {self.position + 1} of {self.ledgers} with shards = {self.shards}"
-
-    def require(self, wanted: "Shape") -> None:
+    def require(self, shards: int, cell: int) -> None:
         if self.restoring:
             raise ConfigError("a restore into this ledger has not finished: wait, or run it again")
-        if self != wanted:
+        if (self.shards, self.position) != (shards, cell):
             raise ConfigError(
-                f"this data was created as {self}, and the configuration makes it {wanted}. "
+                f"this data was created as cell {self.position} with shards = {self.shards}, and "
+                f"the configuration makes it cell {cell} with shards = {shards}. "
                 "These cannot change: put the old values back, or use a new data folder"
             )
 
 
 async def check_shape(ledgers: Sequence[Ledger], shards: int) -> None:
-    """Wait for the ledgers, and refuse a configuration that would look for sessions elsewhere."""
-    for position, ledger in enumerate(ledgers):
-        wanted = Shape(shards, len(ledgers), position)
-        (await stamp_once(ledger, SHAPE_KEY, wanted)).require(wanted)
+    """Wait for the ledgers of cells 0 and up, and refuse a configuration that would look for
+    sessions elsewhere. The first one's stamp settles which cells found the cluster."""
+    founders = len(ledgers)
+    for cell, ledger in enumerate(ledgers):
+        shape = await stamp_once(
+            ledger, SHAPE_KEY, Shape(shards, founders * (cell < founders), cell)
+        )
+        shape.require(shards, cell)
+        if (founders := founders if cell else shape.ledgers) > len(ledgers):
+            raise ConfigError(
+                f"this data was created with {founders} cells, which cannot change in this way: "
+                "put the others back in the configuration"
+            )
+
+
+async def read_shape(ledger: Ledger) -> Shape:
+    """Of one that has been stamped."""
+    return stored.decode(await read_key(ledger, SHAPE_KEY) or b"", Shape)
+
+
+async def read_key(ledger: Ledger, key: bytes) -> bytes | None:
+    return dict((await ledger.read([Range.key(key)]))[0]).get(key)
 
 
 async def stamp_once(ledger: Ledger, key: bytes, value: T) -> T:

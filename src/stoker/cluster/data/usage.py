@@ -1,6 +1,6 @@
 """What a cluster's data was served with, so that a later start cannot quietly serve it with less.
 
-The record is in the first ledger, and so in every backup.
+The record is in each ledger, and so in every backup.
 """
 
 from collections.abc import Collection, Iterable

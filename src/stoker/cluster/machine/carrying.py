@@ -32,7 +32,9 @@ def carry_nodes(earlier: list[NodeConfig], planned: list[NodeConfig]) -> list[No
         if old := namesakes.get((node.name, node.role)):
             address = old.address if _is_free(old.address) else node.address
             http = old.http if _is_free(old.http) else node.http
-            node = replace(old, address=address, http=http, instances=node.instances)
+            node = replace(
+                old, cell=node.cell, address=address, http=http, instances=node.instances
+            )
         nodes.append(node)
     return nodes
 

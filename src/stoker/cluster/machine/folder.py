@@ -10,10 +10,11 @@ from pathlib import Path
 import msgspec
 
 from stoker.cluster.configuration.layout import plan
-from stoker.config import UNSTATED_SHARDS, ClusterConfig, LedgerConfig, split_address
+from stoker.config import UNSTATED_SHARDS, ClusterConfig, LedgerConfig, LedgerMember, split_address
 from stoker.errors import ConfigError
 from stoker.ledger.supervisor.folder import Folder
 from stoker.ledger.supervisor.member import check_ports, url
+from stoker.observe.wording import counted
 from stoker.protocol import stored
 from stoker.system.durable import durable_file
 
@@ -38,14 +39,21 @@ def locked(folder: Path) -> Iterator[None]:
         yield
 
 
-def ledgers(folder: Path, in_file: list[LedgerConfig]) -> list[LedgerConfig]:
+def ledgers(
+    folder: Path, in_file: list[LedgerConfig], cells: int | None = None
+) -> list[LedgerConfig]:
     """etcd's members know each other by address, so these are chosen only once. The ledger's
     other settings are the file's, and are kept here too, since `dev` writes a file without them."""
     path = folder / "ledger-addresses.json"
     if path.exists():
         chosen = msgspec.json.decode(path.read_bytes(), type=list[LedgerConfig])
     else:
-        chosen = plan(ClusterConfig(app="")).ledgers
+        chosen = plan(ClusterConfig(app=""), ledgers=cells or 1).ledgers
+    if cells not in (None, len(chosen)):
+        raise ConfigError(
+            f"{folder} has {counted(len(chosen), 'cell')}, and `stoker up` cannot change that. "
+            "Leave --cells out, or pass a new --data"
+        )
     if in_file and [each.members for each in in_file] != [each.members for each in chosen]:
         raise ConfigError(
             f"{folder / 'cluster.toml'} has other ledger members than `stoker up` chose for this "
@@ -88,18 +96,18 @@ def own_ledger(config: ClusterConfig) -> Iterator[None]:
     A copy of the folder has the same addresses and another lock file. So the lock here is the
     first address itself, as a UDP port, which no member needs.
     """
-    (ledger,) = config.ledgers
+    members = [member for ledger in config.ledgers for member in ledger.members]
     with socket.socket(type=socket.SOCK_DGRAM) as lock:
         try:
-            lock.bind(split_address(ledger.members[0].client))
-            _await_free_ports(ledger)
+            lock.bind(split_address(members[0].client))
+            _await_free_ports(members)
         except (OSError, ConfigError):
             raise ConfigError(
                 f"the addresses of the ledger in {config.data} are in use, as by another cluster "
                 "that this folder is a copy of. Stop that one. To run a copy beside it, use "
                 "`stoker backup`, and then --restore with a new --data"
             ) from None
-        for member in ledger.members:
+        for member in members:
             if Folder(Path(config.data) / member.name).moved_from_elsewhere(
                 url(member.peer, config.tls)
             ):
@@ -111,12 +119,12 @@ def own_ledger(config: ClusterConfig) -> Iterator[None]:
         yield
 
 
-def _await_free_ports(ledger: LedgerConfig) -> None:
+def _await_free_ports(members: list[LedgerMember]) -> None:
     """Members that were killed with the last `up` may take a moment to go."""
     deadline = time.monotonic() + _EXIT_WAIT_S
     while True:
         try:
-            for member in ledger.members:
+            for member in members:
                 check_ports(member)
             return
         except ConfigError:

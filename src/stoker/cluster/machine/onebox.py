@@ -25,7 +25,7 @@ from stoker.cluster.configuration.configfile import (
     write_config,
 )
 from stoker.cluster.configuration.layout import LOOPBACK, plan
-from stoker.cluster.configuration.starter import SANDBOX_SLOTS, model_name
+from stoker.cluster.configuration.starter import SANDBOX_SLOTS, deal, model_name
 from stoker.cluster.configuration.tomlfile import naming, read_toml
 from stoker.cluster.configuration.validation import validate
 from stoker.cluster.data.backup import summarise
@@ -70,6 +70,7 @@ class Wishes:
     sandboxes: int | None
     restore: Path | None
     hosts: int | None = None
+    cells: int | None = None
 
     @property
     def file(self) -> Path:
@@ -135,8 +136,8 @@ async def dev(wishes: Wishes, say: Say) -> None:
 async def _open_data(wishes: Wishes, config: ClusterConfig, say: Say) -> None:
     if wishes.restore:
         say(await restore_backup(config, wishes.restore))
-    async with open_ledgers(config) as (ledger,):
-        usage = Usage.read(await until_answered(partial(read_evidence, ledger)))
+    async with open_ledgers(config) as ledgers:
+        usage = Usage.read(await until_answered(partial(read_evidence, ledgers[0])))
         _refuse_standins(usage, config)
         for pool in dict.fromkeys(each.pool for each in carrying.real_models_of(config)):
             if usage.real_pools.get(pool) is False:
@@ -145,7 +146,7 @@ async def _open_data(wishes: Wishes, config: ClusterConfig, say: Say) -> None:
                     "their made-up replies, and the real model will read those. To start clean, "
                     "pass a new --data."
                 )
-        await start_afresh(config, ledger)
+        await start_afresh(config, *ledgers)
 
 
 def _refuse_standins(usage: Usage, config: ClusterConfig) -> None:
@@ -172,11 +173,12 @@ async def _configured(wishes: Wishes, say: Say, embedded: bool) -> AsyncIterator
             has_file = document is not None
             earlier = parse_config(wishes.file) if has_file else ClusterConfig(app="")
         hosts_before = sum(node.role == "host" for node in earlier.nodes) if earlier.ledgers else 0
-        hosts = 1 if embedded else wishes.hosts or hosts_before or _HOSTS
         stated = earlier.shards if document and "shards" in document else None
-        ledgers = (
-            [] if embedded and not earlier.ledgers else folder.ledgers(wishes.data, earlier.ledgers)
-        )
+        ledgers, cells = [], wishes.cells or (backup.header.ledgers if backup else None)
+        if earlier.ledgers or not embedded:
+            ledgers = folder.ledgers(wishes.data, earlier.ledgers, None if embedded else cells)
+        cells = 1 if embedded else len(ledgers)
+        hosts = 1 if embedded else wishes.hosts or hosts_before or _HOSTS * cells
         base = replace(
             earlier,
             app=absolute_app(wishes.app, Path.cwd()),
@@ -193,7 +195,7 @@ async def _configured(wishes: Wishes, say: Say, embedded: bool) -> AsyncIterator
             say(f"The backup's {' and '.join(lent)} are kept. They are now in {wishes.file}.")
         if not embedded:
             stack.enter_context(folder.own_ledger(base))
-        models = await stack.enter_async_context(_models(wishes, pools, earlier, say))
+        models = await stack.enter_async_context(_models(wishes, pools, earlier, cells, say))
         config = _lay_out(wishes, base, models, hosts)
         with naming(wishes.file) if has_file else contextlib.nullcontext():
             validate(config, embedded)
@@ -228,12 +230,13 @@ def _lay_out(
     sandboxes = carrying.sandboxes_of(base)
     taken = {each.name for each in sandboxes}
     names = (name for n in count() if (name := f"sandbox-{n}") not in taken)
-    wanted = wishes.sandboxes or len(sandboxes) or _SANDBOXES
+    cells = len(base.cells)
+    wanted = wishes.sandboxes or len(sandboxes) or _SANDBOXES * cells
     sandboxes += [InstanceConfig(name=name, slots=SANDBOX_SLOTS) for name in islice(names, wanted)]
     del sandboxes[wanted:]
     if base.ledgers:
-        groups = [*([models] if models else []), *([each] for each in sandboxes)]
-        config = plan(base, groups, hosts=hosts, globals=_GLOBALS, ledgers=0)
+        groups = [*(deal(models, cells) if models else []), *([each] for each in sandboxes)]
+        config = plan(base, groups, hosts=hosts, globals=_GLOBALS * cells, ledgers=0)
     else:
         config = plan(base, [[*models, *sandboxes]], hosts=1, globals=1, ledgers=0)
         for node in config.nodes[1:]:
@@ -255,7 +258,7 @@ def _serve_clients_on(port: int, host: NodeConfig) -> None:
 
 @contextlib.asynccontextmanager
 async def _models(
-    wishes: Wishes, pools: list[str], earlier: ClusterConfig, say: Say
+    wishes: Wishes, pools: list[str], earlier: ClusterConfig, cells: int, say: Say
 ) -> AsyncIterator[list[InstanceConfig]]:
     """The model servers. Stand-ins serve for the length of the block."""
     models = wishes.models or [m for m in carrying.real_models_of(earlier) if m.pool in pools]
@@ -275,7 +278,7 @@ async def _models(
         before.get((name := model_name(pool, n), pool))
         or InstanceConfig(name=name, pool=pool, engine=STANDIN_ENGINE, slots=64)
         for pool in pools
-        for n in range(_STANDINS_A_POOL)
+        for n in range(_STANDINS_A_POOL * cells)
     ]
     fleet = Fleet([Served(each.name, carrying.port_if_free(each.url)) for each in standins])
     async with serving(fleet) as served:

@@ -51,35 +51,40 @@ async def run_nodes(
         contextlib.AsyncExitStack() as stack,
         asyncio.TaskGroup() as tasks,
     ):
-        for ledger in ledgers:
-            if isinstance(ledger, EtcdLedger):
-                tasks.create_task(ledger.fail_if_rewound())
+        cell = nodes[0].cell
+        if isinstance(ledger := ledgers[config.cells.index(cell)], EtcdLedger):
+            tasks.create_task(ledger.fail_if_rewound())
         if mounts := Mounts(hidden) if hidden else None:
             tasks.create_task(mounts.run())
             tasks.create_task(fail_if_replaced(hidden))
         search_beside(config.app)  # A policy may lie there, and not every node loads the app.
         warnings: dict[str, str] = {}
-        cluster = await join(config, nodes, ledgers, warnings)
+        cluster, founders = await join(config, nodes, ledgers, warnings)
+        for other in (each for each in ledgers if each is not ledger):
+            await other.close()
         hosts = []
         for node in nodes:
-            endpoint = TcpEndpoint(node.address, config.tls, cluster)
-            if node is nodes[0]:  # It speaks for the ledgers, which the process's nodes share.
+            endpoint = TcpEndpoint(node.address, config.tls, cluster, cell)
+            if node is nodes[0]:  # It speaks for the ledger, which the process's nodes share.
                 endpoint.warnings = warnings
             stack.push_async_callback(endpoint.close)
             incarnation = f"{node.name}.{secrets.token_hex(6)}"
             policy = load_policy(config.policy)
             ctx = NodeContext(
-                config,
+                config.of_cell(cell),
                 node,
                 incarnation,
                 endpoint,
-                ledgers[0],
+                ledger,
                 policy,
                 cpu_s=time.thread_time,
                 counters=endpoint.counters,
                 warnings=endpoint.warnings,
                 hidden=hidden,
                 pending_mounts=mounts.pending if mounts else None,
+                founders=founders,
+                other_hosts=config.hosts_beyond(cell),
+                open_ledger=partial(EtcdLedger, tls=config.tls),
             )
             if host := _start(ctx, tasks, stack):
                 hosts.append(host)

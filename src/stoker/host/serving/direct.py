@@ -15,6 +15,7 @@ from stoker.host.core.state import Caller
 from stoker.host.runtime import Runtime
 from stoker.host.serving.door import REFUSALS_MAX, Door
 from stoker.host.serving.homes import Homes, Keys
+from stoker.host.serving.spreading import Call, Spreader
 from stoker.protocol.direct import DirectCall, Home
 from stoker.protocol.outcomes import Result
 from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS
@@ -34,9 +35,11 @@ class DirectService:
         door: Door,
         peers: Callable[[], Collection[str]],
         draining: Callable[[], bool],
+        spreader: Callable[[Call], Spreader],
     ) -> None:
-        """`peers` gives the addresses of the other hosts."""
+        """`peers` gives the addresses of the cell's other hosts."""
         self.homes = Homes()
+        self.spreader = spreader(self._call_here)
         self._rt = runtime
         self._door = door
         self._peers = peers
@@ -60,6 +63,9 @@ class DirectService:
     async def call(self, call: DirectCall) -> Result:
         if self._draining() and self._peers():
             raise Unavailable("this host is draining: ask another")
+        return await self.spreader.call(call)
+
+    async def _call_here(self, call: DirectCall) -> Result:
         rt, tenant = self._rt, call.tenant
         transcript = Transcript(seed=xxh3_64_intdigest(tenant.encode()))
         transcript.extend(call.messages)

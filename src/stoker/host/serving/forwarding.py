@@ -15,8 +15,9 @@ from stoker.limits import MIB
 from stoker.net.bulk import request_bytes
 from stoker.net.interface import Endpoint
 from stoker.protocol import requests as rq
+from stoker.protocol.direct import CallFor
 from stoker.protocol.pinning import generation_in
-from stoker.protocol.requests import Ask, Chase, Chased, Reply, Request, Told
+from stoker.protocol.requests import Answer, Ask, Chase, Chased, Question, Told
 from stoker.timeshare import SLICE_MAX_S, SLICE_S, TimeShare
 
 logger = logging.getLogger(__name__)
@@ -24,6 +25,8 @@ logger = logging.getLogger(__name__)
 CHASE_S = 0.3
 CHASES_UNANSWERED_MAX = 8
 CHASES_IGNORED_MAX = 2
+CHASES_ABROAD_MAX = 3
+"""For a host of another cell, whose beats cannot be seen. Any of its peers can take its place."""
 STRETCH_S = 0.00005
 """About what a forwarded request costs its owner each time that it runs."""
 LARGE_BYTES = MIB // 4
@@ -37,9 +40,9 @@ CHASED_BYTES = 2 * MIB
 chase for each of these."""
 
 _UNREACHABLE = "this host cannot reach the session's host; try another"
-_decode_reply = msgspec.msgpack.Decoder(Reply).decode
+_decode_reply = msgspec.msgpack.Decoder(Answer).decode
 
-Serve = Callable[[Request], Awaitable[Reply]]
+Serve = Callable[[Question], Awaitable[Answer]]
 
 
 @dataclass(slots=True)
@@ -64,6 +67,7 @@ class _Peer:
     ignored: int = 0
     """Unanswered chases during which it beat through the ledger, and so was running."""
     beats: int | None = None
+    patience: int = CHASES_UNANSWERED_MAX
 
     @property
     def unreachable(self) -> bool:
@@ -96,9 +100,15 @@ class Forwarder:
         self._timeshare = TimeShare(clock, slice_s, least_s=STRETCH_S)
         self._moves = Counter[int | None]()
 
-    async def ask(self, address: str, request: Request, shard: int | None = None) -> Reply:
+    async def ask(
+        self, address: str, request: Question, shard: int | None = None, of_cell: bool = False
+    ) -> Answer:
+        """With `of_cell`, that host answers for its whole cell."""
+        if isinstance(request, CallFor):  # It lasts too long to hold a place.
+            misses = (size := request_bytes(request)) // CHASED_BYTES + (size > LARGE_BYTES)
+            return await self._ask(address, request, None, misses, of_cell)
         if (size := _bytes_moved(request)) <= LARGE_BYTES:
-            return await self._ask(address, request, shard, 0)
+            return await self._ask(address, request, shard, 0, of_cell)
         assert isinstance(request, rq.SessionRequest)
         huge = size > HUGE_BYTES
         window = _Window(asyncio.Semaphore(1 if huge else LARGE_IN_FLIGHT_MAX))
@@ -112,20 +122,21 @@ class Forwarder:
                 raise ShardMoved(f"shard {shard} has moved")
             began_s = now()
             try:
-                return await self._ask(address, request, shard, 1 + size // CHASED_BYTES)
+                return await self._ask(address, request, shard, 1 + size // CHASED_BYTES, of_cell)
             finally:
                 window.last_took_s = now() - began_s
 
     async def _ask(
-        self, address: str, request: Request, shard: int | None, misses_allowed: int
-    ) -> Reply:
+        self, address: str, request: Question, shard: int | None, misses_allowed: int, of_cell: bool
+    ) -> Answer:
         peer = self._peers[address]
         if peer.unreachable:
             raise Unavailable(_UNREACHABLE)
+        peer.patience = CHASES_ABROAD_MAX if of_cell else CHASES_UNANSWERED_MAX
         self._last_id = id = self._last_id + 1
         answer: asyncio.Future[Told] = asyncio.get_running_loop().create_future()
         peer.asked[id] = _Asked(shard, answer, misses_allowed)
-        self._endpoint.send(address, Ask(id, request))
+        self._endpoint.send(address, Ask(id, request, of_cell))
         try:
             told = await answer
         finally:
@@ -134,7 +145,7 @@ class Forwarder:
             raise Refused(told.message, told.retry_after_s, told.ticket)
         if told.code:
             raise error_for(told.code, told.message)
-        reply: Reply = told.large or _decode_reply(told.reply)
+        reply: Answer = told.large or _decode_reply(told.reply)
         return reply
 
     def chase(self, beats: Mapping[str, int], stalled: bool) -> int:
@@ -152,7 +163,7 @@ class Forwarder:
             peer.chased_id, peer.beats = self._last_id, beats.get(address)
             if peer.unreachable:
                 peer.fail(list(peer.asked), Unavailable, _UNREACHABLE)
-            elif peer.unanswered > CHASES_UNANSWERED_MAX:
+            elif peer.unanswered > peer.patience:
                 peer.fail(chase.ids, Unavailable, "the session's host did not answer")
             self._endpoint.send(address, chase)
         return sum(self._peers[address].unreachable for address in beats)
@@ -209,9 +220,10 @@ class Forwarder:
         self._serving.discard(id)
         self._endpoint.send(address, told)
 
-    async def _serve(self, address: str, ask: Ask, serve: Serve) -> Reply:
+    async def _serve(self, address: str, ask: Ask, serve: Serve) -> Answer:
         request = ask.request
-        if not isinstance(request, rq.Describe | rq.ReadEvents) or not request.wait_s:
+        polls = isinstance(request, rq.Describe | rq.ReadEvents) and request.wait_s
+        if not (polls or isinstance(request, CallFor)):
             return await serve(request)
         try:
             async with asyncio.timeout(None) as self._polls[address][ask.id]:
@@ -222,7 +234,7 @@ class Forwarder:
             self._polls[address].pop(ask.id, None)
 
 
-def _told(ask: Ask, reply: Reply) -> Told:
+def _told(ask: Ask, reply: Answer) -> Told:
     if isinstance(ask.request, rq.SessionRequest) and isinstance(
         reply, rq.SessionStatus | rq.Events
     ):
@@ -234,7 +246,7 @@ def _told(ask: Ask, reply: Reply) -> Told:
     return Told(ask.id, msgspec.msgpack.encode(reply))
 
 
-def _bytes_moved(request: Request) -> int:
+def _bytes_moved(request: Question) -> int:
     if not isinstance(request, rq.SessionRequest):
         return 0
     return (request.reply_bytes_max or 0) + request_bytes(request)

@@ -12,8 +12,6 @@ from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.shard import Shard
 from stoker.protocol import requests as rq
 
-ClusterRequest = rq.ListSessions | rq.ReadStats | rq.Drain
-
 LIST_WAIT_S = 1.0
 LIST_SLICE = 1000
 """How many sessions a listing looks at before the event loop gets a turn."""
@@ -76,14 +74,20 @@ def _is_complete(parts: Sequence[rq.SessionList | rq.Drained], shards: int | Non
     return len({shard for part in parts for shard in part.shards}) == shards
 
 
-def merge(
-    request: rq.ReadStats | rq.Drain, replies: Sequence[rq.Reply], shards: int | None
-) -> rq.Reply:
-    """The first reply is this host's own. `shards` is None if some host did not answer."""
-    if isinstance(request, rq.ReadStats):
-        stats = cast(Sequence[rq.ClusterStats], replies)
-        stats[0].hosts = sorted((h for s in stats for h in s.hosts), key=lambda host: host.name)
-        return stats[0]
+def merge_stats(replies: Sequence[rq.Reply]) -> rq.ClusterStats:
+    """The first reply is this host's own, or its cell's."""
+    first, *rest = cast(Sequence[rq.ClusterStats], replies)
+    for part in rest:
+        first.hosts += part.hosts
+        first.instances += part.instances
+        first.cells += part.cells
+    first.hosts.sort(key=lambda host: host.name)
+    first.cells.sort(key=lambda cell: cell.cell)
+    return first
+
+
+def merge_drains(request: rq.Drain, replies: Sequence[rq.Reply], shards: int | None) -> rq.Drained:
+    """`shards` is None if some host did not answer."""
     parts = cast(Sequence[rq.Drained], replies)
     remaining = sum(part.remaining for part in parts) + (not _is_complete(parts, shards))
     return rq.Drained(0 if request.undo else remaining)
@@ -102,5 +106,7 @@ def merge_lists(
     if query.order == "id":
         count = bisect_right(found, min(ends), key=lambda status: status.id) if ends else len(found)
     merged = rq.SessionList(found[:count], _is_complete(parts, shards))
+    merged.complete &= all(part.complete for part in parts)
+    merged.shards = [shard for part in parts for shard in part.shards]
     merged.unreadable = sorted({shard for part in parts for shard in part.unreadable})
     return merged, bool(ends)

@@ -1,14 +1,17 @@
-"""Where every request arrives: it is served here, forwarded to its owner, or put to all hosts."""
+"""Where every request arrives: it is served here, sent to its owner or its cell, or put to all."""
 
 import asyncio
 import re
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from typing import cast
 
+import msgspec
 from msgspec.structs import replace
 
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, Conflict, NotFound, Stale, StokerError, Unavailable
+from stoker.host.cluster.cells import Cells
 from stoker.host.cluster.peers import Peers
 from stoker.host.runtime import Runtime
 from stoker.host.serving import overview
@@ -16,9 +19,12 @@ from stoker.host.serving.forwarding import CHASE_S, Forwarder
 from stoker.host.serving.service import Service, ShardMoved
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
+from stoker.ledger.interface import Health
 from stoker.limits import NAME_CHARS_MAX
 from stoker.membership import Membership
 from stoker.protocol import requests as rq
+from stoker.protocol.cells import Compare
+from stoker.protocol.direct import Called, CallFor
 from stoker.protocol.pinning import Change, Poll, generation_in, pin_change, poll_one_session
 from stoker.protocol.sharding import id_in, shard_of
 
@@ -33,6 +39,12 @@ RETRY_MAX_S = 0.4
 _SESSION_ID = re.compile(rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}")
 
 
+class InAnotherCell(StokerError):
+    """The shard is not open in this cell. The text is the cell to ask, if there is a guess."""
+
+    code, http_status = "another_cell", 503
+
+
 class RequestRouter:
     def __init__(
         self,
@@ -45,6 +57,8 @@ class RequestRouter:
         peers: Peers,
         membership: Membership,
         forwarder: Forwarder,
+        cells: Cells,
+        call_for: Callable[[CallFor], Awaitable[Called]],
         cluster_stats: Callable[[], rq.ClusterStats],
     ) -> None:
         self._ctx = ctx
@@ -55,15 +69,18 @@ class RequestRouter:
         self._peers = peers
         self._membership = membership
         self._forwarder = forwarder
+        self._cells = cells
+        self._call_for = call_for
         self._cluster_stats = cluster_stats
 
     async def ask(self, request: rq.Request) -> rq.Reply:
         if isinstance(request, rq.ListSessions):
             return await self._list(request)
-        if isinstance(request, rq.Forget):
-            return await self.answer(request)
-        if not isinstance(request, rq.SessionRequest):
-            return overview.merge(request, *await self._gather(request))
+        if isinstance(request, rq.ReadStats):
+            return await self._read_stats(request)
+        if isinstance(request, rq.Drain | rq.Forget):
+            return await self._ask_its_cell(request)
+        assert isinstance(request, rq.SessionRequest)
         id = request.session if isinstance(request, rq.Open) else id_in(request.session)
         if not _SESSION_ID.fullmatch(id):
             raise BadRequest(
@@ -74,6 +91,30 @@ class RequestRouter:
         if isinstance(request, Change) and not request.generation:
             return await self._change_one_session(request)
         return await self._route(request)
+
+    async def answer_other_cell(self, request: rq.Question) -> rq.Answer:
+        if isinstance(request, Compare):
+            self._require_ledger()
+            return await self._cells.on_compare(request)
+        if isinstance(request, CallFor):
+            return await self._call_for(request)
+        return await self._answer_for_cell(request)
+
+    async def _answer_for_cell(self, request: rq.Request) -> rq.Reply:
+        """Answer from this cell's shards alone."""
+        match request:
+            case rq.ListSessions():
+                part, _ = overview.merge_lists(request, *await self._gather(request))
+                del part.sessions[request.limit :]
+                return part
+            case rq.ReadStats():
+                return await self._stats_of_cell(request)
+            case rq.Drain():
+                await self._set_draining(request)
+                return overview.merge_drains(request, *await self._gather(request))
+            case rq.Forget():
+                return await self._forget(request.name)
+        return await self._route(request, for_cell=True)
 
     async def _change_one_session(self, change: Change) -> rq.Reply:
         """A change may be routed more than once, so it gets a generation first. The owner commits
@@ -88,18 +129,31 @@ class RequestRouter:
             with suppress(Stale):
                 return await self._route(pin_change(change, generation))
 
-    async def _route(self, request: rq.OfSession) -> rq.Reply:
+    async def _route(self, request: rq.OfSession, for_cell: bool = False) -> rq.Reply:
         shard = shard_of(request.session, self._ctx.cluster.shards)
         wait_s = request.wait_s if isinstance(request, Poll) else 0.0
+        hints = self._cells.atlas.hints
         due_s, retry_s = self._rt.now() + wait_s, RETRY_S
         while self._rt.now() < due_s + OWNER_WAIT_S:
-            self._require_ledger()
-            address = self._ownership.owner_address(shard)
+            cell = self._ownership.cell_of(shard)
             try:
-                if shard in self._owned_shards.managers:
-                    return await self.answer(request)
-                if address is not None and address != self._ctx.endpoint.address:
-                    return await self._forwarder.ask(address, request, shard)
+                if cell == self._ctx.node.cell:
+                    self._require_ledger()
+                    address = self._ownership.owner_address(shard)
+                    if shard in self._owned_shards.managers:
+                        return await self.answer(request)
+                    if address is not None and address != self._ctx.endpoint.address:
+                        return cast(rq.Reply, await self._forwarder.ask(address, request, shard))
+                elif for_cell:
+                    cell = self._other(cell, hints.get(shard))
+                    raise InAnotherCell("" if cell is None else str(cell))
+                elif (cell := self._guess(shard, cell)) is not None:
+                    return cast(rq.Reply, await self._cells.ask(cell, request))
+            except InAnotherCell as pointer:
+                if for_cell:
+                    raise
+                self._ctx.counters["requests_misdirected"] += 1
+                hints[shard] = int(str(pointer) or self._ctx.node.cell)
             except ShardMoved:
                 self._ctx.counters["requests_rerouted"] += 1
             # Thousands of polls may be here at once, while the hosts are at their busiest.
@@ -109,7 +163,17 @@ class RequestRouter:
                 request = replace(request, wait_s=max(due_s - self._rt.now(), 0))
         raise Unavailable("the session's shard has no owner that serves yet")
 
-    async def answer(self, request: rq.Request, own: bool = False) -> rq.Reply:
+    def _other(self, *cells: int | None) -> int | None:
+        return next(filter(self._cells.is_other, cells), None)
+
+    def _guess(self, shard: int, went_to: int | None) -> int | None:
+        """With no hint, any cell may have one."""
+        if (cell := self._other(self._cells.atlas.hints.get(shard), went_to)) is not None:
+            return cell
+        self._cells.stir()
+        return self._rt.rng.choice(others) if (others := self._cells.others()) else None
+
+    async def answer(self, request: rq.Question, own: bool = False) -> rq.Reply:
         """Answer from this host's shards alone."""
         match request:
             case rq.ListSessions():
@@ -118,8 +182,6 @@ class RequestRouter:
                 stats = self._cluster_stats()
                 stats.instances = overview.instance_stats(self._rt) if own else []
                 return stats
-            case rq.Forget():
-                return await self._forget(request.name)
             case rq.Drain():
                 own_work = 0
                 if request.name == self._ctx.node.name:
@@ -128,6 +190,7 @@ class RequestRouter:
                 known = (shard.number for shard in overview.accounted_for(self._rt))
                 served = list(known) if self._peers.confirmed else []
                 return rq.Drained(own_work + overview.still_held(self._rt, request.name), served)
+        assert isinstance(request, rq.SessionRequest)
         shard = shard_of(request.session, self._ctx.cluster.shards)
         manager = self._owned_shards.managers.get(shard)
         if manager is None or not self._peers.confirmed:
@@ -155,32 +218,79 @@ class RequestRouter:
     async def _list(self, query: rq.ListSessions) -> rq.SessionList:
         """A long page takes several rounds. Asked at once, every host would send a whole one."""
         if query.order != "id":
-            return overview.merge_lists(query, *await self._gather(query))[0]
+            return (await self._list_once(query))[0]
         whole, after, more = rq.SessionList([]), query.after, True
         while more and (wanted := query.limit - len(whole.sessions)) > 0:
             part = replace(query, after=after, limit=min(wanted, LIST_ROUND_SESSIONS))
-            found, more = overview.merge_lists(part, *await self._gather(part))
+            found, more = await self._list_once(part)
             whole.sessions += found.sessions[:wanted]
             whole.complete &= found.complete
             whole.unreadable = sorted({*whole.unreadable, *found.unreadable})
             after = found.sessions[-1].id if more else ""
         return whole
 
-    async def _gather(self, request: overview.ClusterRequest) -> tuple[list[rq.Reply], int | None]:
+    async def _list_once(self, query: rq.ListSessions) -> tuple[rq.SessionList, bool]:
+        parts = [it for it in (await self._ask_cells(query)).values() if type(it) is rq.SessionList]
+        return overview.merge_lists(query, parts, self._ctx.cluster.shards)
+
+    async def _read_stats(self, request: rq.ReadStats) -> rq.ClusterStats:
+        answers = await self._ask_cells(request)
+        parts = [it for it in answers.values() if type(it) is rq.ClusterStats]
+        for cell, answer in answers.items():
+            if isinstance(answer, StokerError):
+                parts[0].cells.append(rq.CellStats(cell, answered=False))
+        return overview.merge_stats(parts)
+
+    async def _stats_of_cell(self, request: rq.ReadStats) -> rq.ClusterStats:
+        ctx, ledger = self._ctx, b""
+
+        async def health() -> Health:
+            with suppress(Unavailable):
+                return await ctx.ledger.health()
+            return Health([], 0)
+
+        async with asyncio.TaskGroup() as group:
+            gathering = group.create_task(self._gather(request))
+            if request.of_ledgers:
+                ledger = msgspec.msgpack.encode(
+                    await asyncio.gather(health(), ctx.ledger.blobs.members())
+                )
+        stats = overview.merge_stats(gathering.result()[0])
+        own = rq.CellStats(ctx.node.cell, True, stats.global_controller, stats.directive)
+        own.nodes, own.ledger, stats.cells = ctx.cluster.nodes, ledger, [own]
+        return stats
+
+    async def _ask_its_cell(self, request: rq.Drain | rq.Forget) -> rq.Reply:
+        """Whichever has the node or instance."""
+        try:
+            return await self._answer_for_cell(request)
+        except (NotFound, Unavailable) as error:
+            answers = [error, *(await self._cells.ask_all(request)).values()]
+        best = min(answers, key=lambda it: (isinstance(it, StokerError), isinstance(it, NotFound)))
+        if isinstance(best, StokerError):
+            raise best
+        return best
+
+    async def _ask_cells(self, request: rq.Request) -> dict[int, rq.Reply | StokerError]:
+        """Each cell's answer, this one's first."""
+        own, rest = await asyncio.gather(
+            self._answer_for_cell(request), self._cells.ask_all(request)
+        )
+        return {self._ctx.node.cell: own, **rest}
+
+    async def _gather(self, request: rq.Request) -> tuple[list[rq.Reply], int | None]:
         """The hosts' replies, this one's first, and how many shards they should cover."""
-        if isinstance(request, rq.Drain):
-            await self._set_draining(request)
         answers = await asyncio.gather(
             self.answer(request, own=True),
             *(self._ask_host(beat.address, request) for beat in self._peers.others()),
         )
         replies = [answer for answer in answers if answer is not None]
-        return replies, self._ctx.cluster.shards if all(answers) else None
+        return replies, len(self._ownership.here) if all(answers) else None
 
     async def _ask_host(self, address: str, request: rq.Request) -> rq.Reply | None:
         try:
             async with asyncio.timeout(GATHER_WAIT_S):
-                return await self._forwarder.ask(address, request)
+                return cast(rq.Reply, await self._forwarder.ask(address, request))
         except (StokerError, TimeoutError):
             return None
 

@@ -1,0 +1,89 @@
+"""Making an empty ledger a further cell of a cluster, and taking an emptied cell out again."""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from functools import partial
+
+from stoker.cluster.data.shape import SHAPE_KEY, Shape, read_key, read_shape
+from stoker.cluster.data.usage import USAGE_KEY
+from stoker.config import ClusterConfig
+from stoker.errors import ConfigError
+from stoker.host.cluster.atlas import Atlas
+from stoker.host.storage.privacy import PRIVATE_KEY
+from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
+from stoker.ledger.retry import patiently
+from stoker.ledger.vetting import IDENTITY_KEY
+from stoker.membership import LINEAGE, Membership
+from stoker.protocol import stored
+from stoker.protocol.cells import Card
+from stoker.protocol.sharding import encode_owned
+
+_FACTS = (USAGE_KEY, LINEAGE, PRIVATE_KEY)
+"""They are true of the whole cluster, and each cell reads its own copy."""
+
+
+async def admit(config: ClusterConfig, ledgers: Mapping[int, Ledger], cell: int) -> None:
+    """The cell begins with no shards, and its nodes stop waiting. It is safe to repeat."""
+    await patiently(partial(_admit, config, ledgers, cell))
+
+
+async def _admit(config: ClusterConfig, ledgers: Mapping[int, Ledger], cell: int) -> None:
+    ledger, source = ledgers[cell], await elder(ledgers, cell)
+    if source is None:
+        raise ConfigError("no other cell in the file has run yet, so just start every node")
+    identity, theirs = await read_key(source, IDENTITY_KEY) or b"", Atlas(source)
+    await theirs.refresh()
+    if await read_key(ledger, SHAPE_KEY) is None:
+        await refuse_if_lost(source, ledger, cell)
+        await copy_facts(source, ledger, cell)
+        shape = Put(SHAPE_KEY, stored.encode(Shape((await read_shape(source)).shards, 0, cell)))
+        await ledger.txn([Guard(SHAPE_KEY, None)], [shape, Put(IDENTITY_KEY, identity)])
+    if await read_key(ledger, IDENTITY_KEY) != identity:
+        raise mixed(cell, "belongs to another cluster")
+    (await read_shape(ledger)).require(config.shards, cell)
+    if cell not in theirs.cards:
+        own = config.of_cell(cell)
+        hosts = sorted(node.address for node in own.nodes if node.role == "host")
+        await theirs.set_card(cell, Card(own.ledgers[0], hosts, encode_owned((), config.shards)))
+    await Atlas(ledger).table.merge(theirs.table.entries)
+
+
+async def dismiss(ledgers: Mapping[int, Ledger], cell: int) -> None:
+    """For a cell that has no shards. No host asks it anything again."""
+    for ledger in (ledger for other, ledger in ledgers.items() if other != cell):
+        await patiently(partial(Atlas(ledger).set_card, cell, None))
+
+
+async def elder(ledgers: Mapping[int, Ledger], cell: int) -> Ledger | None:
+    """The first other ledger that holds a cluster. None if all answer, and none does."""
+    others, answers = [ledger for other, ledger in ledgers.items() if other != cell], 0
+    for ledger in others:
+        with suppress(LedgerUnavailable):
+            if await read_key(ledger, IDENTITY_KEY):
+                return ledger
+            answers += 1
+    if answers < len(others):
+        raise LedgerUnavailable("a cell's first start needs the ledgers of the other cells")
+    return None
+
+
+async def refuse_if_lost(source: Ledger, ledger: Ledger, cell: int) -> None:
+    """A cell whose ledger is empty may be new, or may have lost its sessions."""
+    await (atlas := Atlas(source)).refresh()
+    founded = cell < (await read_shape(source)).ledgers and cell not in atlas.removed
+    if (founded or cell in atlas.cards) and await read_key(ledger, SHAPE_KEY) is None:
+        raise mixed(cell, "is empty, and this cluster kept sessions there")
+
+
+async def copy_facts(source: Ledger, ledger: Ledger, cell: int) -> None:
+    """Release 0.4.0 kept these only in the first of its ledgers."""
+    await (theirs := Membership(source, "")).refresh()
+    await Membership(ledger, f"cell-{cell}").settings.merge(theirs.settings.entries)
+    puts = [Put(*it) for found in await source.read([*map(Range.key, _FACTS)]) for it in found]
+    await ledger.txn([Guard(USAGE_KEY, None)], puts)
+
+
+def mixed(cell: int, problem: str) -> ConfigError:
+    return ConfigError(
+        f"the ledger of cell {cell} {problem}. Correct its addresses, or restore a backup"
+    )

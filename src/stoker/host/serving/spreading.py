@@ -1,0 +1,90 @@
+"""Which cell makes a direct call. A chat's cache is in one cell, and any host may get its requests.
+
+So a call goes to the cell that would have a session of its name: the client's id for it, or else
+its opening messages. Many chats may open alike, so a host passes over a cell that already has
+clearly more than its share of that host's calls. Nothing here can change an answer.
+"""
+
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from itertools import count
+
+from msgspec.structs import replace
+from xxhash import xxh3_64
+
+from stoker.context import NodeContext
+from stoker.errors import Unavailable
+from stoker.host.cluster.cells import Cells
+from stoker.host.serving.service import ShardMoved
+from stoker.protocol.deltas import Delta
+from stoker.protocol.direct import Called, CallFor, DirectCall, Listener, Streamed
+from stoker.protocol.outcomes import Result
+
+SHARE_SLACK, CALLS_SLACK = 1.25, 16
+CELLS_TRIED = 8
+
+Call = Callable[[DirectCall], Awaitable[Result]]
+
+
+class Spreader:
+    def __init__(self, ctx: NodeContext, cells: Cells, call_here: Call) -> None:
+        self._ctx = ctx
+        self._cells = cells
+        self._call_here = call_here
+        self._under_way = Counter[int]()
+        self._listeners: dict[int, Listener] = {}
+        self._serials = count(xxh3_64(ctx.incarnation.encode()).intdigest() >> 16)
+
+    async def call(self, call: DirectCall) -> Result:
+        if not self._cells.atlas.cards:
+            return await self._call_here(call)
+        self._under_way[cell := self._choose(call)] += 1
+        try:
+            with suppress(Unavailable, ShardMoved):
+                if self._cells.is_other(cell):
+                    return await self._call_in(cell, call)
+            return await self._call_here(call)
+        finally:
+            self._under_way[cell] -= 1
+
+    async def answer(self, request: CallFor) -> Called:
+        def stream(offset: int, text: Delta) -> None:
+            self._ctx.endpoint.send(request.stream_to, Streamed(request.serial, offset, text))
+
+        call = replace(request.call, listener=stream if request.stream_to else None)
+        return Called(await self._call_here(call))
+
+    def on_streamed(self, piece: Streamed) -> None:
+        if listener := self._listeners.get(piece.serial):
+            listener(piece.offset, piece.text)
+
+    def _choose(self, call: DirectCall) -> int:
+        atlas, shards, name = (
+            self._cells.atlas,
+            self._ctx.cluster.shards,
+            xxh3_64(call.tenant.encode()),
+        )
+        opening = call.messages[: call.replies[0]] if call.replies else call.messages
+        for part in [call.session.encode(errors="replace")] if call.session else opening:
+            name.update(part)
+        for _ in range(CELLS_TRIED):
+            cell = atlas.hints.get(name.intdigest() % shards, self._ctx.node.cell)
+            fair = self._under_way.total() * atlas.shard_counts[cell] / shards
+            if self._under_way[cell] < SHARE_SLACK * fair + CALLS_SLACK and self._cells.is_up(cell):
+                return cell
+            name.update(b".")
+        return self._ctx.node.cell
+
+    async def _call_in(self, cell: int, call: DirectCall) -> Result:
+        request = CallFor(replace(call, listener=None), next(self._serials))
+        if call.listener:
+            request.stream_to = self._ctx.endpoint.address
+            self._listeners[request.serial] = call.listener
+        try:
+            # One host only, or two attempts could stream to the same listener.
+            reply = await self._cells.ask(cell, request, tries=1)
+        finally:
+            self._listeners.pop(request.serial, None)
+        assert isinstance(reply, Called)
+        return reply.result
