@@ -23,6 +23,7 @@ if TYPE_CHECKING:
         Forbidden,
         Gone,
         NotFound,
+        OverBudget,
         Refused,
         StokerError,
         TooLarge,
@@ -56,11 +57,10 @@ __version__ = "0.4.0"
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
     "ConfigError", "Conflict", "Event", "Forbidden", "Future", "Gone", "Info", "Message", "Model",
-    "NotFound", "Prompt", "Provisional", "Question", "Refused", "Reply", "Session", "SessionEnded",
-    "SessionFailed", "Status", "Step", "StokerError", "TooLarge", "Tool", "ToolCall",
-    "Unauthorized", "Unavailable",
-    "ask_user", "emit", "info", "label", "now", "random", "receive", "restart", "show", "step",
-    "uuid",
+    "NotFound", "OverBudget", "Prompt", "Provisional", "Question", "Refused", "Reply", "Session",
+    "SessionEnded", "SessionFailed", "Status", "Step", "StokerError", "TooLarge", "Tool",
+    "ToolCall", "Unauthorized", "Unavailable", "ask_user", "emit", "info", "label", "now", "random",
+    "receive", "restart", "show", "step", "uuid",
 ]  # fmt: skip
 
 # Loaded on first use, so that the command line and sandbox workers start quickly.
@@ -68,7 +68,7 @@ _HOMES = {
     "client": "AsyncClient AsyncSession Client Event Provisional Question Session Status",
     "client.errors": "SessionEnded SessionFailed",
     "errors": "BadRequest ConfigError Conflict Forbidden Gone NotFound Refused StokerError "
-    "TooLarge Unauthorized Unavailable",
+    "OverBudget TooLarge Unauthorized Unavailable",
     "workflow.app": "App",
     "workflow.chats": "Chat Model",
     "workflow.failures": "CallFailed",

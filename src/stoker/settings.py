@@ -14,7 +14,8 @@ from stoker.ledger.replica import Replica
 from stoker.protocol import stored
 
 TENANT = "tenant/"
-"""Then `NAME/FIELD`. Each field is an entry, so no change can undo another that it races with."""
+"""Then `NAME/FIELD`. Each field is an entry, so no change can undo another that it races with.
+A tenant that was added with no setting has one with no field."""
 SERVER, PLACEMENT = "server/", "placement/"
 """Then the name of an `AddedServer`, or that of an instance with a `Placement`."""
 
@@ -66,7 +67,7 @@ class Tenants(dict[str, TenantConfig]):
         self.update(self._in_file)
         for key, value in self._entries.items():
             name, _, field = key.rpartition("/")
-            change: dict[str, Any] = {field: stored.decode(value, object)}
+            change: dict[str, Any] = {field: stored.decode(value, object)} if field else {}
             self[name] = replace(self.get(name) or TenantConfig(), **change)
         self.weights |= {name: it.weight for name, it in self.items() if it.weight != 1}
         self.by_digest |= {it.token_sha256.lower(): n for n, it in self.items() if it.token_sha256}

@@ -23,7 +23,7 @@ def bearer(name):
 
 def path_of(route):
     query = "?through=0" * (route.handler.__name__ == "drop_events")
-    return route.path.format(id="s", message_id="m", name="box-0") + query
+    return route.path.format(id="s", message_id="m", seq=1, name="box-0") + query
 
 
 @pytest.fixture
@@ -109,11 +109,15 @@ async def test_a_tenant_that_becomes_an_operator_never_takes_anothers_session_fo
 
 
 async def test_the_fleet_is_for_operators(url):
-    calls = [(route.method, path_of(route)) for route in ROUTES if "sessions" not in route.path]
+    own = "/v1/sessions", "/v1/usage"
+    calls = [(route.method, path_of(route)) for route in ROUTES if not route.path.startswith(own)]
+    calls += [("GET", f"/metrics{part}") for part in ("", "/cluster", "/usage")]
     async with aiohttp.ClientSession(url) as http:
-        for method, path in [*calls, ("GET", "/metrics"), ("GET", "/metrics/cluster")]:
+        for method, path in calls:
             assert (await http.request(method, path, headers=bearer("ann"))).status == 403
-            expected = 404 if "nodes" in path else 200  # The name is an instance's.
+            # The name is that of a sandbox in the file, and no body is sent.
+            expected = 404 if "nodes" in path else 409 if "servers/" in path else 200
+            expected = 400 if method in ("PATCH", "POST") else expected
             assert (await http.request(method, path, headers=bearer("ops"))).status == expected
 
 

@@ -19,6 +19,7 @@ from stoker.client import AsyncClient
 from stoker.config import split_address
 from stoker.limits import MIB, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
+from stoker.settings import Tenants
 from tests.api.rig import TENANTS, TOKENS, Meddling
 
 JSON = {"Content-Type": "application/json"}
@@ -272,6 +273,6 @@ async def test_deleting_answers_once_without_a_large_result(rig, http):
 
 
 def test_a_new_connection_queues_with_the_tenant_whose_token_it_brings():
-    access = Access(TENANTS)
+    access = Access(Tenants(TENANTS))
     assert access.tenant_named_in(head("GET /v1/sessions", tenant="bob")) == "bob"
     assert access.tenant_named_in(b"GET / HTTP/1.1\r\nAuthorization: Bearer bob\r\n\r\n") == ""

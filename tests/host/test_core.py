@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from stoker.config import ClusterConfig, TenantConfig
+from stoker.config import TenantConfig
 from stoker.host.core.lifecycle import MOVES, InvalidMove, move
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import NEW, OVER, SENT, SETTLED, Phase
@@ -54,7 +54,7 @@ def test_cancelled_timers_do_not_pile_up():
 
 def salts(**tenants):
     tenants = {name: TenantConfig(private_cache=private) for name, private in tenants.items()}
-    return Salts(ClusterConfig(app="app", tenants=tenants))
+    return Salts(tenants)
 
 
 def test_prompts_are_salted_once_there_are_two_tenants():
@@ -88,10 +88,10 @@ async def test_a_session_stays_private_once_its_tenant_is_revoked(c, private, mo
         return complete(engine, completion)
 
     monkeypatch.setattr(Parrot, "complete", watching)
-    c.config.tenants["bank"] = TenantConfig(private_cache=private)
+    await c.user.set_tenant("bank", private_cache=private)
     session = await c.client(tenant="bank", timeout_s=60).open("talker")
+    await c.user.remove_tenant("bank")
     c.kill("host-0")
-    del c.config.tenants["bank"]
     c.start("host-0")
     await turn(session, "the offer")
     assert seen == [private]

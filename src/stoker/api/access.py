@@ -1,7 +1,6 @@
 """Who is calling, and whether a browser was tricked into it."""
 
 import re
-from collections.abc import Mapping
 from functools import lru_cache
 from hashlib import sha256
 from typing import NamedTuple
@@ -10,8 +9,9 @@ from aiohttp import web
 from yarl import URL
 
 from stoker.api.checks import DEFAULT_TENANT, check_name
-from stoker.config import TenantConfig, is_loopback
+from stoker.config import is_loopback
 from stoker.errors import BadRequest, Forbidden, Unauthorized
+from stoker.settings import Tenants
 
 _BEARER = re.compile(rb"\n(?:authorization: *bearer |x-api-key:) *(\S+)", re.IGNORECASE)
 
@@ -49,16 +49,10 @@ def _names_loopback(authority: str) -> bool:
 class Access:
     """With no tokens the API is for this machine alone, and whoever reaches it is an operator."""
 
-    def __init__(self, tenants: Mapping[str, TenantConfig]) -> None:
-        self._by_digest = {
-            tenant.token_sha256.lower(): Caller(name, tenant.operator)
-            for name, tenant in tenants.items()
-            if tenant.token_sha256
-        }
-
-    @property
-    def has_tokens(self) -> bool:
-        return bool(self._by_digest)
+    def __init__(self, tenants: Tenants) -> None:
+        self.has_tokens = tenants.has_tokens
+        self._tenants = tenants
+        self._by_digest = tenants.by_digest
 
     def check_origin(self, request: web.Request) -> None:
         """Refuse what a page from elsewhere makes a browser send.
@@ -79,8 +73,7 @@ class Access:
     def tenant_named_in(self, head: bytes) -> str:
         """From a request that is not parsed yet. It only chooses a queue, and allows nothing."""
         found = _BEARER.search(head)
-        caller = found and self._by_digest.get(sha256(found[1]).hexdigest())
-        return caller.tenant if caller else ""
+        return self._by_digest.get(sha256(found[1]).hexdigest(), "") if found else ""
 
     def identify(self, request: web.Request) -> Caller:
         if not self.has_tokens:
@@ -93,7 +86,7 @@ class Access:
         if scheme.lower() != "bearer" and not (token := request.headers.get("X-Api-Key", "")):
             raise Unauthorized("this cluster needs a token: send `Authorization: Bearer TOKEN`")
         # The look-up's timing tells of the digest only, which is of no help in finding a token.
-        caller = self._by_digest.get(sha256(token.strip().encode(errors="replace")).hexdigest())
-        if caller is None:
+        name = self._by_digest.get(sha256(token.strip().encode(errors="replace")).hexdigest())
+        if name is None:
             raise Unauthorized("the bearer token is not known to this cluster")
-        return caller
+        return Caller(name, self._tenants[name].operator)

@@ -15,6 +15,7 @@ from stoker.api.checks import check_unambiguous, compacted, decode_body
 from stoker.errors import BadRequest
 from stoker.observe.account import Account, account_for
 from stoker.protocol import requests
+from stoker.protocol.operations import OperationReply
 from stoker.protocol.outcomes import Failure
 from stoker.protocol.outputs import NOTES_MARK, split_output
 from stoker.protocol.requests import ClusterStats, Drained, Generation, Provisional, State
@@ -110,7 +111,16 @@ class ErrorBody(Struct):
     error: Problem
 
 
-Body = Status | EventPage | SessionPage | Timeline | Generation | ClusterStats | Drained
+Body = (
+    Status
+    | EventPage
+    | SessionPage
+    | Timeline
+    | Generation
+    | ClusterStats
+    | Drained
+    | OperationReply
+)
 StreamItem = Emitted | Provisional | Status
 """A `Status` is the last item of a stream: the session has stopped, and all its events are sent."""
 

@@ -9,7 +9,8 @@ import msgspec
 
 from stoker.api.bodies import STREAM_ITEMS, ErrorBody
 from stoker.api.checks import NAME_PATTERN, QUESTION_PATTERN
-from stoker.api.routes import ROUTES, Route
+from stoker.api.operations import ROUTES
+from stoker.api.routes import Route
 
 Schemas = dict[object, dict[str, Any]]
 

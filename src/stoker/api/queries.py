@@ -1,5 +1,6 @@
 """The query strings that the routes take."""
 
+from datetime import date
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
@@ -75,6 +76,14 @@ class Listing(Scoped):
     order: Literal["id", "slowest"] = "id"
     after: Annotated[str, Meta(description="The last id of the page before.")] = ""
     limit: Annotated[int, Meta(ge=1, le=PAGE_SESSIONS_MAX)] = 100
+
+
+class OfUsage(Scoped):
+    since: Annotated[date, Meta(description="In UTC. By default, the 1st of the month.")] | None = (
+        None
+    )
+    until: Annotated[date, Meta(description="The last day. By default, today.")] | None = None
+    by_day: bool = False
 
 
 Q = TypeVar("Q", bound=Query)

@@ -33,14 +33,16 @@ from stoker.api.exchange import (
     reply_encoded,
 )
 from stoker.api.occupancy import Occupancy
+from stoker.api.operations import ROUTES
 from stoker.api.parsing import Parsers
 from stoker.api.polls import SharedPolls
-from stoker.api.routes import POLLS, ROUTES, SESSIONS, SHARDS, SURVEYS, WATCH
+from stoker.api.routes import POLLS, SESSIONS, SHARDS, SURVEYS, WATCH
 from stoker.config import TlsConfig, is_loopback, split_address
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, ConfigError, NotFound, StokerError, Unavailable
 from stoker.observe import metrics
 from stoker.observe.watch import Watch
+from stoker.protocol.operations import ReadUsage, UsageReport
 from stoker.protocol.requests import CALLER_WAITS, Sessions, Timeline
 from stoker.timeshare import SLICE_MAX_S, SLICE_S, TimeShare
 
@@ -189,6 +191,15 @@ async def _cluster_metrics(request: web.Request) -> web.Response:
     return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
 
 
+async def _usage_metrics(request: web.Request) -> web.Response:
+    request[CALLER].require_operator()
+    report = await request.app[SESSIONS].ask(ReadUsage())
+    assert isinstance(report, UsageReport)
+    rows = msgspec.msgpack.encode(report.rows)  # Thousands take too long to write here.
+    body = await request.app[PARSERS].call(request[ROOM].tenant, metrics.render_usage, rows)
+    return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
+
+
 @cache
 def _description() -> bytes:
     return msgspec.json.encode(openapi.describe())
@@ -214,7 +225,7 @@ async def _page(request: web.Request) -> web.Response:
 
 def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount]) -> web.Application:
     app = web.Application(middlewares=[_guard])
-    app[_ACCESS] = Access(ctx.cluster.tenants)
+    app[_ACCESS] = Access(ctx.tenants)
     app[_BUDGET] = Budget(ctx.warnings)
     app[_TIMESHARE] = TimeShare(slice_s=SLICE_S if app[_ACCESS].has_tokens else SLICE_MAX_S)
     app[ERROR_SHAPES] = {}
@@ -233,6 +244,7 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
     for route in ROUTES:
         app.router.add_route(route.method, route.path, route.handle)
     app.router.add_get("/metrics/cluster", _cluster_metrics)
+    app.router.add_get("/metrics/usage", _usage_metrics)
     app.router.add_get("/openapi.json", _openapi)
     for path in _PAGE:
         app.router.add_get(path, _page)

@@ -19,6 +19,7 @@ from stoker.api.checks import PAGE_SESSIONS_MAX, check_name, check_question, che
 from stoker.client.errors import ClientClosed, InDoubt, PartialListing, SessionFailed, why_stopped
 from stoker.client.failover import Doubt, Failover
 from stoker.client.links import DirectLink, HttpLink, Link, session_of
+from stoker.client.operations import OperatorMethods
 from stoker.errors import (
     ConfigError,
     Conflict,
@@ -71,7 +72,7 @@ class Question(Event[T]):
     schema: dict[str, Any]
 
 
-class AsyncClient:
+class AsyncClient(OperatorMethods):
     """A cluster, through any of its hosts.
 
     `hosts` are URLs (a list, or one string with commas), or `Sessions` objects in this process.

@@ -23,6 +23,7 @@ from stoker.client.transfers import current_transfer
 from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_for
 from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
+from stoker.protocol import operations as op
 from stoker.protocol import requests
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.protocol.requests import ReadEvents, Request, Sessions
@@ -121,7 +122,29 @@ def _notes_flag(body: bytes) -> int | None:
     return 1 if ENVELOPE_OPENING in body else None
 
 
+def _call_for_operation(request: op.Operation) -> _Call:
+    match request:
+        case op.ReadUsage():
+            query = msgspec.structs.asdict(request) | {"by_day": int(request.by_day)}
+            return _Call("GET", "usage", op.UsageReport, query)
+        case op.ReadTenants():
+            return _Call("GET", "tenants", op.TenantList, {})
+        case op.SetTenant(name, change):
+            return _Call("PATCH", f"tenants/{name}", op.TenantList, {}, msgspec.json.encode(change))
+        case op.RemoveTenant(name):
+            return _Call("DELETE", f"tenants/{name}", op.TenantList, {})
+        case op.ReadServers():
+            return _Call("GET", "servers", op.ServerList, {})
+        case op.AddServer(config):
+            return _Call("POST", "servers", op.ServerList, {}, msgspec.json.encode(config))
+        case op.RemoveServer(name):
+            return _Call("DELETE", f"servers/{name}", op.ServerList, {})
+
+
 def _call_for(request: Request) -> _Call:
+    assert not isinstance(request, op.CatchUp)
+    if isinstance(request, op.Operation):
+        return _call_for_operation(request)
     match request:
         case requests.ListSessions():
             return _Call("GET", "sessions", bodies.SessionPage, msgspec.structs.asdict(request))

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stoker.api.checks import check_name
+from stoker.client.operations import new_token
 from stoker.cluster.configuration import credentials
 from stoker.cluster.configuration.configfile import (
     absolute_app,
@@ -73,7 +74,7 @@ def initialise(
     if absolute_app(app, Path.cwd()) != app:
         app = os.path.relpath(app, path.parent)
     config = spread(app, machines, models, cells)
-    token, digest = credentials.new_token()
+    token, digest = new_token()
     config.data, config.tls = "data", _TLS
     config.tenants["operator"] = TenantConfig(token_sha256=digest, operator=True)
     validate(config)
@@ -167,7 +168,7 @@ def add_tenant(path: Path, name: str, operator: bool) -> str:
     check_same_release(path.parent)
     if len(config.tenants) == 1:
         check_tenants_may_share_import(config)
-    token, digest = credentials.new_token()
+    token, digest = new_token()
     _append(path, {"tenants": {name: TenantConfig(token_sha256=digest, operator=operator)}})
     return token
 

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
+from stoker.control.added import AddedEngines, OpenEngine
 from stoker.control.driver import EngineDriver
 from stoker.control.effects import Abort, Retain, Send, Start, StartWarm, WakeAt
 from stoker.control.executors import Engine, Sandboxes
@@ -27,10 +28,15 @@ SURVEY_SLICE = 8
 
 
 class InstanceNode:
-    """Serves `engines`, by instance name, and the sandboxes that `ctx.node` lists."""
+    """Serves `engines`, by instance name, and the sandboxes that `ctx.node` lists.
+    With `open_engine`, it also serves the added servers that are placed on it."""
 
     def __init__(
-        self, ctx: NodeContext, engines: Mapping[str, Engine], sandboxes: Sandboxes | None
+        self,
+        ctx: NodeContext,
+        engines: Mapping[str, Engine],
+        sandboxes: Sandboxes | None,
+        open_engine: OpenEngine | None = None,
     ) -> None:
         self._ctx = ctx
         self._engines = engines
@@ -49,6 +55,9 @@ class InstanceNode:
             lambda instance: ctx.policy.scheduler(instance, ctx.setting),
             ctx.counters,
         )
+        self._added = open_engine and AddedEngines(
+            ctx, self._membership, self.board, open_engine, self._drive_added
+        )
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -63,6 +72,8 @@ class InstanceNode:
             try:
                 await self._start(tasks)
                 while True:
+                    if self._added:
+                        self._added.review(tasks)
                     await self._tick()
                     await asyncio.sleep(ctx.tick_s)
             finally:
@@ -74,14 +85,29 @@ class InstanceNode:
 
     async def _start(self, tasks: asyncio.TaskGroup) -> None:
         for name, engine in self._engines.items():
-            driver = self._drivers[name] = EngineDriver(
-                name, engine, self.board, tasks, self._flush, self._on_health, self._ctx
-            )
-            tasks.create_task(driver.watch())
+            tasks.create_task(self._add_driver(name, engine, tasks).watch())
         if self._sandboxes is not None:
             tasks.create_task(self._sandboxes.run(self))
         await self._ctx.endpoint.listen(self._receive)
         tasks.create_task(self._membership.keep(self._member))
+
+    def _add_driver(self, name: str, engine: Engine, tasks: asyncio.TaskGroup) -> EngineDriver:
+        self._drivers[name] = EngineDriver(
+            name, engine, self.board, tasks, self._flush, self._on_health, self._ctx
+        )
+        return self._drivers[name]
+
+    async def _drive_added(self, name: str, engine: Engine) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            try:
+                await self._add_driver(name, engine, tasks).watch()
+            finally:
+                self.board.remove(name, self._loop.time())
+                self._flush()
+                self._drivers.pop(name).stop()
+                if alarm := self._alarms.pop(name, None):
+                    alarm.cancel()
+                self._on_membership()
 
     def _member(self) -> Member:
         ctx = self._ctx
@@ -89,10 +115,14 @@ class InstanceNode:
         versions = () if self._sandboxes is None else self._sandboxes.versions
         grace_s = 0.0 if self._sandboxes is None else ctx.cluster.lease_grace_s
         place = ctx.endpoint.address, ctx.incarnation
-        return Member(ctx.node.name, "instances", *place, instances, versions, grace_s=grace_s)
+        added = tuple(self._added.carried) if self._added else ()
+        return Member(
+            ctx.node.name, "instances", *place, instances, versions, grace_s=grace_s, added=added
+        )
 
     def _on_membership(self) -> None:
         membership = self._membership
+        self._ctx.tenants.follow(membership.settings)
         self.board.on_membership(membership.members.values(), membership.draining)
 
     def _on_health(self, name: str) -> None:

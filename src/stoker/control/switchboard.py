@@ -83,6 +83,11 @@ class Switchboard:
             controller.on_directive(self._published.directive, now)
         return controller
 
+    def remove(self, name: str, now: float) -> None:
+        self._loads.pop(name, None)
+        if (controller := self.controllers.pop(name, None)) is not None:
+            controller.retire(now)
+
     def on_message(self, sender: str, message: Message, now: float) -> None:
         if type(message) is Run:
             if not self.admits(message.shard, message.epoch, sender):
@@ -187,7 +192,7 @@ class Switchboard:
 
     def survey(self, names: Iterable[str], now: float) -> None:
         """Tick these controllers, and keep their loads for the next report."""
-        for name in names:
+        for name in filter(self.controllers.__contains__, names):
             if (load := self.controllers[name].tick(now)) is not None:
                 self._loads[name] = load
             else:

@@ -188,6 +188,7 @@ class OpenAIEngine:
         return Instance(
             config.name, config.pool, config.slots, config.cache_tokens or ranks * cache.tokens,
             cache.block_tokens, cache.hints, ranks * cache.host_tokens, self.context_tokens,
+            one_tenant=not (config.shared_cache or self.takes_salt),
         )  # fmt: skip
 
     def complete(self, completion: Completion) -> asyncio.Future[Result]:

@@ -20,6 +20,7 @@ from stoker.host.execution.executor import WorkerSpec
 from stoker.host.moving.cleanup import Cleanup
 from stoker.host.moving.exporter import Exporter
 from stoker.host.moving.plan import plan_in
+from stoker.host.operations.service import Operations
 from stoker.host.runtime import Runtime
 from stoker.host.serving.direct import DirectService
 from stoker.host.serving.door import Door
@@ -43,6 +44,7 @@ from stoker.protocol import steps, stored
 from stoker.protocol.direct import Homed, Streamed
 from stoker.protocol.grace import Counted
 from stoker.protocol.messages import Message
+from stoker.protocol.operations import CatchUp, Operation
 from stoker.protocol.signals import Summary
 from stoker.workflow.calls import Program
 
@@ -70,7 +72,9 @@ class Host:
         self._builtin = builtin
         self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
         self._forwarder = Forwarder(
-            ctx.endpoint, first_id=ctx.rng.getrandbits(48), shared=len(ctx.cluster.tenants) > 1
+            ctx.endpoint,
+            first_id=ctx.rng.getrandbits(48),
+            shared=len(ctx.tenants) > 1 or ctx.tenants.has_tokens,
         )
         self._group = asyncio.TaskGroup()
         self._running = False
@@ -103,12 +107,15 @@ class Host:
             self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
         )
         self.cells = Cells(ctx, self._membership, peers, self._ownership, self._forwarder)
+        rt.state.new_sessions_version = lambda: self._presence.newest_common_program().version
+        self._operations = Operations(ctx, rt, self._membership, peers, self.cells, self._forwarder)
         self.direct = DirectService(
             rt,
             self._door,
             lambda: [b.address for b in peers.others()],
             self._draining,
             partial(Spreader, ctx, self.cells),
+            self._operations.budgets,
         )
         self._router = RequestRouter(
             ctx,
@@ -139,6 +146,7 @@ class Host:
                 self._spawn(self._presence.retire_drained(self._peers.heartbeat))
                 self._spawn(self._upkeep.run(self._owned_shards.managers))
                 self._spawn(self._router.watch_hosts())
+                self._spawn(self._operations.run())
                 self._spawn(self._owned_shards.takeovers.replayer.run())
                 self._spawn(self._ownership.run())
                 self._spawn(self.cells.run())
@@ -156,9 +164,11 @@ class Host:
     async def ask(self, request: rq.Request) -> rq.Reply:
         if not self._running:
             raise Unavailable("this host is not running")
-        tenants = self._ctx.cluster.tenants
-        if type(request) is rq.Open and (tenant := tenants.get(request.tenant or "")):
-            request = replace(request, private=tenant.private_cache)
+        if isinstance(request, Operation):
+            return await self._operations.ask(request)
+        if type(request) is rq.Open and (tenant := self._ctx.tenants.get(request.tenant or "")):
+            refusal = await self._operations.budgets.refusal(request.tenant or "")
+            request = replace(request, private=tenant.private_cache, over_budget=refusal)
         return await self._router.ask(request)
 
     @property
@@ -235,6 +245,8 @@ class Host:
                 self.direct.homes.hear(message)
             case Streamed():
                 self.direct.spreader.on_streamed(message)
+            case rq.Ask() if isinstance(message.request, Operation | CatchUp):
+                self._spawn(self._forwarder.answer(address, message, self._operations.answer))
             case rq.Ask():
                 serve = self._router.answer_other_cell if message.of_cell else self._router.answer
                 self._spawn(self._forwarder.answer(address, message, serve))
@@ -291,6 +303,7 @@ class Host:
             rt.handle(events.MembershipChanged(membership.members, membership.draining))
             self._presence.on_membership()
             self.cells.stir()
+            self._operations.on_membership()
             self._owned_shards.reconciler.announce_membership()
 
     def _program_for(self, agent: str) -> Program:

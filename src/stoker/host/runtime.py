@@ -64,6 +64,7 @@ class Runtime:
             ctx.cluster, list(programs), self.policy, self.fleet, ctx.rng, ctx.counters
         )
         """For reading. Only the core changes it."""
+        self.state.tenants = ctx.tenants
         self.executor: Executor = open_executor(programs, self._on_agent, ctx.counters, workers)
         self.shards: dict[int, Shard] = {}
         self.timelines = Timelines()

@@ -1,8 +1,9 @@
-"""Prometheus metrics. No label holds a session, a tenant or anything else that a client chose."""
+"""Prometheus metrics. No label holds what a client chose, and only those of usage a tenant."""
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
+import msgspec
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -10,6 +11,7 @@ from prometheus_client.registry import Collector
 from stoker.context import NodeContext
 from stoker.observe.overview import Overview
 from stoker.observe.pauses import RECENT_S, Pauses
+from stoker.protocol.operations import Used
 from stoker.protocol.requests import HostStats, Sessions
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -21,6 +23,13 @@ _BLOB_GAUGES = {
     "quota_bytes": "What the member's blobs may grow to.",
     "lacking": "Blobs that the member has yet to copy.",
     "damaged": "Bad copies that the member has found since its start.",
+}
+_USED = {
+    "steps": "Steps",
+    "prompt_tokens": "Tokens of prompts",
+    "cached_tokens": "Tokens of prompts that were cached",
+    "output_tokens": "Tokens of replies",
+    "seconds": "Time in service",
 }
 _POOL_GAUGES = {
     "slots": "Slots of the instances that are not lost.",
@@ -120,6 +129,22 @@ def render_cluster(overview: Overview) -> bytes:
     """What is the same from every host, so scrape it from one."""
     registry = CollectorRegistry()
     registry.register(_Collected(lambda: _of_cluster(overview)))
+    return generate_latest(registry)
+
+
+def render_usage(packed_rows: bytes) -> bytes:
+    rows = msgspec.msgpack.decode(packed_rows, type=list[Used])
+
+    def families() -> Iterator[Metric]:
+        for name, text in _USED.items():
+            said = f"{text}, since the month began in UTC."
+            family = CounterMetricFamily(f"stoker_used_{name}", said, labels=["tenant", "pool"])
+            for row in rows:
+                family.add_metric([row.tenant, row.pool], getattr(row, name))
+            yield family
+
+    registry = CollectorRegistry()
+    registry.register(_Collected(families))
     return generate_latest(registry)
 
 

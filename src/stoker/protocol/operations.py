@@ -108,6 +108,12 @@ class ServerList(Struct, tag=True, tag_field="type"):
     servers: list[ServerView]
 
 
+class CatchUp(Wire):
+    """Between hosts: read the settings now, so that a change holds once it has been answered."""
+
+    whole_cell: bool
+
+
 OfTenants = ReadTenants | SetTenant | RemoveTenant
 OfServers = ReadServers | AddServer | RemoveServer
 Operation = ReadUsage | OfTenants | OfServers

@@ -129,3 +129,5 @@ class Entry(Struct, array_like=True, gc=False, tag=0):
     finish_reason: str = ""
     lent: tuple[str, int] | None = None
     """The object that `state` belongs to, if it has been passed between agents."""
+    pool: str = ""
+    """That of a step. Empty before format 4."""

@@ -10,6 +10,7 @@ from stoker.config import NodeConfig
 from stoker.protocol.cells import Compare, Compared
 from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
 from stoker.protocol.direct import Called, CallFor
+from stoker.protocol.operations import CatchUp, Operation, OperationReply
 from stoker.protocol.outcomes import Failure, Status, Timing
 from stoker.protocol.signals import Directive, Load, Summary
 from stoker.protocol.steps import Wire
@@ -61,6 +62,8 @@ class Open(SessionRequest):
     """Its tenant has `private_cache`. The first host to get the request sets this."""
     under_way: bool = False
     """Its gateway client has had replies that were not stored, so it is not refused for load."""
+    over_budget: str = ""
+    """Why its tenant may start nothing new, if so. The first host sets this too."""
 
 
 class Send(SessionRequest):
@@ -354,10 +357,11 @@ OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
     | DropEvents | ReadMessages | ReadQuestions
 )  # fmt: skip
-Request = OfSession | ListSessions | ReadStats | Drain | Forget
+Request = OfSession | ListSessions | ReadStats | Drain | Forget | Operation | CatchUp
 Reply = (
     SessionStatus | Events | Timeline | Generation | SessionList | ClusterStats | Drained | Oversize
-)
+    | OperationReply
+)  # fmt: skip
 Question = Request | Compare | CallFor
 Answer = Reply | Compared | Called
 """These two are between hosts."""

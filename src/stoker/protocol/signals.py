@@ -31,6 +31,8 @@ class Instance(Struct, frozen=True):
     """The size of its second tier of cache, in the host's memory."""
     context_tokens: int = 0
     """The most that a prompt and its reply may have together. 0: unknown."""
+    one_tenant: bool = False
+    """It would refuse the calls of a cluster with several tenants."""
 
 
 class Length(IntEnum):

@@ -180,7 +180,7 @@ class SimCluster:
         engines = {config.name: self._engines(config) for config in models}
         has_sandboxes = len(models) < len(ctx.node.instances)
         return InstanceNode(
-            ctx, engines, inline_sandboxes(ctx, self.app) if has_sandboxes else None
+            ctx, engines, inline_sandboxes(ctx, self.app) if has_sandboxes else None, self._engines
         )
 
     async def _serve(self, process: Process, node: Host | GlobalNode | InstanceNode) -> None:

@@ -4,6 +4,7 @@ import { h, patch, tip } from "./dom.js";
 import { overviewView } from "./overview.js";
 import { sessionView } from "./session.js";
 import { sessionsView } from "./sessions.js";
+import { usageView } from "./usage.js";
 
 const REFRESH_MS = 2000;
 const TIMEOUT_MS = 8000;
@@ -78,9 +79,11 @@ function route() {
   const [name, id] = path.split("/");
   const options = new URLSearchParams(query);
   if (name === "session" && id) view = sessionView(id, draw);
+  else if (name === "usage") view = usageView(options);
   else view = name === "sessions" ? sessionsView(options) : overviewView(options);
   document.getElementById("to-overview").setAttribute("aria-current", !name);
-  document.getElementById("to-sessions").setAttribute("aria-current", Boolean(name));
+  document.getElementById("to-sessions").setAttribute("aria-current", name.startsWith("session"));
+  document.getElementById("to-usage").setAttribute("aria-current", name === "usage");
   loaded = false;
   main.replaceChildren(h("p.empty", "Loading…"));
   showLink("", "");

@@ -1,7 +1,5 @@
 """Makes certificates for mutual TLS, and bearer tokens."""
 
-import hashlib
-import secrets
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from ipaddress import ip_address
@@ -12,6 +10,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from stoker.client.operations import new_token
 from stoker.cluster.configuration.validation import listeners
 from stoker.config import ClusterConfig, TenantConfig, TlsConfig
 from stoker.errors import ConfigError
@@ -19,12 +18,6 @@ from stoker.errors import ConfigError
 _AUTHORITY_DAYS = 3650
 CERTIFICATE_DAYS = 825
 _PEM = serialization.Encoding.PEM
-
-
-def new_token() -> tuple[str, str]:
-    """A token, and the digest that goes in the configuration."""
-    token = "stk_" + secrets.token_urlsafe(32)
-    return token, hashlib.sha256(token.encode()).hexdigest()
 
 
 def secure(config: ClusterConfig) -> str:

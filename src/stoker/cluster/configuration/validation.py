@@ -91,10 +91,10 @@ def _check_nodes(nodes: list[NodeConfig]) -> None:
     for node in nodes:
         _check_node(node)
         for instance in node.instances:
-            _check_instance(instance)
+            check_instance(instance)
 
 
-def _check_instance(instance: InstanceConfig) -> None:
+def check_instance(instance: InstanceConfig) -> None:
     name = instance.name
     _require(instance.slots >= 1, f"{name}: `slots` must be at least 1")
     _require(instance.cache_tokens >= 0, f"{name}: `cache_tokens` cannot be negative")

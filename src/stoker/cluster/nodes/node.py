@@ -15,6 +15,7 @@ from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.nodes.hugepages import keep_on_huge_pages
 from stoker.cluster.nodes.mounts import Mounts
 from stoker.cluster.nodes.private import fail_if_replaced, private_folders
+from stoker.cluster.nodes.vetting import NodeVetting
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
 from stoker.context import NodeContext
 from stoker.control.global_controller import GlobalNode
@@ -25,7 +26,9 @@ from stoker.gateway.routes import mount
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.node import Host
 from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.retry import patiently
 from stoker.ledger.sealing import seal_old_values
+from stoker.membership import Membership
 from stoker.net.tcp import TcpEndpoint
 from stoker.observe.garbage import collect_garbage
 from stoker.policy.registry import load_policy
@@ -62,6 +65,8 @@ async def run_nodes(
         cluster, founders = await join(config, nodes, ledgers, warnings)
         for other in (each for each in ledgers if each is not ledger):
             await other.close()
+        membership = Membership(ledger, "")
+        await patiently(membership.refresh)  # No node may accept a token that has been revoked.
         hosts = []
         for node in nodes:
             endpoint = TcpEndpoint(node.address, config.tls, cluster, cell)
@@ -83,9 +88,11 @@ async def run_nodes(
                 hidden=hidden,
                 pending_mounts=mounts.pending if mounts else None,
                 founders=founders,
+                vetting=NodeVetting(config, ledger),
                 other_hosts=config.hosts_beyond(cell),
                 open_ledger=partial(EtcdLedger, tls=config.tls),
             )
+            ctx.tenants.follow(membership.settings)
             if host := _start(ctx, tasks, stack):
                 hosts.append(host)
             log.debug("started", extra={"incarnation": incarnation, "address": node.address})
@@ -125,7 +132,7 @@ def _start(
         for engine in engines.values():
             stack.push_async_callback(engine.close)
         sandboxes = open_sandboxes(ctx) if len(models) < len(ctx.node.instances) else None
-        tasks.create_task(InstanceNode(ctx, engines, sandboxes).run())
+        tasks.create_task(InstanceNode(ctx, engines, sandboxes, open_engine).run())
     if ctx.node.http:
         mounts = [partial(mount, direct=host.direct)] if host else []
         shards = host.shards if host else ()

@@ -84,6 +84,7 @@ class DirectSteps:
         result = step.result
         if result.cache_shared:  # This would tell one tenant what another has asked.
             result.timing = replace(result.timing, cached_tokens=-1)
+        step.session.shard.unbilled.count(step.session.tenant, step.pool, result.timing)
         self._end(caller, result)
 
     def leave(self, event: CallerLeft) -> None:

@@ -43,7 +43,7 @@ class HostCore:
         self._handling = False
         self._wake_s = inf
 
-        outbox, salts = self.outbox, Salts(state.config)
+        outbox, salts = self.outbox, Salts(state.tenants)
         proposals, turns = Proposals(state, outbox), Turns(state, outbox)
         self._proposals = proposals
         self._dispatch = dispatch = Dispatch(state, outbox, proposals)

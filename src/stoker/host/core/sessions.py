@@ -413,6 +413,8 @@ class Sessions:
             self._on_resumed(session, unrun)
         elif type(record) is not Entry:
             self._on_other(session, record)
+        elif record.timing is not None:
+            session.shard.unbilled.count(session.tenant, record.pool, record.timing)
         if (tree := session.tree) is not None:
             if entry is not None:
                 if tree.loans:

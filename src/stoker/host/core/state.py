@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from enum import IntEnum
 from math import inf
@@ -12,11 +12,12 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
-from stoker.config import SANDBOX_POOL, ClusterConfig
+from stoker.config import SANDBOX_POOL, ClusterConfig, TenantConfig
 from stoker.host.core.backlog import Backlog, Heard
 from stoker.host.core.fleet import Fleet
 from stoker.host.core.timers import Timer, Timers
 from stoker.host.execution.interface import AgentTask
+from stoker.host.storage.bills import Tally
 from stoker.host.storage.history import History
 from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Emitted, LooseEnds, Record, Row
 from stoker.host.storage.stored import Stored
@@ -76,6 +77,8 @@ class ShardState:
     """The sessions that could not be read. `rows` has a stand-in for each."""
     live: int = 0
     """How many of its sessions have not ended."""
+    unbilled: Tally = field(default_factory=Tally)
+    """Of the steps that have committed since its last bill was made."""
     abandoned: list[Session] = field(default_factory=list)
     """Once it is not owned: the sessions that have yet to be unloaded."""
 
@@ -450,6 +453,7 @@ class HostState:
     fleet: Fleet
     rng: Random
     counters: Counter[str]
+    tenants: Mapping[str, TenantConfig] = field(default_factory=dict)
     previous: frozenset[str] = frozenset()
     """The versions that the app keeps only for their sessions."""
     new_sessions_version: Callable[[], str] = str

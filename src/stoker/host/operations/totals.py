@@ -142,7 +142,10 @@ class DirectBiller:
         while (bill := self._bill) is not None:
             receipt = Put(self._key, stored.encode(bill.key))
             guard = Guard(self._key, await _value(self._ledger, self._key))
-            if guard == receipt or (await self._ledger.txn([guard], [bill, receipt])).ok:
+            if (
+                guard.value == receipt.value
+                or (await self._ledger.txn([guard], [bill, receipt])).ok
+            ):
                 self._bill = None
 
 

@@ -8,10 +8,11 @@ from functools import partial
 from xxhash import xxh3_64_intdigest
 
 from stoker.config import SANDBOX_POOL
-from stoker.errors import Refused, Unavailable
+from stoker.errors import OverBudget, Refused, Unavailable
 from stoker.host.core.direct import root_of
 from stoker.host.core.events import CallerLeft, DirectCalled
 from stoker.host.core.state import Caller
+from stoker.host.operations.budgets import Budgets
 from stoker.host.runtime import Runtime
 from stoker.host.serving.door import REFUSALS_MAX, Door
 from stoker.host.serving.homes import Homes, Keys
@@ -36,6 +37,7 @@ class DirectService:
         peers: Callable[[], Collection[str]],
         draining: Callable[[], bool],
         spreader: Callable[[Call], Spreader],
+        budgets: Budgets,
     ) -> None:
         """`peers` gives the addresses of the cell's other hosts."""
         self.homes = Homes()
@@ -44,6 +46,7 @@ class DirectService:
         self._door = door
         self._peers = peers
         self._draining = draining
+        self._budgets = budgets
         self._pools = {each.pool: 0 for node in runtime.config.nodes for each in node.instances}
         self._tickets: OrderedDict[str, str] = OrderedDict()
         """Kept for refused clients, who do not know to bring one back."""
@@ -67,6 +70,8 @@ class DirectService:
 
     async def _call_here(self, call: DirectCall) -> Result:
         rt, tenant = self._rt, call.tenant
+        if refusal := await self._budgets.refusal(tenant):
+            raise OverBudget(refusal)
         transcript = Transcript(seed=xxh3_64_intdigest(tenant.encode()))
         transcript.extend(call.messages)
         keys = Keys(call, transcript)

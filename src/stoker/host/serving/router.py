@@ -114,6 +114,7 @@ class RequestRouter:
                 return overview.merge_drains(request, *await self._gather(request))
             case rq.Forget():
                 return await self._forget(request.name)
+        assert isinstance(request, rq.SessionRequest)
         return await self._route(request, for_cell=True)
 
     async def _change_one_session(self, change: Change) -> rq.Reply:

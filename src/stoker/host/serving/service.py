@@ -13,6 +13,7 @@ import msgspec
 from stoker.errors import (
     Conflict,
     NotFound,
+    OverBudget,
     Stale,
     StokerError,
     TooLarge,
@@ -243,6 +244,8 @@ class Service:
         rt, tenant = self._rt, request.tenant or ""
         _check_size(request.args)
         session, waited_s = await self._find_own(manager, request, load=True), 0.0
+        if session is None and request.over_budget:
+            raise OverBudget(request.over_budget)
         while session is None:
             key = naming.free_key(manager.shard, request)
             program = self._program_for(request.agent)

@@ -18,6 +18,7 @@ from stoker.host.shards.contents import Contents
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage import aside, chunks
+from stoker.host.storage.bills import bill_key
 from stoker.host.storage.blobs import ShardBlobs, size_of
 from stoker.host.storage.history import History, weight
 from stoker.host.storage.log import (
@@ -158,6 +159,7 @@ class Compactor:
         """The log as earlier owners left it. Its records must join their sessions' `uncompacted`.
         It counts for its compressed size, so a takeover is seldom followed at once by a pass."""
         self._copied, log = contents.copied, self._shard.log
+        self._shard.state.unbilled.merge(contents.unbilled.items())
         self.usage.inherit_spilled(contents.spilled_bytes)
         if found:
             self.trimmed, log.logged = log_seq(found[0][0]) - 1, log_seq(found[-1][0])
@@ -200,6 +202,13 @@ class Compactor:
         if row is not None:
             self._free(row)
 
+    def bill(self) -> None:
+        """Call it before queueing a write after which no new owner could count a step."""
+        log, unbilled = self._shard.log, self._shard.state.unbilled
+        if unbilled and self._shard.owned:
+            put = Put(bill_key(log.shard, log.applied), unbilled.take())
+            log.add_background_write(BackgroundWrite([put], len(put.value), billed=log.applied))
+
     # A pass
 
     async def compact(self, breathe: Breathe, held_back: Container[str]) -> bool:
@@ -223,6 +232,7 @@ class Compactor:
             self._blobs.free(name for chunk in self._unstored for name in chunk.parts)
             self._unsent, self._unstored = {}, []
         self._blobs.trouble = ""  # What failed before may have been deleted since.
+        self.bill()
         wrote = await self.confirm(trims)
         self.trimmed, self._inherited_cuts = through, []
         for id in copied:

@@ -1,11 +1,12 @@
 """Sorting what the ledger holds of a shard into sessions."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec import Raw
 
 from stoker.host.storage import aside, chunks
+from stoker.host.storage.bills import Tally
 from stoker.host.storage.blobs import size_of
 from stoker.host.storage.history import History, weight
 from stoker.host.storage.records import (
@@ -25,6 +26,7 @@ from stoker.host.storage.slicing import Sliced
 from stoker.host.storage.stored import Stored
 from stoker.ledger.interface import Items, Range
 from stoker.protocol import stored
+from stoker.protocol.outcomes import Entry
 
 RECORD_BYTES = 200
 """What decoding a row or a record of the log counts for, of a slice."""
@@ -52,7 +54,11 @@ def rebuilding(shard: int, id: str, found: Stored) -> Sliced[History]:
 class Contents:
     """A shard's sessions, as its rows and its log describe them."""
 
-    def __init__(self) -> None:
+    def __init__(self, billed: int = 0) -> None:
+        self._billed = billed
+        self._tenants: dict[str, str] = {}
+        self.unbilled = Tally()
+        """Of the log's steps after the sequence number `billed`."""
         self.idle: dict[str, Row] = {}
         self.active: dict[str, Stored] = {}
         """Those that must be replayed, each with its records that are in no chunk."""
@@ -77,10 +83,19 @@ class Contents:
             self._add_copy(id, through, parts)
             yield sum(map(len, parts))
         for seq, items in chunks.read_log(log):
+            self._count(seq, items)
             if self.copied:
                 items = [item for item in items if seq > self.copied.get(item[0], 0)]
             size = sum(self._add(seq, id, record) for id, record in items)
             yield RECORD_BYTES * (len(items) + 1) + size // LOG_BYTES_A_BYTE
+
+    def _count(self, seq: int, items: Iterable[tuple[str, Record | Raw]]) -> None:
+        for id, logged in items:
+            record = logged.outline if type(logged) is Spilled else logged
+            if type(record) is Opened:
+                self._tenants[id] = record.tenant
+            elif seq > self._billed and type(record) is Entry and record.pool and record.timing:
+                self.unbilled.count(self._tenants.get(id, ""), record.pool, record.timing)
 
     def _add_row(self, id: str, value: bytes, on_row: Callable[[Row], None]) -> None:
         try:
@@ -89,6 +104,7 @@ class Contents:
             self.active[id] = Stored(damage=f"its row cannot be decoded: {error}")
             return
         on_row(row)
+        self._tenants[id] = row.tenant
         if row.wake_at == 0:
             self.active[id] = Stored(row)
         else:

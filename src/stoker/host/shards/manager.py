@@ -89,6 +89,7 @@ class ShardManager:
         self._tended_s = runtime.now()
         self._due_s, self._sweep_s = self._after(COMPACT_EVERY_S), self._after(SWEEP_EVERY_S)
         self._sweeps_to_skip = 0
+        self._bill_s: float | None = None
         self._expires_s = -inf
         """The uptime before which no row is due to be closed or deleted."""
         self._moved = False
@@ -120,6 +121,11 @@ class ShardManager:
 
     def tick(self, now: float, pressed: bool) -> None:
         """It wakes the shard's task only if that has something to do."""
+        if self._bill_s is None and self.shard.state.unbilled:
+            self._bill_s = self._upkeep.turn_to_bill(now)
+        if self._bill_s is not None and now >= self._bill_s:
+            self._bill_s = None
+            self._compactor.bill()
         if self._sweeps_to_skip and now >= self._sweep_s:
             self._sweeps_to_skip -= 1
             self._sweep_s = self._after(SWEEP_EVERY_S)
@@ -435,6 +441,7 @@ class ShardManager:
             await commit_background_writes(self.shard.log, [write])
 
     async def _delete(self, sessions: list[tuple[str, Row | None]], purge: bool) -> None:
+        self._compactor.bill()
         starts = enumerate(
             range(0, len(sessions), DELETES_A_BACKGROUND_WRITE), self.shard.tombstones.count + 1
         )

@@ -73,7 +73,7 @@ class Takeovers:
     async def _fill(self, taken: list[Recovery]) -> None:
         """Fill the shards' backlogs. From then on, the sessions that are in none are served. They
         all begin in one turn of the loop, since the host then counts its tenants' space again."""
-        sorted_ = {each: Contents() for each in taken}
+        sorted_ = {each: Contents(each.shard.log.head.billed) for each in taken}
         await self.replayer.in_slices(self._sort(sorted_, await self._read(taken)))
         for recovery, contents in sorted_.items():
             if (shard := recovery.shard).owned and not shard.damage:

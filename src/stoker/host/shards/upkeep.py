@@ -13,6 +13,8 @@ from stoker.host.storage.spilling import Spiller
 from stoker.host.storage.uptime import Uptime
 
 TICK_S = 1.0
+BILLS_A_TICK = 8
+"""Besides those that go before a trim or a deletion."""
 QUIET_SHARDS_A_TICK = 100
 """Shards with no session in memory have nothing urgent to do, so they take turns."""
 
@@ -32,6 +34,11 @@ class Upkeep:
         self.moving = asyncio.Lock()
         """Held by the shard that is moving a session of an earlier format to blobs."""
         self._warnings = ctx.warnings
+        self._billed_s = 0.0
+
+    def turn_to_bill(self, now: float) -> float:
+        self._billed_s = max(self._billed_s, now - TICK_S) + TICK_S / BILLS_A_TICK
+        return self._billed_s
 
     async def run(self, managers: Mapping[int, Tended]) -> None:
         """`managers` are those of the shards that the host has, now and later."""

@@ -54,6 +54,8 @@ class BackgroundWrite(NamedTuple):
     writes: list[Write]
     size: int
     done: Callable[[], None] | None = None
+    billed: int = 0
+    """If it is a bill: what `Head.billed` becomes."""
 
 
 class Commit(Struct):
@@ -318,19 +320,17 @@ class ShardLog:
 
     def _add_head(self, commit: Commit) -> None:
         """With the background writes that fit."""
-        commit.size += self._take_background_writes(commit.writes, commit.batch.callbacks)
+        commit.size += self._take_background_writes(commit)
         owner = "" if self._leaving and self.queues.empty else self.head.owner
-        commit.head = Head(self.head.epoch, owner, commit.seq, self.head.uptime_s)
+        commit.head = replace(commit.head, owner=owner, seq=commit.seq)
         if not owner and self._sealed_for is not None:
             commit.head = replace(commit.head, state="sealed", cell=self._sealed_for)
         key, value = self._head_guard.key, stored.encode(commit.head)
         commit.head_guard = Guard(key, value)
         commit.writes.append(Put(key, value))
 
-    def _take_background_writes(
-        self, writes: list[Write], callbacks: list[Callable[[], None]]
-    ) -> int:
-        size = 0
+    def _take_background_writes(self, commit: Commit) -> int:
+        size, writes, callbacks = 0, commit.writes, commit.batch.callbacks
         while self._background_writes:
             background_write = self._background_writes[0]
             if size and size + background_write.size > BACKGROUND_WRITE_BYTES:
@@ -340,6 +340,8 @@ class ShardLog:
             self._background_writes.popleft()
             writes += background_write.writes
             size += background_write.size
+            if background_write.billed:
+                commit.head = replace(commit.head, billed=background_write.billed)
             if background_write.done:
                 callbacks.append(background_write.done)
         return size

@@ -1,0 +1,74 @@
+"""Whether a tenant has used up a budget of tokens. It is asked only as new work arrives."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from datetime import date
+from math import inf
+
+from stoker.errors import Unavailable
+from stoker.protocol.operations import Used
+from stoker.settings import Tenants
+
+FRESH_S = 2.0
+WAIT_S = 1.0
+"""For a newer reading. After that the last one counts, so a lost cell refuses nobody."""
+
+
+@dataclass(slots=True)
+class _Reading:
+    by_day: dict[date, int] = field(default_factory=dict)
+    read_s: float = -inf
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class Budgets:
+    def __init__(
+        self,
+        tenants: Tenants,
+        read_month: Callable[[str], Awaitable[list[Used]]],
+        today: Callable[[], date],
+    ) -> None:
+        """`read_month` gives a tenant's usage by day."""
+        self._tenants = tenants
+        self._read_month = read_month
+        self._today = today
+        self._readings: dict[str, _Reading] = {}
+
+    async def refusal(self, name: str) -> str:
+        """Empty unless the tenant has used up a budget."""
+        tenant = self._tenants.get(name)
+        if tenant is None or (tenant.tokens_per_day is None and tenant.tokens_per_month is None):
+            return ""
+        by_day, today = await self._tokens_by_day(name), self._today()
+        for period, since, budget in (
+            ("month", today.replace(day=1), tenant.tokens_per_month),
+            ("day", today, tenant.tokens_per_day),
+        ):
+            used = sum(tokens for day, tokens in by_day.items() if day >= since)
+            if budget is not None and used >= budget:
+                return (
+                    f"the tenant {name!r} has used {used:,} tokens of its budget of {budget:,} a "
+                    f"{period}. It can start nothing new until the next {period} begins in UTC, or "
+                    "an operator raises the budget"
+                )
+        return ""
+
+    async def _tokens_by_day(self, name: str) -> dict[date, int]:
+        if (reading := self._readings.get(name)) is None:
+            reading = self._readings[name] = _Reading()
+        now = asyncio.get_running_loop().time
+        if now() < reading.read_s + FRESH_S * (1 + reading.turn.locked()):
+            return reading.by_day  # A busy tenant's other requests do not wait for the next one.
+        async with reading.turn:
+            if now() >= reading.read_s + FRESH_S:
+                with suppress(Unavailable, TimeoutError):
+                    rows = await asyncio.wait_for(self._read_month(name), WAIT_S)
+                    reading.by_day = by_day = dict[date, int]()
+                    for row in rows:
+                        assert row.day is not None
+                        tokens = row.prompt_tokens + row.output_tokens
+                        by_day[row.day] = by_day.get(row.day, 0) + tokens
+                reading.read_s = now()
+        return reading.by_day

@@ -1,0 +1,154 @@
+"""Answers operators' requests, and does the background work behind them."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from datetime import UTC, date, datetime
+
+from msgspec.structs import replace
+
+from stoker.context import NodeContext
+from stoker.errors import StokerError, Unavailable
+from stoker.host.cluster.cells import Cells
+from stoker.host.cluster.peers import Peers
+from stoker.host.operations.budgets import Budgets
+from stoker.host.operations.deploy_watch import DeployWatch
+from stoker.host.operations.servers import ServerAdmin
+from stoker.host.operations.tenants import TenantAdmin
+from stoker.host.operations.totals import Adder, DirectBiller, read_totals, summed
+from stoker.host.runtime import Runtime
+from stoker.host.serving.forwarding import Forwarder
+from stoker.membership import Membership
+from stoker.protocol import operations as op
+from stoker.protocol.requests import CALLER_WAITS, Question
+
+ROUND_S = 1.0
+CATCH_UP_S = 1.0
+"""A host that takes longer learns of a change with its next beat."""
+
+
+class Operations:
+    def __init__(
+        self,
+        ctx: NodeContext,
+        runtime: Runtime,
+        membership: Membership,
+        peers: Peers,
+        cells: Cells,
+        forwarder: Forwarder,
+    ) -> None:
+        self.budgets = Budgets(ctx.tenants, self._read_month, self._today)
+        self._ctx = ctx
+        self._rt = runtime
+        self._membership = membership
+        self._peers = peers
+        self._cells = cells
+        self._forwarder = forwarder
+        self._tenants = TenantAdmin(ctx, membership, runtime.fleet)
+        self._servers = ServerAdmin(ctx, membership, runtime.fleet)
+        self._changing = asyncio.Lock()
+
+    # Requests
+
+    async def ask(self, request: op.Operation) -> op.OperationReply:
+        """For the whole cluster."""
+        if isinstance(request, op.ReadUsage):
+            return await self._read_usage(request, whole=True)
+        await self._membership.refresh()
+        if isinstance(request, op.ReadServers):
+            parts = await self._ask_cells(request, whole=True)
+            found = (it for part in parts if type(part) is op.ServerList for it in part.servers)
+            return op.ServerList(sorted(found, key=lambda server: server.config.name))
+        if isinstance(request, op.AddServer | op.RemoveServer):
+            name = request.config.name if isinstance(request, op.AddServer) else request.name
+            if (known := self._membership.servers.get(name)) and self._cells.is_other(known.cell):
+                reply = await self._cells.ask(known.cell, request)
+                assert isinstance(reply, op.ServerList)
+                return reply
+        return await self.answer(request)
+
+    async def answer(self, request: Question) -> op.OperationReply:
+        """For this cell."""
+        if isinstance(request, op.CatchUp):
+            hosts = self._peers.others() if request.whole_cell else ()
+            asking = (self._forwarder.ask(host.address, op.CatchUp(False)) for host in hosts)
+            await asyncio.gather(self._membership.refresh(), *asking, return_exceptions=True)
+            return op.TenantList([])
+        assert isinstance(request, op.Operation)
+        if isinstance(request, op.ReadUsage):
+            since, until = request.since, request.until
+            assert since and until
+            rows = await read_totals(self._ctx.ledger, request.tenant, since, until, request.by_day)
+            return op.UsageReport(since, until, rows)
+        if isinstance(request, op.ReadTenants):
+            return await self._tenants.answer(request)
+        if isinstance(request, op.ReadServers):
+            return await self._servers.answer(request)
+        async with self._changing:
+            await self._membership.refresh()
+            if not CALLER_WAITS.get()():  # It may have gone on to another host, and later changes.
+                raise Unavailable("the request's sender has left")
+            reply = await (
+                self._tenants.answer(request)
+                if isinstance(request, op.OfTenants)
+                else self._servers.answer(request)
+            )
+        missed, catch_up = await self._cells.spread(), op.CatchUp(whole_cell=True)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(CATCH_UP_S):
+                await asyncio.gather(self.answer(catch_up), self._cells.ask_all(catch_up))
+        if missed and isinstance(request, op.OfTenants):
+            raise Unavailable(f"the change is stored, and cell {missed[0]} gets it when it answers")
+        return reply
+
+    async def _ask_cells(self, request: op.Operation, whole: bool) -> list[object]:
+        own, others = await asyncio.gather(self.answer(request), self._cells.ask_all(request))
+        for part in others.values():
+            if whole and isinstance(part, StokerError):
+                raise part
+        return [own, *others.values()]
+
+    async def _read_usage(self, request: op.ReadUsage, whole: bool) -> op.UsageReport:
+        until = request.until or self._today()
+        since = request.since or until.replace(day=1)
+        parts = await self._ask_cells(replace(request, since=since, until=until), whole)
+        rows = [row for part in parts if isinstance(part, op.UsageReport) for row in part.rows]
+        return op.UsageReport(since, until, summed(rows))
+
+    async def _read_month(self, tenant: str) -> list[op.Used]:
+        return (await self._read_usage(op.ReadUsage(tenant, by_day=True), whole=False)).rows
+
+    def _today(self) -> date:
+        return datetime.fromtimestamp(self._peers.wall(), UTC).date()
+
+    # In the background
+
+    async def run(self) -> None:
+        ctx, unbilled = self._ctx, self._rt.private_shard.unbilled
+        direct = DirectBiller(ctx.ledger, ctx.node.name, ctx.incarnation, unbilled)
+        adder = Adder(ctx.ledger, ctx.node.cell, self._today)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(DeployWatch(self._rt, ctx.node.name).run())
+            group.create_task(self._repeat(direct.flush, lambda: True))
+            for work in (adder.add_up, self._servers.look_up_names, self._servers.place):
+                group.create_task(self._repeat(work, self._leads))
+
+    def on_membership(self) -> None:
+        self._ctx.tenants.follow(self._membership.settings)
+        self._servers.on_membership()
+
+    def _leads(self) -> bool:
+        """Whether it does the work that one host of a cell does. Two at once do no harm."""
+        peers = self._peers
+        fit = (name for name, beat in peers.hosts.items() if not beat.draining)
+        first = min(fit, default="") or min(peers.hosts, default="")
+        if not (leads := peers.confirmed and first == self._ctx.incarnation):
+            self._servers.stand_down()
+        return leads
+
+    async def _repeat(self, work: Callable[[], Awaitable[None]], due: Callable[[], bool]) -> None:
+        while True:
+            await asyncio.sleep(ROUND_S)
+            if due():
+                with suppress(Unavailable):
+                    await work()

@@ -1,0 +1,94 @@
+"""Adding, changing and removing tenants while the cluster runs."""
+
+from typing import Any
+
+from msgspec import to_builtins
+from msgspec.structs import replace
+
+from stoker.config import TenantConfig
+from stoker.context import NodeContext
+from stoker.errors import Conflict, TooLarge
+from stoker.host.core.fleet import Fleet
+from stoker.membership import Membership
+from stoker.protocol import stored
+from stoker.protocol.operations import OfTenants, ReadTenants, SetTenant, TenantList, TenantView
+from stoker.settings import TENANT
+
+TENANTS_MAX = 5000
+"""Every node reads them all whenever the membership changes."""
+
+
+class TenantAdmin:
+    def __init__(self, ctx: NodeContext, membership: Membership, fleet: Fleet) -> None:
+        self._ctx = ctx
+        self._tenants = ctx.tenants
+        self._membership = membership
+        self._fleet = fleet
+
+    async def answer(self, request: OfTenants) -> TenantList:
+        if isinstance(request, ReadTenants):
+            return TenantList([*map(self._view, sorted(self._tenants))])
+        name = request.name
+        if isinstance(request, SetTenant):
+            fields = to_builtins(request.change)
+            await self._check(name, replace(self._tenants.get(name) or TenantConfig(), **fields))
+            if not fields and name not in self._tenants:
+                fields = {"": None}
+            await self._store(name, {key: stored.encode(value) for key, value in fields.items()})
+        elif name in self._ctx.cluster.tenants:
+            raise Conflict(
+                f"{name} is in the cluster's file. Revoke its token now, or delete its table, "
+                "restart the nodes and remove it then"
+            )
+        elif name in self._tenants:
+            await self._check(name, TenantConfig())
+            await self._store(name, dict.fromkeys(self._membership.settings.under(_prefix(name))))
+        return TenantList([self._view(name)] if name in self._tenants else [])
+
+    async def _store(self, name: str, values: dict[str, Any]) -> None:
+        changes = {_prefix(name) + field: value for field, value in values.items()}
+        await self._membership.change_settings(changes, self._ctx.wall())
+
+    async def _check(self, name: str, after: TenantConfig) -> None:
+        tenants, before = self._tenants, self._tenants.get(name)
+        if before is None and len(tenants) == 1:
+            await self._check_second_tenant()
+        if before is None and len(tenants) - len(self._ctx.cluster.tenants) >= TENANTS_MAX:
+            raise TooLarge(f"at most {TENANTS_MAX:,} tenants can be added to those of the file")
+        if after.token_sha256 and not tenants.has_tokens:
+            raise Conflict(
+                "this cluster is open to every user of its machine. Its first token needs a "
+                "restart: run `stoker token CONFIG NAME --operator`"
+            )
+        if tenants.by_digest.get(after.token_sha256, name) != name:
+            raise Conflict("another tenant has that token")
+        if (
+            before
+            and _operates(before)
+            and not any(map(_operates, (tenants | {name: after}).values()))
+        ):
+            raise Conflict(f"{name} is the only operator with a token, so add another first")
+
+    async def _check_second_tenant(self) -> None:
+        for server in self._fleet.servers.values():
+            if server.instance.one_tenant and not server.draining:
+                raise Conflict(
+                    f"{server.instance.name} is not known to keep tenants' caches apart, so with "
+                    "a second tenant all its calls would fail. Give it `shared_cache` first"
+                )
+        await self._ctx.vetting.second_tenant()
+
+    def _view(self, name: str) -> TenantView:
+        it = self._tenants[name]
+        return TenantView(
+            name, bool(it.token_sha256), it.operator, it.private_cache, it.weight,
+            it.tokens_per_day, it.tokens_per_month,
+        )  # fmt: skip
+
+
+def _prefix(name: str) -> str:
+    return f"{TENANT}{name}/"
+
+
+def _operates(tenant: TenantConfig) -> bool:
+    return tenant.operator and bool(tenant.token_sha256)

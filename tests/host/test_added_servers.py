@@ -1,0 +1,166 @@
+"""Model servers that are added, found through DNS and removed while sessions run."""
+
+import asyncio
+import socket
+from random import Random
+
+import pytest
+
+import stoker
+from stoker.host.operations import servers
+from tests.host.rig import Parrot, crash_hosts, reach, simulated, turn
+
+
+@pytest.fixture
+def dns(monkeypatch):
+    """The addresses of every name. With None among them, DNS does not answer."""
+    addresses = []
+
+    async def look_up(host):
+        if None in addresses:
+            raise socket.gaierror(socket.EAI_AGAIN, "no answer")
+        return list(addresses)
+
+    monkeypatch.setattr(servers, "look_up", look_up)
+    return addresses
+
+
+@pytest.fixture
+def requests(monkeypatch):
+    """The URL of each model request. They take 20 s."""
+    urls, complete = [], Parrot.complete
+
+    async def slowly(self, completion):
+        urls.append(self.config.url)
+        await asyncio.sleep(20)
+        return await complete(self, completion)
+
+    monkeypatch.setattr(Parrot, "complete", slowly)
+    return urls
+
+
+async def settled(c, pool="nowhere"):
+    """The pool's instances and their nodes, once there is no warning."""
+    await asyncio.sleep(15)
+    overview = await c.user.overview()
+    assert overview.warnings == []
+    found = [it for each in overview.pools if each.name == pool for it in each.instances]
+    assert all(each.state == "up" for each in found)
+    return {each.name: each.node for each in found}
+
+
+@pytest.mark.parametrize("how", ["remove", "replace", "drain its node"])
+@simulated()
+async def test_a_server_finishes_its_request_before_it_goes(c, requests, how):
+    await c.user.add_server("gpu", "nowhere", "http://one")
+    session = await c.user.open("lost")
+    await reach(lambda: requests)
+    ((_, node),) = [(it.name, it.node) for it in (await c.user.servers())[0].instances]
+    if how == "remove":
+        assert (await c.user.remove_server("gpu")).removing
+    elif how == "replace":
+        await c.user.add_server("gpu", "nowhere", "http://two")
+    else:
+        await c.user.drain(node)
+    await asyncio.sleep(10)
+    assert [it.state for it in (await c.user.servers())[0].instances] == ["draining"]
+    assert await session.result() == "1:hello" and requests == ["http://one"]
+    left, later = await settled(c), await c.user.open("lost")
+    if how == "remove":
+        assert not left and not await c.user.servers()
+        with pytest.raises(stoker.SessionFailed, match="NoSuchPool"):
+            await later.result()
+    else:
+        assert await later.result() == "1:hello"
+        assert requests[-1] == "http://two" if how == "replace" else left["gpu"] != node
+
+
+@simulated()
+async def test_a_server_outlives_its_node_and_every_restart(c):
+    await c.user.add_server("gpu", "nowhere", "http://one")
+    node = (await settled(c))["gpu"]
+    for fault in ("kill", "pause"):
+        with c.faulty(fault, "instances", [node]):
+            assert await (await c.user.open("lost")).result() == "1:hello"
+        before, node = node, (await settled(c))["gpu"]
+        assert node != before
+    await c.fault("kill", "host", list(c.running), 1)
+    assert await settled(c) == {"gpu": node}
+
+
+@simulated()
+async def test_a_drained_server_that_is_removed_comes_back_undrained(c):
+    await c.user.add_server("gpu", "nowhere", "http://one")
+    await settled(c)
+    await c.user.drain("gpu")
+    await c.user.remove_server("gpu")
+    assert not await settled(c)
+    await c.user.add_server("gpu", "nowhere", "http://one")
+    assert await settled(c)
+
+
+@simulated()
+async def test_the_pool_follows_dns_down_to_nothing_and_keeps_the_last_answer(c, dns, requests):
+    await c.user.add_server("pods", "nowhere", "dns+http://vllm.example:8000/v1")
+    assert not await settled(c)
+    waiting = await c.user.open("lost")
+    await asyncio.sleep(30)
+    dns[:] = ["fd00::1"]
+    assert await waiting.result() == "1:hello" and requests == ["http://[fd00::1]:8000/v1"]
+    dns[:] = ["192.0.2.1", "192.0.2.2"]
+    placed = await settled(c)
+    assert placed == {"pods@192.0.2.1": "instances-1", "pods@192.0.2.2": "instances-0"}
+    dns[:] = [None]
+    await crash_hosts(c)
+    await asyncio.sleep(15)
+    assert (await c.user.overview()).warnings == [
+        "DNS does not answer for vllm.example, so its servers are kept."
+    ]
+    assert {it.name: it.node for it in (await c.user.servers())[0].instances} == placed
+    await c.user.remove_server("pods")
+    assert not await settled(c)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@simulated()
+async def test_sessions_notice_nothing_of_a_fleet_in_flux(c, dns, seed):
+    rng, user = Random(seed), c.client(timeout_s=None)
+    await user.add_server("pods", "model", "dns+http://vllm.example")
+    for name in ("model-0", "model-1"):
+        await user.drain(name)
+
+    async def talk():
+        session = await user.open("talker")
+        for n in range(1, 60):
+            assert await turn(session, f"m{n}") == f"{2 * n}:m{n}@1"
+            await asyncio.sleep(rng.uniform(0, 2))
+
+    talking = asyncio.gather(*(talk() for _ in range(6)))
+    while not talking.done():
+        dns[:] = [f"192.0.2.{n}" for n in rng.sample(range(5), rng.randint(1, 3))]
+        await asyncio.sleep(rng.uniform(0, 10))
+        fault, victim = rng.choice(["kill", "pause", "isolate"]), rng.choice(sorted(c.running))
+        await c.fault(fault, "host", [victim], rng.uniform(0, 7))
+    await talking
+    for name in ("model-0", "model-1"):
+        await user.drain(name, undo=True)
+    await asyncio.sleep(60)
+    assert {*await settled(c, "model")} == {"model-0", "model-1", *(f"pods@{it}" for it in dns)}
+
+
+@pytest.mark.parametrize(
+    ("name", "pool", "url", "said"),
+    [
+        ("model-0", "model", "http://one", "comes from a cluster's file"),
+        ("host-0", "model", "http://one", "comes from a cluster's file"),
+        ("a@b", "model", "http://one", "1 to 63 letters"),
+        ("gpu", "sandbox", "http://one", "needs the `pool`"),
+        ("gpu", "model", "dns+https://one", "use dns.http://"),
+    ],
+)
+@simulated()
+async def test_mistakes_are_refused(c, name, pool, url, said):
+    with pytest.raises(stoker.StokerError, match=said):
+        await c.user.add_server(name, pool, url)
+    with pytest.raises((stoker.NotFound, stoker.Conflict)):
+        await c.user.remove_server(name)
