@@ -25,10 +25,12 @@ from stoker.bench.staging.conductor import Conductor
 
 
 def fork_for_each_variant(folders):
+    loop = asyncio.get_running_loop()
     for line in sys.stdin:
         if os.fork():
             os.wait()
             continue
+        asyncio._set_running_loop(loop)
         folders.append(folders[0].parent / Path(line.strip()).stem / "run-0")
         shutil.rmtree(folders[1].parent, ignore_errors=True)
         shutil.copytree(folders[0], folders[1])
