@@ -278,8 +278,14 @@ def test_a_peer_that_the_owner_cannot_hear_declines(rig):
     assert not answer_to(rig, offer(rig))[2].accepted
 
 
-def test_a_step_that_was_sent_again_stays_put_but_is_returned_by_a_drain(rig):
+def test_a_step_of_a_server_that_restarted_can_move_back_to_it(rig):
     rig.run("a", "again", attempt=2, tries=2)
+    assert rig.schedulers["a"].jobs["again"].movable
+
+
+@pytest.mark.parametrize("fields", [{"tries": 3}, {"tries": 2, "stays": True}])
+def test_a_step_that_keeps_failing_stays_put_but_is_returned_by_a_drain(rig, fields):
+    rig.run("a", "again", attempt=2, **fields)
     assert not rig.schedulers["a"].jobs["again"].movable
     rig.membership(draining={"a"})
     rig.tick()

@@ -8,7 +8,6 @@ from benchmarks import crowds
 from stoker import sim
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
-from tests.control.rig import Rig
 from tests.policy.office import in_office
 
 LONG_CONTEXTS = """
@@ -163,11 +162,3 @@ async def test_a_rare_short_call_finds_a_slot_beside_many_sessions_of_one_long_c
     await office.work(user, "model", 0.5, steps=1)
     await asyncio.sleep(3)
     assert office.done("user") == 2
-
-
-@known("a step that its host sent again never moves, or a bad move could be made for ever")
-def test_a_step_of_a_server_that_restarted_can_move_back_to_it():
-    rig = Rig()
-    rig.run("a", "blocker")
-    rig.run("a", "again", attempt=2, tries=2)
-    assert rig.schedulers["a"].jobs["again"].movable

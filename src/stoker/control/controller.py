@@ -36,6 +36,8 @@ REPEAT_AFTER_S = (0.5, 0.9, 1.9, 3.9)
 """A kept result is repeated ever more seldom: the usual cause is a ledger that is down."""
 REPEAT_BYTES_MAX = 4096
 """A larger result is sent once to each owner, and again only if that asks for it."""
+MOVABLE_TRIES = 2
+"""A step that the host has sent more often stays put, or a bad move could be made for ever."""
 
 _NO_MESSAGES: list[bytes] = []
 
@@ -335,11 +337,8 @@ class Controller:
         return True
 
     def _receive(self, run: Run, now: float) -> Held | None:
-        # A step that the host had to send again stays put, or a bad move could be made for ever.
-        work, movable = (
-            run.work,
-            run.tries == 1 and run.attempt != COPY_ATTEMPT and not fence_of(run),
-        )
+        stays = run.stays or run.tries > MOVABLE_TRIES or run.attempt == COPY_ATTEMPT
+        work, movable = run.work, not (stays or fence_of(run))
         if isinstance(work, Prompt):
             # A prompt that crashes engines would do so while it is warmed, and escape the blame.
             transcript = self._chats.extend(work, lend=True, warmable=run.tries <= SUSPECT_CRASHES)

@@ -88,6 +88,8 @@ class Run(Wire):
     """No instance of another may run it. The sender may not know that a name has changed hands."""
     clean_up: bool = False
     """Its session has been cancelled."""
+    stays: bool = False
+    """It may not move to a peer, since some servers have failed it."""
 
 
 class Done(Wire):

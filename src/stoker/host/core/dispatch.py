@@ -255,7 +255,7 @@ class Dispatch:
         run = Run(
             instance, step.key, shard.number, shard.epoch, step.attempt, session.uid,
             work, call.timeout_s, hint, step.sends or 1, call.fingerprint, step.pool,
-            session.clean_up_limit > 0,
+            session.clean_up_limit > 0, step.tried is not None,
         )  # fmt: skip
         self._outbox.append(Send(self._servers[instance].node.member.address, run))
 
