@@ -7,8 +7,8 @@ from click.testing import CliRunner
 from stoker.bench.analysis.evidence import read_evidence
 from stoker.bench.planning.layout import lay_out
 from stoker.bench.planning.plan import Plan
-from stoker.bench.records import Recorder
-from stoker.bench.remote.machine import new_rows
+from stoker.bench.records import Recorder, step_id
+from stoker.bench.remote.checking import Wanted, new_rows
 from stoker.bench.remote.run_spec import read_run_spec
 from stoker.bench.runs import Course, Reading, make_job
 from stoker.cli.main import main
@@ -68,10 +68,15 @@ def test_records_survive_sigkill(tmp_path):
 def test_a_machine_hands_out_each_row_once(tmp_path):
     recorder = Recorder(tmp_path)
     recorder.starts.add(1, 0, 0, 1e9)
-    ((name, first),) = new_rows(tmp_path, {}).items()
+    ((name, (offset, first)),) = new_rows(tmp_path, Wanted({})).items()
     recorder.starts.add(2, 0, 0, 1e9)
-    second = new_rows(tmp_path, {name: len(first)})[name]
+    _, second = new_rows(tmp_path, Wanted({name: offset}))[name]
     assert (len(first), len(second), first[0], second[0]) == (24, 24, 1, 2)
+    for session in range(1, 9001):
+        recorder.starts.add(step_id(session, 0), 0, 0, 1e9)
+    parts = [new_rows(tmp_path, Wanted({}, part, 3)).values() for part in range(3)]
+    counts = [sum(len(rows) // 24 for _, rows in part) for part in parts]
+    assert sum(counts) == 9002 and min(counts) > 2800
 
 
 def test_other_machines_records_are_put_on_our_clock_and_end_with_the_run(tmp_path):

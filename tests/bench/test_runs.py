@@ -18,6 +18,7 @@ from stoker.bench.analysis.summary import passed
 from stoker.bench.harness import run_job
 from stoker.bench.records import Seen
 from stoker.bench.remote.driver import report_again
+from stoker.bench.remote.run_spec import read_run_spec
 from stoker.bench.runs import Course, make_job
 from stoker.cli.main import main
 from stoker.errors import ConfigError
@@ -68,7 +69,7 @@ def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etc
     remote, plan, out = [*STOKER, "remote-bench"], tmp_path / "plan", tmp_path / "out"
     sets = ["--set=run.measure_s=2", "--set=load.think_s=0"]
     places = [f"--ledger={first}", f"--machines={first},{second}", f"--out={plan}"]
-    places += [f"--load={second},{third}"] * placed
+    places += [f"--load={second},{third}", "--set=cluster.cells=2"] * placed
     subprocess.run([*remote, "plan", write_tiny(tmp_path), *sets, *places], check=True)
     servers = [
         subprocess.Popen(
@@ -87,21 +88,22 @@ def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etc
     ]
     try:
         subprocess.run([*remote, "drive", plan, "--out", out], check=True)
+        assert assert_clean(out)["cost"]["by_role"]["ledger"]["cores"] > 0
+        course = msgspec.json.decode((out / "course.json").read_bytes(), type=Course)
+        faults = [{"do": "power", "began_at": course.epoch_at + 1, "ended_at": course.epoch_at + 2}]
+        (tmp_path / "faults.json").write_text(json.dumps(faults))
+        again = report_again(out, tmp_path / "faults.json", read_run_spec(plan))
     finally:
         for server in servers:
             server.terminate()
         for server in servers:
             server.wait(60)
-    assert assert_clean(out)["cost"]["by_role"]["ledger"]["cores"] > 0
-    assert {path.parent.name for path in out.glob("records/*/*.visits*")} == (
+    assert again["faults"][0]["short_steps"]["count"] > 0
+    copies = list(tmp_path.glob("r*/copies")) if placed else [out / "records"]
+    assert {path.parent.name for folder in copies for path in folder.glob("*/*.visits*")} == (
         {second, third} if placed else {"driver"}
     )
-    course = msgspec.json.decode((out / "course.json").read_bytes(), type=Course)
-    assert len(read_evidence(course, out / "records").seen(Seen.REREAD)) > 0
-    epoch_at = course.epoch_at
-    faults = [{"do": "power", "began_at": epoch_at + 1, "ended_at": epoch_at + 2}]
-    (tmp_path / "faults.json").write_text(json.dumps(faults))
-    assert report_again(out, tmp_path / "faults.json")["faults"][0]["short_steps"]["count"] > 0
+    assert all(len(read_evidence(course, folder).seen(Seen.REREAD)) for folder in copies)
 
 
 def test_a_simulation_repeats_itself(tmp_path):

@@ -364,7 +364,10 @@ def remote() -> None:
 @_one_run
 @click.option("--ledger", required=True, metavar="NAME,...", help="The ledger's machines.")
 @click.option("--machines", required=True, metavar="NAME,...", help="Those for everything else.")
-@click.option("--load", default="", metavar="NAME,...", help="Those that play the users.")
+@click.option(
+    "--load", default="", metavar="NAME,...", help="Those that play the users, and check."
+)
+@click.option("--hosts", default="", metavar="NAME,...", help="Those that have only a host.")
 @click.option("--port", type=click.IntRange(1, 65000), default=7400, help="The first port to use.")
 @click.option(
     "--reread/--no-reread",
@@ -373,13 +376,21 @@ def remote() -> None:
 )
 @_out
 def plan(
-    ledger: str, machines: str, load: str, port: int, reread: bool, out: Path, **options: Any
+    ledger: str,
+    machines: str,
+    load: str,
+    hosts: str,
+    port: int,
+    reread: bool,
+    out: Path,
+    **options: Any,
 ) -> None:
     """Deal a scenario out to machines. Copy the new folder to each; it holds secrets."""
     from stoker.bench.remote.run_spec import write_run_spec
 
-    members, others, users = (each.replace(",", " ").split() for each in (ledger, machines, load))
-    run_spec = write_run_spec(_job(**options), members, others, port, out, users, reread)
+    lists = (each.replace(",", " ").split() for each in (ledger, machines, load, hosts))
+    members, others, users, for_hosts = lists
+    run_spec = write_run_spec(_job(**options), members, others, port, out, users, reread, for_hosts)
     for machine, processes in run_spec.machines.items():
         click.echo(f"{machine}: {' '.join(processes)}")
 
@@ -415,15 +426,19 @@ def drive(folder: Path, out: Path) -> None:
 @remote.command()
 @click.argument("out", type=FOLDER)
 @click.option("--faults", type=FILE, help="A JSON list of the faults that were made meanwhile.")
-def report(out: Path, faults: Path | None) -> None:
+@click.option(
+    "--plan", "folder", type=FOLDER, help="For a run whose --load machines have its records."
+)
+def report(out: Path, faults: Path | None, folder: Path | None) -> None:
     """Write the report of the run in OUT again, with figures for each fault.
 
     A fault is {"do", "began_at", "ended_at", "target", "victims"}, in Unix time; the last two are
     optional. Time with most of a ledger's members among the victims is left out of step times.
     """
     from stoker.bench.remote.driver import report_again
+    from stoker.bench.remote.run_spec import read_run_spec
 
-    _conclude(report_again(out, faults), out)
+    _conclude(report_again(out, faults, read_run_spec(folder) if folder else None), out)
 
 
 COMMANDS: list[click.Command] = [

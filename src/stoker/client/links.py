@@ -39,6 +39,8 @@ _IDLE_S = 55.0
 balancers allow a minute or more."""
 _OWNED_GAP_S = 1.0
 """The least time between two requests for all of a host's shards."""
+_FORWARDED_GAP_S = 30.0
+"""The same after a request that it passed on. Of many hosts, few are found by a lucky guess."""
 _LONG_BODY_BYTES = 4096
 _TRY_AGAIN = (408, 429, 502, 503, 504)
 """What a proxy in front of the hosts says when another try may pass."""
@@ -252,6 +254,8 @@ class HttpLink:
             self._shards = int(count)
         if is_owner != self.owns(session):
             self._owned ^= {shard_of(session, self._shards)}
+            self._surprised = True
+        elif not is_owner and time.monotonic() > self._asked_s + _FORWARDED_GAP_S:
             self._surprised = True
         if OWNED_HEADER in headers:
             with suppress(ValueError):

@@ -1,6 +1,6 @@
 """All that the report needs of a run's sessions, gathered a part at a time."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial, reduce
@@ -66,6 +66,10 @@ def find(course: Course, records: Path) -> Findings:
     else:
         with ProcessPoolExecutor(min(parts, cores), get_context("spawn")) as pool:
             found = list(pool.map(examine_part, range(parts)))
+    return merge(found)
+
+
+def merge(found: Sequence[Findings]) -> Findings:
     return Findings(
         np.sort(np.concatenate([part.turns for part in found]), order="step"),
         np.concatenate([part.steps for part in found]),

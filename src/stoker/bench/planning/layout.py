@@ -10,7 +10,7 @@ from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple
 
-from stoker.bench.kit import MODEL_POOL, Setup, model_name, sandbox_name
+from stoker.bench.kit import MODEL_POOL, Setup, instance_index, model_name, sandbox_name
 from stoker.bench.planning.plan import Plan
 from stoker.bench.planning.scenario import LEDGER_MEMBERS, MODEL, Fault
 from stoker.bench.planning.work import Turn
@@ -27,6 +27,7 @@ from stoker.standins.tiers import HostTier, Pool, Tier
 _SAMPLE_SESSIONS, _SAMPLE_TURNS = 40, 10
 _STEP_OVERHEAD_S = 0.005
 _SEATS_PER_GENERATOR = 10_000
+_INSTANCES_PER_CELL = 650
 
 
 class PlannedFault(NamedTuple):
@@ -51,12 +52,14 @@ class Layout:
     standin_groups: list[list[int]]
     crowds: list[Crowd]
     planned_faults: list[PlannedFault]
+    cells: int = 1
+    """Hosts, global controllers and instances are dealt among them in turn."""
 
     def counts(self, job: Job) -> dict[str, int]:
         """The number of processes, by the stem of their names."""
         nodes = len(self.model_groups) + len(self.sandbox_groups)
         cluster = {"host": self.hosts, "global": self.globals, "instances": nodes}
-        for index in range(job.scenario.cluster.ledgers):
+        for index in range(job.scenario.cluster.ledgers * self.cells):
             cluster[f"ledger-{index}"] = LEDGER_MEMBERS
         harness = {"standins": len(self.standin_groups), "load": len(self.crowds)}
         return harness if job.peer else cluster | harness
@@ -73,11 +76,18 @@ class Layout:
             self.instances(job, urls),
             hosts=self.hosts,
             globals=self.globals,
-            ledgers=job.scenario.cluster.ledgers,
+            ledgers=job.scenario.cluster.ledgers * self.cells,
             ip_of=ip_of,
         )
         for node in config.nodes:
             node.workers = self.workers if node.instances else 0
+        return self.with_cells(config)
+
+    def with_cells(self, config: ClusterConfig) -> ClusterConfig:
+        for node in config.nodes:
+            node.cell = (
+                instance_index(node.instances[0].name if node.instances else node.name) % self.cells
+            )
         return config
 
     def settings(self, job: Job) -> dict[str, Any]:
@@ -217,17 +227,22 @@ def lay_out(job: Job, plan: Plan, cores: int) -> Layout:
         3 if scenario.faults else 2, sized(model_rate + tool_rate, 1700, 0.35)
     )
     seats, models, sandboxes = scenario.load.sessions, scenario.models, scenario.sandboxes
+    fitting = ceil((models.instances + sandboxes.instances) / _INSTANCES_PER_CELL)
+    cells = chosen.cells or min(fitting, models.instances, sandboxes.instances)
+    cells = cells if chosen.ledgers and not (job.rig or job.peer) else 1
+    hosts = cells * max(ceil(hosts / cells), 1 if chosen.hosts else 2)
     pools = {"host": hosts, "model": models.instances, "sandbox": sandboxes.instances}
     drawn = [_draw(job, number, pools | {"seat": seats}) for number in range(len(scenario.faults))]
 
     def dealt(pool: str, size: int, processes: int) -> list[list[int]]:
         apart = (hit for f, hit in zip(scenario.faults, drawn, strict=True) if f.do != "drop-cache")
-        return _deal(size, processes, [hit.get(pool, set()) for hit in apart])
+        parts = 1 if pool == "seat" else cells
+        return _deal(size, processes, [hit.get(pool, set()) for hit in apart], parts)
 
     generators = 1 if job.cap or job.peer or job.sim else ceil(seats / _SEATS_PER_GENERATOR)
     layout = Layout(
         hosts,
-        chosen.globals or (2 if scenario.faults else 1),
+        cells * (ceil((chosen.globals or 0) / cells) or (2 if scenario.faults else 1)),
         chosen.workers or 1,
         dealt("model", models.instances, chosen.model_nodes or sized(model_rate, 1200, 0.2)),
         dealt("sandbox", sandboxes.instances, chosen.sandbox_nodes or sized(tool_rate, 2500, 0.1)),
@@ -237,6 +252,7 @@ def lay_out(job: Job, plan: Plan, cores: int) -> Layout:
             for group in dealt("seat", seats, 1 if job.peer else chosen.generators or generators)
         ],
         [],
+        cells,
     )
     layout.planned_faults = [
         _planned_fault(layout, *pair) for pair in zip(scenario.faults, drawn, strict=True)
@@ -254,11 +270,11 @@ def _draw(job: Job, number: int, pools: dict[str, int]) -> dict[str, set[int]]:
     }
 
 
-def _deal(size: int, processes: int, victims: Sequence[set[int]]) -> list[list[int]]:
-    """Only those that the very same faults hit share a process."""
-    alike: dict[tuple[bool, ...], list[int]] = {}
+def _deal(size: int, processes: int, victims: Sequence[set[int]], cells: int) -> list[list[int]]:
+    """Only those of one cell that the very same faults hit share a process."""
+    alike: dict[tuple[int, ...], list[int]] = {}
     for member in range(size):
-        alike.setdefault(tuple(member in hit for hit in victims), []).append(member)
+        alike.setdefault((member % cells, *(member in hit for hit in victims)), []).append(member)
     groups = []
     for _, members in sorted(alike.items()):
         parts = min(len(members), ceil(processes * len(members) / size))

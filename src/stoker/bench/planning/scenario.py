@@ -44,6 +44,8 @@ class Run(_Table, kw_only=True):
     warmup_s: Amount
     measure_s: Positive
     drain_s: Amount
+    unfinished_share: Share = 0.0
+    """The drain ends once no more of the measured turns than this are left."""
     slowdown_limit: Positive = 1.2
 
     @property
@@ -243,8 +245,10 @@ class Cluster(_Table, kw_only=True):
     """The number of processes of each role. Those left out are sized to the load and the cores."""
 
     hosts: Count | None = None
-    ledgers: Annotated[int, Meta(ge=0)] = 1
-    """etcd clusters. 0: every node in one process, on one embedded replica."""
+    cells: Count | None = None
+    """The other numbers are those of all the cells together."""
+    ledgers: Literal[0, 1] = 1
+    """For each cell. 0: every node in one process, on one embedded replica."""
     globals: Count | None = None
     shards: Count | None = None
     model_nodes: Count | None = None
@@ -277,6 +281,9 @@ class Scenario(_Table, kw_only=True):
             raise ValueError("give `kinds`, one with a `share` above 0, or else `load.trace`")
         if self.faults and not self.cluster.ledgers:
             raise ValueError("faults need a replicated ledger, and `cluster.ledgers` is 0")
+        most = min(self.models.instances, self.sandboxes.instances) if self.cluster.ledgers else 1
+        if (self.cluster.cells or 1) > most:
+            raise ValueError("each of `cluster.cells` needs a ledger, a model server and a sandbox")
         losses = [fault for fault in self.faults if fault.loses_disk]
         for fault in losses:
             lost = sum(

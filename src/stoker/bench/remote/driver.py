@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
+import io
 import time
 from collections import Counter
 from collections.abc import Sequence
-from operator import attrgetter
 from pathlib import Path
 from statistics import median
 
@@ -14,91 +14,43 @@ import msgspec
 import uvloop
 
 from stoker.bench.analysis.figures import Figures
-from stoker.bench.analysis.findings import find
+from stoker.bench.analysis.findings import Findings, find, merge
 from stoker.bench.analysis.report import write_report
-from stoker.bench.remote.machine import MachineRecords
+from stoker.bench.kit import instance_index
+from stoker.bench.remote.checking import PULL_S, Checker, Collector, connect, decode_findings
 from stoker.bench.remote.relay import placed_generators, relayed
 from stoker.bench.remote.run_spec import RunSpec
-from stoker.bench.runs import Course, Reading, Sample, Struck
+from stoker.bench.runs import Course, Sample, Struck
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.staging.usage import Scraper
 from stoker.bench.users.generator import Generator, Generators, generating
 from stoker.cluster.configuration.inputs import read_limited
 from stoker.cluster.machine.local import Launch
 from stoker.cluster.nodes.runtime import raise_file_limit
+from stoker.config import SANDBOX_POOL
 from stoker.errors import ConfigError, Unavailable
-from stoker.net.tls import client_context
 
-_PULL_S = 0.5
-_TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=5)
 _READY_S = 300.0
 _DAY_S = 86_400.0
-_CLOCK_PERIOD_S = 10.0
+_TOGETHER_S = 10.0
+"""Machines that stop within this time of each other count as one fault."""
 _DRIFT_S = 0.005
 """Allowed for what clocks do between readings."""
 
 
-class Collector:
-    """Copies one machine's records as they grow, so that its loss costs only the last moment's."""
-
-    def __init__(self, http: aiohttp.ClientSession, url: str, folder: Path) -> None:
-        self.offsets: dict[str, int] = {}
-        self.samples: dict[float, Sample] = {}
-        """The last from each start of the machine's server."""
-        self.pulled_at = 0.0
-        self.lost_at: list[float] = []
-        self.clock: dict[int, Reading] = {}
-        """The surest reading of each period, since clocks drift."""
-        self._http = http
-        self._url = url
-        self._folder = folder
-
-    async def pull(self) -> bool:
-        asked_at = time.time()
-        try:
-            async with self._http.post(self._url, json=self.offsets) as response:
-                fetched = msgspec.msgpack.decode(await response.read(), type=MachineRecords)
-        except (aiohttp.ClientError, TimeoutError):
-            return False
-        least_s, most_s = fetched.answered_at - time.time(), fetched.asked_at - asked_at
-        reading = Reading(fetched.asked_at, (least_s + most_s) / 2, (most_s - least_s) / 2)
-        period = int(asked_at // _CLOCK_PERIOD_S)
-        self.clock[period] = min(
-            reading, self.clock.get(period, reading), key=attrgetter("error_s")
-        )
-        if self.offsets.keys() - fetched.rows.keys():
-            self.lost_at.append(self.pulled_at)
-        self.offsets = {
-            name: self.offsets.get(name, 0) + len(r) for name, r in fetched.rows.items()
-        }
-        for name, rows in fetched.rows.items():
-            if rows:
-                self._folder.mkdir(parents=True, exist_ok=True)
-                with (self._folder / Path(name).name).open("ab") as file:
-                    file.write(rows)
-        if fetched.sample:
-            self.samples[fetched.started_at] = fetched.sample
-        self.pulled_at = asked_at
-        return True
-
-    async def keep_pulling(self) -> None:
-        while True:
-            await self.pull()
-            await asyncio.sleep(_PULL_S)
-
-
 def run_remote(run_spec: RunSpec, out: Path, say: Say) -> Figures:
-    if (out / "records").exists():
+    if (out / "records").exists() or (out / "course.json").exists():
         raise ConfigError(f"{out} holds another run's records")
+    out.mkdir(parents=True, exist_ok=True)
     raise_file_limit()
     course = uvloop.run(_drive(run_spec, out, say))
     (out / "course.json").write_bytes(msgspec.json.encode(course))
     say("checking every answer and promise")
-    return report_again(out, None)
+    return report_again(out, None, run_spec)
 
 
-def report_again(out: Path, faults: Path | None) -> Figures:
-    """`out` holds a run's `course.json` and `records`."""
+def report_again(out: Path, faults: Path | None, run_spec: RunSpec | None = None) -> Figures:
+    """`out` holds a run's `course.json`, and its `records` unless other machines check them."""
     try:
         course = msgspec.json.decode((out / "course.json").read_bytes(), type=Course)
         if faults:
@@ -113,33 +65,49 @@ def report_again(out: Path, faults: Path | None) -> Figures:
                 f"{faults}: a fault began at {fault.began_at:.0f}, but the run went from "
                 f"{course.epoch_at:.0f} to {course.ended_at:.0f}. Give Unix time in seconds"
             )
+    if run_spec and run_spec.checkers:
+        return write_report(course, uvloop.run(_gather_findings(run_spec, course)), out)
+    if not (out / "records").exists():
+        raise ConfigError(
+            "this run's records are on its load machines: pass --plan while they serve"
+        )
     return write_report(course, find(course, out / "records"), out)
+
+
+async def _gather_findings(run_spec: RunSpec, course: Course) -> Findings:
+    async def ask(machine: str) -> Findings:
+        url, patient = run_spec.url(machine, "findings"), aiohttp.ClientTimeout()
+        try:
+            async with http.post(url, data=io.BytesIO(body), timeout=patient) as response:
+                return decode_findings(await response.read())
+        except aiohttp.ClientError as error:
+            raise Unavailable(
+                f"{machine} did not check its records, so run `report`: {error}"
+            ) from None
+
+    body = msgspec.json.encode(course)
+    async with connect(run_spec) as http:
+        return merge(await asyncio.gather(*map(ask, run_spec.checkers)))
 
 
 async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
     job, config = run_spec.job, run_spec.config
-    assert config.tls is not None
     urls = {node.name: f"https://{node.http}" for node in config.nodes}
-    connector = aiohttp.TCPConnector(ssl=client_context(config.tls), limit=0)
-    async with aiohttp.ClientSession(
-        connector=connector, timeout=_TIMEOUT, raise_for_status=True
-    ) as http:
-        collectors = [
-            Collector(http, f"https://{machine}:{run_spec.port}/records", out / "records" / machine)
-            for machine in run_spec.machines
-        ]
+    async with connect(run_spec) as http:
+        checker = Checker(http, run_spec, out / "records", 0, 0 if run_spec.checkers else 1)
+        collectors = list(checker.collectors.values())
         await _wait_ready(http, urls)
         if not all(await asyncio.gather(*(collector.pull() for collector in collectors))):
             raise Unavailable("some machines do not hand out their records")
-        if any(collector.offsets for collector in collectors):
+        if any(collector.wanted.offsets for collector in collectors):
             raise ConfigError("the machines hold an earlier run: serve them again on empty folders")
         course, scraper = Course(job=job), Scraper(http, urls, run_spec.token)
         async with (
-            _generating(run_spec, connector, out) as generators,
+            _generating(run_spec, http.connector, out) as generators,
             asyncio.TaskGroup() as group,
         ):
-            tasks = [group.create_task(collector.keep_pulling()) for collector in collectors]
-            tasks.append(group.create_task(_keep_sampling(collectors, course.samples)))
+            group.create_task(checker.collect())
+            tasks = [group.create_task(_keep_sampling(collectors, course.samples))]
             tasks.append(group.create_task(scraper.run()))
             await generators.begin(course)
             say(f"second 0 is at the Unix time {course.epoch_at:.3f}")
@@ -148,11 +116,9 @@ async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
             await generators.finish(course)
             for task in tasks:
                 task.cancel()
-        for collector, reached in zip(
-            collectors, await asyncio.gather(*(each.pull() for each in collectors)), strict=True
-        ):
-            course.records_lost_at += collector.lost_at + ([] if reached else [collector.pulled_at])
-        for machine, collector in zip(run_spec.machines, collectors, strict=True):
+            course.records_lost_at = await checker.finish()
+        course.struck = _restarts(run_spec, checker)
+        for machine, collector in checker.collectors.items():
             readings = list(collector.clock.values())
             usual_s = median(reading.error_s for reading in readings)
             course.clocks[machine] = [each for each in readings if each.error_s <= usual_s]
@@ -162,8 +128,25 @@ async def _drive(run_spec: RunSpec, out: Path, say: Say) -> Course:
     return course
 
 
+def _restarts(run_spec: RunSpec, checker: Checker) -> list[Struck]:
+    """A machine whose server has started again has lost all its processes, as to a power cut."""
+    faults: list[Struck] = []
+    stops = ((*times, name) for name, it in checker.collectors.items() for times in it.restarts)
+    for began_at, ended_at, machine in sorted(stops):
+        if not faults or began_at > faults[-1].began_at + _TOGETHER_S:
+            faults.append(Struck("restart", began_at, ended_at))
+        fault, names = faults[-1], run_spec.machines[machine]
+        fault.ended_at = max(fault.ended_at, ended_at)
+        fault.victims += names
+        for node in run_spec.config.nodes:
+            for each in node.instances if node.name in names else ():
+                hit = fault.sandboxes if each.pool == SANDBOX_POOL else fault.models
+                hit.append(instance_index(each.name))
+    return faults
+
+
 def _generating(
-    run_spec: RunSpec, connector: aiohttp.BaseConnector, out: Path
+    run_spec: RunSpec, connector: aiohttp.BaseConnector | None, out: Path
 ) -> contextlib.AbstractAsyncContextManager[Generators[Generator]]:
     if placed_generators(run_spec):
         return relayed(run_spec, connector)
@@ -182,7 +165,7 @@ async def _wait_ready(http: aiohttp.ClientSession, urls: dict[str, str]) -> None
             async with http.head(f"{waiting[name]}/ready"):
                 del waiting[name]
                 continue
-        await asyncio.sleep(_PULL_S)
+        await asyncio.sleep(PULL_S)
 
 
 async def _keep_sampling(collectors: Sequence[Collector], samples: list[Sample]) -> None:
@@ -195,4 +178,4 @@ async def _keep_sampling(collectors: Sequence[Collector], samples: list[Sample])
                 memory_mb.update(sample.memory_mb)
                 anon_mb.update(sample.anon_mb)
         samples.append(Sample(time.time(), dict(cpu_s), dict(memory_mb), dict(anon_mb)))
-        await asyncio.sleep(_PULL_S)
+        await asyncio.sleep(PULL_S)

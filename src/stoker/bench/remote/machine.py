@@ -1,19 +1,20 @@
 """One machine's part of a run: keeps its processes alive, and hands out their records."""
 
 import asyncio
+import shutil
 import time
 from pathlib import Path
 
 import msgspec
 from aiohttp import web
-from msgspec import Struct, structs
+from msgspec import structs
 
 from stoker.bench.planning.layout import role_of, setup_for
 from stoker.bench.planning.plan import Plan
-from stoker.bench.records import LAYOUTS
+from stoker.bench.remote.checking import Checker, MachineRecords, Wanted, connect, new_rows
 from stoker.bench.remote.relay import Relay
 from stoker.bench.remote.run_spec import RunSpec
-from stoker.bench.runs import Sample
+from stoker.bench.runs import Course
 from stoker.bench.staging.conductor import Say
 from stoker.bench.staging.real import write_app
 from stoker.bench.staging.standins import Standins
@@ -24,18 +25,6 @@ from stoker.errors import ConfigError
 from stoker.net.tls import server_context
 
 _RESTART_S = 2.0
-
-
-class MachineRecords(Struct):
-    """The answer to a list of how many bytes of each file the driver has."""
-
-    started_at: float
-    """Tells this start of the machine's server from others."""
-    asked_at: float
-    answered_at: float
-    sample: Sample | None
-    rows: dict[str, bytes]
-    """What follows, for every file that there is."""
 
 
 async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say: Say) -> None:
@@ -65,13 +54,22 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
     meter, started_at = Meter(roles), time.time()
 
     async def fetched(request: web.Request) -> web.Response:
-        offsets = msgspec.json.decode(await request.read(), type=dict[str, int])
+        wanted = msgspec.json.decode(await request.read(), type=Wanted)
         at, sample = time.time(), meter.samples[-1] if meter.samples else None
-        rows = await asyncio.to_thread(new_rows, records, offsets)
+        rows = await asyncio.to_thread(new_rows, records, wanted)
         answer = MachineRecords(started_at, at, time.time(), sample, rows)
         return web.Response(body=msgspec.msgpack.encode(answer))
 
-    server = web.Application()
+    async def findings(request: web.Request) -> web.Response:
+        course = msgspec.json.decode(await request.read(), type=Course)
+        return web.Response(body=await checker.find(course))
+
+    http, server, duties = connect(run_spec), web.Application(client_max_size=0), [meter.run]
+    if machine in (checkers := run_spec.checkers):
+        shutil.rmtree(copies := records / "copies", ignore_errors=True)
+        checker = Checker(http, run_spec, copies, checkers.index(machine), len(checkers))
+        server.router.add_post("/findings", findings)
+        duties.append(checker.collect)
     server.router.add_post("/records", fetched)
     server.router.add_get(Relay.ROUTE, relay.handle)
     runner = web.AppRunner(server, access_log=None, shutdown_timeout=0.1)
@@ -84,7 +82,7 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
         await site.start()
     except OSError as error:
         raise ConfigError(f"cannot listen on {machine}:{run_spec.port}: {error}") from None
-    metering = asyncio.create_task(meter.run())
+    tasks = [asyncio.create_task(duty()) for duty in duties]
     try:
         while True:
             for name in names:
@@ -92,24 +90,13 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
                 if name not in owner.children or owner.children[name].exit_code is not None:
                     say(f"starting {name}; its log is in {data / 'logs'}")
                     owner.start(name)
+            for task in (task for task in tasks if task.done()):
+                task.result()
             await asyncio.sleep(_RESTART_S)
     finally:
-        metering.cancel()
+        for task in tasks:
+            task.cancel()
+        await http.close()
         standins.stop()
         await cluster.stop()
         await runner.cleanup()
-
-
-def new_rows(records: Path, offsets: dict[str, int]) -> dict[str, bytes]:
-    """Each file's whole rows past its offset. A written row never ends in a zero byte."""
-    found = {}
-    for layout in LAYOUTS:
-        for path in records.glob(f"*{layout.suffix}"):
-            offset = offsets.get(path.name, 0)
-            with path.open("rb", buffering=0) as file:
-                file.seek(offset)
-                size = len(file.readall().rstrip(b"\0"))
-                # The first read may have passed a row just before it was written.
-                file.seek(offset)
-                found[path.name] = file.read(size - size % layout.row.size)
-    return found

@@ -110,7 +110,7 @@ def placed_generators(run_spec: RunSpec) -> list[tuple[int, str]]:
 
 @contextlib.asynccontextmanager
 async def relayed(
-    run_spec: RunSpec, connector: aiohttp.BaseConnector
+    run_spec: RunSpec, connector: aiohttp.BaseConnector | None
 ) -> AsyncIterator[Generators[Relayed]]:
     """Every placed generator, with its starting sessions open."""
     async with contextlib.AsyncExitStack() as stack:
@@ -120,7 +120,7 @@ async def relayed(
         await stack.enter_async_context(http)
         handles = []
         for index, machine in placed_generators(run_spec):
-            connecting = http.ws_connect(f"https://{machine}:{run_spec.port}/load/{index}")
+            connecting = http.ws_connect(run_spec.url(machine, f"load/{index}"))
             handles.append(Relayed(machine, await stack.enter_async_context(connecting)))
         generators = Generators(handles)
         await generators.ready()

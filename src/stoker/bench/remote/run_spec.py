@@ -3,7 +3,7 @@
 import os
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import count, cycle
+from itertools import count, cycle, pairwise
 from pathlib import Path
 
 import msgspec
@@ -27,6 +27,7 @@ from stoker.standins.server import Fleet
 
 _FILE = "run.json"
 _GLOBALS = 2
+_Names = Sequence[str]
 
 
 class RunSpec(Struct, kw_only=True):
@@ -40,6 +41,14 @@ class RunSpec(Struct, kw_only=True):
     port: int
     """Where each machine hands out its records. Its processes listen on the ports above."""
     token: str
+
+    def url(self, machine: str, path: str) -> str:
+        return f"https://{machine}:{self.port}/{path}"
+
+    @property
+    def checkers(self) -> list[str]:
+        """The machines that play the users also check the records. With none, the driver does."""
+        return [name for name, its in self.machines.items() if its[-1].startswith("load-")]
 
     def load_spec(self, index: int, records: Path) -> LoadSpec:
         """For that load generator, on the machine that read this run spec."""
@@ -57,10 +66,11 @@ def write_run_spec(
     folder: Path,
     load: Sequence[str] = (),
     reread: bool = True,
+    hosts: Sequence[str] = (),
 ) -> RunSpec:
-    """Ledger members go round `ledger`, and load generators round `load` if it names any. Other
-    processes go round `others`, each stand-in beside its controllers. Unless the scenario says
-    otherwise, there is one for every machine.
+    """Ledger members go round `ledger`, and load generators and hosts round their lists, if those
+    name any. Other processes go round `others`, each stand-in beside its controllers. Unless the
+    scenario says otherwise, there is one for every machine. Each cell has its own run of each list.
 
     Faults come from outside, unannounced, so users read their answers again unless told not to.
     """
@@ -70,21 +80,13 @@ def write_run_spec(
         raise ConfigError("stand-ins on many machines cannot share blocks: use `stoker bench`")
     if folder.exists() and any(folder.iterdir()):
         raise ConfigError(f"{folder} is not empty")
-    job = _sized(job, len(others), len(load))
+    job = _sized(job, len(others), len(load), len(hosts))
     plan = Plan(job.scenario)
     layout = lay_out(job, plan, len(others))
+    layout.globals *= 1 if job.scenario.cluster.globals else _GLOBALS
     for crowd in layout.crowds:
         crowd.audits = reread
-    machine_of: dict[str, str] = {}
-    on_ledger, on_others, on_load = cycle(ledger), cycle(others), cycle(load)
-    for name in layout.names(job):
-        stem, _, number = name.rpartition("-")
-        if stem == "standins":
-            machine_of[name] = machine_of[f"instances-{number}"]
-        elif stem != "load":
-            machine_of[name] = next(on_ledger if stem.startswith("ledger") else on_others)
-        elif load:
-            machine_of[name] = next(on_load)
+    machine_of = _place(job, layout, ledger, hosts, others, load)
     ports: defaultdict[str, Iterator[int]] = defaultdict(lambda: count(port + 1))
 
     def port_of(name: str) -> int:
@@ -132,7 +134,31 @@ def read_run_spec(folder: Path) -> RunSpec:
     return run_spec
 
 
-def _sized(job: Job, machines: int, load_machines: int) -> Job:
+def _place(
+    job: Job, layout: Layout, ledger: _Names, hosts: _Names, others: _Names, load: _Names
+) -> dict[str, str]:
+    def by_cell(machines: _Names) -> list[Iterator[str]]:
+        edges = [len(machines) * cell // layout.cells for cell in range(layout.cells + 1)]
+        return [cycle(machines[start : max(end, start + 1)]) for start, end in pairwise(edges)]
+
+    on_ledger, on_others, on_load = by_cell(ledger), by_cell(others), cycle(load)
+    on_hosts = by_cell(hosts) if hosts else on_others
+    groups, machine_of = layout.model_groups + layout.sandbox_groups, dict[str, str]()
+    for name in layout.names(job):
+        role, number, *_ = name.split("-")
+        if role == "standins":
+            machine_of[name] = machine_of[f"instances-{number}"]
+        elif role != "load":
+            cell = (groups[int(number)][0] if role == "instances" else int(number)) % layout.cells
+            machine_of[name] = next(
+                {"ledger": on_ledger, "host": on_hosts}.get(role, on_others)[cell]
+            )
+        elif load:
+            machine_of[name] = next(on_load)
+    return machine_of
+
+
+def _sized(job: Job, machines: int, load_machines: int, host_machines: int) -> Job:
     scenario, chosen = job.scenario, job.scenario.cluster
     if scenario.faults:
         raise ConfigError(
@@ -140,13 +166,12 @@ def _sized(job: Job, machines: int, load_machines: int) -> Job:
             "Pass --set 'faults=[]'"
         )
     spare = machines - _GLOBALS
-    hosts = chosen.hosts or max(2, spare // 4)
+    hosts = chosen.hosts or host_machines or max(2, spare // 4)
     sandbox_nodes = chosen.sandbox_nodes or max(1, min(scenario.sandboxes.instances, spare // 4))
-    model_nodes = chosen.model_nodes or max(1, spare - hosts - sandbox_nodes)
+    model_nodes = chosen.model_nodes or max(1, spare - hosts * (not host_machines) - sandbox_nodes)
     cluster = structs.replace(
         chosen,
         hosts=hosts,
-        globals=chosen.globals or _GLOBALS,
         sandbox_nodes=sandbox_nodes,
         model_nodes=model_nodes,
         standins=model_nodes,

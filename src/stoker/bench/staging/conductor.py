@@ -65,7 +65,7 @@ class Conductor:
 
     async def _watch(self) -> None:
         course, run = self._course, self._course.job.scenario.run
-        said_at = time.monotonic()
+        said_at, before_window, left_max = time.monotonic(), 0, 0.0
         while True:
             await asyncio.sleep(1.0 if course.job.sim else _POLL_S)
             now_s = (self._wall() - course.epoch_at) * course.job.speed
@@ -74,6 +74,15 @@ class Conductor:
             admitted = sum(part.admitted for part in parts)
             course.admitted_sessions = max(course.admitted_sessions, admitted)
             course.errors = [error for part in parts for error in part.errors]
+            awaited = sum(part.awaited for part in parts)
+            if now_s < run.warmup_s:
+                before_window = sum(part.answered for part in parts)
+            elif now_s < run.window_end_s:
+                left_max = run.unfinished_share * (
+                    sum(part.asked for part in parts) - before_window
+                )
+            elif awaited < left_max:
+                return
             if all(part.settled for part in parts) or now_s >= run.window_end_s + run.drain_s:
                 return
             if time.monotonic() - said_at >= _SAY_EVERY_S:

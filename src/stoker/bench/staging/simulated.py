@@ -22,7 +22,7 @@ from stoker.bench.users.load import Users
 from stoker.bench.users.service import StokerService
 from stoker.bench.workload.app import Workload
 from stoker.cluster.nodes import hugepages
-from stoker.config import InstanceConfig
+from stoker.config import InstanceConfig, LedgerConfig
 from stoker.standins.engine import IdleChats, StandinEngine
 
 _FOR_EVER_S = 1e9
@@ -65,7 +65,10 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
         app="bench",
         **layout.settings(job),
     )
-    cluster = sim.SimCluster(config, Workload(kit).app, open_engine, seed=scenario.seed)
+    config.ledgers = [LedgerConfig(cell=cell, members=[]) for cell in range(layout.cells)]
+    cluster = sim.SimCluster(
+        layout.with_cells(config), Workload(kit).app, open_engine, seed=scenario.seed
+    )
     kit.wall = cluster.wall
     async with cluster, AsyncExitStack() as stack:
         crowds = []

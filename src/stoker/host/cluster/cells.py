@@ -15,6 +15,7 @@ from stoker.errors import StokerError, Unavailable
 from stoker.host.cluster.atlas import Atlas
 from stoker.host.cluster.peers import Peers
 from stoker.host.serving.forwarding import Forwarder
+from stoker.host.serving.service import ShardMoved
 from stoker.host.shards.ownership import Ownership
 from stoker.ledger.replica import newer
 from stoker.membership import Membership
@@ -85,10 +86,10 @@ class Cells:
             try:
                 async with asyncio.timeout(ANSWER_WAIT_S):
                     return cell, cast(Reply, await self.ask(cell, request))
+            except (ShardMoved, TimeoutError):
+                return cell, Unavailable(f"cell {cell} did not answer")
             except StokerError as error:
                 return cell, error
-            except TimeoutError:
-                return cell, Unavailable(f"cell {cell} did not answer")
 
         return dict(await asyncio.gather(*map(ask, self.others())))
 
