@@ -133,6 +133,15 @@ def make_app(runs, version="1", previous=()):
         return await asyncio.gather(*(once(str(n), seconds) for n in range(width)))
 
     @app.agent
+    async def midway(label: str, seconds: float) -> str:
+        steps = (f"{label} before", 0), (label, seconds), (f"{label} after", 0)
+        return [await work(*step) for step in steps][1]
+
+    @app.agent
+    async def staggered(label: str, ends: list[float]) -> list[str]:
+        return await asyncio.gather(*(midway(f"{label}.{n}", end) for n, end in enumerate(ends)))
+
+    @app.agent
     async def grind(label: str, steps: int, size: int, rounds: int = 1) -> int:
         """The checksum of many slow steps, of which it forgets all but the last round."""
         total = 0

@@ -10,7 +10,7 @@ from tests.host.rig import reach, simulated
 @simulated(shards=1, hosts=1, policy="blind")
 async def test_a_window_of_sessions_replays_at_once_and_slow_ones_leave_it(c, monkeypatch):
     for number in range(9):
-        await c.user.open("once", {"label": f"s{number}", "seconds": 100})
+        await c.user.open("once", {"label": f"s{number}", "seconds": 1})
     began_s, now = [], asyncio.get_running_loop().time
     monkeypatch.setattr("stoker.host.shards.recovery.WINDOW_SESSIONS", 3)
     monkeypatch.setattr(LocalExecutor, "start", lambda *_: began_s.append(now()))

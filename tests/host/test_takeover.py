@@ -183,6 +183,40 @@ async def test_the_oldest_waiting_result_goes_first_whatever_its_shard_or_size(c
     assert list(resumed) == sorted(seconds, key=seconds.get)
 
 
+async def open_crews(c):
+    """Each has three agents in their second steps, which end 3 s, 8 s and 100 s from now."""
+    ids = [f"s{n}" for n in range(6)]
+    crews = [
+        await c.user.open("staggered", {"label": id, "ends": [4, 9, 101]}, id=id) for id in ids
+    ]
+    await asyncio.sleep(1)
+    await c.fault("kill", "host", ["host-0"], 3)
+    (heir,) = c.hosts.values()
+    await reach(lambda: c.counters()["replays_put_off"])
+    return crews, heir, heir._rt.shards[0]
+
+
+@simulated(shards=1, hosts=1, policy="blind")
+async def test_an_agent_whose_step_still_runs_is_replayed_after_those_that_have_results(c):
+    crews, _, shard = await open_crews(c)
+    await reach(lambda: all(c.runs[f"ended {s.id}.{n} after"] for s in crews for n in (0, 1)))
+    assert [len(shard.sessions[s.id].tree.dormant) for s in crews[:-1]] == [1] * 5
+    await reach(lambda: not shard.recovering, within_s=len(crews) + 2)
+    for crew in crews:
+        assert await crew.result() == [f"{crew.id}.{n}@1" for n in range(3)]
+    assert bodies_ran_once(c) and not c.counters()["resent"]
+
+
+@simulated(shards=1, hosts=1, policy="blind")
+async def test_a_request_has_all_of_a_sessions_agents_replayed(c):
+    crews, heir, shard = await open_crews(c)
+    (crew,) = [each for each in crews if each.id in shard.sessions]
+    await heir.ask(rq.Cancel(crew.id, None))
+    await reach_state(crew, "cancelled", within_s=2)
+    await asyncio.sleep(120)
+    assert not c.runs[f"ended {crew.id}.2"] and bodies_ran_once(c)
+
+
 @one_shard
 async def test_sessions_that_cannot_be_fetched_hold_up_no_other(c, resumed, monkeypatch):
     sessions = await open_working(c, seconds=5)

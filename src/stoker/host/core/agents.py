@@ -74,7 +74,11 @@ class Agents:
                 if caller is None:
                     session.cancelled_at = entry.at
         tree.live[start.agent] = agent
-        tree.unlaunched.append(agent)
+        if _can_wait(tree, agent):
+            self._state.counters["replays_put_off"] += 1
+            tree.dormant[agent] = None
+        else:
+            tree.unlaunched.append(agent)
         if session.turn is not None:
             self._turns.join(agent)
         return agent
@@ -87,6 +91,14 @@ class Agents:
             child = self.add(parent.session, tree, child_start(parent.start, call), future)
         if future.unwanted:
             self.cancel(child)
+            if child in tree.dormant:
+                del tree.dormant[child]
+                tree.unlaunched.append(child)
+
+    def rouse(self, tree: Tree) -> None:
+        for agent in [agent for agent in tree.dormant if not _can_wait(tree, agent)]:
+            del tree.dormant[agent]
+            tree.unlaunched.append(agent)
 
     def launch(self, session: Session, tree: Tree) -> None:
         """While many of the session's calls wait, so do the agents that would make more."""
@@ -298,7 +310,7 @@ class Agents:
             for future in agent.futures.values():
                 self._calls.freeze(future)
         calls = (tree.todo, tree.held, tree.paused, tree.receivers, tree.questions, tree.loans)
-        for queue in (*calls, tree.unlaunched, tree.withheld, tree.ends):
+        for queue in (*calls, tree.unlaunched, tree.dormant, tree.withheld, tree.ends):
             queue.clear()
 
     def abandon(self, tree: Tree, for_good: bool) -> None:
@@ -330,6 +342,13 @@ class Agents:
             objects = [agent.key("@", number) for number in agent.states]
             self._bindings.discard(agent.session, objects)
         self._turns.leave(agent, finished)
+
+
+def _can_wait(tree: Tree, agent: Agent) -> bool:
+    """Its caller has replayed, so nothing in another journal can undo it."""
+    if tree.heard is None or agent.caller is None or agent.cancelled or not agent.steps_done:
+        return False
+    return tree.heard.can_wait(agent.name) and not (tree.in_doubt or tree.cancelled_unseen)
 
 
 def _note_loose_ends(agent: Agent, ran: AgentRan) -> None:

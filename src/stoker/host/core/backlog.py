@@ -22,15 +22,30 @@ class Heard:
     """The instances, by the step's key."""
     results: dict[str, dict[str, Done]] = field(default_factory=dict)
     """By key, then instance."""
+    running: set[str] = field(default_factory=set)
+    """The names of the agents that have a step with a controller."""
+    awaited: set[str] = field(default_factory=set)
+    """Of those that have a result, and of their callers."""
+    on_result: Callable[[float], None] | None = None
+    """Set while only the agents that are awaited are replayed. It gets each result's age."""
 
     def __contains__(self, key: str) -> bool:
         return key in self.holders or key in self.results
 
     def add_holder(self, key: str, instance: str) -> None:
         self.holders.setdefault(key, {})[instance] = None
+        self.running.add(key.rpartition(".")[0])
 
     def add_result(self, done: Done) -> None:
-        self.results.setdefault(done.key, {})[done.instance] = done
+        self.results.setdefault(name := done.key, {})[done.instance] = done
+        while name := name.rpartition(".")[0]:
+            self.awaited.add(name)
+        if self.on_result is not None:
+            self.on_result(done.age_ms / 1000)
+
+    def can_wait(self, agent: str) -> bool:
+        """Whether that agent's replay can be put off."""
+        return self.on_result is not None and agent in self.running and agent not in self.awaited
 
 
 class Backlog:
@@ -42,6 +57,8 @@ class Backlog:
         self.sessions: dict[str, Stored] = {}
         self.unfetched: dict[str, str] = {}
         """Why each of those that cannot be fetched for now cannot."""
+        self.begun: set[str] = set()
+        """Those that are in memory by now, but may have agents whose replay was put off."""
         self._heard: dict[str, Heard] = {}
         self.on_awaited: Callable[[str, float], None] | None = None
         """Gets a session that a result or a request waits for, and how long that has waited."""
@@ -50,7 +67,7 @@ class Backlog:
         return not self.known or id in self.sessions
 
     def fill(self, sessions: dict[str, Stored]) -> None:
-        self.known, self.sessions = True, sessions
+        self.known, self.sessions, self.begun = True, sessions, set()
         self._heard = {id: heard for id, heard in self._heard.items() if id in sessions}
 
     def is_running(self, id: str) -> bool:
@@ -60,10 +77,10 @@ class Backlog:
         del self.sessions[id]
         return self._heard.pop(id, Heard())
 
-    def ask_for(self, id: str) -> None:
+    def ask_for(self, id: str, waited_s: float = inf) -> None:
         """A request may have waited at other hosts ever since the fault."""
-        if self.on_awaited is not None:
-            self.on_awaited(id, inf)
+        if self.on_awaited is not None and (id in self or id in self.begun):
+            self.on_awaited(id, waited_s)
 
     # A step that is not in the table is unwanted, unless one of these keeps the news of it.
 
@@ -77,8 +94,7 @@ class Backlog:
         if (id := session_of(done.key)) not in self:
             return False
         self._heard.setdefault(id, Heard()).add_result(done)
-        if self.on_awaited is not None:
-            self.on_awaited(id, done.age_ms / 1000)
+        self.ask_for(id, done.age_ms / 1000)
         return True
 
 
@@ -122,6 +138,18 @@ class ReplayQueue(Generic[S]):
     def put(self, shard: S, id: str) -> None:
         """One that was removed gets its place back."""
         self._order[self._places[shard][id]] = shard, id
+
+    def put_off(self, shard: S, id: str) -> None:
+        """It goes among those whose steps are all running."""
+        self._places[shard][id] = self._places[shard][id]._replace(awaited_s=inf, running=True)
+        self.put(shard, id)
+
+    def has_only_results(self, shard: S, id: str) -> bool:
+        """Whether results wait for it, and no request does."""
+        return -inf < self._places[shard][id].awaited_s < inf
+
+    def can_wait(self, shard: S, id: str) -> bool:
+        return self._places[shard][id][:2] == (inf, True)
 
     def remove(self, shard: S, id: str) -> None:
         if (place := self._places.get(shard, {}).get(id)) is not None:

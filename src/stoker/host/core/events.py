@@ -77,6 +77,13 @@ class Recovered(Struct):
     tail: list[Record]
 
 
+class Replay(Struct):
+    """Of a recovered session's agents: all, or for now only those that cannot wait."""
+
+    session: Session
+    whole: bool
+
+
 class ReadFailed(Struct):
     """In place of `Loaded` or `Recovered`."""
 
@@ -233,7 +240,7 @@ class Flush(Struct):
 
 Event = (
     ShardTaken | ShardRead | ShardLost | Unload | Committed
-    | Open | Loaded | Recovered | ReadFailed | Evict | Deleted
+    | Open | Loaded | Recovered | Replay | ReadFailed | Evict | Deleted
     | Wake | Post | Cancel | Close | Unpark | DropEvents | Listen | ReleaseSandbox | Resume | Answer
     | AgentRan | AgentParked
     | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released

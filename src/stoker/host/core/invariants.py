@@ -79,7 +79,8 @@ def _check_tree(state: HostState, session: Session, tree: Tree) -> None:
         assert session.unsettled or tree.deferred or session.tenant in state.paused
     assert tree.deferred or not tree.todo, "nothing would act on these calls"
     assert tree.busy or not tree.waking, "it would look idle before its timers are known"
-    assert set(tree.unlaunched) == {agent for agent in agents if not agent.launched}
+    assert {*tree.unlaunched, *tree.dormant} == {agent for agent in agents if not agent.launched}
+    assert not tree.dormant or (tree.heard and tree.heard.on_result), "nothing would rouse them"
     waiting = {
         *tree.todo,
         *tree.paused,

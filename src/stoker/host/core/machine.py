@@ -63,6 +63,7 @@ class HostCore:
             ev.Open: lambda e: sessions.open(e.shard, e.id, e.opened),
             ev.Loaded: lambda e: sessions.load(e.shard, e.id, e.history),
             ev.Recovered: self._on_recovered,
+            ev.Replay: lambda e: sessions.replay(e.session, e.whole),
             ev.ReadFailed: lambda e: sessions.park_unreadable(e.shard, e.id, e.error),
             ev.Evict: lambda e: sessions.evict(e.session),
             ev.Deleted: lambda e: sessions.delete(e.shard, e.id),

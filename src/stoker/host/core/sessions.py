@@ -2,6 +2,7 @@
 
 import logging
 from collections import deque
+from functools import partial
 
 from stoker.host.core import unread, upgrades
 from stoker.host.core.agents import Agents
@@ -197,6 +198,13 @@ class Sessions:
             self._allow_clean_up(session)
         self._state.stirred[session] = None
 
+    def replay(self, session: Session, whole: bool) -> None:
+        if (tree := session.tree) is not None and tree.heard is not None:
+            ask = partial(session.shard.backlog.ask_for, session.id)
+            tree.heard.on_result = None if whole else ask
+            self._agents.rouse(tree)
+            self._state.stirred[session] = None
+
     def advance(self, session: Session, its_turn: bool = False) -> None:
         """Do what has become possible. A long queue is worked off only in `its_turn`."""
         if session.doom is not None:
@@ -226,7 +234,7 @@ class Sessions:
             self._agents.launch(session, tree)
         if todo or (tree.held and self._calls.may_release(session, tree)):
             self.defer(session, tree)
-        elif tree.waking and not (tree.starting or tree.unlaunched):
+        elif tree.waking and not (tree.starting or tree.unlaunched or tree.dormant):
             tree.waking, tree.heard = False, None
             self._loans.advance(session, tree)
             self._heed(session, tree)

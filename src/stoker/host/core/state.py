@@ -100,6 +100,8 @@ class Tree:
     live: dict[str, Agent] = field(default_factory=dict)
     """By path."""
     unlaunched: deque[Agent] = field(default_factory=deque)
+    dormant: dict[Agent, None] = field(default_factory=dict)
+    """After a takeover: agents whose replay is put off, since a controller still has their step."""
     starting: int = 0
     """Agents that were launched, and have yet to reach the end of their journals."""
     unfed: int = 0
@@ -156,7 +158,7 @@ class Tree:
     @property
     def busy(self) -> bool:
         """Something is under way besides timers, receives and questions."""
-        return bool(self.steps or self.unfed) or any(
+        return bool(self.steps or self.unfed or self.dormant) or any(
             (self.todo, self.held, self.paused, self.withheld, self.ends, self.unlaunched)
         )
 
@@ -271,6 +273,13 @@ class Session:
     @property
     def waking(self) -> bool:
         return self.tree is not None and self.tree.waking and not self.finishing
+
+    @property
+    def replaying(self) -> bool:
+        """It is waking, and not just because of agents that are dormant."""
+        if (tree := self.tree) is None or not self.waking:
+            return False
+        return bool(tree.starting or tree.unlaunched or not tree.dormant)
 
     @property
     def root_replayed(self) -> bool:

@@ -31,6 +31,8 @@ CONFINE_S = 0.25
 START_S_MAX = 120.0
 INQUEST_S_MAX = 2.0
 """The longest wait to learn how a process ended."""
+_BUFFER_BYTES = 1 << 20
+"""No more than this crosses a connection in one turn of the host's loop."""
 _CHARGE_S_MAX = 0.25
 """For one look, since a paused virtual machine can look like a long step."""
 
@@ -216,6 +218,8 @@ class WorkerProcess:
         ours, theirs = socket.socketpair()
         with ours:
             with theirs, memory_file() as shared:
+                for end in (ours, theirs):
+                    end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
                 shared.truncate(wire.SLOT.size)
                 self._slot = mmap.mmap(shared.fileno(), wire.SLOT.size)
                 self._forker, request = connect(), wire.TO_FORKER.pack(self._number, self.place)

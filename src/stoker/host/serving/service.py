@@ -160,6 +160,7 @@ class Service:
         """Until the session's first agent has replayed, and for a short while the others too."""
         if session.waking or not session.root_replayed:  # as after a restart
             began_s = self._rt.now()
+            shard.backlog.ask_for(session.id)
             while session.waking or not session.root_replayed:
                 limit_s = STATUS_WAIT_S if session.root_replayed else wait_s
                 if (left_s := began_s + limit_s - self._rt.now()) <= 0:

@@ -9,13 +9,13 @@ from typing import NamedTuple
 
 from stoker.errors import StokerError, Unavailable
 from stoker.host.core.backlog import ReplayQueue
-from stoker.host.core.events import ReadFailed, Recovered
+from stoker.host.core.events import ReadFailed, Recovered, Replay
 from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor
 from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.shard import Shard
-from stoker.host.storage.records import Head, head_key
+from stoker.host.storage.records import ROOT, Head, head_key
 from stoker.ledger.interface import Ledger, Range
 from stoker.protocol import stored
 
@@ -28,12 +28,14 @@ SLICE_GAP_S = 0.0
 STRETCH_S_MAX = 0.015
 """In each turn of the event loop a takeover gets as much time as all else has had, up to this. A
 step of one of the host's other sessions takes about five turns."""
-WINDOW_BYTES = 16_000_000
+WINDOW_BYTES, WINDOW_SESSIONS = 16_000_000, 128
 """Of sessions whose agents are replaying. With more, all would end together and late. With less,
 the workers would idle while a busy host's loop turns."""
 REPLAY_WAIT_S = 0.5
 """A session that takes longer leaves the window, so that slow agents hold up no others."""
-WINDOW_SESSIONS, WINDOW_LOOK_S = 128, 0.002
+WINDOW_LOOK_S = 0.005
+UNHURRIED_SHARE = 1 / 4
+"""Of the window, for replays that nothing waits for yet."""
 SESSION_BYTES = 10_000
 """What starting a session counts for, of a slice."""
 
@@ -63,7 +65,8 @@ class Recovery:
 class _Waking(NamedTuple):
     shard: Shard
     session: Session
-    size: int
+    share: float
+    """Of the window."""
     until_s: float
 
 
@@ -71,8 +74,8 @@ class Replayer:
     def __init__(self, runtime: Runtime, cpu_s: Callable[[], float]) -> None:
         self._rt = runtime
         self._cpu_s = cpu_s
-        self._stretch_ends_s = 0.0
-        """In CPU time."""
+        self._waited_s = 0.0
+        """For the window. It is counted in looks, which are rare on a busy host."""
         self._queue = ReplayQueue[Shard]()
         self._shards: dict[Shard, Recovery] = {}
         """Those whose sessions are in the queue."""
@@ -106,10 +109,12 @@ class Replayer:
         async with self._tasks:
             while await self._stirred.wait():
                 self._stirred.clear()
-                while self._next_ready():
-                    await self.in_slices(self._resume_ready())
-                    if not self._has_room():
+                while entry := self._next_ready():
+                    if self._has_room(entry):
+                        await self.in_slices(self._resume_ready())
+                    else:
                         await asyncio.sleep(WINDOW_LOOK_S)
+                        self._waited_s += WINDOW_LOOK_S
                 if not self._shards:
                     self._window.clear()
 
@@ -129,13 +134,14 @@ class Replayer:
                     return True
             return False
 
-    def _has_room(self) -> bool:
-        now = self._rt.now()
+    def _has_room(self, entry: tuple[Shard, str]) -> bool:
         self._window = [
-            it for it in self._window if now < it.until_s and it.session.waking and it.shard.owned
+            it
+            for it in self._window
+            if self._waited_s < it.until_s and it.session.replaying and it.shard.owned
         ]
-        sizes = [it.size for it in self._window]
-        return len(sizes) < WINDOW_SESSIONS and sum(sizes) < WINDOW_BYTES
+        room = UNHURRIED_SHARE if self._queue.can_wait(*entry) else 1
+        return sum([it.share for it in self._window]) < room
 
     def _on_awaited(self, shard: Shard, id: str, waited_s: float) -> None:
         self._queue.on_awaited(shard, id, self._rt.now() - waited_s)
@@ -146,7 +152,7 @@ class Replayer:
         first = None
         for entry in list(islice(self._queue, READ_SESSIONS)):
             shard, id = entry
-            if not shard.backlog.sessions[id].unread:
+            if id in shard.backlog.begun or not shard.backlog.sessions[id].unread:
                 first = first or entry
             elif entry not in self._fetching:
                 self._fetching.add(entry)
@@ -173,9 +179,13 @@ class Replayer:
             self._stirred.set()
 
     def _resume_ready(self) -> Iterator[int]:
-        while self._has_room() and (entry := self._next_ready()):
-            self._queue.remove(*entry)
-            yield from self._resume(*entry)
+        while (entry := self._next_ready()) and self._has_room(entry):
+            shard, id = entry
+            self._queue.remove(shard, id)
+            if id in shard.backlog.begun:
+                yield self._replay(shard, shard.sessions[id])
+            else:
+                yield from self._resume(shard, id)
 
     def _resume(self, shard: Shard, id: str) -> Iterator[int]:
         found = shard.backlog.sessions[id]
@@ -184,12 +194,28 @@ class Replayer:
         except Exception as error:
             self._tasks.create_task(self._park(shard, id, error))
             return
-        size, until_s = SESSION_BYTES + history.size, self._rt.now() + REPLAY_WAIT_S
         if shard.owned:
             self._rt.handle(Recovered(shard.state, id, history, found.row, found.tail))
-            self._window.append(_Waking(shard, shard.sessions[id], size, until_s))
+            yield self._replay(shard, shard.sessions[id])
+
+    def _replay(self, shard: Shard, session: Session) -> int:
+        """Of the agents that results wait for, or of all. Returns about the size of that work."""
+        id, tree = session.id, session.tree
+        divisible = session.waking and bool(session.history.journals.keys() - {ROOT})
+        whole = not (divisible and self._queue.has_only_results(shard, id))
+        size = SESSION_BYTES + session.history.size
+        if tree and id in shard.backlog.begun and not whole:
+            size //= len(tree.live)
+        self._rt.handle(Replay(session, whole))
+        share = max(size / WINDOW_BYTES, 1 / WINDOW_SESSIONS)
+        self._window.append(_Waking(shard, session, share, self._waited_s + REPLAY_WAIT_S))
+        if whole:
+            shard.backlog.begun.discard(id)
             self._on_resumed(shard)
-        yield size
+        else:
+            shard.backlog.begun.add(id)
+            self._queue.put_off(shard, id)
+        return size
 
     async def _park(self, shard: Shard, id: str, error: Exception) -> None:
         """Unless the cause is a newer owner, who has deleted what was not found."""
@@ -205,5 +231,5 @@ class Replayer:
             await asyncio.sleep(RETRY_S)
 
     def _on_resumed(self, shard: Shard) -> None:
-        if not shard.backlog.sessions:
+        if not (shard.backlog.sessions or shard.backlog.begun):
             self.forget(shard)

@@ -41,7 +41,7 @@ class Shard:
 
     @property
     def recovering(self) -> bool:
-        return not self.backlog.known or bool(self.backlog.sessions)
+        return not self.backlog.known or bool(self.backlog.sessions or self.backlog.begun)
 
     def has(self, id: str) -> bool:
         return id in self.sessions or id in self.rows or id in self.backlog.sessions

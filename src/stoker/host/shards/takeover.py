@@ -18,9 +18,8 @@ from stoker.protocol import stored
 
 logger = logging.getLogger(__name__)
 
-READ_SHARDS = 256
+READ_SHARDS = 128
 """So many are served as soon as they have been read."""
-LOGGED_SESSIONS_MIN = 100
 
 
 class Takeovers:
@@ -54,21 +53,26 @@ class Takeovers:
         began_s = self._rt.now()
         async with asyncio.TaskGroup() as group:
             claims = group.create_task(self._await_claims([each.shard for each in taken]))
-            starts = range(0, len(taken), READ_SHARDS)
-            await asyncio.gather(*(self._fill(taken[at : at + READ_SHARDS]) for at in starts))
-            if count := sum(len(each.shard.backlog.sessions) for each in taken):
-                logger.info(
-                    "read %d shards in %.1f s, with %d sessions to replay",
-                    len(taken), self._rt.now() - began_s, count,
-                )  # fmt: skip
-            else:
-                claims.cancel()
-        for each in taken:
-            self.replayer.add(each)
-        if count >= LOGGED_SESSIONS_MIN:
+            parts = (taken[at : at + READ_SHARDS] for at in range(0, len(taken), READ_SHARDS))
+            count = sum(await asyncio.gather(*(self._queue(part, claims) for part in parts)))
+            claims.cancel()
+        read_s = self._rt.now() - began_s
+        if count:
             for each in taken:
                 await each.replayed.wait()
-            logger.info("replayed %d sessions after %.1f s", count, self._rt.now() - began_s)
+            logger.info(
+                "read %d shards in %.1f s, and had resumed their %d sessions after %.1f s",
+                len(taken), read_s, count, self._rt.now() - began_s,
+            )  # fmt: skip
+
+    async def _queue(self, taken: list[Recovery], claims: asyncio.Task[None]) -> int:
+        """Returns how many sessions they have to replay."""
+        await self._fill(taken)
+        if count := sum(len(each.shard.backlog.sessions) for each in taken):
+            await claims
+        for each in taken:
+            self.replayer.add(each)
+        return count
 
     async def _fill(self, taken: list[Recovery]) -> None:
         """Fill the shards' backlogs. From then on, the sessions that are in none are served. They
