@@ -62,6 +62,14 @@ class Recovery:
         return stored.decode(value, Head).epoch == self.shard.epoch
 
 
+def _is_divisible(session: Session) -> bool:
+    """Whether its agents can go on apart. A borrowed object or an answer may wait for any."""
+    history, tree = session.history, session.tree
+    if tree is None or not session.waking or history.questions or history.loans or tree.loans:
+        return False
+    return bool(history.journals.keys() - {ROOT})
+
+
 class _Waking(NamedTuple):
     shard: Shard
     session: Session
@@ -201,8 +209,7 @@ class Replayer:
     def _replay(self, shard: Shard, session: Session) -> int:
         """Of the agents that results wait for, or of all. Returns about the size of that work."""
         id, tree = session.id, session.tree
-        divisible = session.waking and bool(session.history.journals.keys() - {ROOT})
-        whole = not (divisible and self._queue.has_only_results(shard, id))
+        whole = not (_is_divisible(session) and self._queue.has_only_results(shard, id))
         size = SESSION_BYTES + session.history.size
         if tree and id in shard.backlog.begun and not whole:
             size //= len(tree.live)
