@@ -94,6 +94,7 @@ async def test_a_lost_cell_pauses_only_its_own_sessions(c, what, lost):
                 await host.ask(rq.Describe(paused[0].id, None))
             page = await host.ask(rq.ListSessions())
             assert not page.complete and len(page.sessions) == len(rest)
+        assert (await c.user.overview()).warnings[0].startswith(f"Cell {lost}: ")
         await c.fault("kill", "host", names_in(c, 1), 1)
         assert await totals(rest, 15) == {4}
     assert await totals(paused, 15) == {2}

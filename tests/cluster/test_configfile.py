@@ -55,6 +55,28 @@ def test_paths_are_relative_to_the_file_and_survive_writing(path, tmp_path):
     assert read_config(tmp_path / "elsewhere" / "copy.toml") == config
 
 
+def test_init_gives_each_cell_a_ledger_nodes_and_every_pool(tmp_path):
+    machines, out = [f"10.0.0.{n}" for n in range(1, 11)], tmp_path / "new" / "cluster.toml"
+    models = ["--model=one=http://a", f"--model=many={','.join(f'http://{n}' for n in 'bcde')}"]
+    assert "at least 12 machines" in stoker("init", "app", *machines, "--cells=4").output
+    assert not stoker("init", "app", *machines, *models, "--cells=3", "--out", out).exit_code
+    cells = [read_config(out).of_cell(cell) for cell in range(3)]
+    assert [sum(node.role == "host" for node in cell.nodes) for cell in cells] == [3, 3, 4]
+    for pool, slots in ("one", [10, 10, 10]), ("many", [64, 32, 32]):
+        assert [
+            sum(it.slots for it in cell.instances if it.pool == pool) for cell in cells
+        ] == slots
+    good = out.read_text()
+    for old, new, complaint in (
+        ("cell = 1\n", "", "have the same `cell`"),
+        ("cell = 1\n", "cell = 7\n", r"host-3: no \[\[ledgers]] table has `cell = 1`"),
+        ('pool = "one"', 'pool = "many"', "cell 0 has no instance of the pool 'one'"),
+    ):
+        out.write_text(good.replace(old, new, 1))
+        with pytest.raises(ConfigError, match=complaint):
+            read_config(out)
+
+
 def test_a_file_saved_on_windows(path):
     expected = read_config(path)
     path.write_bytes(GOOD.replace("\n", "\r\n").encode("utf-8-sig"))

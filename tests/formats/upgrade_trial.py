@@ -1,6 +1,6 @@
 """Upgrades a real replicated cluster under load, as the manual says, and checks every answer.
 
-python -m tests.formats.upgrade_trial OLD_STOKER [--kill] [--sessions 10] [--load-s 70]
+python -m tests.formats.upgrade_trial OLD_STOKER [--kill] [--ledgers 2] [--sessions 10]
 
 It needs the earlier release installed, so it is no part of the suite. Everything is on loopback.
 """
@@ -40,7 +40,6 @@ class UsesAGlobal:
 """,
 )
 NEW = str(Path(sys.executable).with_name("stoker"))
-MEMBERS = ["ledger-0", "ledger-1", "ledger-2"]
 NODES = ["host-0", "host-1", "global-0", "box-0", "box-1"]
 IN_DOUBT = "when Stoker was upgraded"
 
@@ -95,12 +94,14 @@ def free_addresses(count):
 
 
 class Cluster:
-    def __init__(self, folder):
+    def __init__(self, folder, ledgers):
         self.folder, self.running = folder, {}
-        free = free_addresses(17).pop
+        self.members = [f"ledger-{n}" for n in range(3 * ledgers)]
+        free = free_addresses(26).pop
         self.model, self.urls = free(), [free(), free()]
-        text = 'app = "app.py"\nshards = 6\n[[ledgers]]\n'
-        for name in MEMBERS:
+        text = 'app = "app.py"\nshards = 6\n'
+        for name in self.members:
+            text += "[[ledgers]]\n" * (name in self.members[::3])
             text += f'[[ledgers.members]]\nname = "{name}"\n'
             text += "".join(f'{key} = "{free()}"\n' for key in ("client", "peer", "supervisor"))
         for name in NODES:
@@ -114,6 +115,15 @@ class Cluster:
                 text += f'pool = "model"\nengine = "openai"\nurl = "http://{self.model}"\n'
         (folder / "cluster.toml").write_text(text)
         (folder / "app.py").write_text(APP)
+
+    def part_into_cells(self):
+        """The second ledger, if there is one, gets a host and an instance node."""
+        path, table = self.folder / "cluster.toml", "[[ledgers]]\n"
+        before, _, after = path.read_text().rpartition(table)
+        for name in ("host-1", "box-1"):
+            after = after.replace(f'"{name}"\n', f'"{name}"\ncell = 1\n')
+        if table in before:
+            path.write_text(f"{before}{table}cell = 1\n{after}")
 
     async def start(self, release, names):
         for name in names:
@@ -205,16 +215,19 @@ async def upgrade(cluster, load, options):
     print("turns on the old release:", dict(load.turns))
     await cluster.command(old, "backup", "cluster.toml", "before.backup")
     (cluster.folder / "app.py").write_text(MENDED)
+    cluster.part_into_cells()
     await cluster.start(NEW, NODES)
     doubts, others = await cluster.foresee()
     assert not others, others
     await asyncio.sleep(15)
     load.upgraded.set()
-    for member in MEMBERS:
+    for member in cluster.members:
         await cluster.stop([member])
         await cluster.start(NEW, [member])
         await asyncio.sleep(8)
     await cluster.stop(["host-0", "box-0"], kill=True)
+    if options.ledgers > 1:  # Their cell has no others.
+        await cluster.start(NEW, ["host-0", "box-0"])
     await asyncio.sleep(15)
     load.over = True
     return doubts
@@ -224,6 +237,8 @@ async def require_no_way_back(cluster, old):
     await cluster.command(NEW, "backup", "cluster.toml", "after.backup")
     await cluster.stop(NODES)
     (cluster.folder / "app.py").write_text(APP)
+    file = cluster.folder / "cluster.toml"
+    file.write_text(file.read_text().replace("cell = 1\n", ""))
     said = await cluster.command(old, "restore", "cluster.toml", "after.backup", status=1)
     assert "upgrade Stoker" in said, said
     said = await cluster.command(old, "node", "cluster.toml", "host-0", status=1)
@@ -231,11 +246,11 @@ async def require_no_way_back(cluster, old):
 
 
 async def main(options):
-    cluster = Cluster(Path(tempfile.mkdtemp(prefix="upgrade-")))
+    cluster = Cluster(Path(tempfile.mkdtemp(prefix="upgrade-")), options.ledgers)
     print("logs are in", cluster.folder)
     model = await serve_model(int(cluster.model.partition(":")[2]))
     try:
-        await cluster.start(options.old, MEMBERS + NODES)
+        await cluster.start(options.old, cluster.members + NODES)
         client = stoker.AsyncClient(cluster.urls, timeout_s=120)
         async with asyncio.timeout(options.load_s + 200), client, aiohttp.ClientSession() as http:
             load = Load(cluster, client, http)
@@ -251,7 +266,7 @@ async def main(options):
             print("held")
     finally:
         await cluster.stop(NODES)
-        await cluster.stop(MEMBERS)
+        await cluster.stop(cluster.members)
         await model.cleanup()
 
 
@@ -259,6 +274,9 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser()
     parser.add_argument("old", help="The earlier release's `stoker` command.")
     parser.add_argument("--kill", action="store_true", help="Stop its nodes with SIGKILL.")
+    parser.add_argument(
+        "--ledgers", type=int, default=1, choices=(1, 2), help="Each becomes a cell."
+    )
     parser.add_argument("--sessions", type=int, default=10, help="Of each kind.")
     parser.add_argument("--load-s", type=float, default=70, help="Before the upgrade.")
     asyncio.run(main(parser.parse_args()))

@@ -75,6 +75,16 @@ def _load(view: LoadView, serves_models: bool) -> list[str]:
 
 
 def _echo_hosts_and_ledgers(overview: Overview) -> None:
+    if len(overview.cells) > 1:
+        rows = [
+            [
+                *(f"{n:,}" for n in (it.cell, it.hosts, it.shards, it.live_sessions)),
+                it.global_controller or "none",
+            ]
+            for it in overview.cells
+        ]
+        echo_table(["cell", "hosts", "shards", "sessions", "global controller"], rows)
+        echo()
     rows = [
         [
             host.name,

@@ -13,7 +13,7 @@ from stoker.blobs.interface import MemberState
 from stoker.config import SANDBOX_POOL, NodeConfig
 from stoker.ledger.interface import Health
 from stoker.observe.wording import some_of
-from stoker.protocol.requests import ClusterStats, InstanceStats
+from stoker.protocol.requests import CellStats, ClusterStats, InstanceStats
 from stoker.protocol.signals import Load
 
 WINDOW_S = 30.0
@@ -62,6 +62,17 @@ class HostView(Struct):
     commit_ms_p50: float
     commit_ms_p99: float
     ledger_reachable: bool
+    cell: int = 0
+
+
+class CellView(Struct):
+    """Counted over the hosts that answered."""
+
+    cell: int
+    hosts: int
+    shards: int
+    live_sessions: int
+    global_controller: str | None
 
 
 class BlobsView(Struct):
@@ -84,6 +95,7 @@ class MemberView(Struct):
 class LedgerView(Struct):
     members: list[MemberView]
     quota_bytes: int
+    cell: int = 0
 
 
 class Door(Struct):
@@ -132,6 +144,7 @@ class Overview(Struct):
     hosts: list[HostView]
     ledgers: list[LedgerView]
     warnings: list[str]
+    cells: list[CellView] = []
 
 
 class Window:
@@ -183,7 +196,8 @@ def summarise(
     }
     for instance in (expected | {each.name: each for each in stats.instances}).values():
         by_pool[instance.pool].append(instance)
-    directive = stats.directive
+    cells = stats.cells or [CellStats(0, True, stats.global_controller, stats.directive)]
+    answered = [cell for cell in cells if cell.answered]
     overview = Overview(
         app=stats.app,
         version=stats.version,
@@ -199,12 +213,12 @@ def summarise(
             sum(host.summary.waiting_sessions for host in stats.hosts),
             window.per_s("admitted"),
             window.per_s("refused"),
-            directive.admissions_per_s if directive else None,
+            _total_limit(answered, "admissions_per_s"),
         ),
         gate=Gate(
             sum(host.summary.running_agents for host in stats.hosts),
             sum(host.summary.gated_agents for host in stats.hosts),
-            directive.running_agents_max if directive else None,
+            _total_limit(answered, "running_agents_max"),
         ),
         short_steps=ShortSteps(
             window.growth("short_steps"),
@@ -217,13 +231,29 @@ def summarise(
         ledgers=[_ledger(health, blobs) for health in ledgers],
         warnings=[],
     )
-    overview.warnings += _of_ledgers(overview.ledgers)
+    overview.cells = [_cell(cell, overview.hosts) for cell in cells]
+    for cell, ledger in zip(answered, overview.ledgers, strict=False):
+        ledger.cell = cell.cell
+    for cell in cells:
+        place = f"Cell {cell.cell}: " if len(cells) > 1 else ""
+        overview.warnings += (place + text for text in _of_cell(cell, overview.ledgers))
     overview.warnings += _of_blobs(overview.ledgers, blobs)
     overview.warnings += _of_hosts(overview, stats.shards, nodes)
     overview.warnings += _of_failures(overview, window)
     overview.warnings += _of_fleet(overview)
     overview.warnings += dict.fromkeys(text for host in stats.hosts for text in host.warnings)
     return overview
+
+
+def _total_limit(cells: list[CellStats], name: str) -> float | None:
+    limits = [getattr(cell.directive, name, None) for cell in cells]
+    return None if None in limits else sum(filter(None, limits))
+
+
+def _cell(stats: CellStats, hosts: list[HostView]) -> CellView:
+    own = [host for host in hosts if host.cell == stats.cell]
+    shards, sessions = sum(it.shards for it in own), sum(it.live_sessions for it in own)
+    return CellView(stats.cell, len(own), shards, sessions, stats.global_controller)
 
 
 def _instance(stats: InstanceStats, median_pace: float) -> InstanceView:
@@ -272,6 +302,7 @@ def _hosts(stats: ClusterStats) -> list[HostView]:
             host.commit_ms_p50,
             host.commit_ms_p99,
             host.ledger_reachable,
+            host.cell,
         )
         for host in sorted(stats.hosts, key=lambda host: (len(host.name), host.name))
     ]
@@ -289,6 +320,12 @@ def _ledger(health: Health, blobs: Mapping[str, MemberState | None]) -> LedgerVi
             )
         view.members.append(member)
     return view
+
+
+def _of_cell(cell: CellStats, ledgers: list[LedgerView]) -> Iterator[str]:
+    yield from _of_ledgers([ledger for ledger in ledgers if ledger.cell == cell.cell])
+    if not cell.answered:
+        yield "None of its hosts answers."
 
 
 def _of_ledgers(ledgers: list[LedgerView]) -> Iterator[str]:
@@ -337,8 +374,9 @@ def _of_hosts(overview: Overview, shards: int, nodes: Sequence[NodeConfig]) -> I
         yield f"{unowned} of {shards} shards have no host that answers. Their sessions are paused."
     if cut_off := [host.name for host in overview.hosts if not host.ledger_reachable]:
         yield f"Hosts that cannot reach the ledger: {some_of(cut_off)}."
-    if overview.global_controller is None:
-        yield "No global controller is acting. Sessions carry on under the last policy."
+    for cell in (it for it in overview.cells if it.hosts and it.global_controller is None):
+        place = f" in cell {cell.cell}" if len(overview.cells) > 1 else ""
+        yield f"No global controller is acting{place}. Sessions carry on under the last policy."
     if parked := overview.sessions.get("parked"):
         yield f"Parked sessions: {parked:,}. See `stoker list --state parked`."
 

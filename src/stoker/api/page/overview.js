@@ -28,7 +28,11 @@ export function overviewView(options) {
       h(
         "div.columns",
         h("div.stack", fleetCards(overview.pools, options.get("by")), hosts(overview.hosts)),
-        h("div.stack", slowestCard(slowest), overview.ledgers.map(ledger)),
+        h(
+          "div.stack",
+          slowestCard(slowest),
+          overview.cells.length > 1 ? cells(overview) : overview.ledgers.map(ledger),
+        ),
       ),
     ],
     on: (event) => tip(event, instanceTip(overview.pools, event.target.dataset?.instance)),
@@ -171,6 +175,19 @@ function hosts(all) {
   return card("Hosts", "", table(headings, rows, "No host has answered."));
 }
 
+function cells({ cells, ledgers }) {
+  const rows = cells.map(({ cell, hosts, shards, live_sessions }) => {
+    const members = ledgers.find((each) => each.cell === cell)?.members ?? [];
+    const fullest = Math.max(0, ...members.map(({ blobs }) => blobs?.used_bytes ?? 0));
+    const voting = `${members.filter(votes).length} of ${members.length}`;
+    return [`${cell}`, count(hosts), count(shards), count(live_sessions), voting, bytes(fullest)];
+  });
+  const headings = ["Cell", ">Hosts", ">Shards", ">Sessions", ">Voting", ">Blobs"];
+  return card("Cells", "", table(headings, rows, ""));
+}
+
+const votes = ({ role }) => role === "leader" || role === "follower";
+
 function ledger({ members, quota_bytes }) {
   const rows = members.map(({ name, role, used_bytes, blobs }) => [
     name,
@@ -178,7 +195,7 @@ function ledger({ members, quota_bytes }) {
     h("div.inline", quota_bytes > 0 && meter(used_bytes / quota_bytes), bytes(used_bytes)),
     blobs ? bytes(blobs.used_bytes) : "",
   ]);
-  const voting = members.filter(({ role }) => role === "leader" || role === "follower").length;
+  const voting = members.filter(votes).length;
   const aside = members.length === 1 ? "one replica" : `${voting} of ${members.length} voting`;
   const heads = ["Member", "Role", ">Size", ">Blobs"];
   return card("Ledger", aside, table(heads, rows, "No member has answered."));

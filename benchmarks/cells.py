@@ -1,0 +1,204 @@
+"""What each process costs as cells are added, with the same load on every cell.
+
+python benchmarks/cells.py run --sim --cells 1,2,4,8,16,32,100 > sim.jsonl
+python benchmarks/cells.py run --cells 1,2,4,8,16 > real.jsonl
+python benchmarks/cells.py plot sim.jsonl real.jsonl cells.png
+
+A light cell has two hosts, a global controller, a sandbox node, a ledger of one member, and 20
+sessions that each take a turn a second. Every answer is checked. Requests go to the session's
+`owner`, as the Python client sends them, or to `any` host, as a load balancer does. A figure is the
+mean over a role's processes. A real process's messages are its `write` calls.
+"""
+
+import asyncio
+import json
+import signal
+import tempfile
+from collections import Counter, defaultdict
+from contextlib import AsyncExitStack
+from random import Random
+from statistics import fmean
+
+import click
+import psutil
+
+import stoker
+
+SESSIONS_A_CELL, SHARDS = 20, 4096
+SAMPLE_S = 0.004
+FIGURES = {
+    "cpu_ms": "CPU, ms a second",
+    "memory_mb": "Memory, MB",
+    "connections": "Connections",
+    "messages": "Messages a second",
+}
+
+app = stoker.App("cells")
+
+
+@app.tool(shared=True)
+async def double(n: int) -> int:
+    return 2 * n
+
+
+@app.agent
+async def doubler() -> None:
+    while True:
+        stoker.emit(await double(await stoker.receive(int)))
+
+
+async def under_load(cells, client_for, measure, warm_s):
+    async def user(id):
+        rng = Random(id)
+        await asyncio.sleep(rng.random())
+        await client_for(id, rng).open("doubler", id=id)
+        for n in range(1, 10**9):
+            session = client_for(id, rng).session(id)
+            session.cursor = n - 1
+            await session.send(n)
+            assert (await session.next_event(int)).value == 2 * n
+            turns[0] += 1
+            await asyncio.sleep(rng.uniform(0.5, 1.5))
+
+    turns = [0]
+    async with asyncio.TaskGroup() as group:
+        users = [group.create_task(user(f"s{n}")) for n in range(SESSIONS_A_CELL * cells)]
+        await asyncio.sleep(warm_s)
+        before, found = turns[0], await measure()
+        for task in users:
+            task.cancel()
+    return found, turns[0] - before
+
+
+async def simulated(cells, route, seconds):
+    from stoker import sim
+    from stoker.config import InstanceConfig
+    from stoker.protocol.sharding import shard_of
+
+    def client_for(id, rng):
+        owners = (name for name, host in hosts.items() if shard_of(id, SHARDS) in host.shards)
+        return clients[next(owners) if route == "owner" else rng.choice(list(clients))]
+
+    async def measure():
+        sent, peers, samples, send = Counter(), defaultdict(set), Counter(), c.network.send
+
+        def note(name, peer):
+            sent[name] += 1
+            peers[name].add(peer)
+
+        c.network.send = lambda source, to, it: note(source.name, to) or send(source, to, it)
+        for ledger in c.ledgers:
+            ledger.call = lambda name, *a, call=ledger.call: note(name, call) or call(name, *a)
+        signal.signal(signal.SIGPROF, lambda *_: samples.update([sim.current_node()]))
+        signal.setitimer(signal.ITIMER_PROF, SAMPLE_S, SAMPLE_S)
+        await asyncio.sleep(seconds)
+        signal.setitimer(signal.ITIMER_PROF, 0)
+        return {
+            name: {
+                "cpu_ms": samples[up.process.name] * SAMPLE_S * 1000 / seconds,
+                "connections": len(peers[name]),
+                "messages": sent[name] / seconds,
+            }
+            for name, up in c.running.items()
+        }
+
+    config = sim.layout("cells", [[InstanceConfig(name="box")]], cells=cells, shards=SHARDS)
+    async with sim.SimCluster(config, app, None) as c:
+        hosts = c.hosts
+        clients = dict(zip(hosts, (stoker.AsyncClient([it]) for it in c.sessions()), strict=True))
+        return await under_load(cells, client_for, measure, warm_s=20)
+
+
+async def real(cells, route, seconds):
+    from stoker.cluster.configuration.layout import plan
+    from stoker.cluster.machine.local import LocalCluster
+    from stoker.config import ClusterConfig, InstanceConfig, split_address
+
+    def read(name):
+        """With its descendants. Clients' connections are left out."""
+        family = [psutil.Process(pid) for pid in cluster.pids(name)]
+        sockets = (it for each in family for it in each.net_connections("tcp"))
+        return {
+            "cpu_ms": sum(sum(each.cpu_times()[:2]) for each in family) * 1000,
+            "messages": sum(each.io_counters().write_count for each in family),
+            "at_s": asyncio.get_running_loop().time(),
+            "memory_mb": sum(each.memory_full_info().uss for each in family) / 1e6,
+            "connections": sum(bool(it.raddr) and it.laddr.port not in ports for it in sockets),
+        }
+
+    async def measure():
+        before = {name: read(name) for name in cluster.children if await asyncio.sleep(0.02, True)}
+        await asyncio.sleep(seconds)
+        after = {name: read(name) for name in cluster.children if await asyncio.sleep(0.02, True)}
+        for name, row in after.items():
+            took_s = row.pop("at_s") - before[name]["at_s"]
+            row |= {key: (row[key] - before[name][key]) / took_s for key in ("cpu_ms", "messages")}
+        return after
+
+    async with AsyncExitStack() as stack:
+        data = stack.enter_context(tempfile.TemporaryDirectory())
+        base = ClusterConfig(app=__file__, data=data, shards=SHARDS)
+        boxes = [[InstanceConfig(name=f"box-{cell}")] for cell in range(cells)]
+        config = plan(base, boxes, hosts=2 * cells, globals=cells, ledgers=cells, members=1)
+        for node in config.nodes:
+            node.workers = len(node.instances)
+        ports = {split_address(node.http)[1] for node in config.nodes}
+        cluster = await stack.enter_async_context(LocalCluster(config))
+        lists = [cluster.urls] if route == "owner" else cluster.urls
+        clients = [await stack.enter_async_context(stoker.AsyncClient(urls)) for urls in lists]
+        return await under_load(cells, lambda _, rng: rng.choice(clients), measure, warm_s=10)
+
+
+@click.group()
+def main():
+    pass
+
+
+@main.command()
+@click.option("--cells", "sizes", default="1,2,4")
+@click.option("--sim", "in_sim", is_flag=True)
+@click.option("--seconds", default=20.0)
+def run(sizes, in_sim, seconds):
+    from stoker import sim
+    from stoker.bench.kit import collecting_seldom
+
+    for cells in map(int, sizes.split(",")):
+        for route in ("owner", "any"):
+            with collecting_seldom():
+                runner, play = (sim.run, simulated) if in_sim else (asyncio.run, real)
+                found, turns = runner(play(cells, route, seconds))
+            for role in dict.fromkeys(name.partition("-")[0] for name in found):
+                rows = [row for name, row in found.items() if name.startswith(role)]
+                means = {key: round(fmean(row[key] for row in rows), 1) for key in rows[0]}
+                label = {"sim": in_sim, "cells": cells, "route": route, "role": role}
+                print(json.dumps(label | means | {"turns": turns}), flush=True)
+
+
+@main.command()
+@click.argument("results", type=click.File(), nargs=-1)
+@click.argument("image")
+def plot(results, image):
+    from matplotlib.figure import Figure
+
+    lines = defaultdict(list)
+    for row in (json.loads(line) for file in results for line in file):
+        lines[row["sim"], row["role"], row["route"]].append(row)
+    colours = {"host": "C0", "instances": "C1", "global": "C2", "ledger": "C3"}
+    figure = Figure((13, 6.5), layout="constrained")
+    for in_sim, panels in zip((True, False), figure.subplots(2, len(FIGURES)), strict=True):
+        for (key, title), axes in zip(FIGURES.items(), panels, strict=True):
+            for (of_sim, role, route), rows in lines.items():
+                if of_sim == in_sim and key in rows[0]:
+                    points = [row["cells"] for row in rows], [row[key] for row in rows]
+                    style, label = "o-" if route == "owner" else "x--", f"{role}; asking {route}"
+                    axes.plot(*points, style, color=colours[role], label=label)
+            place = "simulated" if in_sim else "real processes"
+            axes.set(title=f"{title} ({place})", xlabel="cells", xscale="log", ylim=0)
+            axes.xaxis.set_major_formatter("{x:g}")
+            axes.set_visible(bool(axes.lines))
+    figure.legend(*axes.get_legend_handles_labels(), loc="center", bbox_to_anchor=(0.39, 0.76))
+    figure.savefig(image, dpi=90)
+
+
+if __name__ == "__main__":
+    main()
