@@ -26,8 +26,8 @@ SESSIONS_AN_HEIR = 16
 """A working session costs its next owner a replay. So a host that still serves hands its shards
 over in rounds, with about this many for each host that takes some, and at least one shard."""
 BALANCE_GAP_S = 1.0
-"""A round for balance waits until no shard has moved or been replayed, and no host has come or
-gone, for this long."""
+"""Balancing begins once no shard has moved or been replayed, and no host has come or gone, for this
+long. Its later rounds wait only for the replays, unless those are slow."""
 DRAIN_GAP_MAX_S = 2.0
 """A round of a drain waits only for the replays, and at most this long."""
 LEAVING_S = 10.0
@@ -171,7 +171,8 @@ class Ownership:
         calm_s = now - max(self._stirred_s, self._round_s)
         if me in lacks:
             patience = self._peers.heartbeat.patience.limit_s(now) / SUSPECT_S
-            due = calm_s > BALANCE_GAP_S * patience and placement.next_giver(lacks) == me
+            gap_s = BEAT_S / 2 if now - self._round_s < DRAIN_GAP_MAX_S else BALANCE_GAP_S
+            due = calm_s > gap_s * patience and placement.next_giver(lacks) == me
         elif self._holder.draining():
             due = calm_s > BEAT_S / 2 or now - self._round_s > DRAIN_GAP_MAX_S
         else:

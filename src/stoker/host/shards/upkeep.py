@@ -17,6 +17,8 @@ BILLS_A_TICK = 8
 """Besides those that go before a trim or a deletion."""
 QUIET_SHARDS_A_TICK = 100
 """Shards with no session in memory have nothing urgent to do, so they take turns."""
+BUSY_SHARDS_AT_ONCE = 50
+"""The others are spread over the tick, or dozens would compact in one turn of the event loop."""
 
 
 class Tended(Protocol):
@@ -45,19 +47,26 @@ class Upkeep:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.space.run())
             group.create_task(self.uptime.run(lambda: bool(managers)))
+            rested_s = 0.0
             for serial in count():
-                await asyncio.sleep(TICK_S)
-                self._tick(managers, serial)
+                await asyncio.sleep(TICK_S - rested_s)
+                rested_s = await self._tick(list(managers.values()), serial)
 
-    def _tick(self, managers: Mapping[int, Tended], serial: int) -> None:
-        now, pressed = asyncio.get_running_loop().time(), self.space.quotas.pressed
-        self._warnings.pop("blobs", None)
+    async def _tick(self, managers: list[Tended], serial: int) -> float:
+        """Returns how long it has rested."""
+        now, busy, rested_s, trouble = asyncio.get_running_loop().time, 0, 0.0, ""
         period = 1 + len(managers) // QUIET_SHARDS_A_TICK
-        for turn, manager in enumerate(managers.values(), serial):
-            if turn % period and not manager.shard.sessions:
+        for turn, manager in enumerate(managers, serial):
+            if (turn % period and not manager.shard.sessions) or not manager.shard.owned:
                 continue
-            manager.tick(now, pressed)
-            if trouble := manager.blobs.trouble:
-                self._warnings["blobs"] = (
-                    f"Blobs cannot be written, so large values wait and the log grows: {trouble}."
-                )
+            manager.tick(now(), self.space.quotas.pressed)
+            trouble = manager.blobs.trouble or trouble
+            if (busy := busy + bool(manager.shard.sessions)) > BUSY_SHARDS_AT_ONCE:
+                await asyncio.sleep(rest_s := TICK_S * BUSY_SHARDS_AT_ONCE / len(managers))
+                busy, rested_s = 0, rested_s + rest_s
+        self._warnings.pop("blobs", None)
+        if trouble:
+            self._warnings["blobs"] = (
+                f"Blobs cannot be written, so large values wait and the log grows: {trouble}."
+            )
+        return rested_s

@@ -7,6 +7,7 @@ is deleted once they have reported all of them.
 
 import logging
 from heapq import nlargest
+from math import inf
 from operator import itemgetter
 
 from msgspec import DecodeError, Struct
@@ -72,10 +73,20 @@ class Accounts:
             del self._meters[shard]
             self._count(shard, held := meter.read(), held)
 
-    def recount(self) -> None:
+    def count_changed(self, most: float = inf) -> bool:
+        """Of this host's shards. Returns whether that was all of them."""
         for shard, meter in self._meters.items():
             if meter.take_change():
-                self._count(shard, meter.read(), meter.read(self._waiting_times))
+                held = meter.read()
+                self._count(
+                    shard, held, meter.read(self._waiting_times) if meter.log.busy else held
+                )
+                if (most := most - (not meter.log.busy)) <= 0:  # A busy one changes every time.
+                    return False
+        return True
+
+    def recount(self) -> None:
+        self.count_changed()
         self._find_moved()
         for shard in self._moved.pop(self._key, ()):
             if shard not in self._meters:
