@@ -34,6 +34,7 @@ if TYPE_CHECKING:
     from stoker.workflow.chats import Chat, Model
     from stoker.workflow.failures import CallFailed
     from stoker.workflow.handles import Agent, Tool
+    from stoker.workflow.keeping import Directory, directory
     from stoker.workflow.messages import Message, Reply, ToolCall
     from stoker.workflow.prompts import Prompt
     from stoker.workflow.replay.futures import Future
@@ -56,11 +57,11 @@ __version__ = "0.4.0"
 
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
-    "ConfigError", "Conflict", "Event", "Forbidden", "Future", "Gone", "Info", "Message", "Model",
-    "NotFound", "OverBudget", "Prompt", "Provisional", "Question", "Refused", "Reply", "Session",
-    "SessionEnded", "SessionFailed", "Status", "Step", "StokerError", "TooLarge", "Tool",
-    "ToolCall", "Unauthorized", "Unavailable", "ask_user", "emit", "info", "label", "now", "random",
-    "receive", "restart", "show", "step", "uuid",
+    "ConfigError", "Conflict", "Directory", "Event", "Forbidden", "Future", "Gone", "Info",
+    "Message", "Model", "NotFound", "OverBudget", "Prompt", "Provisional", "Question", "Refused",
+    "Reply", "Session", "SessionEnded", "SessionFailed", "Status", "Step", "StokerError",
+    "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable", "ask_user", "directory", "emit",
+    "info", "label", "now", "random", "receive", "restart", "show", "step", "uuid",
 ]  # fmt: skip
 
 # Loaded on first use, so that the command line and sandbox workers start quickly.
@@ -74,6 +75,7 @@ _HOMES = {
     "workflow.failures": "CallFailed",
     "workflow.replay.futures": "Future",
     "workflow.handles": "Agent Tool",
+    "workflow.keeping": "Directory directory",
     "workflow.messages": "Message Reply ToolCall",
     "workflow.prompts": "Prompt",
     "workflow.showing": "show",

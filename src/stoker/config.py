@@ -140,6 +140,8 @@ class ClusterConfig(_Table, kw_only=True):
     what they fetch. See journal/bugs/media-urls.md."""
     hide_node_files: bool = True
     """Keeps the key, this file and the ledger's folders from the workers of tools and agents."""
+    directories: Annotated[str, Meta(pattern="^/")] = "/var/tmp"
+    """The folder in which every sandbox keeps its objects' durable directories."""
     ledgers: list[LedgerConfig] = []
     nodes: list[NodeConfig] = []
     tls: TlsConfig | None = None

@@ -7,6 +7,10 @@ VALUE_BYTES_MAX = 16 * MIB
 CHAT_BYTES_MAX = 32 * MIB
 SESSION_BYTES_MAX = 256 * MIB
 """A session's live journals, events and unread messages together."""
+DIRECTORY_BYTES_MAX, DIRECTORY_FILES_MAX = 16 << 30, 500_000
+"""The most that a class may allow its durable directory, and the most files and folders in one."""
+SESSION_BLOBS_MAX = 4096
+"""Of all a session's durable directories. Its row lists them."""
 FRAME_BYTES_MAX = 64 * MIB
 PENDING_CALLS_MAX = 10_000
 """Unsettled calls of one agent."""

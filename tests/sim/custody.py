@@ -13,7 +13,7 @@ import msgspec
 
 from stoker.ledger.interface import Put
 
-_NAME = re.compile(r"\d+/h[0-9a-f]{8}\.\d+\.[0-9a-f]+-\d+-[0-9a-f]{32}")
+_NAME = re.compile(r"\d+/[hd][0-9a-f]{8}\.\d+\.[0-9a-f.]+-\d+-[0-9a-f]{32}")
 
 
 def _names_in(value):

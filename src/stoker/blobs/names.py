@@ -6,6 +6,7 @@ from typing import NamedTuple
 import xxhash
 
 BLOB_BYTES_MAX = 128 << 20
+LAYER_KIND = "d"
 
 _NAME = re.compile(r"(0|[1-9][0-9]{0,5})/([\w.-]{1,160})-(0|[1-9][0-9]{0,9})-([0-9a-f]{32})", re.A)
 _PREFIX = re.compile(r"(0|[1-9][0-9]{0,5})/[\w.-]*", re.A)
@@ -42,3 +43,28 @@ def shard_of_prefix(prefix: str) -> int:
 
 def is_whole(name: str, data: bytes) -> bool:
     return name.endswith(f"-{len(data)}-{xxhash.xxh3_128_hexdigest(data)}")
+
+
+class LayerName(NamedTuple):
+    """The label of a blob of a durable directory: `dSESSION.EPOCH.NUMBER.PART`."""
+
+    session: str
+    """As `session_mark` gives it."""
+    epoch: int
+    """Of the owner that sent the call."""
+    number: int
+    """Of its layer. It is random."""
+
+
+def session_mark(uid: str) -> str:
+    return xxhash.xxh32_hexdigest(uid.encode())
+
+
+def layer_prefix(uid: str, epoch: int, number: int) -> str:
+    return f"{LAYER_KIND}{session_mark(uid)}.{epoch}.{number:x}."
+
+
+def parse_layer(name: str) -> LayerName:
+    """With or without its shard."""
+    session, epoch, number, _ = name.rpartition("/")[2].split(".")
+    return LayerName(session.removeprefix(LAYER_KIND), int(epoch), int(number, 16))

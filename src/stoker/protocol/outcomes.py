@@ -78,6 +78,24 @@ class Suspicion(Struct, array_like=True, gc=False, frozen=True):
     """Replies that an engine has aborted since the last crash."""
 
 
+class Holds(Struct, array_like=True, gc=False, frozen=True):
+    """What an object has after a call, besides its snapshot."""
+
+    warm_s: float
+    """For how long its sandbox should keep it, once its session waits."""
+    layers: tuple[int, ...] = ()
+    """The numbers of the layers that its directory needs."""
+    added: tuple[str, ...] = ()
+    """The blobs that the call has written, named without their shard."""
+    blobs: int = 0
+    """How many the layers have in all."""
+
+
+def manifest_in(state_version: str) -> str:
+    """The blob that describes the object's directory. Empty if it has none."""
+    return state_version.partition(" ")[2]
+
+
 class Result(Struct, array_like=True, gc=False):
     """One attempt's outcome. A model step's value is the JSON of the assistant's message."""
 
@@ -88,7 +106,7 @@ class Result(Struct, array_like=True, gc=False):
     state: bytes | None = None
     """A stateful object's snapshot after a call that succeeded."""
     state_version: str = ""
-    """Names the attempt that made `state`, uniquely."""
+    """Names the attempt that made `state`, uniquely. `manifest_in` reads the rest."""
     finish_reason: str = ""
     suspicion: Suspicion | None = None
     cache_shared: bool = False
@@ -97,6 +115,7 @@ class Result(Struct, array_like=True, gc=False):
     """The call's stop string that ended the reply, if the engine named one."""
     unsound: bool = False
     """The failure is its model server's own, and says nothing of the request."""
+    holds: Holds | None = None
 
     @property
     def size(self) -> int:
@@ -127,6 +146,7 @@ class Entry(Struct, array_like=True, gc=False, tag=0):
     state: bytes | None = None
     state_version: str = ""
     finish_reason: str = ""
+    holds: Holds | None = None
     lent: tuple[str, int] | None = None
     """The object that `state` belongs to, if it has been passed between agents."""
     pool: str = ""

@@ -6,9 +6,10 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
-from stoker.protocol.outcomes import Result, Retry, Status, Timing, failed
+from stoker.protocol.outcomes import Holds, Result, Retry, Status, Timing, failed, manifest_in
 from stoker.protocol.steps import Invoke, Run
 from stoker.sandbox.jobs import Prepare
+from stoker.workflow import keeping
 from stoker.workflow.app import App
 from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.rules import current_rules, follow
@@ -40,11 +41,12 @@ async def execute(
     saving: Callable[[], None] | None = None,
     saved: bytes | None = None,
     shown: Callable[[str], None] | None = None,
+    directory: str = "",
 ) -> Result:
     """Needs a task of its own. Whatever the tool raises becomes the result, even `sys.exit`.
 
     `prepared` is given the id of an object that has just been constructed or restored, and
-    `saving` is called when a body has returned within its timeout. `saved` is as in `Job`.
+    `saving` is called when a body has returned within its timeout. The rest is as in `Job`.
     """
     invoke = run.work
     assert isinstance(invoke, Invoke)
@@ -60,18 +62,23 @@ async def execute(
         returned = None if run.timeout_s is None else saving
         if target is None:
             return Result(Status.OK, await routine.call(invoke.args, None, returned), Timing())
-        timing = Timing()
+        timing, kept = Timing(), routine.keeping
+        if kept and kept.directory:
+            if not directory:
+                return failed("NotFound", "this sandbox is still loading the app", Retry.FREE)
+            keeping.CURRENT.set(directory)
         if prepare is not Prepare.REUSE:
             clock = asyncio.get_running_loop().time
             began_at = clock()
             state = target.state if prepare is Prepare.RESTORE else None
             objects[target.object] = await routine.open(
-                target.init_args, state if saved is None else saved
+                target.init_args, saved or state, bool(manifest_in(target.state_version))
             )
             timing.recompute_s = 0.0 if state is None else clock() - began_at
             prepared(target.object)
         instance = objects[target.object]
         value = await routine.call(invoke.args, instance, returned)
-        return Result(Status.OK, value, timing, state=await routine.snapshot(instance))
+        holds = Holds(kept.warm_s) if kept else None
+        return Result(Status.OK, value, timing, state=await routine.snapshot(instance), holds=holds)
     except BaseException as error:
         return result_of(error)

@@ -11,6 +11,9 @@ from stoker.sandbox.execution import execute
 from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
 from stoker.sandbox.relay import Relay
 from stoker.workflow.app import App
+from stoker.workflow.keeping import Keeping
+from stoker.workflow.objects.leftovers import Programs
+from stoker.workflow.tooling import Routine
 
 
 class InlineRunner:
@@ -34,28 +37,35 @@ class InlineRunner:
             for task in self._tasks.values():
                 task.cancel()
 
+    def keeping(self, job: Job) -> Keeping | None:
+        return routine.keeping if (routine := self._routine(job)) else None
+
+    def programs(self, object_id: str) -> Programs:
+        return tuple
+
+    def _routine(self, job: Job) -> Routine | None:
+        code = self._app.versions().get(job.invoke.version)
+        return code.routines.get(job.invoke.name) if code else None
+
     def begin(self, job: Job) -> None:
         events, shown = self._events, partial(self._events.shown, job)
         work = execute(
-            self._app,
-            self._objects,
-            job.run,
-            job.prepare,
-            lambda _: events.started(job),
-            shown=shown,
-        )
+            self._app, self._objects, job.run, job.prepare, lambda _: events.started(job),
+            shown=shown, directory=job.directory,
+        )  # fmt: skip
         task = asyncio.create_task(_Watched(work, self._blown) if job.invoke.target else work)
         self._tasks[job.number] = task
         task.add_done_callback(partial(self._done, job))
         if job.prepare is Prepare.REUSE:
             events.started(job)
         else:
-            code = self._app.versions().get(job.invoke.version)
-            routine = code and code.routines.get(job.invoke.name)
-            events.preparing(job, routine and routine.restore_timeout_s)
+            routine = self._routine(job)
+            events.preparing(job, routine.restore_timeout_s if routine else None)
 
     def _done(self, job: Job, task: asyncio.Task[Result]) -> None:
         del self._tasks[job.number]
+        if target := job.invoke.target:
+            job.intact = target.object in self._objects
         if self.ready:
             unstarted = task.cancelled()
             self._events.ended(job, failed("Cancelled", "") if unstarted else task.result())

@@ -7,6 +7,8 @@ from msgspec import Struct
 
 from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Invoke, Run
+from stoker.workflow.keeping import Keeping
+from stoker.workflow.objects.leftovers import Programs
 
 
 class Refusal(Enum):
@@ -40,6 +42,14 @@ class Job(Struct, eq=False, gc=False):
     """Set while its object is being constructed or restored."""
     saving: bool = False
     """Its body has returned, and `restore_limit_s` now bounds saving its result and its object."""
+    directory: str = ""
+    """The path of its object's durable directory."""
+    copied_s: float = 0.0
+    """How long it took to put those files back."""
+    keeps: bool = False
+    """If it fails or is stopped, only the programs that it has started should end."""
+    intact: bool = False
+    """It has ended, and its object lives on."""
     verdict: Result | Refusal | None = None
     """What the controller will hear. Once set, it stands, whatever the tool goes on to return."""
 
@@ -58,6 +68,11 @@ class Runner(Protocol):
 
     def lapse(self) -> None:
         """The lease is over. Every stateful job has been told to stop."""
+
+
+class Holder(Runner, Protocol):
+    def remove(self, object_id: str) -> None:
+        """Delete the files of an object that is gone, and is not expected back."""
 
 
 class RunnerEvents(Protocol):
@@ -86,6 +101,12 @@ class LeasedRunner(Runner, Protocol):
     def ready(self) -> bool: ...
 
     async def run(self, events: RunnerEvents) -> None: ...
+
+    def keeping(self, job: Job) -> Keeping | None:
+        """That of its class. None if the app has no such method."""
+
+    def programs(self, object_id: str) -> Programs:
+        """What it returns may be called from any thread."""
 
     def clock(self) -> float:
         """The lease watchdog's own clock. A loop's may be cached, and stops while the machine

@@ -16,6 +16,7 @@ from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
 from stoker.protocol.grace import Contact, Counted, Moment
 from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.protocol.steps import Discard, Release, Run
+from stoker.sandbox.directories import Directories, in_a_thread
 from stoker.sandbox.grace import NEVER, Grace
 from stoker.sandbox.inline import InlineRunner
 from stoker.sandbox.jobs import Job, LeasedRunner, Prepare, Refusal
@@ -24,11 +25,12 @@ from stoker.sandbox.stalls import Stalls
 from stoker.sandbox.state import Freed, SandboxState
 from stoker.workflow.app import App
 from stoker.workflow.tooling import restore_limit_s
+from stoker.workspace.directory import Offload, on_the_spot
 
 RENEW_S = 0.4
 RETRY_S = 0.02
 """The least time between two tries of a read, for a ledger that refuses at once."""
-SWEEP_S = 30.0
+SWEEP_S, ROOM_S = 30.0, 2.0
 SWEEP_SESSIONS, SWEEP_GAP_S = 200, 0.02
 """A sweep goes in slices, so that steps do not wait for it."""
 TIMEOUT_TICK_S = 0.02
@@ -40,19 +42,20 @@ log = logging.getLogger(__name__)
 
 def open_sandboxes(ctx: NodeContext) -> Sandboxes:
     """Tools run in worker processes. This process never imports the app."""
-    return SandboxNode(ctx, WorkerPool(ctx))
+    return SandboxNode(ctx, WorkerPool(ctx), in_a_thread)
 
 
 def inline_sandboxes(ctx: NodeContext, app: App) -> Sandboxes:
     """Tools run as tasks, with no isolation, on `loop.time()` alone."""
-    return SandboxNode(ctx, InlineRunner(app))
+    return SandboxNode(ctx, InlineRunner(app), on_the_spot)
 
 
 class SandboxNode:
-    def __init__(self, ctx: NodeContext, runner: LeasedRunner) -> None:
+    def __init__(self, ctx: NodeContext, runner: LeasedRunner, offload: Offload) -> None:
         self._ctx = ctx
         self._runner = runner
-        self.state = SandboxState(ctx.incarnation, runner)
+        self._directories = Directories(ctx, runner, offload, self._report)
+        self.state = SandboxState(ctx.incarnation, self._directories)
         self._listener: SandboxListener | None = None
         self._now: Callable[[], float] = float
         self._reads_wanted = asyncio.Event()
@@ -82,7 +85,7 @@ class SandboxNode:
         self._loop = asyncio.get_running_loop()
         self._listener, self._now = listener, self._loop.time
         duties = [self._runner.run(self), self._sweep(), self._renew(), self._read_bindings()]
-        tasks = [asyncio.create_task(duty) for duty in duties]
+        tasks = [asyncio.create_task(duty) for duty in (*duties, self._make_room())]
         try:
             ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             ended.pop().result()
@@ -95,6 +98,7 @@ class SandboxNode:
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
+            await self._directories.close()
 
     def start(self, run: Run) -> None:
         if not self.state.start(run, self._now()).running or self.state.notices:
@@ -154,6 +158,9 @@ class SandboxNode:
 
     def ended(self, job: Job, result: Result) -> None:
         self._stop_timing(job)
+        (self._directories.ended if job.directory else self._report)(job, result)
+
+    def _report(self, job: Job, result: Result) -> None:
         self.state.ended(job, result)
         self._flush_soon()
 
@@ -296,6 +303,13 @@ class SandboxNode:
                     binding = stored.decode(items[0][1], Binding) if items else None
                     self.state.read(read, binding, self._now())
             self._flush_soon()
+
+    async def _make_room(self) -> None:
+        while True:
+            await asyncio.sleep(ROOM_S)
+            for eviction in self._directories.surplus():
+                self._ctx.counters["sandbox_objects_evicted"] += 1
+                self.discard(eviction)
 
     async def _sweep(self) -> None:
         while True:

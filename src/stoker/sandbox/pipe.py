@@ -1,5 +1,6 @@
 """What a node and one of its workers say to each other."""
 
+import signal
 from typing import TypeVar
 
 from msgspec import Struct
@@ -9,6 +10,7 @@ from stoker.net.bulk import Weighers, work_bytes
 from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Run, Wire
 from stoker.sandbox.jobs import Prepare
+from stoker.workflow.keeping import Keeping
 
 SLOT_BYTES = 32
 """Memory that a shared worker and its node both see. It has these four numbers."""
@@ -17,6 +19,8 @@ RUNNING, PROGRESS, IN_THREADS, WAKE_MS = range(4)
 loop has handed to threads; and the time on `time.monotonic` until which the loop may sleep."""
 GRACE_S = 2.0
 """A worker has this long to end a stopped call, or to drop an object, before it is killed."""
+INTERRUPT = signal.SIGURG
+"""Stands for a `Stop` that keeps its object, since a plain `def` lets its worker read nothing."""
 FORK_SHARED, FORK_SOLO = b"s", b"o"
 """What a node asks its forker for."""
 
@@ -34,6 +38,7 @@ class Traits(Struct, array_like=True, frozen=True):
     False if a new worker runs the app's import again: the object then keeps the one that it has."""
     refusal: str = ""
     """Why it cannot run in this app, if that is so."""
+    keeping: Keeping | None = None
 
 
 class Begin(Wire, tag=0):
@@ -44,6 +49,11 @@ class Begin(Wire, tag=0):
     """As in `Job`."""
     acknowledge: bool = False
     """Asks for `Received`."""
+    directory: str = ""
+    keeps: bool = False
+    """Both as in `Job`."""
+    temporary: str = ""
+    """The worker's temporary folder from now on."""
 
 
 class Stop(Wire, tag=1):
@@ -51,6 +61,7 @@ class Stop(Wire, tag=1):
 
     number: int
     object: str | None
+    keeps: bool = False
 
 
 class Forget(Wire, tag=2):
@@ -86,6 +97,8 @@ class Ended(Wire, tag=5):
     """Names something that calls have left going in the worker."""
     advice: tuple[str, ...] = ()
     """What a call that had a process of its own could do faster."""
+    intact: bool = False
+    """As in `Job`."""
 
 
 class Gone(Wire, tag=6):
@@ -101,9 +114,10 @@ class Prepared(Wire, tag=7):
 
 
 class Stopped(Wire, tag=8):
-    """As `Gone`, for a call."""
+    """As `Gone`, for a call, unless its object is `intact`."""
 
     number: int
+    intact: bool = False
 
 
 class Saving(Wire, tag=9):

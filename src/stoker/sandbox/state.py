@@ -16,7 +16,7 @@ from stoker.limits import LEASE_S
 from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import Result, Retry, Status, failed
 from stoker.protocol.steps import Discard, Invoke, Release, Run, Target
-from stoker.sandbox.jobs import Job, Prepare, Refusal, Runner
+from stoker.sandbox.jobs import Holder, Job, Prepare, Refusal
 
 
 @dataclass(slots=True, eq=False)
@@ -25,11 +25,15 @@ class _Object:
     """Of the latest call."""
     version: str = ""
     """Of the copy in memory. Empty from the start of a call until it succeeds."""
+    kept: Job | None = None
+    """The last call, if what it did stays although it may not have counted."""
     job: Job | None = None
     next: Job | None = None
     present: bool = False
     """The runner may hold something of it."""
     doomed: bool = False
+    leaving: bool = False
+    """Its files go too, once it is gone."""
     forgetting: bool = False
     touched: bool = True
 
@@ -69,7 +73,7 @@ class BindingRead(NamedTuple):
 class SandboxState:
     """The shell takes from `notices` and `take_reads` after each event."""
 
-    def __init__(self, incarnation: str, runner: Runner) -> None:
+    def __init__(self, incarnation: str, runner: Holder) -> None:
         self._incarnation = incarnation
         self._runner = runner
         self._started = 0
@@ -134,9 +138,10 @@ class SandboxState:
         if target := job.invoke.target:
             session = self._sessions[job.run.session]
             held = session.objects[target.object]
-            held.job = None
+            held.job, held.kept = None, job if job.keeps and job.intact else None
             if job.verdict is result and result.status is Status.OK:
-                held.version = result.state_version = f"{self._incarnation}.{job.number}"
+                held.version = f"{self._incarnation}.{job.number}{result.state_version}"
+                result.state_version = held.version
             self._advance(session, target.object, held)
 
     def gone(self, object_id: str) -> None:
@@ -144,6 +149,7 @@ class SandboxState:
         if session := self._session_of.get(object_id):
             held = session.objects[object_id]
             held.present, held.forgetting, held.version = held.job is not None, False, ""
+            held.kept = None
             self._advance(session, object_id, held)
 
     def discard(self, message: Discard) -> None:
@@ -195,7 +201,7 @@ class SandboxState:
             session.binding = None
             for object_id, held in session.objects.items():
                 lost = failed("LeaseLost", "the sandbox could not renew its lease", Retry.FREE)
-                self._doom(session, object_id, held, lost)
+                self._doom(session, object_id, held, lost, leaving=False)
         self._runner.lapse()
 
     @property
@@ -245,6 +251,7 @@ class SandboxState:
             for object_id, held in list(session.objects.items()):
                 if not (held.touched or held.present):
                     del session.objects[object_id], self._session_of[object_id]
+                    self._runner.remove(object_id)
                 held.touched = False
             if session.touched or session.unread:
                 session.touched = False
@@ -310,10 +317,17 @@ class SandboxState:
         self._announce_if_quiet(session)
 
     def _doom(
-        self, session: _Session, object_id: str, held: _Object, verdict: Result | Refusal
+        self,
+        session: _Session,
+        object_id: str,
+        held: _Object,
+        verdict: Result | Refusal,
+        leaving: bool = True,
     ) -> None:
+        held.kept, held.leaving = None, held.leaving or leaving
         for job in (held.job, held.next):
             if job:
+                job.keeps = False
                 self.settle(job, verdict)
         held.next, held.version, held.doomed = None, "", held.present
         self._advance(session, object_id, held)
@@ -327,11 +341,17 @@ class SandboxState:
                 return self._forget(object_id, held)
             held.doomed = False
             self._announce_if_quiet(session)
+        if held.leaving:
+            held.leaving = False
+            self._runner.remove(object_id)
         job, held.next = held.next, None
         if job is None or job.verdict is not None:
             return
         target = _target(job)
-        if not target.state_version:
+        kept, held.kept = held.kept, None
+        if kept and _goes_on_from(kept, target):
+            job.prepare = Prepare.REUSE
+        elif not target.state_version:
             job.prepare = Prepare.CONSTRUCT
         elif target.state_version != held.version:
             if target.state is None:
@@ -359,6 +379,13 @@ class SandboxState:
 def _target(job: Job) -> Target:
     assert job.invoke.target is not None
     return job.invoke.target
+
+
+def _goes_on_from(kept: Job, target: Target) -> bool:
+    """A call that runs again for no fault of its own must not find what it did the first time."""
+    has_failed = isinstance(kept.verdict, Result) and kept.verdict.retry is Retry.COUNTED
+    is_next = target.order > _target(kept).order or has_failed
+    return is_next and target.state_version == _target(kept).state_version
 
 
 def _serves(session: _Session, job: Job) -> bool:

@@ -71,6 +71,7 @@ class Rehearsal:
     def close(self) -> None:
         self._root.close()
         self._runner.close()
+        self._stage.objects.end()
 
     @property
     def state(self) -> Literal["waiting", "done", "failed", "cancelled"]:

@@ -22,6 +22,7 @@ from stoker.protocol.outputs import split_output
 from stoker.testing.clock import SkippingLoop
 from stoker.testing.guard import Company, RehearsedGuard, noting_globals, without_tools_globals
 from stoker.testing.isolation import Isolation
+from stoker.testing.objects import Objects
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.workflow.app import App
 from stoker.workflow.calls import Call, Ended, Kind, Parked, Start
@@ -29,7 +30,7 @@ from stoker.workflow.objects.lifecycle import forget_classes
 from stoker.workflow.replay.futures import describe_call
 from stoker.workflow.replay.run import Run
 from stoker.workflow.showing import SINK
-from stoker.workflow.tooling import Routine, Step, result_of, running
+from stoker.workflow.tooling import Step, result_of, running
 
 EPOCH = 1_800_000_000.0
 """The wall time at which every rehearsal starts."""
@@ -161,6 +162,7 @@ class Player:
             yield from self.children[index].waits() if index in self.children else [call.kind]
 
     def _finish(self, ended: Ended) -> None:
+        self._stage.objects.end(self._start.agent)
         if ended.status is not Status.RESTARTED:
             self.ended = ended
             self._on_end(ended)
@@ -243,7 +245,7 @@ class Stage:
         self._loop, self._models, self._entries = loop, models, 0
         self._stubs, self._company = set(tools), Company()
         self._isolation, self._may_remember = Isolation(), may_remember
-        self._kept: dict[str | None, Any] = {}
+        self.objects = Objects(crash, self._isolation)
         forget_classes()
         if unknown := sorted(tools.keys() - app.routines.keys()):
             raise KeyError(f"{app.name} has no tool or method named {unknown[0]!r}")
@@ -316,7 +318,7 @@ class Stage:
             if not routine.shared:
                 guard.watch_private_state(self._may_remember)
             with guard, self._isolation.of_a_call(jars):
-                result = await guard.follow(self._call_method(routine, call, step))
+                result = await guard.follow(self.objects.call(routine, call, step))
                 advice.extend(() if routine.shared else guard.empty_caches())
                 return result
 
@@ -327,7 +329,7 @@ class Stage:
                     value = await noting_globals(routine.call(call.args), self._objects_modules)
                     return Result(Status.OK, value, Timing())
                 if call.name in self._stubs or hasattr(routine.cls, "restore"):
-                    return await self._call_method(routine, call, step)
+                    return await self.objects.call(routine, call, step)
                 result: Result = await without_tools_globals(guarded())
                 return result
         except Parked:
@@ -337,14 +339,3 @@ class Stage:
         finally:
             for line in advice:
                 warnings.warn(line, stacklevel=1)
-
-    async def _call_method(self, routine: Routine, call: Call, step: Step) -> Result:
-        """With `crash` it is restored before each call, as after the loss of its sandbox."""
-        assert call.object is not None
-        kept = self._kept.pop(step.object, None) if call.object.state else None
-        held = kept or await routine.open(call.object.init_args, call.object.state)
-        value = await routine.call(call.args, held)
-        state = await routine.snapshot(held)
-        if not self.crash:
-            self._kept[step.object] = held
-        return Result(Status.OK, value, Timing(), state=state, state_version=step.key)

@@ -19,6 +19,7 @@ from stoker.workflow.calls import Call, Kind
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
+from stoker.workflow.keeping import SAVE
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import Run, current
 
@@ -84,6 +85,10 @@ class _Invocation(Work):
         if (target := self.call.object) is not None:
             target.state, target.state_version = entry.state, entry.state_version
         return outcome
+
+    def cancellable(self) -> bool:
+        """An object that was lent outlives this agent, and so must what its calls have left."""
+        return not (self.call.name.endswith(f".{SAVE}") and self.target._is_lent)
 
 
 class _Construction(Work):
@@ -151,6 +156,9 @@ class _Handle(Generic[R]):
             work.target = target
             if target._built is not None:
                 holes.append(target._built)
+            if target._methods.get(SAVE, self) is not self:
+                (future := run.pending.submit(work)).add_done_callback(target._save_if_failed)
+                return future
         return run.pending.submit(work)
 
 
@@ -239,6 +247,14 @@ class StatefulObject(Owned):
             )
         method = self._methods[name]
         return BoundTool(method, method._limits, self)
+
+    def _save_if_failed(self, call: Future[Any]) -> None:
+        """Only a call that succeeds commits anything, so one that does nothing follows."""
+        if (call.cancelled() or call._exception) and (
+            self._is_lent or self._run.ending.status is None
+        ):
+            saved = self._methods[SAVE]._start((), {}, Limits(), self)
+            saved.add_done_callback(lambda done: done.cancelled() or done.exception())
 
     def _as_argument(self) -> NoReturn:
         raise TypeError(

@@ -29,6 +29,7 @@ from stoker.workflow.calls import Parked
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.encoding.writing import SIMPLE
 from stoker.workflow.failures import describe
+from stoker.workflow.keeping import Keeping
 from stoker.workflow.objects.generators import Reader, numpys_own
 from stoker.workflow.objects.lifecycle import Adopt, Held, Lifecycle, lifecycle_of
 
@@ -89,6 +90,7 @@ class Routine:
     constructor: Signature | None = None
     restore_timeout_s: float | None = None
     adopt: Adopt | None = None
+    keeping: Keeping | None = None
     seeded: list[Reader] = field(default_factory=numpys_own, compare=False)
     """As of its declaration, for a rehearsal, in which a later seed may be a test's or a tool's."""
 
@@ -120,11 +122,11 @@ class Routine:
             returned()
         return result.encode(value, what)
 
-    async def open(self, init_args: bytes, state: bytes | None) -> Held:
+    async def open(self, init_args: bytes, state: bytes | None, has_files: bool = False) -> Held:
         """The object as of `state`, or a new one for None."""
         assert self.cls is not None and self.constructor is not None
         arguments = partial(self.constructor.decode, init_args)
-        return await self.lifecycle().open(state, arguments)
+        return await self.lifecycle().open(state, arguments, has_files)
 
     def snapshot(self, held: Held) -> Coroutine[Any, Any, bytes]:
         return self.lifecycle().snapshot(held)

@@ -20,6 +20,7 @@ from stoker.host.core.sessions import Sessions
 from stoker.host.core.state import UNJUDGED_BYTES_MAX, Agent, Future, HostState, Session, Step
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentParked, AgentRan
+from stoker.host.storage.files import warm_until
 from stoker.host.storage.records import Record
 from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import Entry
@@ -267,7 +268,7 @@ class HostCore:
         state = self.state
         self._dispatch.poll_policy()
         for turn in state.policy.rebinds(state.now):
-            if (session := state.working.get(turn.session)) is not None:
+            if (session := state.working.get(turn.session)) and not warm_until(session.history):
                 self._bindings.release(session)
 
     # Time

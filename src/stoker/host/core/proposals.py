@@ -9,7 +9,7 @@ from stoker.host.core.lifecycle import move
 from stoker.host.core.state import SETTLED, Future, HostState, Session, Step, Tree
 from stoker.host.storage.history import weight
 from stoker.host.storage.records import Emitted, Rebound, Record
-from stoker.limits import MIB, SESSION_BYTES_MAX
+from stoker.limits import MIB, SESSION_BLOBS_MAX, SESSION_BYTES_MAX
 from stoker.protocol.outcomes import Entry, Result, Status, failed
 
 logger = logging.getLogger(__name__)
@@ -113,6 +113,9 @@ class Proposals:
             return
         if self.refuse_if_full(future, result.size):
             return
+        if result.holds and result.holds.added and _blobs_with(step, result) > SESSION_BLOBS_MAX:
+            limit = f"{SESSION_BLOBS_MAX} blobs (SESSION_BLOBS_MAX)"
+            result = failed("TooLarge", f"a session's directories may take {limit}")
         step.result = result
         entry = _entry(future, result.status, result.value, session.wall(state.now, state.wall))
         entry.timing, entry.finish_reason = result.timing, result.finish_reason
@@ -120,6 +123,7 @@ class Proposals:
         if result.state_version:
             entry.lent = future.call.lent
         entry.pool = step.pool
+        entry.holds = result.holds
         if result.cache_shared:  # These would tell one tenant what another has asked.
             entry.timing = replace(result.timing, cached_tokens=-1, recompute_s=0.0, warmed_s=0.0)
         if session.clean_up_limit and not withhold and future.call.at < session.cancelled_at:
@@ -141,6 +145,18 @@ class Proposals:
             self._state.stirred[session] = None
         self.propose(session, _entry(future, Status.FAILED, value, self.wall(session)))
         return True
+
+
+def _blobs_with(step: Step, result: Result) -> int:
+    """How many the session's directories would have with this result."""
+    session, item = step.session, step.future.call.object
+    assert session.tree is not None and item is not None and result.holds is not None
+    newest = [entry for agent in session.tree.live.values() for entry in agent.states.values()]
+    newest += (loan.saved for loans in session.history.loans.values() for loan in loans.values())
+    others = (each for each in newest if each and each.state_version != item.state_version)
+    return result.holds.blobs + sum(
+        each.holds.blobs for each in others if each.holds and each.state
+    )
 
 
 def _entry(future: Future, status: Status, value: bytes, at: float) -> Entry:

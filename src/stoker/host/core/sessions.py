@@ -92,6 +92,8 @@ class Sessions:
             return
         session = self._admit(shard, id, history, row)
         session.was_at_rest = upgrades.was_at_rest(row, [])
+        if history.binding is not None:
+            self._bindings.on_committed(session)
         if row.state == "parked":
             self.wake(session, in_turn=True)  # to learn why, or that it can go on
 

@@ -18,6 +18,7 @@ from stoker.host.core.fleet import Fleet
 from stoker.host.core.timers import Timer, Timers
 from stoker.host.execution.interface import AgentTask
 from stoker.host.storage.bills import Tally
+from stoker.host.storage.files import warm_until
 from stoker.host.storage.history import History
 from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Emitted, LooseEnds, Record, Row
 from stoker.host.storage.stored import Stored
@@ -270,6 +271,11 @@ class Session:
     def unbound(self) -> bool:
         return self.history.binding is None and not self.lease.changing
 
+    def stays_bound(self, wall: float) -> bool:
+        """Its objects should be kept warm, and its binding needs no attention."""
+        is_ending = self.lease.changing or self.lease.releasing or self.history.revoked
+        return not is_ending and self.state == "waiting" and wall < warm_until(self.history)
+
     @property
     def waking(self) -> bool:
         return self.tree is not None and self.tree.waking and not self.finishing
@@ -321,7 +327,7 @@ class Session:
 
     def wake_at(self) -> float | None:
         """When it needs a host's attention without being asked. 0: at once."""
-        if not self.unbound or self.state in ("working", "parked"):
+        if self.state in ("working", "parked") or not (self.unbound or warm_until(self.history)):
             return 0.0
         if self.tree is not None:
             return min((future.call.at for future in self.tree.sleeps), default=None)

@@ -12,6 +12,7 @@ from itertools import pairwise
 from msgspec import DecodeError
 from msgspec.structs import replace
 
+from stoker.blobs.names import LAYER_KIND, session_mark
 from stoker.errors import ConfigError
 from stoker.host.core.state import Session
 from stoker.host.shards.contents import Contents
@@ -20,6 +21,7 @@ from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage import aside, chunks
 from stoker.host.storage.bills import bill_key
 from stoker.host.storage.blobs import ShardBlobs, size_of
+from stoker.host.storage.files import files_in, still_needed, warm_until
 from stoker.host.storage.history import History, weight
 from stoker.host.storage.log import (
     BACKGROUND_WRITE_BYTES,
@@ -29,6 +31,7 @@ from stoker.host.storage.log import (
     is_large,
 )
 from stoker.host.storage.records import (
+    ENDINGS,
     NO_LOOSE_ENDS,
     LooseEnds,
     Record,
@@ -201,6 +204,7 @@ class Compactor:
         self._blobs.free(logged, log.applied)
         if row is not None:
             self._free(row)
+            self._blobs.free(row.files, row.through)
 
     def bill(self) -> None:
         """Call it before queueing a write after which no new owner could count a step."""
@@ -300,8 +304,9 @@ class Compactor:
         """Write its row. A whole history replaces the chunks, and records are added to them."""
         session, seq, number = chunk.session, chunk.through, self._shard.number
         history, old, opened = session.history, session.row, session.history.opened
-        logged = self._take_logged(session, chunk.records, seq)
-        self._blobs.free(sorted({*logged} - {*chunk.spilled}), seq)
+        known = (old.files if old else ()) + files_in(number, session.uncompacted[: chunk.records])
+        logged, files = self._take_logged(session, chunk.records, seq), still_needed(known, history)
+        self._blobs.free(sorted({*logged, *known} - {*chunk.spilled, *files}), seq)
         row = Row(
             opened.tenant, opened.agent, opened.version, session.state, opened.at,
             history.updated_at, history.turns, history.event_count, session.turn_s,
@@ -310,6 +315,7 @@ class Compactor:
             loose_ends=_if_any(session.loose_ends()), events_dropped=history.events_dropped,
             questions=tuple(history.questions),
         )  # fmt: skip
+        row.files, row.binding, row.warm_until = files, history.binding, warm_until(history)
         writes: list[Write] = []
         key = chunk_key(number, session.id, seq, 0)
         if old is not None and chunk.whole:
@@ -331,12 +337,14 @@ class Compactor:
 
     def _take_logged(self, session: Session, count: int, through: int) -> tuple[str, ...]:
         """Forget its first records that were in no chunk, and return the blobs that they name."""
-        inherited = spilled_in(session.uncompacted[:count])
+        records = session.uncompacted[:count]
+        named = spilled_in(records) + files_in(self._shard.number, records)
         del session.uncompacted[:count]
-        return inherited + spilled_in(self._shard.log.take_spills(session.id, through))
+        return named + spilled_in(self._shard.log.take_spills(session.id, through))
 
     def _free(self, row: Row) -> None:
-        self._blobs.free(row.blob_names())
+        """All but its files, which outlast a rewrite."""
+        self._blobs.free(row.history_blobs())
         self._blobs.free(row.spilled, row.through)
 
     def _replace_row(self, id: str, old: Row | None, row: Row, writes: list[Write]) -> None:
@@ -388,10 +396,29 @@ class Compactor:
             return 0
         rows = [*shard.rows.values(), *(session.row for session in shard.sessions.values())]
         suspects = await self._blobs.suspects()
+        if not shard.owned:
+            return 0
+        suspects -= self._files_under_way(suspects)
         for row in filter(None, rows if suspects else ()):
             suspects.difference_update(row.blob_names())
             await breathe(SWEPT_ROW_BYTES)
         return self._blobs.free_orphans(suspects)
+
+    def _files_under_way(self, listed: set[str]) -> set[str]:
+        """Sandboxes write these, for calls that this host may know nothing of yet. Once a session
+        has no call open, a blob that was listed before is in an entry, or never will be."""
+        shard, spared = self._shard, set[str]()
+        start, rests = f"{shard.number}/{LAYER_KIND}", ("waiting", *ENDINGS)
+        if not (files := {name for name in listed if name.startswith(start)}) or shard.recovering:
+            return files
+        busy = [id for id, row in shard.rows.items() if row.state not in rests]
+        for session in shard.sessions.values():
+            if session.state not in rests or session.waking:
+                busy.append(session.id)
+            else:
+                spared.update(files_in(shard.number, session.uncompacted))
+        marks = {start + session_mark(shard.uid_of(id)) for id in (*busy, *shard.unreadable)}
+        return spared | {name for name in files if name.partition(".")[0] in marks}
 
     async def collect(self) -> None:
         await self.confirm([])

@@ -101,6 +101,8 @@ class ShardManager:
         """The uids of the sessions that are to be deleted now, by id."""
         self._barred: dict[tuple[str, str], list[str]] = {}
         """Names for a tombstone, of ids that have no session, by the first and a generation."""
+        self._warm: dict[str, None] = {}
+        """The ids of the sessions that have left memory and kept their sandboxes."""
         self._poked = asyncio.Event()
 
     async def run(self) -> None:
@@ -232,7 +234,9 @@ class ShardManager:
             raise Unreadable(self.shard.damage)
         self._space.watch(self._compactor.usage)
         rows = self.shard.rows.copy()  # One that is read meanwhile needs its alarm too.
-        async for id, row in self._rows(rows, lambda row: bool(row.wake_at), gap_s=0):
+        async for id, row in self._rows(
+            rows, lambda row: bool(row.wake_at or row.binding), gap_s=0
+        ):
             self._set_alarm(id, row)
         await self.recovery.replayed.wait()
 
@@ -245,7 +249,7 @@ class ShardManager:
         return self.shard.log.head.uptime_s + self._uptime.at_least_s
 
     def _has_work(self) -> bool:
-        if self.shard.sessions or self._compactor.has_log or self.blobs.freed:
+        if self.shard.sessions or self._compactor.has_log or self.blobs.freed or self._warm:
             return True
         rows_due = not self._moved or self._uptime_s() > self._expires_s
         return (rows_due and bool(self.shard.rows)) or self._rt.now() >= self._sweep_s
@@ -272,6 +276,7 @@ class ShardManager:
         """What the blob store or the ledger cannot do now is left for the next pass."""
         await self._uptime.known.wait()
         self._sweeps_to_skip, quiet = 0, not self.shard.sessions
+        await self._review_warm()
         await self._evict()
         if compact:
             with self._putting_off():
@@ -344,7 +349,7 @@ class ShardManager:
                 continue
             if not session.finishing and now - session.touched_s < EVICT_AFTER_S:
                 continue
-            if not session.unbound:
+            if not (session.unbound or session.stays_bound(self._rt.wall())):
                 self._rt.handle(ReleaseSandbox(session))
             elif self._compactor.is_compacted(session):
                 self._rt.handle(Evict(session))
@@ -352,12 +357,28 @@ class ShardManager:
                 self._expires_s = min(self._expires_s, due_s(row, self._rt.config))
                 await self._breathe(EVICTION_BYTES)
 
+    async def _review_warm(self) -> None:
+        """Load each whose time is up, or whose sandbox is going or gone, to end its binding."""
+        for id in list(self._warm):
+            if (row := self.shard.rows.get(id)) is None or (binding := row.binding) is None:
+                del self._warm[id]
+                continue
+            server = self._rt.fleet.servers.get(binding.instance)
+            serves = server and server.node.member.incarnation == binding.incarnation
+            is_over = self._rt.wall() >= row.warm_until
+            if is_over or not (server and serves) or server.lost or server.draining:
+                with suppress(Unavailable, Unreadable):
+                    if (session := await self.load(id)) and is_over and self.shard.owned:
+                        self._rt.handle(ReleaseSandbox(session))
+
     def _cancel_alarm(self, id: str) -> None:
         if (alarm := self.shard.alarms.pop(id, None)) is not None:
             alarm.cancel()
 
     def _set_alarm(self, id: str, row: Row) -> None:
         self._cancel_alarm(id)
+        if row.binding is not None:
+            self._warm[id] = None
         if row.wake_at:
             wall = self._rt.wall()
             delay_s = 0 if row.updated_at > wall + SKEW_S else max(row.wake_at - wall, 0)

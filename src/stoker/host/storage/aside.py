@@ -11,6 +11,7 @@ from itertools import groupby
 from msgspec import Raw
 
 from stoker.host.storage import packing
+from stoker.host.storage.files import files_in
 from stoker.host.storage.log import BackgroundWrite
 from stoker.host.storage.records import Piece, Record, aside_key, spilled_in
 from stoker.ledger.interface import Items, Put
@@ -24,10 +25,11 @@ def pack(
 ) -> Iterator[BackgroundWrite]:
     """Each record comes with its sequence number. The copy is named after the last of those."""
     parts = packing.split(packing.pack(records), PIECE_BYTES)
+    plain = [record for _, record in records]
+    blobs = spilled_in(plain) + files_in(shard, plain)
     for number, data in enumerate(parts):
         last = number == len(parts) - 1
-        blobs = spilled_in(record for _, record in records) if last else ()
-        value = stored.encode(Piece(not number, last, data, blobs))
+        value = stored.encode(Piece(not number, last, data, blobs if last else ()))
         key = aside_key(shard, session, records[-1][0], number)
         yield BackgroundWrite([Put(key, value)], len(value))
 

@@ -12,14 +12,12 @@ import re
 from collections.abc import Iterable, Mapping
 from itertools import count
 
-from xxhash import xxh32_hexdigest
-
 from stoker.blobs.interface import Blobs, BlobsUnavailable
-from stoker.blobs.names import name_blob, parse_name
+from stoker.blobs.names import LAYER_KIND, name_blob, parse_name, session_mark
 
 KIND = "h"
 """Begins the label of every blob of a session's history."""
-_EPOCH = re.compile(rf"\d+/{KIND}\w+\.(\d+)\.")
+_EPOCH = re.compile(rf"\d+/[{KIND}{LAYER_KIND}]\w+\.(\d+)\.")
 
 
 def size_of(names: Iterable[str]) -> int:
@@ -41,7 +39,7 @@ class ShardBlobs:
         """Named here, and neither in a row nor freed."""
 
     def name(self, uid: str, data: bytes) -> str:
-        label = f"{KIND}{xxh32_hexdigest(uid.encode())}.{self._epoch}.{next(self._serials):x}"
+        label = f"{KIND}{session_mark(uid)}.{self._epoch}.{next(self._serials):x}"
         self._under_way.add(name := name_blob(self._shard, label, data))
         return name
 
@@ -71,7 +69,7 @@ class ShardBlobs:
 
     async def suspects(self) -> set[str]:
         """The stored blobs that are garbage unless a row names them, or an earlier owner's log."""
-        listed = await self._store.list([f"{self._shard}/{KIND}"])
+        listed = await self._store.list([f"{self._shard}/"])
         return set(listed) - self._under_way - self.freed.keys()
 
     def free_orphans(self, names: Iterable[str]) -> int:

@@ -11,6 +11,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from stoker.host.storage import packing
+from stoker.host.storage.blobs import size_of
+from stoker.host.storage.files import files_in
 from stoker.host.storage.history import RECORD_BYTES, weight
 from stoker.host.storage.queues import RecordBatch, RecordQueues
 from stoker.host.storage.records import (
@@ -145,7 +147,7 @@ class ShardLog:
         self.written: defaultdict[str, float] = defaultdict(float)
         """The bytes that each session has added to the log, until someone takes the count."""
         self.spilled: defaultdict[str, float] = defaultdict(float)
-        """The same, for the blobs of its large records."""
+        """The same, for the blobs of its large records and its directories."""
         self.spills: dict[str, list[Spill]] = {}
         """By session: those that have committed, until a chunk has them."""
         self.growth = Growth()
@@ -160,6 +162,8 @@ class ShardLog:
         self._background_writes: deque[BackgroundWrite] = deque()
         self._spilling: dict[int, Spill] = {}
         """Those that have not committed, by the `id` of their stubs."""
+        self._has_files = False
+        """Some entry has added blobs to a directory."""
         self._purges = 0
         self._leaving = False
         self._sealed_for: int | None = None
@@ -230,6 +234,9 @@ class ShardLog:
             self.on_large(spill)
         growth = self.growth
         growth.bytes_left -= weight
+        if type(record := item[1]) is Entry and record.holds and record.holds.added:
+            self._has_files = True
+            growth.bytes_left -= size_of(files_in(self.shard, [record]))
         if growth.bytes_left < 0:
             growth.on_spent()
 
@@ -276,6 +283,9 @@ class ShardLog:
             self.grown_bytes += sum(weights)
             for number, size in enumerate(commit.sizes):
                 written[items[number][0]] += size
+            for session, record in items if self._has_files else ():
+                if type(record) is Entry and record.holds:
+                    self.spilled[session] += size_of(files_in(self.shard, [record]))
             if self._purges:
                 kept = [type(record) is not Purged for _, record in items]
                 self._purges -= kept.count(False)
@@ -307,6 +317,8 @@ class ShardLog:
             commit.writes += _binding_writes(record)
         if batch.items:
             blobs = spilled_in(record for _, record in batch.items) if self._spilling else ()
+            if self._has_files:
+                blobs += files_in(self.shard, (record for _, record in batch.items))
             value = stored.encode(Piece(True, True, packing.pack(batch.items), blobs))
             commit.writes.append(Put(log_key(self.shard, commit.seq), value))
             commit.size = len(value)

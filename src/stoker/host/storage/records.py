@@ -301,8 +301,16 @@ class Row(Struct, array_like=True, gc=False):
     blob_bytes: int = 0
     events_dropped: int = 0
     questions: tuple[int, ...] = ()
+    files: tuple[str, ...] = ()
+    """The blobs of its objects' directories. `blob_bytes` leaves them out."""
+    binding: Binding | None = None
+    warm_until: float = 0.0
+    """If it waits, the wall time at which it should give up that binding."""
 
     def blob_names(self) -> list[str]:
+        return [*self.history_blobs(), *self.files]
+
+    def history_blobs(self) -> list[str]:
         return list(chain(self.base, *self.tails, self.spilled))
 
     def __post_init__(self) -> None:

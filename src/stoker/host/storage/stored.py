@@ -38,7 +38,7 @@ class Stored:
         return self.chunks is None
 
     def blob_names(self) -> list[str]:
-        return list(chain(self.row.blob_names() if self.row else (), spilled_in(self.tail)))
+        return list(chain(self.row.history_blobs() if self.row else (), spilled_in(self.tail)))
 
     def size(self) -> int:
         return (self.row.stored_bytes if self.row else 0) + sum(map(weight, self.tail))

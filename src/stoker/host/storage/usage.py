@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from stoker.host.storage.blobs import size_of
 from stoker.host.storage.log import KEY_BYTES, ShardLog
 from stoker.host.storage.records import Row
 
@@ -136,9 +137,9 @@ class UsageMeter:
     def _add_row(self, row: Row | None, sign: int) -> None:
         self._changed = True
         if row is not None:
-            names = len(row.base) + len(row.tails) + len(row.spilled)
+            names = len(row.base) + len(row.tails) + len(row.spilled) + len(row.files)
             self._rows.add(row.tenant, sign * (ROW_BYTES + NAME_BYTES * names + packed_bytes(row)))
-            self._blobs.add(row.tenant, sign * row.blob_bytes)
+            self._blobs.add(row.tenant, sign * (row.blob_bytes + size_of(row.files)))
 
     def _collect(self) -> None:
         for totals, sizes in ((self._log, self.log.written), (self._spilled, self.log.spilled)):

@@ -21,6 +21,7 @@ from stoker.sandbox.killing.trees import children_of, kill_tree
 from stoker.sandbox.killing.watchdog import LeaseWatchdog
 from stoker.sandbox.pipe import (
     IN_THREADS,
+    INTERRUPT,
     PROGRESS,
     RUNNING,
     SLOT_BYTES,
@@ -72,6 +73,7 @@ class Worker:
         """The numbers of the calls for which it has sent `Received`."""
         self.objects: dict[str, Caller] = {}
         self.forgetting: set[str] = set()
+        self.remove_temporary: Callable[[], object] = bool
         self._ending = asyncio.Event()
         with ExitStack() as theirs:
             pipe, their_pipe = socket.socketpair()
@@ -105,6 +107,20 @@ class Worker:
     def close(self) -> None:
         """The slot holds a descriptor, which must not wait for the garbage collector."""
         self._slot.release()
+        self.remove_temporary()
+
+    def interrupt(self) -> None:
+        with suppress(ProcessLookupError):
+            os.kill(self._pid, INTERRUPT)
+
+    def programs(self) -> list[int]:
+        """Itself, and all that it has started."""
+        found: list[int] = []
+        with suppress(psutil.Error):
+            found = children_of(psutil.Process(self._pid).ppid())
+        for pid in found:
+            found += children_of(pid)
+        return found
 
     def kill(self) -> None:
         self.killed = True

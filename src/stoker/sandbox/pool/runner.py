@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from functools import partial
 
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
@@ -36,7 +37,10 @@ from stoker.sandbox.pool.shared import EVERYONE, SharedCrew
 from stoker.sandbox.pool.snapshots import Snapshots
 from stoker.sandbox.pool.solo import SoloCrew
 from stoker.sandbox.pool.spawner import Spawner
+from stoker.sandbox.pool.temporary import TemporaryFolders
+from stoker.workflow.keeping import Keeping
 from stoker.workflow.objects.commons import CANNOT_SHARE
+from stoker.workflow.objects.leftovers import Programs
 from stoker.workflow.rules import CONTRACT_RULES
 
 GRACE_STEPS = 4
@@ -62,6 +66,7 @@ class WorkerPool:
         """As in `Catalog`."""
         self._first_tenant: str | None = None
         self._snapshots = Snapshots()
+        self._temporary = TemporaryFolders(ctx.cluster.directories)
         self._routines: dict[str, dict[str, Traits]] = {}
         self._early: dict[int, Job] = {}
         """Jobs that came before the first worker had said what the app's routines are, or
@@ -100,6 +105,13 @@ class WorkerPool:
                 await asyncio.sleep(TEND_S)
         finally:
             await self._spawner.stop()
+            await self._temporary.close()
+
+    def keeping(self, job: Job) -> Keeping | None:
+        return self._traits(job).keeping
+
+    def programs(self, object_id: str) -> Programs:
+        return home.programs if (home := self._homes.get(object_id)) else tuple
 
     def clock(self) -> float:
         return watchdog_clock() if KERNEL_KILL_SWITCHES else 0.0
@@ -163,11 +175,20 @@ class WorkerPool:
             queues = (self._early, self._after_death, *(crew.waiting for crew in self._crews))
             if any(queue.pop(job.number, None) for queue in queues):
                 self._soon(self._events.ended, job, worker_lost())
+        elif job.keeps and target:
+            worker.send(Stop(job.number, target.object, keeps=True))
+            self._insist(worker, partial(self._interrupt, worker, job), caller_of(job))
         elif self._traits(job).isolated:
             self._dismiss(worker)
         elif job.number not in worker.results:
             worker.send(Stop(job.number, target.object if target else None))
             self._insist(worker, lambda: job.number in worker.jobs, caller_of(job))
+
+    def _interrupt(self, worker: Worker, job: Job) -> bool:
+        """False if it has ended."""
+        if (runs := job.number in worker.jobs) and self._traits(job).isolated:
+            worker.interrupt()
+        return runs
 
     def forget(self, object_id: str) -> None:
         self._snapshots.take(object_id)
@@ -192,9 +213,10 @@ class WorkerPool:
         if not worker.jobs:
             self._crew_of[worker].occupy(worker)
         worker.jobs[job.number], self._placed[job.number] = job, worker
-        acknowledge = self._suspects.had_sigkill(job)
-        worker.send(Begin(job.number, job.prepare, job.run, job.saved, acknowledge))
+        asks = self._suspects.had_sigkill(job)
+        begin = Begin(job.number, job.prepare, job.run, job.saved, asks, job.directory, job.keeps)
         if job.prepare is Prepare.REUSE:
+            worker.send(begin)
             return self._events.started(job)
         assert job.invoke.target is not None
         object_id = job.invoke.target.object
@@ -202,6 +224,9 @@ class WorkerPool:
         traits = self._traits(job)
         if worker.shared and not traits.rebuilt:
             worker.quiet = False
+        elif traits.keeping:
+            begin.temporary, worker.remove_temporary = self._temporary.make(str(job.number))
+        worker.send(begin)
         self._events.preparing(job, traits.restore_timeout_s)
 
     def hand_all(self, pairs: Handed) -> None:
@@ -263,6 +288,7 @@ class WorkerPool:
                 if not unsaved:
                     crew.dismiss(worker)
         self._spawner.tend(now)
+        self._temporary.tend(now)
 
     # What workers report.
 
@@ -286,6 +312,9 @@ class WorkerPool:
         elif isinstance(message, Broken):
             self._spawner.cannot_start(message.reason)
             self._dismiss(worker)
+        elif isinstance(message, Stopped) and message.intact:
+            (job := worker.jobs[message.number]).intact, worker.quiet = True, False
+            self._finish(worker, job, worker_lost())
         elif not worker.shared:
             self._dismiss(worker)  # It has cleaned up. Whatever it has left goes with it.
         elif isinstance(message, Stopped):
@@ -325,7 +354,7 @@ class WorkerPool:
                 self._logged.add(name)
                 log.info("%s left %s, so only its session reuses its worker", name, ended.left)
         if ended.left or not worker.shared:
-            worker.quiet = not ended.left
+            worker.quiet, job.intact = not ended.left, ended.intact
         self._finish(worker, job, ended.result)
 
     def _finish(self, worker: Worker, job: Job, result: Result) -> None:

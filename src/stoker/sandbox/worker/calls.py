@@ -8,6 +8,7 @@ import os
 import signal
 import socket
 import sys
+import tempfile
 import threading
 from collections.abc import Coroutine
 from contextlib import suppress
@@ -69,11 +70,15 @@ class Link(NamedTuple):
 
 
 class _Worker:
-    def __init__(self, app: App, loop: PacedLoop, link: Link) -> None:
+    def __init__(self, app: App, loop: PacedLoop, link: Link, off_loop: OffLoop) -> None:
+        self._off_loop = off_loop
         self._app, self._loop, self._pid = app, loop, os.getpid()
         self._slot = link.slot or memoryview(bytearray(SLOT_BYTES)).cast("Q")
         self._only = None if link.slot else Scope(1)
         self._baseline = quiet.Baseline()
+        self._keeps = False
+        self._of_body: quiet.NewPrograms | None = None
+        """Set once an object that outlives its failures is ready for a call."""
         self._objects: dict[str, Any] = {}
         self._of_objects: dict[str, Scope] = {}
         self._of_calls: dict[int, Scope] = {}
@@ -117,7 +122,12 @@ class _Worker:
             scope = self._of_objects[work.target.object] = self._only or Scope(number)
         else:
             scope = kept
-        scope.number = number
+        scope.number, self._keeps = number, begin.keeps
+        if begin.keeps:
+            self._off_loop.allow_interrupts()
+            self._of_body = self._of_body and quiet.NewPrograms(scope)
+        if begin.temporary:
+            os.environ["TMPDIR"] = tempfile.tempdir = begin.temporary
         self._loop.calls += 1
         context = copy_context()
         context.run(scopes.CURRENT.set, scope)
@@ -140,11 +150,15 @@ class _Worker:
                     partial(self._saving, scope),
                     begin.saved,
                     partial(self._show, begin.number),
+                    begin.directory,
                 )
             except BaseException as error:
                 # A `GeneratorExit` from an awaited task closes `execute`, and is raised here.
                 result = failed(type(error).__name__, "", Retry.COUNTED)
             scope.cancellable = False
+            if self._of_body and result.status is not OK and os.getpid() == self._pid:
+                with suppress(asyncio.CancelledError):  # The tool may have cancelled its own task.
+                    await self._of_body.kill()
             if self._only:
                 left = await self._leftovers(scope)
                 if not (left or self._of_objects) and (setting := self._settings.changed()):
@@ -164,7 +178,7 @@ class _Worker:
             return
         ended = Ended(begin.number, result, left)
         if self._only and self._of_objects:
-            ended.advice = tuple(advice())
+            ended.advice, ended.intact = tuple(advice()), self._of_body is not None
             _flush_streams()
         if scope.raised:
             if not self._failures:
@@ -189,6 +203,8 @@ class _Worker:
             self.pipe.send(Ended(ended.number, ended.result, "something" if left else ""))
 
     def _prepared(self, object_id: str) -> None:
+        if self._keeps:
+            self._of_body = quiet.NewPrograms(self._of_objects[object_id])
         self._start_timeout(self._of_objects[object_id].number)
 
     def _show(self, number: int, text: str) -> None:
@@ -249,7 +265,17 @@ class _Worker:
         scope.stopping = True
         if scope.task and scope.cancellable:
             scope.task.cancel()
-        self._start_ending(scope, number, stop.object)
+        if stop.keeps and self._of_body:
+            self._start_chore(self._end_body(scope, number, self._of_body))
+        else:
+            self._start_ending(scope, number, stop.object)
+
+    async def _end_body(self, scope: Scope, number: int, programs: quiet.NewPrograms) -> None:
+        if scope.task:
+            await asyncio.wait([scope.task])
+        await programs.kill()
+        scope.stopping = False
+        self.pipe.send(Stopped(number, intact=True))
 
     def _start_ending(self, scope: Scope | None, number: int | None, object_id: str | None) -> None:
         """With no number, it is an idle object that ends."""
@@ -306,8 +332,10 @@ def _die() -> NoReturn:
     os._exit(1)
 
 
-async def _start(app: App | ConfigError, loop: PacedLoop, link: Link, imported: Import) -> None:
-    worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, link)
+async def _start(
+    app: App | ConfigError, loop: PacedLoop, link: Link, imported: Import, runner: OffLoop
+) -> None:
+    worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, link, runner)
     await worker.pipe.open()
     hello = Broken(str(app)) if isinstance(app, ConfigError) else catalog(app, imported)
     worker.pipe.send(hello)
@@ -335,4 +363,4 @@ def serve(app: App | ConfigError, tick_s: float, link: Link, imported: Import) -
     runner = OffLoop(loop := PacedLoop(CommitTick(tick_s), link.slot))
     if isinstance(app, App):
         runner.adopt(app)
-    runner.run(_start(app, loop, link, imported))
+    runner.run(_start(app, loop, link, imported, runner))

@@ -40,6 +40,7 @@ def _traits(routine: Routine, imported: Import) -> Traits:
         across_tenants=routine.across_tenants,
         rebuilt=plain is not None and not imported.repeated,
         refusal=_no_copy(plain, imported) if plain and imported.held and not routine.shared else "",
+        keeping=routine.keeping,
     )
 
 

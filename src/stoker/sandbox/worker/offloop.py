@@ -5,6 +5,7 @@ They find things as in a plain script: `asyncio.run` and signal handlers both wo
 
 import asyncio
 import inspect
+import signal
 from collections import deque
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
@@ -13,6 +14,7 @@ from dataclasses import replace
 from functools import partial, update_wrapper
 from typing import Any, NoReturn
 
+from stoker.sandbox.pipe import INTERRUPT
 from stoker.workflow.app import App
 from stoker.workflow.objects.lifecycle import run_plain_code_with
 
@@ -21,6 +23,17 @@ class OffLoop:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
         self._waiting: deque[tuple[Callable[[], Any], asyncio.Future[Any]]] = deque()
+        self._interruptible = False
+
+    def allow_interrupts(self) -> None:
+        """The node may raise `CancelledError` in a plain function, once, as Ctrl-C would."""
+
+        def interrupt(*_: object) -> None:
+            if self._interruptible:
+                self._interruptible = False
+                raise asyncio.CancelledError
+
+        signal.signal(INTERRUPT, interrupt)
 
     def adopt(self, app: App) -> None:
         run_plain_code_with(self._call)
@@ -42,7 +55,7 @@ class OffLoop:
             with suppress(SystemExit, KeyboardInterrupt):
                 self._loop.run_forever()
             while self._waiting:
-                _settle(*self._waiting.popleft())
+                self._settle(*self._waiting.popleft())
 
     async def _call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         outcome = self._loop.create_future()
@@ -53,10 +66,14 @@ class OffLoop:
             raise error
         return await value if inspect.isawaitable(value) else value
 
-
-def _settle(call: Callable[[], Any], outcome: asyncio.Future[Any]) -> None:
-    """Its variables end with it. The call holds its object, whose finalizers have to run."""
-    try:
-        outcome.set_result((call(), None))
-    except BaseException as error:
-        outcome.set_result((None, error))
+    def _settle(self, call: Callable[[], Any], outcome: asyncio.Future[Any]) -> None:
+        """Its variables end with it. The call holds its object, whose finalizers have to run."""
+        try:
+            try:
+                self._interruptible = True
+                value = call()
+            finally:
+                self._interruptible = False
+            outcome.set_result((value, None))
+        except BaseException as error:
+            outcome.set_result((None, error))

@@ -6,12 +6,14 @@ Python has no public way to list a loop's callbacks or a pool's threads, so this
 import _thread
 import asyncio
 import concurrent.futures.thread
+import os
 import signal
 import threading
 from typing import Any
 
 import psutil
 
+from stoker.sandbox.killing.trees import children_of, kill_tree
 from stoker.sandbox.worker import children
 from stoker.sandbox.worker.scopes import CURRENT, UNOWNED, Scope
 from stoker.workflow.objects.kinds import is_installed
@@ -53,6 +55,22 @@ async def cancel(scope: Scope) -> None:
     if scope.children:
         await children.kill_all(scope.mark, scope.children)
     await asyncio.gather(*tasks, return_exceptions=True)
+
+
+class NewPrograms:
+    """Those that a worker's only object starts from now on, with their descendants."""
+
+    def __init__(self, scope: Scope) -> None:
+        scope.mark += 1
+        self._mark, self._scope = scope.mark, scope
+        self._older, self._older_pids = scope.children[:], set(children_of(os.getpid()))
+
+    async def kill(self) -> None:
+        for pid in set(children_of(os.getpid())) - self._older_pids:
+            kill_tree(pid)
+        new = [child for child in self._scope.children if child not in self._older]
+        self._scope.children = [child for child in self._scope.children if child not in new]
+        await children.kill_all(self._mark, new)
 
 
 async def cancel_orphans(scope: Scope, within_s: float) -> None:

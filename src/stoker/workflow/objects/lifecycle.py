@@ -104,8 +104,11 @@ class Lifecycle:
             if issubclass(type(each), type) and self.imported.is_the_apps(each.__module__):
                 constructors.digest_of(each)
 
-    async def open(self, state: bytes | None, arguments: Arguments) -> Held:
-        """The object as of `state`, or a new one for None."""
+    async def open(
+        self, state: bytes | None, arguments: Arguments, has_files: bool = False
+    ) -> Held:
+        """The object as of `state`, or a new one for None. If it `has_files`, they hold what its
+        `__init__` did, so that must not run again."""
         guard = self._guard()
         if state is None:
             held = await self._construct(arguments)
@@ -114,7 +117,9 @@ class Lifecycle:
         elif isinstance(found, Older):
             held = await self._take_over(found, arguments)
         else:
-            held = await self._construct(arguments)
+            held = (
+                Held(object.__new__(self._cls)) if has_files else await self._construct(arguments)
+            )
             await self._run(held, self._hook(held.instance.restore), found)
         if guard:
             guard.check(self._cls, held.instance)

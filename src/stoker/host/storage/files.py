@@ -1,0 +1,39 @@
+"""The blobs of a session's durable directories. Sandboxes write them, and the owner deletes them.
+
+An entry lists the blobs that its call has added, and the layers that its object then needs. The
+log names the added ones, and after it the row, for as long as some snapshot needs their layers.
+"""
+
+from collections.abc import Iterable, Iterator
+from itertools import chain
+
+from stoker.blobs.names import parse_layer
+from stoker.host.storage.history import History
+from stoker.host.storage.records import Spilled
+from stoker.protocol.outcomes import Entry, Holds
+
+
+def files_in(shard: int, records: Iterable[object]) -> tuple[str, ...]:
+    outlines = (each.outline if type(each) is Spilled else each for each in records)
+    added = (each.holds.added for each in outlines if type(each) is Entry and each.holds)
+    return tuple(f"{shard}/{name}" for names in added for name in names)
+
+
+def holds_of(history: History) -> Iterator[Holds]:
+    """Of the snapshots that a replay may use. Until one has run, also of some older ones."""
+    lent = [loan.saved for loans in history.loans.values() for loan in loans.values()]
+    entries = chain(lent, *history.journals.values())
+    return (entry.holds for entry in entries if entry and entry.state and entry.holds)
+
+
+def still_needed(names: tuple[str, ...], history: History) -> tuple[str, ...]:
+    layers = {layer for holds in holds_of(history) for layer in holds.layers} if names else set()
+    return tuple(name for name in names if parse_layer(name).number in layers)
+
+
+def warm_until(history: History) -> float:
+    """The wall time until which a waiting session keeps its sandbox. 0 if it has no cause to."""
+    if history.binding is None:
+        return 0.0
+    warm_s = max((holds.warm_s for holds in holds_of(history)), default=0.0)
+    return warm_s and history.updated_at + warm_s

@@ -1,0 +1,209 @@
+"""The durable directories of a node's objects. It stands between the sandbox state and the runner.
+
+Files are put back before a call that constructs or restores its object, when the state has already
+ended all that the object had running. They are saved after a call succeeds, and its result is
+reported only once they are durable. The result's `state_version` names their manifest, so the
+value, the snapshot and the files commit together or not at all.
+"""
+
+import asyncio
+import logging
+import shutil
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from errno import EDQUOT, EMFILE, ENFILE, ENOSPC
+from functools import partial
+from typing import Any, TypeVar
+from weakref import WeakValueDictionary
+
+from stoker.blobs.interface import BlobMissing
+from stoker.blobs.names import layer_prefix
+from stoker.context import NodeContext
+from stoker.protocol.outcomes import OK, Result, Retry, failed, manifest_in
+from stoker.protocol.steps import Discard
+from stoker.sandbox.jobs import Job, LeasedRunner, Prepare
+from stoker.sandbox.pool.blame import worker_lost
+from stoker.sandbox.pool.crew import TIGHT_IDLE_S
+from stoker.sandbox.pool.room import TIGHT_BYTES_MAX, TIGHT_SHARE, Room
+from stoker.workflow.tooling import result_of
+from stoker.workspace.directory import DurableDirectory, Offload
+from stoker.workspace.folders import path_for
+
+T = TypeVar("T")
+
+_threads = ThreadPoolExecutor(32, "stoker-files")
+
+log = logging.getLogger(__name__)
+
+
+async def in_a_thread(work: Callable[..., T], /, *args: Any) -> T:
+    done = asyncio.wrap_future(_threads.submit(work, *args))
+    try:
+        return await asyncio.shield(done)
+    finally:
+        while not done.done():
+            with suppress(asyncio.CancelledError):
+                await asyncio.wait([done])
+
+
+@dataclass(slots=True, eq=False)
+class _Held:
+    files: DurableDirectory
+    eviction: Discard
+    used_s: float = 0.0
+    job: Job | None = None
+    copying: asyncio.Task[None] | None = None
+    """Set while the job waits for its files to be put back or saved."""
+
+
+class Directories:
+    def __init__(
+        self,
+        ctx: NodeContext,
+        runner: LeasedRunner,
+        offload: Offload,
+        ended: Callable[[Job, Result], None],
+    ) -> None:
+        self.forget, self.lapse = runner.forget, runner.lapse
+        self._ctx, self._runner, self._offload, self._ended = ctx, runner, offload, ended
+        self._held: dict[str, _Held] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        """By path. A job is reported as stopped at once, while its copying may take a moment."""
+        self._room = Room()
+
+    # What the sandbox state asks for.
+
+    def begin(self, job: Job) -> None:
+        if (target := job.invoke.target) is None or not (keeping := self._runner.keeping(job)):
+            return self._runner.begin(job)
+        job.keeps, root = keeping.failures, manifest_in(target.state_version)
+        if keeping.directory is None:
+            if not root:
+                return self._runner.begin(job)
+            why = "its object has files, so its class still needs `directory`"
+            return self._soon(job, failed("ConfigError", why, Retry.PARK))
+        if (held := self._held.get(target.object)) is None:
+            path, run = path_for(self._ctx.cluster.directories, target.object), job.run
+            blobs = self._ctx.ledger.blobs
+            files = DurableDirectory(path, keeping.directory, blobs, run.shard, self._offload)
+            eviction = Discard(run.instance, run.session, [target.object])
+            held = self._held[target.object] = _Held(files, eviction)
+        held.job, job.directory = job, held.files.path
+        held.copying = self._in_turn(held, partial(self._prepare, held, job, root))
+
+    def stop(self, job: Job) -> None:
+        if not job.directory or (held := self._held[_object(job)]).copying is None:
+            return self._runner.stop(job)
+        held.copying.cancel()
+        held.job = held.copying = None
+        job.intact |= job.prepare is Prepare.REUSE
+        self._soon(job, worker_lost())
+
+    def remove(self, object_id: str) -> None:
+        if held := self._held.pop(object_id, None):
+            self._in_turn(held, held.files.remove)
+
+    # What the node asks for.
+
+    def ended(self, job: Job, result: Result) -> None:
+        """The runner has ended a job that has a directory."""
+        held = self._held[_object(job)]
+        if result.status is OK and job.verdict is None:
+            held.copying = self._in_turn(held, partial(self._save, held, job, result))
+        else:
+            self._finish(held, job, result if held.files.is_in_place else self._displaced(job))
+
+    def surplus(self) -> list[Discard]:
+        """The idle objects that must go, since the disk or the memory is nearly full."""
+        if not self._held or not (self._room.tight(0) or self._disk_is_tight()):
+            return []
+        since_s = asyncio.get_running_loop().time() - TIGHT_IDLE_S
+        idle = [held for held in self._held.values() if not held.job and held.used_s < since_s]
+        idle.sort(key=lambda held: held.used_s)
+        return [held.eviction for held in idle[: 1 + len(idle) // 10]]
+
+    async def close(self) -> None:
+        """The workers are dead."""
+        for object_id, held in list(self._held.items()):
+            if held.copying:
+                held.copying.cancel()
+            self.remove(object_id)
+        if self._tasks:
+            await asyncio.wait(self._tasks)
+
+    def _disk_is_tight(self) -> bool:
+        with suppress(OSError):
+            disk = shutil.disk_usage(self._ctx.cluster.directories)
+            return disk.free < min(TIGHT_SHARE * disk.total, TIGHT_BYTES_MAX)
+        return False
+
+    def _in_turn(self, held: _Held, work: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
+        async def take_turn(lock: asyncio.Lock) -> None:
+            async with lock:
+                await work()
+
+        lock = self._locks.setdefault(held.files.path, asyncio.Lock())
+        self._tasks.add(task := asyncio.create_task(take_turn(lock)))
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def _prepare(self, held: _Held, job: Job, root: str) -> None:
+        began_s = asyncio.get_running_loop().time()
+        if job.prepare is Prepare.REUSE:
+            if not held.files.resume(root):
+                return self._finish(held, job, self._displaced(job))
+        else:
+            try:
+                await held.files.prepare(root)
+            except Exception as error:
+                await held.files.remove()
+                return self._finish(held, job, self._cannot_prepare(job, error))
+            self._ctx.warnings.pop("directories", None)
+            if root:
+                self._ctx.counters["sandbox_directories_restored"] += 1
+                job.copied_s = asyncio.get_running_loop().time() - began_s
+        held.copying = None
+        self._runner.begin(job)
+
+    def _cannot_prepare(self, job: Job, error: Exception) -> Result:
+        """The call has not begun, so its agent never hears of this."""
+        why = f"the directory {job.directory} cannot be made on {job.run.instance}: {error}"
+        if isinstance(error, OSError):
+            why += ". Make room there, or set `directories` in the cluster's file"
+            self._ctx.warnings["directories"] = f"Calls wait or are parked, because {why}."
+        elif not isinstance(error, BlobMissing):
+            log.error("%s", why, exc_info=error)
+        may_pass = isinstance(error, OSError) and error.errno in (ENOSPC, EDQUOT, EMFILE, ENFILE)
+        return failed("Unavailable", why, Retry.FREE if may_pass else Retry.PARK)
+
+    async def _save(self, held: _Held, job: Job, result: Result) -> None:
+        run, files = job.run, held.files
+        prefix = layer_prefix(run.session, run.epoch, self._ctx.rng.getrandbits(64))
+        try:
+            await files.save(result, prefix, self._runner.programs(_object(job)))
+        except Exception as error:
+            job.intact, result = False, result_of(error)
+        self._finish(held, job, result if files.is_in_place else self._displaced(job))
+
+    def _displaced(self, job: Job) -> Result:
+        """Something has removed the folder or taken its path, so the call runs again."""
+        self._ctx.counters["sandbox_directories_displaced"] += 1
+        job.intact = False
+        return worker_lost()
+
+    def _finish(self, held: _Held, job: Job, result: Result) -> None:
+        held.job = held.copying = None
+        held.used_s = asyncio.get_running_loop().time()
+        result.timing.recompute_s += job.copied_s
+        self._ended(job, result)
+
+    def _soon(self, job: Job, result: Result) -> None:
+        asyncio.get_running_loop().call_soon(self._ended, job, result)
+
+
+def _object(job: Job) -> str:
+    assert job.invoke.target is not None
+    return job.invoke.target.object

@@ -1,0 +1,132 @@
+"""Runs a rehearsal's methods, and keeps their objects, files and programs as a sandbox would."""
+
+from __future__ import annotations
+
+import os
+import subprocess
+import tempfile
+from collections.abc import Collection
+from contextlib import ExitStack, suppress
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from functools import cache, wraps
+from itertools import count
+from typing import Any
+
+import psutil
+
+from stoker.blobs.memory import MemoryBlobs
+from stoker.blobs.names import layer_prefix
+from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
+from stoker.testing.clock import living_children
+from stoker.testing.isolation import Isolation
+from stoker.workflow import keeping
+from stoker.workflow.calls import Call
+from stoker.workflow.tooling import Routine, Step
+from stoker.workspace.directory import DurableDirectory, on_the_spot
+from stoker.workspace.folders import path_for, sweep
+
+_MARK = "STOKER_REHEARSED"
+
+
+@dataclass(eq=False)
+class _Object:
+    held: Any = None
+    versions: tuple[str, ...] = ()
+    """A call may go on with `held` if it asks for one of these."""
+    files: DurableDirectory | None = None
+    pids: set[int] = field(default_factory=set)
+
+    def programs(self) -> list[psutil.Process]:
+        """Those that it has started, and the orphans of theirs that have kept its mark."""
+        found = []
+        for pid in living_children() if self.pids else ():
+            with suppress(psutil.Error):
+                child = psutil.Process(pid)
+                if pid in self.pids or child.environ().get(_MARK) == str(id(self)):
+                    found += [child, *child.children(recursive=True)]
+        return found
+
+    def kill_programs(self, spared: Collection[psutil.Process] = ()) -> None:
+        for program in self.programs():
+            with suppress(psutil.Error):
+                if not any(each in spared for each in (program, *program.parents())):
+                    program.kill()
+
+
+_CURRENT: ContextVar[_Object | None] = ContextVar("stoker.rehearsed", default=None)
+
+
+@cache
+def _mark_programs() -> None:
+    start: Any = subprocess.Popen.__init__
+
+    @wraps(start)
+    def marked(process: Any, *args: Any, **options: Any) -> Any:
+        if (owner := _CURRENT.get()) is None:
+            return start(process, *args, **options)
+        given = options.pop("env", None)
+        env = {**(os.environ if given is None else given), _MARK: str(id(owner))}
+        start(process, *args, **options, env=env)
+        owner.pids.add(process.pid)
+
+    subprocess.Popen.__init__ = marked  # type: ignore[method-assign, assignment]
+
+
+class Objects:
+    def __init__(self, crash: bool, isolation: Isolation) -> None:
+        """With `crash`, an object's sandbox is lost after each call that succeeds."""
+        self._crash, self._isolation = crash, isolation
+        self._objects: dict[str, _Object] = {}
+        self._blobs, self._layers = MemoryBlobs(), count()
+
+    async def call(self, routine: Routine, call: Call, step: Step) -> Result:
+        assert call.object is not None and step.object is not None
+        kept, root = routine.keeping or keeping.Keeping(), manifest_in(call.object.state_version)
+        own = self._objects.setdefault(step.object, _Object())
+        if kept.directory and not own.files:
+            sweep(base := tempfile.gettempdir())
+            own.files = DurableDirectory(
+                path_for(base), kept.directory, self._blobs, 0, on_the_spot
+            )
+        held, own.held = own.held if call.object.state_version in own.versions else None, None
+        own.versions = (call.object.state_version,) * kept.failures
+        if held is None:
+            own.kill_programs()
+        with ExitStack() as stack:
+            if own.files or kept.failures:
+                _mark_programs()
+                stack.enter_context(self._isolation.of_a_call(()))
+                stack.callback(_CURRENT.reset, _CURRENT.set(own))
+                stack.callback(lambda: None if own.held else own.kill_programs())
+            if own.files:
+                stack.callback(keeping.CURRENT.reset, keeping.CURRENT.set(own.files.path))
+                if not (held and own.files.resume(root)):
+                    held = None
+                    await own.files.prepare(root)
+            held = held or await routine.open(call.object.init_args, call.object.state, bool(root))
+            older = own.programs()
+            try:
+                value = await routine.call(call.args, held)
+                state = await routine.snapshot(held)
+            except BaseException:
+                if kept.failures:
+                    own.held = held
+                    own.kill_programs(older)
+                raise
+            result = Result(OK, value, Timing(), state=state, state_version=step.key)
+            if own.files:
+                pids = [os.getpid(), *(program.pid for program in own.programs())]
+                await own.files.save(result, layer_prefix("", 0, next(self._layers)), lambda: pids)
+            own.held = None if self._crash else held
+            own.versions += (result.state_version,)
+        if own.files and self._crash:
+            own.files.remove_now()
+        return result
+
+    def end(self, agent: str | None = None) -> None:
+        """The objects that an agent has made, or all."""
+        for name in [it for it in self._objects if agent in (None, it.rpartition("#")[0])]:
+            (own := self._objects.pop(name)).kill_programs()
+            if own.files:
+                own.files.remove_now()

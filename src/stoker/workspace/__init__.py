@@ -1,0 +1,1 @@
+"""Durable directories, and a ready class that runs confined commands in one."""

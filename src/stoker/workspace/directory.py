@@ -1,0 +1,243 @@
+"""One object's durable directory, on the machine that has the object.
+
+`prepare` comes before each call and `save` after it. The caller is never told whether a result
+has committed. It learns that from the version that the next call asks for.
+"""
+
+import asyncio
+import os
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator
+from contextlib import asynccontextmanager, closing
+from math import inf
+from typing import Any, Protocol, TypeVar
+
+from stoker.blobs.interface import BlobMissing, Blobs
+from stoker.blobs.names import name_blob, parse_layer
+from stoker.errors import TooLarge
+from stoker.ledger.retry import patiently
+from stoker.protocol import stored
+from stoker.protocol.outcomes import Holds, Result
+from stoker.workflow.keeping import Directory
+from stoker.workflow.objects.leftovers import Programs
+from stoker.workspace.copying import Packer, Unpacker, differing
+from stoker.workspace.folders import Folder
+from stoker.workspace.layers import ITEM_BYTES, Layer, compress, cost_of, find, layers_to_keep
+from stoker.workspace.scanning import TOP, Tree
+from stoker.workspace.watching import mapped_files
+
+T = TypeVar("T")
+
+PACKS_AT_ONCE = 3
+ROUNDS_MAX = 3
+"""A save ends with a scan that finds nothing new, and is then a picture of one moment. Programs
+that never stop writing get this many tries."""
+
+
+class Offload(Protocol):
+    async def __call__(self, work: Callable[..., T], /, *args: Any) -> T:
+        """Call a function that blocks. Even if cancelled, it returns only after that."""
+
+
+async def on_the_spot(work: Callable[..., T], /, *args: Any) -> T:
+    return work(*args)
+
+
+class DurableDirectory:
+    """One of its coroutines runs at a time."""
+
+    def __init__(
+        self, path: str, options: Directory, blobs: Blobs, shard: int, offload: Offload
+    ) -> None:
+        self.path = os.path.join(path, TOP.decode())
+        self._shard = shard
+        """No name that is stored has it, since a restore of the cluster may change it."""
+        self._options, self._blobs, self._offload = options, blobs, offload
+        self._folder: Folder | None = None
+        self._sound = False
+        """The disk is as `_stack` has it, but for `_dirty` and for what a scan would find."""
+        self._stack: list[Layer] = []
+        self._dirty: set[bytes] = set()
+        self._saved: list[Layer] = []
+        """The stack of the last save, which may have committed or not."""
+        self._mapped: set[bytes] = set()
+
+    @property
+    def is_in_place(self) -> bool:
+        return self._folder is not None and self._folder.is_in_place
+
+    def resume(self, root: str) -> bool:
+        """Take the files as they are, and save their changes against this manifest.
+        False if they are not known to come from it."""
+        saved, self._saved = self._saved, []
+        if saved and _root(saved) == root:
+            self._stack, self._dirty = saved, set()
+        return self._sound and _root(self._stack) == root and self.is_in_place
+
+    async def prepare(self, root: str) -> None:
+        """Make the files as this manifest has them, or with none make an empty directory. This is
+        both a restore and a rollback. All the object's programs must be dead."""
+        if not self.resume(root) or not root:
+            await self.remove()
+            self._stack = await self._load(root)
+            await self._offload(self._make_folder)
+        self._sound = False
+        if unpacker := await self._offload(self._clear):
+            await self._fill(unpacker)
+            await self._offload(self._finish, unpacker)
+        self._sound = True
+
+    async def save(self, result: Result, prefix: str, pids: Programs = tuple) -> None:
+        """Write what has changed as blobs, and name them in a call's result. `prefix` begins the
+        names of a new layer. Raises `TooLarge` and `OSError`."""
+        written: list[str] = []
+        if plan := await self._offload(self._plan, pids):
+            below, paths = plan
+            packer = Packer(self._top, self._tree, below)
+            await self._put_all(prefix, self._packs(packer, paths), written)
+            packer.manifest.packs = written[:]
+            await self._put_all(prefix, (stored.encode(it) for it in [packer.manifest]), written)
+            self._saved = [*below, await self._offload(Layer.of, written[-1], packer.manifest)]
+        stack = self._saved or self._stack
+        result.state_version += f" {_root(stack)}"
+        result.holds = Holds(
+            result.holds.warm_s if result.holds else 0.0,
+            tuple(parse_layer(layer.name).number for layer in stack),
+            tuple(written),
+            sum(1 + len(layer.manifest.packs) for layer in stack),
+        )
+
+    async def remove(self) -> None:
+        await self._offload(self.remove_now)
+
+    # The blob store. An outage only delays a call, as one of the ledger does.
+
+    async def _get(self, names: list[str]) -> list[bytes]:
+        names = [f"{self._shard}/{name}" for name in names]
+        return await patiently(lambda: self._blobs.get(names), inf, unless=BlobMissing)
+
+    async def _load(self, root: str) -> list[Layer]:
+        if not root:
+            return []
+        top = await self._offload(Layer.read, root, *await self._get([root]))
+        names = top.manifest.below
+        below = zip(names, await self._get(names) if names else (), strict=True)
+        return [*[await self._offload(Layer.read, *each) for each in below], top]
+
+    async def _fill(self, unpacker: Unpacker) -> None:
+        turn = asyncio.Lock()
+
+        async def fill(pack: str | int) -> None:
+            blob = await self._get([pack]) if isinstance(pack, str) else []
+            async with turn:
+                await self._offload(unpacker.fill, pack, *blob)
+
+        async with _pipeline() as start:
+            for pack in unpacker.uses:
+                await start(fill(pack))
+
+    async def _put_all(
+        self, prefix: str, packs: Generator[bytes, None, None], names: list[str]
+    ) -> None:
+        async def put(number: int, pack: bytes) -> None:
+            blob = await self._offload(compress, pack)
+            name = name_blob(self._shard, f"{prefix}{number:x}", blob)
+            names[number] = name.partition("/")[2]
+            await patiently(lambda: self._blobs.put({name: blob}), inf)
+
+        with closing(packs):
+            async with _pipeline() as start:
+                while pack := await self._offload(next, packs, b""):
+                    names.append("")
+                    await start(put(len(names) - 1, pack))
+
+    # The disk. These block.
+
+    def _make_folder(self) -> None:
+        self._folder = Folder(os.path.dirname(self.path))
+        self._top = self._folder.descriptor
+        self._tree = Tree(self._top, self._options.exclude)
+        self._dirty = {path for layer in self._stack for path in layer.manifest.items}
+        if not self._stack:
+            os.mkdir(TOP, dir_fd=self._top)
+
+    def remove_now(self) -> None:
+        self._sound, self._stack, self._saved = False, [], []
+        folder, self._folder = self._folder, None
+        if folder:
+            self._tree.watcher.close()
+            del self._tree
+            folder.remove()
+
+    def _scan(self) -> set[bytes]:
+        was_sound, self._sound = self._sound, False
+        self._dirty |= (changed := self._tree.scan())
+        self._sound = was_sound
+        return changed
+
+    def _differing(self, mapped: set[bytes]) -> set[bytes]:
+        self._dirty |= self._tree.take_unsure() | self._mapped | mapped
+        self._mapped = mapped
+        self._scan()
+        self._dirty = differing(self._top, self._tree, self._stack, self._dirty)
+        return self._dirty
+
+    def _clear(self) -> Unpacker | None:
+        if self._stack and (wrong := self._differing(set()) | self._tree.unsavable):
+            return Unpacker(self._top, self._tree, self._stack, wrong)
+        return None
+
+    def _finish(self, unpacker: Unpacker) -> None:
+        unpacker.finish()
+        self._tree.scan()
+        # A deploy may have excluded some of what was saved. The next save drops that.
+        self._dirty = {it for it in self._dirty - self._tree.stamps.keys() if find(self._stack, it)}
+
+    def _plan(self, pids: Programs) -> tuple[list[Layer], set[bytes]] | None:
+        tree, stack = self._tree, self._stack
+        paths = self._differing(mapped_files(pids(), os.path.dirname(self.path)))
+        if stack and not paths:
+            return None
+        new_cost = cost_of(it.size if it else 0 for it in map(tree.stamps.get, paths))
+        keep = layers_to_keep(stack, new_cost, tree.size + ITEM_BYTES * len(tree.stamps))
+        return stack[:keep], paths.union(*(layer.manifest.items for layer in stack[keep:]))
+
+    def _packs(self, packer: Packer, paths: set[bytes]) -> Generator[bytes, None, None]:
+        for rounds in range(ROUNDS_MAX):
+            if rounds and not (paths := self._scan()):
+                break
+            if self._tree.size > self._options.max_bytes:
+                raise TooLarge(self._why_too_large())
+            yield from packer.add(paths)
+        yield from packer.finish()
+
+    def _why_too_large(self) -> str:
+        parts = Counter[bytes]()
+        for path, stamp in self._tree.stamps.items():
+            parts[path.partition(b"/")[2].partition(b"/")[0]] += stamp.size
+        name, size = parts.most_common(1)[0]
+        return (
+            f"the directory holds {self._tree.size:,} bytes, with {size:,} in "
+            f"{os.fsdecode(name)!r}, and its max_bytes is {self._options.max_bytes:,}. Remove or "
+            "exclude some files, or raise that limit"
+        )
+
+
+def _root(stack: list[Layer]) -> str:
+    return stack[-1].name if stack else ""
+
+
+@asynccontextmanager
+async def _pipeline() -> AsyncIterator[Callable[[Coroutine[Any, Any, None]], Awaitable[None]]]:
+    """Gives a function that starts a task, and then waits until there is room for another."""
+    room = asyncio.Semaphore(PACKS_AT_ONCE - 1)
+
+    async def start(work: Coroutine[Any, Any, None]) -> None:
+        group.create_task(work).add_done_callback(lambda _: room.release())
+        await room.acquire()
+
+    try:
+        async with asyncio.TaskGroup() as group:
+            yield start
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None

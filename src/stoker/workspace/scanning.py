@@ -1,0 +1,178 @@
+"""Finding what has changed in a tree of files since the last look."""
+
+import fnmatch
+import os
+import re
+import stat
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+
+from msgspec import Struct
+
+from stoker.errors import TooLarge
+from stoker.limits import DIRECTORY_FILES_MAX
+from stoker.workspace.disk import Cursor, names_in, split
+from stoker.workspace.watching import Watcher
+
+TOP = b"files"
+"""Every path begins with it. So the directory itself is saved like anything in it."""
+TICK_NS, COARSE_TICK_NS = 20_000_000, 2_000_000_000
+"""Two writes that are this close may give a file the same times. The second is for file systems
+that count in seconds."""
+DEPTH_MAX = 256
+_SAVED = (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK, stat.S_IFIFO)
+
+
+class Stamp(Struct, frozen=True, gc=False):
+    mode: int
+    size: int
+    mtime_ns: int
+    ctime_ns: int
+    inode: int
+    linked: bool
+    """It is a file with more than one name."""
+
+    def is_recent(self, now_ns: int) -> bool:
+        return self.ctime_ns > now_ns - (TICK_NS if self.ctime_ns % 10**9 else COARSE_TICK_NS)
+
+
+def _stamp(folder: int, name: bytes) -> Stamp | None:
+    try:
+        found = os.lstat(name, dir_fd=folder)
+    except FileNotFoundError:
+        return None
+    is_file = stat.S_ISREG(mode := found.st_mode)
+    size, linked = found.st_size * is_file, is_file and found.st_nlink > 1
+    return Stamp(mode, size, found.st_mtime_ns, found.st_ctime_ns, found.st_ino, linked)
+
+
+def _matcher(patterns: Iterable[str]) -> re.Pattern[bytes]:
+    return re.compile(os.fsencode("|".join(map(fnmatch.translate, patterns)) or "(?!)"))
+
+
+class Tree:
+    """What was below a folder at the last scan, less what is excluded."""
+
+    def __init__(self, top: int, exclude: Iterable[str]) -> None:
+        self.stamps: dict[bytes, Stamp] = {}
+        self.size = 0
+        self.twins: dict[bytes, bytes] = {}
+        """For each name of a file that has several here: the first of them."""
+        self.unsavable: set[bytes] = set()
+        """Devices and sockets. An old socket would only keep the next server from binding."""
+        self.watcher = Watcher()
+        self._top = top
+        patterns = [each.rstrip("/").removeprefix("**/") for each in exclude]
+        self._by_name = _matcher(each for each in patterns if "/" not in each).match
+        paths = (f"{TOP.decode()}/{each.lstrip('/')}" for each in patterns if "/" in each)
+        self._by_path = _matcher(paths).match
+        self._children: dict[bytes, set[bytes]] = {}
+        self._linked: dict[bytes, int] = {}
+        self._recent: set[bytes] = set()
+        self._changed: set[bytes] = set()
+        self._links_changed = False
+
+    def scan(self) -> set[bytes]:
+        """The paths that have come, changed or gone. After it has raised, the tree is useless."""
+        now_ns, news = time.time_ns(), self.watcher.take(len(self._children), len(self.stamps))
+        with Cursor(self._top) as cursor:
+            for folder, names in sorted(news.items()) if news is not None else ():
+                if folder in self._children:
+                    self._look_again(cursor, folder, names)
+            if (
+                news is None or self._links_changed
+            ):  # A write is told only to the name that it used.
+                self._walk(cursor, b"")
+        changed, self._changed = self._changed, set()
+        if self._links_changed:
+            changed |= self._find_twins()
+        for path in changed:
+            if (stamp := self.stamps.get(path)) and stamp.size and stamp.is_recent(now_ns):
+                self._recent.add(path)
+        return changed
+
+    def take_unsure(self) -> set[bytes]:
+        """Files that were read so soon after a write that their stamps may not show the next."""
+        unsure, self._recent = self._recent, set()
+        return unsure
+
+    def _look_again(self, cursor: Cursor, folder: bytes, names: dict[bytes, bool]) -> None:
+        for name, is_new in names.items():
+            if path := self._path(folder, name):
+                self._changed.add(path)
+                if self._look_at(cursor, path) and (is_new or path not in self._children):
+                    self._walk(cursor, path)
+        if folder:
+            self._look_at(cursor, folder)
+
+    def _look_at(self, cursor: Cursor, path: bytes) -> bool:
+        stamp = None
+        with suppress(FileNotFoundError):
+            stamp = _stamp(*cursor.at(path))
+        return self._note(path, stamp)
+
+    def _walk(self, cursor: Cursor, top: bytes) -> None:
+        folders = [top]
+        while folders:
+            try:
+                opened = cursor.enter(folder := folders.pop())
+                self.watcher.watch(opened, folder)
+                names = names_in(opened)
+            except FileNotFoundError:
+                self._note(folder, None)
+                continue
+            gone = self._children.setdefault(folder, set()).copy()
+            for name in names:
+                if path := self._path(folder, name):
+                    gone.discard(path)
+                    if self._note(path, _stamp(opened, name)):
+                        folders.append(path)
+            for path in gone:
+                self._note(path, None)
+
+    def _path(self, folder: bytes, name: bytes) -> bytes:
+        """Empty if it is excluded."""
+        if not folder:
+            return name * (name == TOP)
+        path = folder + b"/" + name
+        return b"" if self._by_name(name) or self._by_path(path) else path
+
+    def _note(self, path: bytes, stamp: Stamp | None) -> bool:
+        """Returns whether it is a folder."""
+        is_folder = stamp is not None and stat.S_ISDIR(stamp.mode)
+        if stamp == (old := self.stamps.get(path)):
+            return is_folder
+        self._changed.add(path)
+        if not is_folder and path in self._children:
+            for child in list(self._children[path]):
+                self._note(child, None)
+            del self._children[path]
+        siblings = self._children[split(path)[0]]
+        if old:
+            self.size -= old.size
+            self.unsavable.discard(path)
+            self._links_changed |= self._linked.pop(path, None) is not None
+        if stamp is None:
+            del self.stamps[path]
+            siblings.remove(path)
+            return False
+        self.stamps[path], self.size = stamp, self.size + stamp.size
+        siblings.add(path)
+        if stat.S_IFMT(stamp.mode) not in _SAVED:
+            self.unsavable.add(path)
+        if stamp.linked:
+            self._linked[path], self._links_changed = stamp.inode, True
+        if len(self.stamps) > DIRECTORY_FILES_MAX:
+            raise TooLarge(f"the directory holds over {DIRECTORY_FILES_MAX:,} files: exclude some")
+        if is_folder and path.count(b"/") > DEPTH_MAX:
+            raise TooLarge(f"the directory's folders nest over {DEPTH_MAX} deep")
+        return is_folder
+
+    def _find_twins(self) -> set[bytes]:
+        by_inode: dict[int, list[bytes]] = {}
+        for path, inode in sorted(self._linked.items()):
+            by_inode.setdefault(inode, []).append(path)
+        old, self._links_changed = self.twins, False
+        self.twins = {path: each[0] for each in by_inode.values() if each[1:] for path in each}
+        return {path for path, _ in old.items() ^ self.twins.items()}

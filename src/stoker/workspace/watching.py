@@ -1,0 +1,108 @@
+"""Asks Linux which names have changed, so that a scan of a large tree need not visit the rest."""
+
+import ctypes
+import fcntl
+import os
+import re
+import struct
+import termios
+import threading
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+FILES_LEAST = 500
+"""A smaller tree is scanned whole, in a few milliseconds."""
+SHARE = 4
+"""A node takes at most one in so many of its user's watches, which development servers need too."""
+
+_WRITTEN, _GONE, _NEW = 0x2 | 0x4 | 0x8, 0x40 | 0x200, 0x80 | 0x100
+_OVERFLOW, _IGNORED = 0x4000, 0x8000
+_EVENT = struct.Struct("iIII")
+_libc = ctypes.CDLL(None)
+_lock = threading.RLock()
+_open: dict["Watcher", None] = {}
+"""The least recently used is first."""
+
+
+@cache
+def _most(what: str) -> int:
+    with suppress(OSError):
+        return int(Path(f"/proc/sys/fs/inotify/max_user_{what}").read_text()) // SHARE
+    return 0
+
+
+class Watcher:
+    """It only saves time. Whenever it is unsure, it says that anything may have changed."""
+
+    def __init__(self) -> None:
+        self._events = -1
+        self._folders: dict[int, bytes] = {}
+
+    def take(self, folders: int, files: int) -> dict[bytes, dict[bytes, bool]] | None:
+        """By folder, the names that have changed, each with whether it is new.
+        After None, the caller must `watch` each folder before it lists that."""
+        with _lock:
+            if self in _open:
+                _open[self] = _open.pop(self)
+                if (news := self._read()) is not None:
+                    return news
+            self.close()
+            if files >= FILES_LEAST and folders < _most("watches") and _most("instances"):
+                self._start(folders)
+        return None
+
+    def watch(self, descriptor: int, folder: bytes) -> None:
+        with _lock:
+            if self in _open:
+                path, mask = b"/proc/self/fd/%d" % descriptor, _WRITTEN | _GONE | _NEW
+                self._folders[number := _libc.inotify_add_watch(self._events, path, mask)] = folder
+                if number < 0 or len(self._folders) > _most("watches"):
+                    self.close()
+
+    def close(self) -> None:
+        with _lock:
+            if self in _open:
+                del _open[self]
+                # Closing it takes some milliseconds, in which the kernel only waits.
+                threading.Thread(target=os.close, args=[self._events]).start()
+                self._folders = {}
+
+    def _start(self, folders: int) -> None:
+        room = _most("watches") - folders
+        while len(_open) >= _most("instances") or sum(len(it._folders) for it in _open) > room:
+            next(iter(_open)).close()
+        self._events = _libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK)
+        if self._events >= 0:
+            _open[self] = None
+
+    def _read(self) -> dict[bytes, dict[bytes, bool]] | None:
+        """Only what is queued now, or a busy writer could keep it reading."""
+        news: dict[bytes, dict[bytes, bool]] = {}
+        (queued,) = struct.unpack("i", fcntl.ioctl(self._events, termios.FIONREAD, bytes(4)))
+        data, at = os.read(self._events, queued) if queued else b"", 0
+        while at < len(data):
+            number, mask, _, length = _EVENT.unpack_from(data, at)
+            at += _EVENT.size + length
+            if mask & _OVERFLOW:
+                return None
+            if mask & _IGNORED:
+                self._folders.pop(number, None)
+            elif length and number in self._folders:
+                names = news.setdefault(self._folders[number], {})
+                name = data[at - length : at].rstrip(b"\0")
+                names[name] = names.get(name, False) or bool(mask & _NEW)
+        return news
+
+
+def mapped_files(pids: Iterable[int], folder: str) -> set[bytes]:
+    """Those below a folder that these processes can write through memory. Nothing else shows a
+    second write to such a page, not even the file's times."""
+    found: set[bytes] = set()
+    below = re.escape(os.fsencode(os.path.realpath(folder)))
+    for pid in pids:
+        with suppress(OSError):
+            maps = Path(f"/proc/{pid}/maps").read_bytes()
+            found.update(re.findall(rb"s \w+ \w+:\w+ \d+ +%s/(.*)" % below, maps))
+    return found | {path.replace(b"\\012", b"\n") for path in found}

@@ -1,0 +1,180 @@
+"""What hosts do for durable directories and warm objects: blobs, quotas, backups and bindings."""
+
+import asyncio
+import os
+import tempfile
+from random import Random
+
+import pytest
+
+import stoker
+from stoker.blobs.interface import BlobMissing
+from stoker.blobs.names import layer_prefix, name_blob
+from stoker.host.core import proposals
+from stoker.host.storage.reader import blobs_needed
+from stoker.ledger.interface import Range
+from tests.host.rig import blobs, crash_hosts, reach, reach_state, simulated, turn
+from tests.host.test_history_in_blobs import COMPACTED_S, SWEPT_S, failing, owner, watched
+from tests.sim.custody import WatchedBlobs
+
+SIZE = 2_000_000
+
+
+async def begin(c, **options):
+    """Gives a session that appends to a file, and the breaches of the rules for blobs."""
+
+    @c.app.stateful(directory=True, **options)
+    class Disk:
+        restores = 0
+
+        async def add(self, text: str, seconds: float = 0) -> list[str | int]:
+            with (log := stoker.directory() / "log").open("a") as file:
+                file.write(text)
+            (stoker.directory() / "bulk").write_bytes(Random(text).randbytes(SIZE))
+            c.paths.add(stoker.directory().parent)
+            await asyncio.sleep(seconds)
+            return [log.read_text(), self.restores]
+
+        def snapshot(self) -> int:
+            return self.restores
+
+        def restore(self, saved: int) -> None:
+            self.restores = saved + 1
+
+    @c.app.agent
+    async def borrower(disk: Disk, text: str, seconds: float = 0) -> list[str | int]:
+        return await disk.add(text, seconds)
+
+    @c.app.agent
+    async def writer() -> None:
+        disk = Disk()
+        while (text := await stoker.receive(str)) != "restart":
+            if text == "!":
+                child = borrower(disk, text, 100)
+                await asyncio.sleep(10)
+                stoker.emit(child.cancel())
+            else:
+                stoker.emit(await (borrower(disk, text) if text.isupper() else disk.add(text)))
+        stoker.restart()
+
+    c.folder = tempfile.TemporaryDirectory()  # Seeded clusters would all use the same paths.
+    c.config.directories = c.folder.name
+    c.paths, breaches = set(), await watched(c)
+    await crash_sandboxes(c)
+    return await c.user.open("writer"), breaches
+
+
+async def crash_sandboxes(c):
+    for node in c.config.nodes:
+        if any(each.pool == "sandbox" for each in node.instances):
+            c.kill(node.name)
+            c.start(node.name)
+    await asyncio.sleep(5)
+
+
+def file_bytes(c):
+    return sum(len(data) for name, data in blobs(c).items() if name.startswith("0/d"))
+
+
+async def ledger_items(c, prefix=b""):
+    return (await c.ledgers[0].store.read([Range(prefix or b"\0", prefix + b"\xff")]))[0]
+
+
+@pytest.mark.parametrize("texts", ["abcd", "aBcD"], ids=["own", "lent"])
+@pytest.mark.parametrize("age_s", [0, COMPACTED_S])
+@simulated(shards=1)
+async def test_files_are_named_counted_and_deleted_like_any_other_blobs(c, age_s, texts):
+    session, breaches = await begin(c)
+    for count, text in enumerate(texts):
+        assert await turn(session, text) == [texts[: count + 1], count]
+        newest = list(blobs(c))[-2:]
+        await asyncio.sleep(age_s)
+        assert {*newest} <= {*await blobs_needed(c.ledgers[0].store, await ledger_items(c))}
+        for _ in "before a takeover", "and after it":
+            held = c.hosts[owner(c)]._owned_shards.managers[0]._compactor.usage.read().blobs
+            assert sum([*held.chunks.values(), *held.log.values()]) > SIZE
+            await crash_hosts(c)
+            await asyncio.sleep(5)
+        await crash_sandboxes(c)
+    await turn(session, "e")
+    await reach(lambda: file_bytes(c) < 3 * SIZE, within_s=COMPACTED_S)
+    await session.send("restart")
+    await reach(lambda: not any(map(os.path.exists, c.paths)), within_s=5)
+    await reach(lambda: not file_bytes(c), within_s=COMPACTED_S)
+    assert await turn(session, "f") == ["f", 0]
+    await asyncio.sleep(age_s)
+    await session.delete()
+    await reach(lambda: not blobs(c), within_s=COMPACTED_S)
+    assert not breaches and not any(map(os.path.exists, c.paths))
+
+
+@simulated(shards=1)
+async def test_a_sweep_deletes_what_no_call_can_commit_and_spares_a_save_under_way(c, monkeypatch):
+    session, breaches = await begin(c)
+    await turn(session, "a")
+    shard, resumed = c.hosts[owner(c)].shards[0], asyncio.Event()
+    (uid,) = (each.uid for each in shard.sessions.values())
+    lost, heirs = (name_blob(0, layer_prefix(uid, shard.epoch + n, 1) + "0", b"") for n in (0, 9))
+    blobs(c).update({lost: b"", heirs: b""})
+    put = WatchedBlobs.put
+
+    async def put_and_stall(self, given):
+        await put(self, given)
+        if any(name.startswith("0/d") for name in given):
+            await resumed.wait()
+
+    monkeypatch.setattr(WatchedBlobs, "put", put_and_stall)
+    await (slow := await c.user.open("writer")).send("b")
+    await reach(lambda: lost not in blobs(c), within_s=SWEPT_S)
+    resumed.set()
+    assert (await slow.next_event()).value == ["b", 0]
+    await crash_sandboxes(c)
+    assert [await turn(each, "c") for each in (session, slow)] == [["ac", 1], ["bc", 1]]
+    assert heirs in blobs(c) and not breaches
+
+
+@simulated(shards=1)
+async def test_an_outage_of_the_store_delays_a_call_and_a_lost_blob_parks_it(c):
+    session, _ = await begin(c)
+    with failing("put"):
+        await session.send("a")
+        await asyncio.sleep(30)
+        assert (await session.status()).events == 0
+    assert (await session.next_event()).value == ["a", 0]
+    await crash_sandboxes(c)
+    with failing("get", BlobMissing):
+        await session.send("b")
+        await reach_state(session, "parked")
+    await session.resume()
+    assert (await session.next_event()).value == ["ab", 1]
+
+
+@simulated(shards=1)
+async def test_past_a_sessions_count_of_blobs_the_last_state_stands(c, monkeypatch):
+    session, _ = await begin(c)
+    monkeypatch.setattr(proposals, "SESSION_BLOBS_MAX", 3)
+    assert await turn(session, "a") == ["a", 0]
+    with pytest.raises(stoker.SessionFailed, match="SESSION_BLOBS_MAX"):
+        await session.send("b")
+        await session.result()
+
+
+@pytest.mark.parametrize("ending", ["time", "loss"])
+@simulated(shards=1)
+async def test_an_object_stays_warm_while_its_session_is_out_of_memory(c, ending):
+    session, _ = await begin(c, keep_warm=500)
+    await turn(session, "a")
+    for text in "ab", "abc":
+        await reach(lambda: not c.hosts[owner(c)].shards[0].sessions, within_s=COMPACTED_S)
+        if text == "abc":
+            await crash_hosts(c)
+        await asyncio.sleep(100)
+        assert await turn(session, text[-1]) == [text, 0]
+    await asyncio.sleep(COMPACTED_S)
+    assert await ledger_items(c, b"binding/") and all(map(os.path.exists, c.paths))
+    await (asyncio.sleep(300) if ending == "time" else crash_sandboxes(c))
+    await asyncio.sleep(70)
+    assert not await ledger_items(c, b"binding/")
+    assert ending == "loss" or not any(map(os.path.exists, c.paths))
+    async with asyncio.timeout(1):
+        assert await turn(session, "d") == ["abcd", 1]

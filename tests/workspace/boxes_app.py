@@ -1,0 +1,80 @@
+"""Objects that run shell scripts in their directories, and an agent that calls one."""
+
+import asyncio
+import subprocess
+from typing import Any
+
+import stoker
+
+app = stoker.App("boxes")
+FILES = stoker.Directory(exclude=["cache"], max_bytes=1_000_000)
+
+
+def _sh(script, cwd):
+    return subprocess.check_output(["sh", "-ec", script], cwd=cwd, text=True).strip()
+
+
+@app.stateful(directory=FILES)
+class Plain:
+    def __init__(self) -> None:
+        self.sh("echo made >> log")
+
+    def sh(self, script: str) -> str:
+        return _sh(script, stoker.directory())
+
+
+@app.stateful(directory=FILES)
+class Undoes(Plain):
+    restores = 0
+
+    def count(self) -> int:
+        return self.restores
+
+    def snapshot(self) -> int:
+        return self.restores
+
+    def restore(self, saved: int) -> None:
+        self.restores = saved + 1
+
+
+@app.stateful(directory=FILES, on_failure="keep")
+class Keeps(Undoes):
+    pass
+
+
+@app.stateful
+class KeepsAsync(Undoes):
+    stateful_options = {"directory": FILES, "on_failure": "keep"}  # noqa: RUF012
+
+    def __init__(self) -> None:
+        _sh("echo made >> log", stoker.directory())
+
+    async def sh(self, script: str) -> str:
+        return await asyncio.to_thread(_sh, script, stoker.directory())
+
+    async def count(self) -> int:
+        return self.restores
+
+
+@app.stateful
+class NoFiles(Undoes):
+    def __init__(self) -> None:
+        pass
+
+    def sh(self, script: str) -> str:
+        return _sh(script, "/")
+
+
+@app.agent
+async def driver(kind: str) -> None:
+    box = globals()[kind]()
+    while script := await stoker.receive(str):
+        limit_s = 1 if "# timeout" in script else None
+        call: Any = box.count() if script == "count" else box.sh.options(timeout=limit_s)(script)
+        if "# stop" in script:
+            await stoker.receive(str)
+            call.cancel()
+        try:
+            stoker.emit(await call)
+        except (stoker.CallFailed, asyncio.CancelledError) as error:
+            stoker.emit(getattr(error, "kind", "Cancelled"))
