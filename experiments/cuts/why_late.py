@@ -91,6 +91,7 @@ def course_of(steps, begins_s, ends_s, row_s):
 
 
 def main(out, chosen=None, row_s=2):
+    np.set_printoptions(suppress=True)
     course, steps = load(out)
     names = step_names(Plan(course.job.scenario))
     for number, struck in enumerate(course.struck):
