@@ -29,6 +29,14 @@ EDITS = {
     ],
     "blobs-under-way": [("host/storage/blobs.py", " - self._under_way", "")],
     "blob-epochs": [("host/storage/blobs.py", " and int(found[1]) <= self._epoch", "")],
+    "file-rollback": [
+        (
+            "workspace/directory.py",
+            "self._differing(set()) |",
+            "(set() if self._tree.stamps else self._differing(set())) |",
+        )
+    ],
+    "files-under-way": [("host/shards/compaction.py", "self._files_under_way(suspects)", "set()")],
     "early-ack": [
         (
             "host/serving/service.py",

@@ -46,6 +46,7 @@ JOBS = [
     _probes("failed_copies", "late_imports", "stale_handles"),
     _probes("large_values_in_a_storm"),
     _probes("hosts_and_their_blobs"),
+    _probes("committed_files"),
     _probes("lost_workers", "changed_files_and_lost_workers"),
     _probes("other_ways_to_fill"),
     _probes("idle_sessions"),

@@ -9,6 +9,7 @@ from audit.probes import (
     blobs,
     client,
     door,
+    files,
     guards,
     large,
     ledger,
@@ -41,6 +42,7 @@ _MODULES = (
     agents,
     reuse,
     large,
+    files,
 )
 PROBES = {probe.__name__: probe for module in _MODULES for probe in module.PROBES}
 PROBE_S = 1500

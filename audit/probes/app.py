@@ -10,6 +10,7 @@ import signal
 import sys
 import threading
 import time
+import zlib
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -34,6 +35,47 @@ async def toil(seconds: float, size: int) -> str:
     """Like `work`, under another name and off the record."""
     await asyncio.sleep(seconds)
     return padded("toil", size)
+
+
+def planned_files(number):
+    """What a turn does to some names: writes bytes, links to text, or with None removes it."""
+    rng = Random(number)
+    contents = [None, "nowhere", *(rng.randbytes(size) for size in (10, 3000, 50_000, 1_200_000))]
+    return {f"{rng.randrange(3)}/{rng.randrange(4)}": rng.choice(contents) for _ in range(3)}
+
+
+@app.stateful(directory=True)
+class Files:
+    def edit(self, number: int, fails: bool) -> list[Any]:
+        top, found = stoker.directory(), {}
+        for path in top.glob("*/*"):
+            content = os.readlink(path) if path.is_symlink() else zlib.crc32(path.read_bytes())
+            found[str(path.relative_to(top))] = content
+        for name, content in planned_files(number).items():
+            (path := top / name).parent.mkdir(exist_ok=True)
+            path.unlink(missing_ok=True)
+            time.sleep(0.1)
+            if content:
+                (path.write_bytes if isinstance(content, bytes) else path.symlink_to)(content)
+        assert not fails
+        return [found, stoker.step().instance, str(top)]
+
+
+@app.stateful(directory=True)
+class WarmFiles(Files):
+    def snapshot(self) -> None: ...
+
+    def restore(self, saved: None) -> None: ...
+
+
+@app.agent
+async def editor(warm: bool) -> None:
+    files = WarmFiles() if warm else Files()
+    while True:
+        try:
+            stoker.emit(await files.edit(*await stoker.receive(tuple[int, bool])))
+        except stoker.CallFailed as error:
+            stoker.emit([None if error.kind == "AssertionError" else str(error)])
 
 
 @app.tool

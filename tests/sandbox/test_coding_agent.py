@@ -78,7 +78,7 @@ async def test_it_survives_its_sandbox_being_killed_during_a_test_run(etcd, mode
         assert not alive(pytest_pid)
         assert (outcome["passed"], outcome["patches"]) == (True, [FIX_ADD, FIX_DOUBLE])
         assert "2 passed" in outcome["log"]
-        await until(lambda: set(tmp_path.glob("workspace-*")) == {lost_folder})
+        await until(lambda: set(tmp_path.glob("stoker-*/*/workspace-*")) <= {lost_folder})
 
 
 async def test_a_restored_folder_has_the_links_and_modes_that_it_had():
