@@ -123,7 +123,7 @@ async def through_stoker(cluster, client, tree, names):
     _, digest, sandbox, _ = await turn(session, "hash")
     undone = [(await turn(session, "fail", it))[0] + (await turn(session))[0] for it in names[:20]]
     report("an edit that fails, and the next call", *undone)
-    cluster.kill(sandbox)
+    cluster.kill(sandbox.replace("box", "instances"))
     took_s, *_, restore_s = await turn(session)
     report("a call after its sandbox is killed", took_s)
     report("  the restore in it", restore_s)
@@ -161,7 +161,7 @@ def through_peers(folder, names):
 async def main(sizes, peers):
     with tempfile.TemporaryDirectory() as name:
         base = ClusterConfig(app=__file__, data=f"{name}/data", directories=name, shards=12)
-        boxes = [[InstanceConfig(name=f"instances-{number}")] for number in range(2)]
+        boxes = [[InstanceConfig(name=f"box-{number}")] for number in range(2)]
         config = plan(base, boxes, hosts=2, globals=1)
         async with LocalCluster(config) as cluster, stoker.AsyncClient(cluster.urls) as client:
             for files, megabytes in (map(int, size.split(":")) for size in sizes):
