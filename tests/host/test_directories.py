@@ -3,6 +3,7 @@
 import asyncio
 import os
 import tempfile
+from dataclasses import replace
 from random import Random
 
 import pytest
@@ -13,6 +14,7 @@ from stoker.blobs.names import layer_prefix, name_blob
 from stoker.host.core import proposals
 from stoker.host.storage.reader import blobs_needed
 from stoker.ledger.interface import Range
+from stoker.sandbox.directories import Directories
 from tests.host.rig import blobs, crash_hosts, reach, reach_state, simulated, turn
 from tests.host.test_history_in_blobs import COMPACTED_S, SWEPT_S, failing, owner, watched
 from tests.sim.custody import WatchedBlobs
@@ -178,3 +180,25 @@ async def test_an_object_stays_warm_while_its_session_is_out_of_memory(c, ending
     assert ending == "loss" or not any(map(os.path.exists, c.paths))
     async with asyncio.timeout(1):
         assert await turn(session, "d") == ["abcd", 1]
+
+
+@simulated(shards=1)
+async def test_an_idle_directory_gives_way_on_a_full_disk(c, monkeypatch):
+    session, _ = await begin(c)
+    monkeypatch.setattr(Directories, "_disk_is_tight", lambda _: True)
+    assert [await turn(session, text) for text in "ab"] == [["a", 0], ["ab", 0]]
+    await reach(lambda: not any(map(os.path.exists, c.paths)), within_s=15)
+    assert await turn(session, "c") == ["abc", 1]
+
+
+@simulated(shards=1)
+async def test_a_class_that_has_lost_its_directory_parks_its_objects(c, monkeypatch):
+    session, _ = await begin(c)
+    await turn(session, "a")
+    without = replace(c.app.routines["Disk.add"], keeping=None)
+    with monkeypatch.context() as patch:
+        patch.setitem(c.app.routines, "Disk.add", without)
+        await session.send("b")
+        await reach_state(session, "parked")
+    await session.resume()
+    assert (await session.next_event()).value == ["ab", 1]

@@ -19,6 +19,7 @@ from stoker.blobs.memory import MemoryBlobs
 from stoker.blobs.names import layer_prefix, parse_layer
 from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
 from stoker.workspace import layers, scanning, watching
+from stoker.workspace.copying import Packer
 from stoker.workspace.directory import DurableDirectory, on_the_spot
 from stoker.workspace.folders import Folder, path_for, sweep
 from tests.workspace.trees import describe, edit
@@ -191,6 +192,25 @@ async def test_a_program_that_never_stops_writing_spoils_no_other_file(bench, tm
     shutil.rmtree(folder), folder.symlink_to(outside)
     await bench.undo()
     assert (outside / "file").read_text() == "not ours" and not folder.is_symlink()
+
+
+@pytest.mark.parametrize("times", [1, 3])
+async def test_a_file_whose_folder_is_away_while_it_is_read_is_not_forgotten(bench, times):
+    (folder := bench.path / "folder").mkdir()
+    (folder / "file").write_text("kept")
+    add, left = Packer.add, [folder.with_name("away")] * times
+
+    def add_while_away(packer, paths):
+        folder.rename(away := left.pop() if left else folder)
+        yield from add(packer, paths)
+        away.rename(folder)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Packer, "add", add_while_away)
+        for _ in range(1 + times // 3):
+            await bench.save()
+    await bench.move()
+    assert (folder / "file").read_text() == "kept"
 
 
 @pytest.mark.parametrize("excess", ["bytes", "files", "nest"])

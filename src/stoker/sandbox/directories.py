@@ -81,10 +81,7 @@ class Directories:
             return self._runner.begin(job)
         job.keeps, root = keeping.failures, manifest_in(target.state_version)
         if keeping.directory is None:
-            if not root:
-                return self._runner.begin(job)
-            why = "its object has files, so its class still needs `directory`"
-            return self._soon(job, failed("ConfigError", why, Retry.PARK))
+            return self._runner.begin(job)
         if (held := self._held.get(target.object)) is None:
             path, run = path_for(self._ctx.cluster.directories, target.object), job.run
             blobs = self._ctx.ledger.blobs
@@ -100,7 +97,7 @@ class Directories:
         held.copying.cancel()
         held.job = held.copying = None
         job.intact |= job.prepare is Prepare.REUSE
-        self._soon(job, worker_lost())
+        asyncio.get_running_loop().call_soon(self._ended, job, worker_lost())
 
     def remove(self, object_id: str) -> None:
         if held := self._held.pop(object_id, None):
@@ -199,9 +196,6 @@ class Directories:
         held.used_s = asyncio.get_running_loop().time()
         result.timing.recompute_s += job.copied_s
         self._ended(job, result)
-
-    def _soon(self, job: Job, result: Result) -> None:
-        asyncio.get_running_loop().call_soon(self._ended, job, result)
 
 
 def _object(job: Job) -> str:

@@ -11,7 +11,7 @@ from stoker.protocol.steps import Invoke, Run
 from stoker.sandbox.jobs import Prepare
 from stoker.workflow import keeping
 from stoker.workflow.app import App
-from stoker.workflow.calls import LOOP_RULES
+from stoker.workflow.calls import LOOP_RULES, Parked
 from stoker.workflow.rules import current_rules, follow
 from stoker.workflow.showing import SINK, Throttled
 from stoker.workflow.tooling import Step, find_routine, result_of, run_as
@@ -67,6 +67,8 @@ async def execute(
             if not directory:
                 return failed("NotFound", "this sandbox is still loading the app", Retry.FREE)
             keeping.CURRENT.set(directory)
+        elif manifest_in(target.state_version):
+            raise Parked("its object has files, so its class still needs `directory`")
         if prepare is not Prepare.REUSE:
             clock = asyncio.get_running_loop().time
             began_at = clock()

@@ -69,19 +69,23 @@ class Packer:
 
     def __init__(self, top: int, tree: Tree, below: Sequence[Layer]) -> None:
         self.manifest = Manifest([layer.name for layer in below])
+        self.missed: set[bytes] = set()
         self._top, self._tree, self._below = top, tree, below
         self._known = [*(layer.manifest.pieces for layer in below), self.manifest.pieces]
         self._pack: list[bytes] = []
         self._packs = self._filled = 0
 
     def add(self, paths: Iterable[bytes]) -> Iterator[bytes]:
-        """Yields each pack that fills. A path that has changed since the scan counts as removed."""
+        """Yields each pack that fills. A path that is not as the scan saw it is `missed`."""
+        self.missed = set()
         with Cursor(self._top) as cursor:
             for path in sorted(paths):
                 item = None
                 if stamp := _saved_stamp(self._tree, path):
-                    with suppress(FileNotFoundError):
+                    try:
                         item = yield from self._read(cursor, path, stamp)
+                    except FileNotFoundError:  # Its folder may be away for just a moment.
+                        self.missed.add(path)
                 self.manifest.items[path] = item
                 if item == find(self._below, path):
                     del self.manifest.items[path]

@@ -156,8 +156,8 @@ class DurableDirectory:
     def _make_folder(self) -> None:
         self._folder = Folder(os.path.dirname(self.path))
         self._top = self._folder.descriptor
-        self._tree = Tree(self._top, self._options.exclude)
         self._dirty = {path for layer in self._stack for path in layer.manifest.items}
+        self._tree = Tree(self._top, self._options.exclude, len(self._dirty))
         if not self._stack:
             os.mkdir(TOP, dir_fd=self._top)
 
@@ -204,11 +204,12 @@ class DurableDirectory:
 
     def _packs(self, packer: Packer, paths: set[bytes]) -> Generator[bytes, None, None]:
         for rounds in range(ROUNDS_MAX):
-            if rounds and not (paths := self._scan()):
+            if rounds and not (paths := self._scan() | packer.missed):
                 break
             if self._tree.size > self._options.max_bytes:
                 raise TooLarge(self._why_too_large())
             yield from packer.add(paths)
+        self._tree.unsure |= packer.missed
         yield from packer.finish()
 
     def _why_too_large(self) -> str:

@@ -54,28 +54,30 @@ def _matcher(patterns: Iterable[str]) -> re.Pattern[bytes]:
 class Tree:
     """What was below a folder at the last scan, less what is excluded."""
 
-    def __init__(self, top: int, exclude: Iterable[str]) -> None:
+    def __init__(self, top: int, exclude: Iterable[str], expected_files: int) -> None:
         self.stamps: dict[bytes, Stamp] = {}
         self.size = 0
         self.twins: dict[bytes, bytes] = {}
         """For each name of a file that has several here: the first of them."""
         self.unsavable: set[bytes] = set()
         """Devices and sockets. An old socket would only keep the next server from binding."""
+        self.unsure: set[bytes] = set()
+        """Files whose stamps may not show what is new, as when read just after a write."""
         self.watcher = Watcher()
-        self._top = top
+        self._top, self._expected_files = top, expected_files
         patterns = [each.rstrip("/").removeprefix("**/") for each in exclude]
         self._by_name = _matcher(each for each in patterns if "/" not in each).match
         paths = (f"{TOP.decode()}/{each.lstrip('/')}" for each in patterns if "/" in each)
         self._by_path = _matcher(paths).match
         self._children: dict[bytes, set[bytes]] = {}
         self._linked: dict[bytes, int] = {}
-        self._recent: set[bytes] = set()
         self._changed: set[bytes] = set()
         self._links_changed = False
 
     def scan(self) -> set[bytes]:
         """The paths that have come, changed or gone. After it has raised, the tree is useless."""
-        now_ns, news = time.time_ns(), self.watcher.take(len(self._children), len(self.stamps))
+        files = len(self.stamps) or self._expected_files
+        now_ns, news = time.time_ns(), self.watcher.take(len(self._children), files)
         with Cursor(self._top) as cursor:
             for folder, names in sorted(news.items()) if news is not None else ():
                 if folder in self._children:
@@ -89,12 +91,11 @@ class Tree:
             changed |= self._find_twins()
         for path in changed:
             if (stamp := self.stamps.get(path)) and stamp.size and stamp.is_recent(now_ns):
-                self._recent.add(path)
+                self.unsure.add(path)
         return changed
 
     def take_unsure(self) -> set[bytes]:
-        """Files that were read so soon after a write that their stamps may not show the next."""
-        unsure, self._recent = self._recent, set()
+        unsure, self.unsure = self.unsure, set()
         return unsure
 
     def _look_again(self, cursor: Cursor, folder: bytes, names: dict[bytes, bool]) -> None:

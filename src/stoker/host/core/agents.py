@@ -219,6 +219,10 @@ class Agents:
             if (earlier := agent.states[item.number]) is not None:
                 agent.session.history.drop_state(earlier)
             agent.states[item.number] = entry
+        elif call.lent is not None and agent.session.history.loan(call.lent).saved:
+            maker, number = call.lent
+            if before_loan := tree.live[maker].states.get(number):
+                agent.session.history.drop_state(before_loan)
 
     def _caught_up(self, tree: Tree, agent: Agent) -> None:
         """Only now is it known which of its calls the journal leaves open."""
