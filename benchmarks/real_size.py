@@ -3,12 +3,16 @@
 python benchmarks/real_size.py large-call
 python benchmarks/real_size.py flood --size 30000
 python benchmarks/real_size.py sessions --count 2000
+python benchmarks/real_size.py lost-member
 
 Each session of 2 MB takes about 0.5 MB of disk on each member. Every answer is checked.
 """
 
 import asyncio
 import contextlib
+import itertools
+import shutil
+import signal
 import tempfile
 import time
 from random import Random
@@ -200,16 +204,70 @@ async def sessions(count, hosts, members):
         print(f"waking one, to its answer: {spread(took)}")
 
 
+async def lose(cluster, how, member):
+    if how == "frozen":
+        cluster.signal(member, signal.SIGSTOP)
+    elif how != "sound":
+        cluster.kill(member)
+    if how == "wiped":
+        await asyncio.to_thread(shutil.rmtree, f"{cluster.config.data}/{member}")
+    await asyncio.sleep(10)
+    cluster.start(member)
+    cluster.signal(member, signal.SIGCONT)
+    await cluster.wait_ready()
+    await asyncio.sleep(10)
+
+
+async def lost_member(rate):
+    """`rate` sessions of 2 MB are stored each second, a file in each turn."""
+
+    async def fill(number):
+        session, checksum = await client.open("coder"), 0
+        for file in files_of(number):
+            checksum = crc32(source(*file[:2]).encode(), checksum)
+            took.append(await turn(session, [file], checksum))
+        made.append((session, checksum))
+
+    async def arrive():
+        for number in itertools.count():
+            group.create_task(fill(number))
+            await asyncio.sleep(1 / rate)
+
+    made, took = [], []
+    async with running() as (cluster, client):
+        async with asyncio.TaskGroup() as group:
+            arriving = group.create_task(arrive())
+            await asyncio.sleep(10)
+            faults = itertools.product(("killed", "frozen", "wiped"), ("follower", "leader"))
+            for how, role in [("sound", "leader"), *faults]:
+                leader, took[:] = await cluster.ledger_leader(), []
+                member = next(m for m in cluster.members if (m == leader) == (role == "leader"))
+                async with neighbours(client, f"with a {role} {how}", 1):
+                    await lose(cluster, how, member)
+                print(f"    turns that store a file: {spread(took)}", flush=True)
+            arriving.cancel()
+        for name in cluster.nodes:
+            cluster.kill(name)
+        cluster.start()
+        await cluster.wait_ready()
+        for session, checksum in made:
+            await turn(session, [], checksum)
+        print(f"after every node was killed, all {len(made)} chats were read again")
+
+
 @click.command(help=__doc__)
-@click.argument("case", type=click.Choice(["large-call", "flood", "sessions"]))
+@click.argument("case", type=click.Choice(["large-call", "flood", "sessions", "lost-member"]))
 @click.option("--size", default=LARGE_BYTES, help="Of each result, in `large-call` and `flood`.")
 @click.option("--quota", default=400 * MB, help="Of the blobs, in `flood`.")
 @click.option("--count", default=500)
+@click.option("--rate", default=2.0, help="Of new sessions a second, in `lost-member`.")
 @click.option("--hosts", default=2)
 @click.option("--members", default=3)
-def main(case, size, quota, count, hosts, members):
+def main(case, size, quota, count, rate, hosts, members):
     if case == "sessions":
         asyncio.run(sessions(count, hosts, members))
+    elif case == "lost-member":
+        asyncio.run(lost_member(rate))
     else:
         asyncio.run(flood(size, quota) if case == "flood" else large_call(size))
 
