@@ -11,11 +11,12 @@ from concurrent.futures import ProcessPoolExecutor
 
 import click
 
+from tests.sim.moving import run_moving_trial
 from tests.sim.trial import run_trial
 
 
-def outcome(seed):
-    verdict = run_trial(seed)
+def outcome(seed, run=run_trial):
+    verdict = run(seed)
     verdict.counters["faults"] = len(verdict.faults)
     verdict.counters["futures_checked"] = len(verdict.evidence.resolved_at)
     return verdict.violations, verdict.counters
@@ -25,15 +26,18 @@ def outcome(seed):
 @click.option("--first", default=0)
 @click.option("--count", default=1000)
 @click.option("--jobs", default=2)
-def main(first, count, jobs):
+@click.option("--moves", is_flag=True, help="While shards move between cells.")
+def main(first, count, jobs, moves):
+    run = run_moving_trial if moves else run_trial
     logging.disable(logging.WARNING)
     if count == 1:
-        verdict = run_trial(first)
+        verdict = run(first)
         print(*verdict.faults, *map(": ".join, verdict.violations.items()), sep="\n")
         sys.exit(bool(verdict.violations))
     failures, counters, seeds = Counter(), Counter(), range(first, first + count)
     with ProcessPoolExecutor(jobs) as pool:
-        for seed, (violations, counted) in zip(seeds, pool.map(outcome, seeds), strict=True):
+        outcomes = pool.map(outcome, seeds, [run] * count)
+        for seed, (violations, counted) in zip(seeds, outcomes, strict=True):
             counters += counted
             failures.update(violations.keys())
             for kind, example in violations.items():

@@ -23,6 +23,7 @@ class Crossings:
         self._shards, self._founders = cluster.config.shards, founders
         self._expect, self._now = evidence.expect, evidence.now
         self._counters = cluster.ledgers[0].counters
+        self.on_step = lambda cell, step: None
         self._sealed = {}
         """For each shard that is open nowhere: its head, keys and uptime at the seal, and when."""
         for cell, store in enumerate(self._stores):
@@ -65,6 +66,8 @@ class Crossings:
         step, label = (old.state, new.state), f"shard {shard} in cell {cell}, {old} to {new}"
         self._expect("wrong_step", label, step in _STEPS and new.seq > old.seq, True)
         self._expect("two_cells", label, self.states(shard).count("open") <= 1, True)
+        if old.state != new.state:
+            self.on_step(cell, step)
         if step == ("open", "sealed"):
             uptime_s = self._uptime_s(cell, new)
             self._sealed[shard] = new, self._keys(cell, shard), uptime_s, self._now()

@@ -67,7 +67,7 @@ def instances(n):
 
 
 class Trial:
-    def __init__(self, seed, policy=None, hosts=None, shards=4):
+    def __init__(self, seed, policy=None, hosts=None, shards=4, cells=None):
         self.rng = rng = Random(seed)
         self.now = asyncio.get_running_loop().time
         self.evidence = Evidence(self.now)
@@ -78,7 +78,7 @@ class Trial:
             hosts=hosts or rng.randint(2, 3),
             globals_=2,
             shards=shards,
-            cells=rng.choice((1, 1, 1)),
+            cells=cells or rng.choice((1, 1, 1)),
         )
         policy = policy or rng.choice((FICKLE, FICKLE, load_policy("aware")))
         weather = sim.Weather(  # slow weather widens the windows that a fault can fall into
@@ -325,12 +325,12 @@ class Trial:
             self.evidence.expect("leak", name, host.stats().pending_futures, 0)
 
 
-def run_trial(seed, script=Trial.storm, **options):
+def run_trial(seed, script=Trial.storm, kind=Trial, **options):
     """A crash, of a node or a client, is reported beside what the checkers found up to then."""
     trials, crashes = [], {}
 
     async def main():
-        trials.append(Trial(seed, **options))
+        trials.append(kind(seed, **options))
         async with asyncio.timeout(10 * FINISH_WITHIN_S), trials[0].talking():
             await script(trials[0])
 

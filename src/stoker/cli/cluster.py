@@ -16,7 +16,7 @@ _Command = Callable[..., None]
 
 _FILE = click.Path(dir_okay=False, path_type=Path)
 _FOLDER = click.Path(file_okay=False, path_type=Path)
-_config_argument = click.argument("config", type=_FILE)
+config_argument = click.argument("config", type=_FILE)
 
 
 def _pools(_: object, __: object, values: tuple[str, ...]) -> dict[str, list[str]]:
@@ -33,7 +33,7 @@ def _option(name: str, default: object, text: str, **more: Any) -> Callable[[_Co
     return click.option(name, default=default, show_default=bool(default), help=text, **more)
 
 
-def _model_options(command: _Command) -> _Command:
+def model_options(command: _Command) -> _Command:
     """Passes the command `models`, a list of instances."""
 
     @_option(
@@ -103,7 +103,7 @@ def _one_machine_options(command: _Command) -> _Command:
             "How many run tools; 2 for each cell in a new folder.",
             type=click.IntRange(1, 64),
         ),
-        _model_options,
+        model_options,
         _option("--port", DEFAULT_PORT, "For clients; 0 picks one.", type=click.IntRange(0, 65535)),
         _option("--data", "stoker-data", "Sessions are kept here.", type=_FOLDER),
         click.argument("app"),
@@ -152,7 +152,7 @@ def dev(**options: Any) -> None:
 
 
 @click.command()
-@_config_argument
+@config_argument
 @click.argument("name")
 @click.option("--embedded", is_flag=True, hidden=True)
 def node(config: Path, name: str, embedded: bool) -> None:
@@ -168,7 +168,7 @@ def node(config: Path, name: str, embedded: bool) -> None:
 @click.command()
 @click.argument("app")
 @click.argument("machines", nargs=-1, required=True)
-@_model_options
+@model_options
 @_option("--out", "stoker-cluster/cluster.toml", "In a folder with no code.", type=_FILE)
 @_option("--cells", 1, "Parts with their own ledger and nodes.", type=click.IntRange(1))
 def init(
@@ -185,7 +185,7 @@ def init(
 
 
 @click.command()
-@_config_argument
+@config_argument
 def check(config: Path) -> None:
     """Check a configuration, and list what runs on each machine."""
     from stoker.cluster import admin
@@ -194,7 +194,7 @@ def check(config: Path) -> None:
 
 
 @click.command()
-@_config_argument
+@config_argument
 def certs(config: Path) -> None:
     """Make or renew the certificates for mutual TLS.
 
@@ -207,7 +207,7 @@ def certs(config: Path) -> None:
 
 
 @click.command()
-@_config_argument
+@config_argument
 @click.argument("tenant")
 @click.option("--operator", is_flag=True, help="It may see every tenant, and drain nodes.")
 def token(config: Path, tenant: str, operator: bool) -> None:
@@ -222,7 +222,7 @@ def token(config: Path, tenant: str, operator: bool) -> None:
 
 
 @click.command()
-@_config_argument
+@config_argument
 @click.argument("file", type=_FILE)
 def backup(config: Path, file: Path) -> None:
     """Save a running cluster's data, from every cell, to FILE."""
@@ -233,7 +233,7 @@ def backup(config: Path, file: Path) -> None:
 
 
 @click.command()
-@_config_argument
+@config_argument
 @click.argument("file", type=_FILE)
 def restore(config: Path, file: Path) -> None:
     """Fill a new ledger from the backup in FILE.
@@ -253,7 +253,7 @@ def ledger() -> None:
 
 
 @ledger.command()
-@_config_argument
+@config_argument
 def members(config: Path) -> None:
     """Show each member's state, and why it waits. This works with no majority."""
     from stoker.cluster import members
@@ -263,7 +263,7 @@ def members(config: Path) -> None:
 
 
 @ledger.command()
-@_config_argument
+@config_argument
 @click.argument("name")
 def replace(config: Path, name: str) -> None:
     """Give NAME the seat of the member that is no longer in CONFIG.
@@ -278,7 +278,7 @@ def replace(config: Path, name: str) -> None:
 
 
 @ledger.command()
-@_config_argument
+@config_argument
 @click.argument("name")
 @click.option("--alone", is_flag=True, help="Make it the only member. The others rejoin it.")
 @click.confirmation_option(prompt="Confirmed writes may be lost. Go on?")

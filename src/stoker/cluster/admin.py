@@ -19,7 +19,7 @@ from stoker.cluster.configuration.configfile import (
     read_config,
     write_config,
 )
-from stoker.cluster.configuration.starter import spread
+from stoker.cluster.configuration.starter import lay_out_cell, spread
 from stoker.cluster.configuration.tomlfile import naming
 from stoker.cluster.configuration.validation import listeners, validate
 from stoker.cluster.data import backup
@@ -87,6 +87,25 @@ def initialise(
         f"On each machine, run `stoker node {path} NAME` for each of its names:\n"
         f"{_describe(config)}\n\n"
         f"The operator's token is shown only now:\n  export STOKER_TOKEN={token}"
+    )
+
+
+def initialise_cell(path: Path, machines: Sequence[str], models: Sequence[InstanceConfig]) -> str:
+    config = read_config(path)
+    if len(set(machines)) < max(3, len(machines)):
+        raise ConfigError("name at least 3 machines, each once")
+    cell, numbers = config.cells[-1] + 1, (node.name.rpartition("-")[2] for node in config.nodes)
+    first = 1 + max((int(each) for each in numbers if each.isdecimal()), default=-1)
+    renamed = [replace(each, name=f"{each.name}.{cell}") for each in models]
+    ledger, nodes = lay_out_cell(cell, machines, renamed, first)
+    grown = replace(config, ledgers=[*config.ledgers, ledger], nodes=config.nodes + nodes)
+    validate(grown)
+    asyncio.run(check_engines(grown.of_cell(cell)))
+    _append(path, {"ledgers": [ledger], "nodes": nodes})
+    return (
+        f"Added cell {cell} to {path}.\n{certify(path)}\n\n"
+        f"On each new machine, run `stoker node {path} NAME` for each of its names:\n"
+        f"{_describe(grown.of_cell(cell))}\n\nThen run `stoker cell add {path} {cell}`."
     )
 
 

@@ -89,7 +89,9 @@ class SimCluster:
         seed: int = 0,
         policy: Policy | None = None,
         weather: Weather | None = None,
+        founders: int | None = None,
     ) -> None:
+        """The cells from number `founders` on have no shards, and are left to be started."""
         self.config = config
         self.app = app
         """What a node runs when it next starts."""
@@ -101,7 +103,7 @@ class SimCluster:
         self.network = Network(self.weather, self._fork())
         self.ledgers = [SimLedger(self.network, self._fork()) for _ in config.cells]
         """By cell."""
-        self._founders = len(self.ledgers)
+        self._founders = founders or len(self.ledgers)
         self._engines = engines
         self._stopped = False
         self._policy = policy or load_policy(config.policy)
@@ -109,7 +111,8 @@ class SimCluster:
 
     async def __aenter__(self) -> Self:
         for node in self.config.nodes:
-            self.start(node.name)
+            if node.cell < self._founders:
+                self.start(node.name)
         deadline_s = self._loop.time() + START_MAX_S
         await asyncio.sleep(SETTLE_S)
         while not all(host.ready for host in self.hosts.values()):

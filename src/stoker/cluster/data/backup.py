@@ -8,6 +8,7 @@ from functools import partial
 from itertools import chain
 from math import ceil
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import NamedTuple, cast
 
 from msgspec import DecodeError
@@ -26,6 +27,7 @@ from stoker.cluster.data.backup_file import (
 )
 from stoker.cluster.data.identity import RUNNING_NODES, Identity
 from stoker.cluster.data.inference import infer_usage
+from stoker.cluster.data.resharding import reshard
 from stoker.cluster.data.shape import SHAPE_KEY, Shape, read_key
 from stoker.cluster.data.usage import EVIDENCE, USAGE_KEY, Usage
 from stoker.config import ClusterConfig
@@ -198,6 +200,10 @@ def _items_in(spans: Sequence[Range], path: Path) -> Items:
 async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) -> Summary:
     """Fill ledgers that no node has used, as a new cluster. Nodes refuse them until it is done."""
     header, usage = summary = summarise(path)
+    if config.shards > header.shards and not config.shards % header.shards:
+        with TemporaryDirectory() as folder:
+            reshard(path, split := Path(folder, path.name), config.shards)
+            return await restore(ledgers, config, split)
     shapes = header.shapes
     if (header.shards, cells := [shape.position for shape in shapes]) != (
         config.shards,
@@ -205,8 +211,8 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
     ):
         raise ConfigError(
             f"the backup has {header.shards} shards in the cells {cells}, and the configuration "
-            f"has {config.shards} in {config.cells}. Set `shards = {header.shards}` in it, with a "
-            "[[ledgers]] table for each of the backup's cells"
+            f"has {config.shards} in {config.cells}. Set `shards = {header.shards}` in it, or a "
+            "multiple of that, with a [[ledgers]] table for each of the backup's cells"
         )
     usage.check_keeps_as_long(config)
     stamps = [await _read_stamp(ledger) for ledger in ledgers]

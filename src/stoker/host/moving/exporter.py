@@ -6,14 +6,14 @@ more working sessions than the other cell replays in about a second.
 
 import asyncio
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.core.events import ReleaseSandbox
 from stoker.host.moving.plan import Plan
-from stoker.host.moving.target import Target, Unfit
+from stoker.host.moving.target import TROUBLES, Target, Unfit
 from stoker.host.moving.transfer import SHARDS_MAX, Transfer
 from stoker.host.moving.turns import turn
 from stoker.host.runtime import Runtime
@@ -21,9 +21,10 @@ from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.shard import Shard
 from stoker.host.storage.records import ENDINGS
-from stoker.ledger.interface import Ledger, Range
+from stoker.ledger.interface import Ledger, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.limits import MIB
+from stoker.protocol import stored
 from stoker.protocol.bindings import binding_key
 
 LOOK_S, POLL_S = 1.0, 0.01
@@ -76,7 +77,7 @@ class Exporter:
         self._open_ledger = open_ledger
 
     async def run(self, plan: Callable[[], Plan | None]) -> None:
-        warnings, moved = self._ctx.warnings, False
+        moved = False
         while True:
             await asyncio.sleep(POLL_S if moved else LOOK_S)
             before, troubles = self._ctx.counters["shards_sealed"], []
@@ -87,9 +88,18 @@ class Exporter:
                 except Unavailable as error:
                     troubles.append(f"Shards cannot move to cell {cell}: {error}.")
             moved = self._ctx.counters["shards_sealed"] > before
-            warnings.pop("moving", None)
-            if troubles:
-                warnings["moving"] = " ".join(troubles)
+            with suppress(Unavailable):
+                await self._report(" ".join(troubles))
+
+    async def _report(self, trouble: str) -> None:
+        """Also in the ledger, which is all that the command that waits for the move reads."""
+        ctx = self._ctx
+        if trouble != ctx.warnings.get("moving", ""):
+            value = stored.encode((ctx.incarnation, trouble))
+            await ctx.ledger.txn([], [Put(TROUBLES + ctx.node.name.encode(), value)])
+            ctx.warnings["moving"] = trouble
+        if not trouble:
+            ctx.warnings.pop("moving", None)
 
     def _misplaced(self, plan: Plan | None) -> dict[int, list[Shard]]:
         found: dict[int, list[Shard]] = {}

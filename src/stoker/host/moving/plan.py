@@ -11,9 +11,11 @@ from typing import ClassVar
 from msgspec import Struct
 
 from stoker.ledger.replica import Replica
+from stoker.membership import SETTINGS
 from stoker.protocol import stored
 
 PLAN_SETTING = "cells/plan"
+PLAN_KEY = SETTINGS + PLAN_SETTING.encode()
 RUN_SHARDS = 8
 """Neighbours move together, since they are read together."""
 RUNS_MIN = 32
@@ -23,8 +25,8 @@ class Plan(Struct, frozen=True):
     stored_format: ClassVar[int] = 4
     cells: tuple[int, ...]
     """By shard."""
-    capacities: dict[int, float]
-    """By cell. Only their ratios matter, and 0 retires a cell."""
+    capacities: dict[int, float] = {}
+    """Of the cells for which an operator has given one."""
 
 
 def plan_in(settings: Replica) -> Plan | None:
@@ -47,7 +49,7 @@ def shares(shards: int, capacities: Mapping[int, float]) -> dict[int, int]:
     return counts
 
 
-def rebalance(cells: Sequence[int], capacities: Mapping[int, float]) -> Plan:
+def rebalance(cells: Sequence[int], capacities: Mapping[int, float]) -> tuple[int, ...]:
     """From the cell of each shard now. It moves as few as it can."""
     wanted, held, planned = Counter(shares(len(cells), capacities)), Counter(cells), list(cells)
     leaving = [
@@ -57,7 +59,7 @@ def rebalance(cells: Sequence[int], capacities: Mapping[int, float]) -> Plan:
     ]
     for shard, cell in zip(sorted(leaving), sorted((wanted - held).elements()), strict=True):
         planned[shard] = cell
-    return Plan(tuple(planned), dict(capacities))
+    return tuple(planned)
 
 
 def _spread(shards: list[int], count: int) -> list[int]:

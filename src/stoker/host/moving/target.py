@@ -9,6 +9,8 @@ from stoker.host.storage.quotas import HEADROOM
 from stoker.ledger.interface import Ledger, Range
 from stoker.protocol import stored
 
+TROUBLES = b"moving/trouble/"
+"""By host: its incarnation, and why it cannot send shards away."""
 FULL_SHARE = 0.6
 """Of a quota. Beyond it, a large tenant would soon be refused there."""
 CALM_WAIT_S = 5.0

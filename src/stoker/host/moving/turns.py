@@ -9,7 +9,9 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 from itertools import count
 
-from stoker.errors import Unavailable
+from msgspec import DecodeError
+
+from stoker.errors import ConfigError, Unavailable
 from stoker.host.shards.heads import decode_head
 from stoker.host.storage.records import HEADS
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
@@ -72,8 +74,9 @@ async def _departures(ledgers: Sequence[Ledger]) -> set[tuple[int, bytes, int]]:
     found = set()
     for position, ledger in enumerate(ledgers if len(ledgers) > 1 else ()):
         for key, value in (await ledger.read([Range.prefix(HEADS)]))[0]:
-            if (head := decode_head(value)).state == "sealed":
-                raise Unavailable(f"a shard is still on its way to cell {head.cell}")
-            if head.state != "open" and head.epoch:
-                found.add((position, key, head.epoch))
+            with suppress(DecodeError, ConfigError):  # A damaged head cannot move.
+                if (head := decode_head(value)).state == "sealed":
+                    raise Unavailable(f"a shard is still on its way to cell {head.cell}")
+                if head.state != "open" and head.epoch:
+                    found.add((position, key, head.epoch))
     return found

@@ -77,7 +77,7 @@ def applying(
     for number, logged in enumerate(records, 1):
         record = logged
         if type(logged) is Spilled:
-            (record,) = yield from _records_in(blobs[name] for name in logged.blobs)
+            (record,) = yield from records_in(blobs[name] for name in logged.blobs)
             yield min(logged.weight, packing.SLICE_BYTES)
         if history is None:
             assert isinstance(record, Opened)
@@ -98,7 +98,7 @@ def unpacking(
     if row.chunks or row.base:
         history = yield from slicing.decoding_history((yield from packing.expanding(chunks.pop(0))))
     for parts in chunks:
-        records = yield from _records_in(parts)
+        records = yield from records_in(parts)
         history = yield from applying(records, history, blobs)
         yield len(records) * RECORD_BYTES
     if history is None:
@@ -106,7 +106,7 @@ def unpacking(
     return history
 
 
-def _records_in(parts: Iterable[bytes]) -> Sliced[list[Record]]:
+def records_in(parts: Iterable[bytes]) -> Sliced[list[Record]]:
     return (yield from slicing.decoding_records((yield from packing.expanding(parts))))
 
 

@@ -1,0 +1,176 @@
+"""Rewriting a backup with more shards, so that a cluster which began with few can grow.
+
+The new count is a multiple of the old, so each new shard is a part of one old one. It inherits that
+one's head, and so its epoch, sequence numbers, uptime and cell.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from itertools import chain, groupby
+from pathlib import Path
+
+from msgspec import DecodeError, Raw
+from msgspec.structs import replace
+
+from stoker.blobs.names import name_blob, parse_name
+from stoker.cluster.data.backup_file import (
+    End,
+    Header,
+    Page,
+    SavedBlobs,
+    creating,
+    read_records,
+    writing_records,
+)
+from stoker.cluster.data.shape import Shape
+from stoker.errors import ConfigError
+from stoker.host.moving.plan import PLAN_KEY
+from stoker.host.shards.tombstones import Tombstone
+from stoker.host.storage import chunks, packing
+from stoker.host.storage.records import (
+    HEADS,
+    SHARD_KINDS,
+    Head,
+    Item,
+    Piece,
+    Record,
+    Row,
+    Spilled,
+    head_key,
+    log_key,
+    spilled_in,
+)
+from stoker.host.storage.slicing import finish
+from stoker.ledger.interface import Items
+from stoker.protocol import stored
+from stoker.protocol.sharding import born_in, shard_of
+
+_NEW, _ELSEWHERE = Head(0, "", 1), Head(0, "", 1, state="gone")
+
+
+def reshard(path: Path, out: Path, shards: int) -> None:
+    header = next(read_records(path))
+    assert isinstance(header, Header)
+    saved = SavedBlobs(path)
+    cells = [_Splitter(shape, shards, saved) for shape in header.shapes]
+    with creating(out) as file:
+        with writing_records(file) as write:
+            shapes = [replace(shape, shards=shards) for shape in header.shapes]
+            write(replace(header, shards=shards, cells=shapes))
+            for position, cell in enumerate(cells):
+                for items in cell.split(partial(_items, path, position)):
+                    write(Page(position, items))
+            write(End([name for it in cells for name in it.blobs], [len(it.blobs) for it in cells]))
+        file.writelines(read() for cell in cells for read in cell.blobs.values())
+
+
+def _items(path: Path, position: int) -> Iterator[tuple[bytes, bytes]]:
+    pages = (record for record in read_records(path) if isinstance(record, Page))
+    return chain.from_iterable(page.items for page in pages if page.position == position)
+
+
+def _kind_and_shard(item: tuple[bytes, bytes]) -> tuple[bytes, int | None]:
+    kind, _, rest = item[0].partition(b"/")
+    return kind, int(rest[:4]) if kind in SHARD_KINDS else None
+
+
+def _in_shard(shard: int, key: bytes) -> bytes:
+    kind, _, rest = key.split(b"/", 2)
+    return b"%s/%04d/%s" % (kind, shard, rest)
+
+
+class _Splitter:
+    """For one cell."""
+
+    def __init__(self, shape: Shape, shards: int, saved: SavedBlobs) -> None:
+        self.blobs: dict[str, Callable[[], bytes]] = {}
+        """How to read each, by its new name."""
+        self._shape = shape
+        self._shards = shards
+        self._saved = saved
+
+    def split(self, read: Callable[[], Iterator[tuple[bytes, bytes]]]) -> Iterator[Items]:
+        count, born = (
+            self._shape.shards,
+            partial(born_in, self._shape.position, self._shape.ledgers),
+        )
+        heads = dict.fromkeys(born(count), _NEW) | {
+            int(key[len(HEADS) :]): stored.decode(value, Head)
+            for key, value in read()
+            if key.startswith(HEADS)
+        }
+        needed = (n for n in range(self._shards) if n % count in heads or n in born(self._shards))
+        yield [(head_key(n), stored.encode(heads.get(n % count, _ELSEWHERE))) for n in needed]
+        for (kind, shard), items in groupby(read(), _kind_and_shard):
+            if shard is None:
+                yield [item for item in items if not item[0].startswith((HEADS, PLAN_KEY))]
+            elif heads[shard].state == "open":
+                try:
+                    yield list(self._split_shard(kind, shard, list(items)))
+                except (DecodeError, LookupError) as error:
+                    raise ConfigError(
+                        f"shard {shard} has a session that cannot be read ({error!r}), so this "
+                        f"backup can be restored only with `shards = {count}`"
+                    ) from None
+
+    def _split_shard(self, kind: bytes, old: int, items: Items) -> Iterator[tuple[bytes, bytes]]:
+        if kind == b"aside":
+            raise LookupError(items[0][0])
+        if kind == b"deleted":  # No request outlives a restore, so only their count matters.
+            key, value = max(items, key=lambda item: stored.decode(item[1], Tombstone).number)
+            parts = range(old, self._shards, self._shape.shards)
+            yield from ((_in_shard(shard, key), value) for shard in parts)
+        elif kind == b"log":
+            for seq, batch in chunks.read_log(items):
+                yield from self._split_batch(seq, batch)
+        else:
+            for key, value in items:
+                shard = shard_of(key.split(b"/")[2].decode(), self._shards)
+                yield _in_shard(shard, key), self._row(shard, value) if kind == b"row" else value
+
+    def _split_batch(
+        self, seq: int, batch: Iterable[tuple[str, Record | Raw]]
+    ) -> Iterator[tuple[bytes, bytes]]:
+        parts = defaultdict[int, list[Item]](list)
+        for id, record in batch:
+            if isinstance(record, Raw):
+                raise LookupError(id)
+            shard = shard_of(id, self._shards)
+            parts[shard].append((id, self._record(shard, record)))
+        for shard, items in parts.items():
+            records = [record for _, record in items]
+            blobs = spilled_in(records)
+            yield log_key(shard, seq), stored.encode(Piece(True, True, packing.pack(items), blobs))
+
+    def _row(self, shard: int, value: bytes) -> bytes:
+        row, rename = stored.decode(value, Row), partial(self._rename, shard)
+        row.tails = tuple(map(partial(self._tail, shard) if row.spilled else rename, row.tails))
+        row.base, row.spilled = map(rename, (row.base, row.spilled))
+        return stored.encode(row)
+
+    def _record(self, shard: int, record: Record) -> Record:
+        if type(record) is Spilled:
+            return replace(record, blobs=self._rename(shard, record.blobs))
+        return record
+
+    def _rename(self, shard: int, names: Iterable[str]) -> tuple[str, ...]:
+        renamed = {f"{shard}/{name.partition('/')[2]}": name for name in names}
+        for new, old in renamed.items():
+            self.blobs.setdefault(new, partial(self._saved.__getitem__, old))
+            if old not in self._saved:
+                raise LookupError(old)
+        return tuple(renamed)
+
+    def _tail(self, shard: int, names: tuple[str, ...]) -> tuple[str, ...]:
+        """Its records may name blobs. It is packed again when it is saved, to spare memory."""
+
+        def parts() -> list[bytes]:
+            records = finish(chunks.records_in(self._saved[name] for name in names))
+            packed = chunks.pack([self._record(shard, record) for record in records])
+            return [part for _, some in packed for part in some]
+
+        label = parse_name(names[0]).label
+        new = tuple(name_blob(shard, f"{label}.{n}", part) for n, part in enumerate(parts()))
+        self.blobs |= {name: partial(lambda n: parts()[n], n) for n, name in enumerate(new)}
+        return new

@@ -1,0 +1,194 @@
+"""An operator's side of adding and retiring cells: changing the plan, and watching shards follow.
+
+The hosts do the moving, so a command may be interrupted, and repeated.
+"""
+
+import asyncio
+import secrets
+from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import asynccontextmanager
+from datetime import UTC, datetime
+from functools import partial
+from typing import NamedTuple
+
+from stoker.cluster.data.admission import admit, dismiss
+from stoker.cluster.data.ledgers import open_ledgers
+from stoker.cluster.data.shape import SHAPE_KEY, Shape
+from stoker.config import SANDBOX_POOL, ClusterConfig
+from stoker.errors import ConfigError, Conflict, Unavailable
+from stoker.host.cluster.atlas import Atlas
+from stoker.host.moving.plan import PLAN_SETTING, Plan, rebalance
+from stoker.host.moving.target import TROUBLES
+from stoker.host.operations.totals import USED, Adder
+from stoker.host.storage.records import HEADS, Head
+from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
+from stoker.ledger.retry import patiently
+from stoker.membership import Membership
+from stoker.protocol import stored
+from stoker.protocol.cells import Entry
+from stoker.protocol.sharding import born_in
+
+POLL_S, ANSWER_S = 1.0, 5.0
+_PARTING = b"parting/"
+SETTLE_S = 3.0
+"""A retired cell must stay empty for this long, since a host may yet act on the earlier plan."""
+
+
+class Cell(NamedTuple):
+    """As its own ledger shows it."""
+
+    shards: set[int]
+    leaving: dict[int, int]
+    """The cell that each of its sealed shards is going to."""
+    plan: Entry
+    retired: set[int]
+    troubles: set[str]
+
+
+class Survey(NamedTuple):
+    cells: dict[int, Cell]
+    """Those that are part of the cluster, and have answered."""
+    silent: list[int]
+    retired: set[int]
+    plan: Plan | None
+
+    def misplaced(self) -> int:
+        """Shards that have yet to move, or whose old cell has yet to let go of them."""
+        planned = list(enumerate(self.plan.cells if self.plan else ()))
+        away = {
+            n for n, cell in planned if cell not in self.cells or n not in self.cells[cell].shards
+        }
+        return len(away.union(*(cell.leaving for cell in self.cells.values())))
+
+
+async def _hand_over_usage(ledger: Ledger, heir: Ledger) -> None:
+    """Each total first gets a name of its own, so that a repeat cannot count it twice."""
+    for key, value in (await ledger.read([Range.prefix(USED)]))[0]:
+        parting = Put(b"%b%b.%b" % (_PARTING, key, secrets.token_hex(4).encode()), value)
+        if not (await ledger.txn([Guard(key, value)], [Range.key(key), parting])).ok:
+            raise Unavailable("the cell is still counting usage: send its clients to other hosts")
+    for key, value in (await ledger.read([Range.prefix(_PARTING)]))[0]:
+        await heir.txn([], [Put(key.removeprefix(_PARTING), value)])
+        await ledger.txn([], [Range.key(key)])
+
+
+class Growth:
+    def __init__(self, config: ClusterConfig, ledgers: Mapping[int, Ledger]) -> None:
+        self._config = config
+        self._ledgers = ledgers
+
+    @classmethod
+    @asynccontextmanager
+    async def of(cls, config: ClusterConfig) -> AsyncIterator["Growth"]:
+        if not config.ledgers:
+            raise ConfigError("`stoker dev` runs one cell only")
+        async with open_ledgers(config) as ledgers:
+            yield cls(config, dict(zip(config.cells, ledgers, strict=True)))
+
+    async def add(self, cell: int, capacity: float | None) -> None:
+        self._require_known(cell)
+        await admit(self._config, self._ledgers, cell)
+        await self.replan({cell: capacity})
+
+    async def replan(self, changes: Mapping[int, float | None]) -> None:
+        """A capacity of None goes back to the file's."""
+        survey = await self._whole_survey()
+        for cell in sorted(changes.keys() - survey.cells.keys()):
+            self._require_known(cell)
+            raise ConfigError(f"cell {cell} is not part of the cluster: see `stoker cell add`")
+        merged = {**(survey.plan.capacities if survey.plan else {}), **changes}
+        given = {cell: it for cell, it in merged.items() if it is not None and cell in survey.cells}
+        capacities = {cell: given.get(cell, self.capacity(cell)) for cell in survey.cells}
+        if not any(capacities.values()):
+            raise ConfigError("that would leave no cell to hold the sessions")
+        places = {n: number for number, cell in survey.cells.items() for n in cell.shards}
+        before = survey.plan.cells if survey.plan else ()
+        now = [places[n] if n in places else before[n] for n in range(self._config.shards)]
+        plan = stored.encode(Plan(rebalance(now, capacities), given))
+        entry = Entry(1 + max(cell.plan.at_us for cell in survey.cells.values()), plan)
+        for cell in survey.cells:
+            settings = Membership(self._ledgers[cell], secrets.token_hex(6)).settings
+            await patiently(partial(settings.merge, {PLAN_SETTING: entry}))
+
+    def capacity(self, cell: int) -> int:
+        """Its model servers in the file, or if some cell has none, its instances of any kind."""
+        instances = {it: self._config.of_cell(it).instances for it in self._config.cells}
+        servers = {n: sum(it.pool != SANDBOX_POOL for it in its) for n, its in instances.items()}
+        return servers[cell] if all(servers.values()) else len(instances[cell])
+
+    async def wait(self, say: Callable[[str], None]) -> Survey:
+        """Until every shard is where the plan puts it."""
+        said = set[str]()
+        while left := (survey := await self.survey()).misplaced() or len(survey.silent):
+            lines = {f"The ledger of cell {cell} does not answer." for cell in survey.silent}
+            lines = lines or {f"{left:,} shards have yet to move."}
+            lines.update(*(cell.troubles for cell in survey.cells.values()))
+            for line in sorted(lines - said):
+                say(line)
+            said = lines
+            await asyncio.sleep(POLL_S)
+        return survey
+
+    async def retire(self, cell: int, say: Callable[[str], None]) -> None:
+        if cell in (await self.survey()).retired:
+            return
+        await self.replan({cell: 0})
+        await self.wait(say)
+        await asyncio.sleep(SETTLE_S)
+        survey = await self.wait(say)
+        if survey.plan is None or cell in survey.plan.cells:
+            raise Conflict(f"another command has given cell {cell} shards again, so it stays")
+        ledger, heir = self._ledgers[cell], self._ledgers[min(survey.plan.cells)]
+        await patiently(Adder(ledger, cell, datetime.now(UTC).date).add_up)
+        await patiently(partial(_hand_over_usage, ledger, heir))
+        await dismiss({each: self._ledgers[each] for each in survey.cells}, cell)
+
+    async def survey(self) -> Survey:
+        looks = await asyncio.gather(*map(self._look, self._ledgers))
+        found = dict(zip(self._ledgers, looks, strict=True))
+        cells = {number: cell for number, cell in found.items() if isinstance(cell, Cell)}
+        retired = set[int]().union(*(cell.retired - {n} for n, cell in cells.items()))
+        cells = {number: cell for number, cell in cells.items() if number not in retired}
+        silent = [n for n, it in found.items() if isinstance(it, Unavailable) and n not in retired]
+        newest = max((cell.plan for cell in cells.values()), default=Entry(0, b"")).value
+        return Survey(cells, silent, retired, stored.decode(newest, Plan) if newest else None)
+
+    async def _look(self, cell: int) -> Cell | Unavailable | None:
+        """None if it has not been added."""
+        try:
+            return await patiently(partial(self._read, cell), ANSWER_S)
+        except LedgerUnavailable as error:
+            return error
+
+    async def _read(self, cell: int) -> Cell | None:
+        ledger = self._ledgers[cell]
+        spans = [Range.key(SHAPE_KEY), Range.prefix(HEADS), Range.prefix(TROUBLES)]
+        stamp, found, troubles = await ledger.read(spans)
+        if not stamp:
+            return None
+        (shape := stored.decode(stamp[0][1], Shape)).require(self._config.shards, cell)
+        await (membership := Membership(ledger, "")).refresh()
+        await (atlas := Atlas(ledger)).refresh()
+        heads = dict.fromkeys(born_in(cell, shape.ledgers, shape.shards), Head(0, "", 0))
+        heads |= {int(key[len(HEADS) :]): stored.decode(value, Head) for key, value in found}
+        said = dict(stored.decode(value, tuple[str, str]) for _, value in troubles)
+        return Cell(
+            {shard for shard, head in heads.items() if head.state == "open"},
+            {shard: head.cell or 0 for shard, head in heads.items() if head.state == "sealed"},
+            membership.settings.entries.get(PLAN_SETTING, Entry(0, b"")),
+            atlas.removed,
+            {said[head.owner] for head in heads.values() if said.get(head.owner)},
+        )
+
+    async def _whole_survey(self) -> Survey:
+        survey = await self.survey()
+        for cell in survey.silent:
+            raise Unavailable(f"the ledger of cell {cell} does not answer, so nothing was changed")
+        held = sum(len(cell.shards) for cell in survey.cells.values())
+        if set(survey.plan.cells) - {*survey.cells} if survey.plan else held < self._config.shards:
+            raise ConfigError("some shards are in none of the file's cells: use one that has all")
+        return survey
+
+    def _require_known(self, cell: int) -> None:
+        if cell not in self._ledgers:
+            raise ConfigError(f"the file has no cell {cell}: `stoker cell init` adds its tables")
