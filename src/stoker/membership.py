@@ -27,6 +27,8 @@ VERSION = b"directory/version"
 MEMBERS = b"directory/member/"
 DRAINING = b"directory/draining/"
 SETTINGS = b"settings/"
+TICKET_KEY = b"door/secret"
+"""It signs the tickets of refused sessions, and is the same in every cell."""
 LINEAGE = b"cluster/lineage"
 """A token that each restore draws. A cluster that was never restored has none."""
 

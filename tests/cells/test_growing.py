@@ -89,7 +89,7 @@ async def test_sessions_carry_on_as_cells_come_and_go():
         assert await counts(c) == [16]
         assert [await turn(each, "two") for each in talkers] == ["4:two@1"] * 8
         assert all(200 <= slept_s < 203 for slept_s in await asyncio.gather(*waits))
-        assert len([each async for each in c.user.list()]) == 24
+        assert len(await c.user.list()) == 24
         assert not c.stores[0].blobs.items and not (await c.user.overview()).warnings
         await asyncio.sleep(200)
         used = await c.user.usage(since=date(2027, 1, 1), until=date(2027, 1, 31))

@@ -13,12 +13,12 @@ from stoker.host.storage.privacy import PRIVATE_KEY
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.ledger.vetting import IDENTITY_KEY
-from stoker.membership import LINEAGE, Membership
+from stoker.membership import LINEAGE, TICKET_KEY, Membership
 from stoker.protocol import stored
 from stoker.protocol.cells import Card
 from stoker.protocol.sharding import encode_owned
 
-_FACTS = (USAGE_KEY, LINEAGE, PRIVATE_KEY)
+_FACTS = (USAGE_KEY, LINEAGE, PRIVATE_KEY, TICKET_KEY)
 """They are true of the whole cluster, and each cell reads its own copy."""
 
 

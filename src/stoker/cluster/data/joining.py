@@ -23,7 +23,7 @@ from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Ledger, Put, Range
 from stoker.ledger.vetting import IDENTITY_KEY
-from stoker.membership import DRAINING, Member, Membership
+from stoker.membership import DRAINING, TICKET_KEY, Member, Membership
 from stoker.net.ports import check_free
 from stoker.net.tcp import TcpEndpoint
 from stoker.protocol import stored
@@ -80,6 +80,7 @@ async def start_afresh(config: ClusterConfig, *ledgers: Ledger) -> None:
     """Make the ledgers of a stopped cluster a new cluster, and forget where its nodes were.
     Its folder may be a copy, with the original running at those addresses."""
     await check_shape(ledgers, config.shards)
+    await stamp_once(ledgers[0], TICKET_KEY, secrets.token_bytes(32))
     put = Put(IDENTITY_KEY, stored.encode(Identity.draw(config)))
     for cell, ledger in enumerate(ledgers):
         if cell:
@@ -144,6 +145,7 @@ async def _found(config: ClusterConfig, mark: Mark, ledgers: Sequence[Ledger]) -
     if membership.members and not all(used):
         raise mixed(used.index(False), "is empty, and this cluster kept sessions there")
     await check_shape(ledgers, config.shards)
+    await stamp_once(ledgers[0], TICKET_KEY, secrets.token_bytes(32))
     await stamp_once(ledgers[0], IDENTITY_KEY, identity)
     return ledgers[0]
 
