@@ -93,7 +93,7 @@ async def test_sessions_carry_on_as_cells_come_and_go():
         assert not c.stores[0].blobs.items and not (await c.user.overview()).warnings
         await asyncio.sleep(200)
         used = await c.user.usage(since=date(2027, 1, 1), until=date(2027, 1, 31))
-        assert sum(each.steps for each in used) == totals.total() + 8 * 4 + 8
+        assert sum(each.steps for each in used.rows) == totals.total() + 8 * 4 + 8
         with pytest.raises(ConfigError, match="leave no cell"):
             await c.growth.retire(1, c.said.append)
 

@@ -177,7 +177,7 @@ async def test_a_restore_is_another_cluster_and_knows_none_of_the_originals_node
 
     await restore(beside := fresh(2), other := file("b", 2), saved)
     kept = [key for key in beside[0].items if not key.startswith(b"cluster/")]
-    assert kept == [b"directory/version", b"head/0"]  # The restore writes that version itself.
+    assert kept == [b"directory/version", b"door/secret", b"head/0"]  # It writes the first itself.
     await assert_refused(config, beside, "none of its nodes")
     await restore(in_place := fresh(2), config, saved)
     assert len({original, await start(other, beside), await start(config, in_place)}) == 3

@@ -200,21 +200,18 @@ def _items_in(spans: Sequence[Range], path: Path) -> Items:
 async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) -> Summary:
     """Fill ledgers that no node has used, as a new cluster. Nodes refuse them until it is done."""
     header, usage = summary = summarise(path)
-    if config.shards > header.shards and not config.shards % header.shards:
-        with TemporaryDirectory() as folder:
-            reshard(path, split := Path(folder, path.name), config.shards)
-            return await restore(ledgers, config, split)
     shapes = header.shapes
-    if (header.shards, cells := [shape.position for shape in shapes]) != (
-        config.shards,
-        config.cells,
-    ):
+    if (cells := [it.position for it in shapes]) != config.cells or config.shards % header.shards:
         raise ConfigError(
             f"the backup has {header.shards} shards in the cells {cells}, and the configuration "
             f"has {config.shards} in {config.cells}. Set `shards = {header.shards}` in it, or a "
             "multiple of that, with a [[ledgers]] table for each of the backup's cells"
         )
     usage.check_keeps_as_long(config)
+    if config.shards > header.shards:
+        with TemporaryDirectory() as folder:
+            reshard(path, split := Path(folder, path.name), config.shards)
+            return await restore(ledgers, config, split)
     stamps = [await _read_stamp(ledger) for ledger in ledgers]
     # The first ledger is marked first and finished last.
     unfinished = stamps[0] is not None and stored.decode(stamps[0], Shape).restoring

@@ -28,6 +28,7 @@ from stoker.errors import ConfigError
 from stoker.host.moving.plan import PLAN_KEY
 from stoker.host.shards.tombstones import Tombstone
 from stoker.host.storage import chunks, packing
+from stoker.host.storage.files import files_in
 from stoker.host.storage.records import (
     HEADS,
     SHARD_KINDS,
@@ -140,13 +141,14 @@ class _Splitter:
             parts[shard].append((id, self._record(shard, record)))
         for shard, items in parts.items():
             records = [record for _, record in items]
-            blobs = spilled_in(records)
+            files = files_in(shard % self._shape.shards, records)
+            blobs = spilled_in(records) + self._rename(shard, files)
             yield log_key(shard, seq), stored.encode(Piece(True, True, packing.pack(items), blobs))
 
     def _row(self, shard: int, value: bytes) -> bytes:
         row, rename = stored.decode(value, Row), partial(self._rename, shard)
         row.tails = tuple(map(partial(self._tail, shard) if row.spilled else rename, row.tails))
-        row.base, row.spilled = map(rename, (row.base, row.spilled))
+        row.base, row.spilled, row.files = map(rename, (row.base, row.spilled, row.files))
         return stored.encode(row)
 
     def _record(self, shard: int, record: Record) -> Record:

@@ -19,6 +19,7 @@ from stoker.host.moving.turns import turn
 from stoker.host.runtime import Runtime
 from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.owned import OwnedShards
+from stoker.host.shards.recovery import Unreadable
 from stoker.host.shards.shard import Shard
 from stoker.host.storage.records import ENDINGS
 from stoker.ledger.interface import Ledger, Put, Range
@@ -56,7 +57,11 @@ def _versions(shard: Shard) -> set[str]:
 
 
 def _is_unbound(shard: Shard) -> bool:
-    return all(session.unbound for session in shard.sessions.values())
+    return all(session.unbound for session in shard.sessions.values()) and not _kept_warm(shard)
+
+
+def _kept_warm(shard: Shard) -> list[str]:
+    return [id for id, row in shard.rows.items() if row.binding and id not in shard.unreadable]
 
 
 def _first(shards: Iterable[Shard], size: Callable[[Shard], int], room: int) -> Iterator[Shard]:
@@ -122,7 +127,7 @@ class Exporter:
             async with turn(ledger, ctx.incarnation):
                 await target.await_calm()
                 leaving = await self._prepare(leaving, transfer)
-                sealed = await self._seal(await self._movable(leaving, target), target, cell)
+                sealed = await self._seal(leaving, target, cell)
                 await patiently(partial(transfer.finish, sealed))
 
     async def _movable(self, shards: list[Shard], target: Target) -> list[Shard]:
@@ -156,6 +161,11 @@ class Exporter:
 
     async def _seal(self, shards: list[Shard], target: Target, cell: int) -> list[int]:
         """A sandbox reads only its own cell's revocations, so no binding may outlast the seal."""
+        for manager in self._managers(shards):
+            for id in _kept_warm(manager.shard):
+                with suppress(Unreadable):
+                    await manager.load(id)
+        shards = await self._movable(shards, target)
         for shard in shards:
             shard.state.leaving = True
             for session in list(shard.sessions.values()):
