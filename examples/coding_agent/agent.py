@@ -1,118 +1,140 @@
-"""A coding agent whose workspace is a real folder: it applies a model's patches and runs pytest."""
+"""A coding assistant. A planner splits each request among developers, who share one checkout."""
 
 import asyncio
-import io
 import os
-import re
-import sys
-import tarfile
-import tempfile
+import shlex
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import stoker
 
 app = stoker.App("coding-agent")
 coder = app.model("coder")
 
-SYSTEM = (
-    "You fix Python projects until their tests pass. Reply with one unified diff against the "
-    "current files, with a/ and b/ path prefixes, in a ```diff block."
+ORIGIN = Path(os.environ.get("PROJECT", ".")).resolve() / ".git"
+STOP = "stop"
+STEPS_MAX, DEVELOPERS_MAX = 40, 8
+
+PLANNER = (
+    f"You lead a team. Look at the project, and split the user's request into 1 to {DEVELOPERS_MAX}"
+    " tasks. Developers will do them side by side, so no two tasks may change the same file."
 )
-LOG_CHARS_MAX = 8000
-DIFF_BLOCK = re.compile(r"^```diff\n(.*?)^```", re.DOTALL | re.MULTILINE)
+DEVELOPER = "You are a developer. Do your task, test it, and then say briefly what you changed."
 
 
 @dataclass
-class Report:
-    passed: bool
-    log: str
+class Plan:
+    tasks: list[str]
 
 
-@dataclass
-class Outcome:
-    passed: bool
-    patches: list[str]
-    """Those that applied, in order."""
-    log: str
+@app.stateful
+class Repo(stoker.Workspace):
+    """Its commands see this checkout and its origin, and have no network."""
+
+    confinement = stoker.Confinement(readable=[ORIGIN], timeout_s=300)
+
+    async def clone(self) -> None:
+        await self._must(f"git clone --quiet --no-local {shlex.quote(str(ORIGIN))} .")
+        await self._must("git config user.name Assistant && git config user.email none@localhost")
+        await self._must("echo __pycache__ >> .git/info/exclude")
+
+    async def search(self, pattern: str) -> stoker.Output:
+        """Find the lines of the project that match a regular expression."""
+        return await self.run(f"git grep --untracked -nE -e {shlex.quote(pattern)}")
+
+    async def test(self, path: str = ".") -> stoker.Output:
+        """Run pytest on a file or a folder."""
+        return await self.run(f"python -m pytest -q ./{shlex.quote(path)}")
+
+    async def diff(self) -> str:
+        await self._must("git add --all && git diff --cached --binary > /tmp/diff")
+        return await self.read("/tmp/diff")  # A command's own output may be cut short.
+
+    async def commit(self, message: str) -> None:
+        await self._must("git commit --quiet --allow-empty-message --file -", message)
+
+    async def _must(self, command: str, stdin: str = "") -> None:
+        if (output := await self.run(command, stdin)).exit_code:
+            raise RuntimeError(output.text)
 
 
-@app.stateful(timeout=600)
-class Workspace:
-    """The folder is archived with each result, and unpacked again if its sandbox is lost."""
+async def use_tool(call: stoker.ToolCall, tools: dict[str, Any], who: str) -> Any:
+    """A failure goes back to the model, which can often mend it."""
+    if call.name not in tools:
+        return f"There is no tool named {call.name}."
+    try:
+        if call.name == "shell":
+            question = {"who": who, "run": call.args.get("command")}
+            if not await stoker.ask_user(question, returns=bool):
+                return "The user did not allow that command."
+        return await tools[call.name](**call.args)
+    except (stoker.BadRequest, stoker.CallFailed) as error:
+        return str(error)
 
-    def __init__(self) -> None:
-        self._temporary = tempfile.TemporaryDirectory(prefix="workspace-")
-        self._root = Path(self._temporary.name).resolve()
 
-    async def write(self, files: dict[str, str]) -> None:
-        await asyncio.to_thread(self._write, files)
-
-    async def apply(self, patch: str) -> Report:
-        """All of the patch, or none of it. Git refuses paths outside the folder."""
-        return await self._run("git", "apply", "--recount", "-", stdin=patch)
-
-    async def test(self) -> Report:
-        return await self._run(sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider")
-
-    async def snapshot(self) -> bytes:
-        return await asyncio.to_thread(self._archive)
-
-    async def restore(self, saved: bytes) -> None:
-        await asyncio.to_thread(self._unpack, saved)
-
-    def _write(self, files: dict[str, str]) -> None:
-        for name, text in files.items():
-            path = (self._root / name).resolve()
-            if not path.is_relative_to(self._root):
-                raise ValueError(f"{name!r} is outside the workspace")
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_text(text, encoding="utf-8")
-
-    def _archive(self) -> bytes:
-        saved = io.BytesIO()
-        with tarfile.open(fileobj=saved, mode="w:gz") as archive:
-            archive.add(self._root, arcname=".")
-        return saved.getvalue()
-
-    def _unpack(self, saved: bytes) -> None:
-        with tarfile.open(fileobj=io.BytesIO(saved)) as archive:
-            # It is our own archive. A filter would change modes, and refuse a venv's links.
-            archive.extraction_filter = lambda member, _: member
-            archive.extractall(self._root)
-
-    async def _run(self, *command: str, stdin: str = "") -> Report:
-        """The code under test is a model's, so it gets none of the node's environment."""
-        process = await asyncio.create_subprocess_exec(
-            *command,
-            cwd=self._root,
-            env={
-                "PATH": os.environ["PATH"],
-                "PYTHONDONTWRITEBYTECODE": "1",
-                "GIT_CEILING_DIRECTORIES": str(self._root.parent),
-            },
-            stdin=asyncio.subprocess.PIPE,
-            stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.STDOUT,
-        )
-        output, _ = await process.communicate(stdin.encode())
-        return Report(process.returncode == 0, output.decode(errors="replace")[-LOG_CHARS_MAX:])
+async def work(chat: stoker.Chat, tools: dict[str, Any], who: str) -> str:
+    """Let the model use the tools until it has finished."""
+    with stoker.label(who):
+        for _ in range(STEPS_MAX):
+            reply = await chat.reply(tools=tools.values())
+            if not reply.tool_calls:
+                return reply.content
+            chat.add([call.result(await use_tool(call, tools, who)) for call in reply.tool_calls])
+    return f"I gave up after {STEPS_MAX} steps."
 
 
 @app.agent
-async def fix(task: str, files: dict[str, str], rounds: int = 8) -> Outcome:
-    box, chat = Workspace(), coder.chat(system=SYSTEM)
-    chat.add(task, [f"{name}:\n{text}" for name, text in files.items()])
-    await box.write(files)
-    patches, report = [], await box.test()
-    for _ in range(rounds):
-        if report.passed:
-            break
-        reply = await chat.ask(report.log)
-        patch = found[1] if (found := DIFF_BLOCK.search(reply)) else reply
-        report = await box.apply(patch)
-        if report.passed:
-            patches.append(patch)
-            report = await box.test()
-        stoker.emit(report)
-    return Outcome(report.passed, patches, report.log)
+async def developer(name: str, task: str, repo: Repo) -> str:
+    chat = coder.chat(system=DEVELOPER)
+    chat.add(task)
+    names = "search", "read", "write", "edit", "test", "shell"
+    return await work(chat, {each: getattr(repo, each) for each in names}, name)
+
+
+async def take_turn(repo: Repo, chat: stoker.Chat) -> str:
+    chat.add("The project's files:", repo.run("git ls-files"))
+    await work(chat, {"search": repo.search, "read": repo.read}, "planner")
+    plan = await chat.ask("Give the tasks, as JSON with the key `tasks`.", returns=Plan)
+    tasks = {f"dev-{n}": task for n, task in enumerate(plan.tasks[:DEVELOPERS_MAX], 1)}
+    stoker.emit({"plan": tasks})
+
+    team = [developer(name, task, repo) for name, task in tasks.items()]
+    reports = [str(each) for each in await asyncio.gather(*team, return_exceptions=True)]
+
+    tests, diff = await repo.test(), await repo.diff()
+    summary = await chat.ask(reports, tests.text, "Sum up the work, as a commit message.")
+    question = {"commit": summary, "tests_pass": tests.exit_code == 0, "diff": diff}
+    if diff and await stoker.ask_user(question, returns=bool):
+        await repo.commit(summary)
+        return f"Committed: {summary}"
+    return f"Not committed: {summary}"
+
+
+async def respond(request: str, repo: Repo, chat: stoker.Chat) -> None:
+    """The planner works in a copy of the chat, so that a stopped turn leaves no half of itself."""
+    chat.add(request)
+    try:
+        with stoker.label("planner"):
+            answer = await take_turn(repo, chat.copy())
+    except stoker.CallFailed as failure:
+        answer = f"That failed: {failure}"
+    chat.add(stoker.Message(role="assistant", content=answer))
+    stoker.emit({"answer": answer})
+
+
+@app.agent
+async def assistant(request: str) -> None:
+    """Any message stops the work in hand. Unless it is STOP, it is also the next request."""
+    repo, chat = Repo(), coder.chat(system=PLANNER)
+    await repo.clone()
+    while True:
+        message = stoker.receive(str)
+        if request != STOP:
+            async with asyncio.TaskGroup() as group:
+                turn = group.create_task(respond(request, repo, chat))
+                await asyncio.wait([turn, message], return_when=asyncio.FIRST_COMPLETED)
+                turn.cancel()
+            if turn.cancelled():
+                stoker.emit({"stopped": (await repo.run("git status --short")).text})
+        request = await message

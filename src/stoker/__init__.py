@@ -52,16 +52,19 @@ if TYPE_CHECKING:
         restart,
         uuid,
     )
+    from stoker.workspace.confinement import Confinement
+    from stoker.workspace.ready import Output, Workspace
 
 __version__ = "0.4.0"
 
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
-    "ConfigError", "Conflict", "Directory", "Event", "Forbidden", "Future", "Gone", "Info",
-    "Message", "Model", "NotFound", "OverBudget", "Prompt", "Provisional", "Question", "Refused",
-    "Reply", "Session", "SessionEnded", "SessionFailed", "Status", "Step", "StokerError",
-    "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable", "ask_user", "directory", "emit",
-    "info", "label", "now", "random", "receive", "restart", "show", "step", "uuid",
+    "ConfigError", "Confinement", "Conflict", "Directory", "Event", "Forbidden", "Future", "Gone",
+    "Info", "Message", "Model", "NotFound", "Output", "OverBudget", "Prompt", "Provisional",
+    "Question", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed", "Status", "Step",
+    "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable", "Workspace",
+    "ask_user", "directory", "emit", "info", "label", "now", "random", "receive", "restart", "show",
+    "step", "uuid",
 ]  # fmt: skip
 
 # Loaded on first use, so that the command line and sandbox workers start quickly.
@@ -81,6 +84,8 @@ _HOMES = {
     "workflow.showing": "show",
     "workflow.tooling": "Step step",
     "workflow.verbs": "Info ask_user emit info label now random receive restart uuid",
+    "workspace.confinement": "Confinement",
+    "workspace.ready": "Output Workspace",
 }
 
 if not TYPE_CHECKING:

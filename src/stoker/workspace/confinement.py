@@ -1,0 +1,87 @@
+"""What a workspace's commands may see and use, and the bubblewrap command line that says so."""
+
+import os
+import shutil
+import sys
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from math import inf
+from pathlib import Path
+
+from stoker.errors import ConfigError
+from stoker.limits import MIB
+
+TEXT_BYTES_MAX = 2 * MIB
+"""Of output, or of a file that is read. JSON can make it six times as long, which still fits."""
+WAYS_OUT = (
+    "Install bubblewrap on each sandbox's machine, as with `apt install bubblewrap`, and allow "
+    "user namespaces there (docs/workspaces.md). To run commands unconfined instead, give the "
+    "class `confinement = stoker.Confinement(bubblewrap=False)`"
+)
+
+_ROOT = "/workspace"
+_INIT = Path(__file__).with_name("init_main.py")
+_SYSTEM = "usr bin sbin lib lib32 lib64"
+_SETTINGS = (
+    "alternatives ld.so.cache ld.so.conf ld.so.conf.d ssl/certs ssl/openssl.cnf ca-certificates "
+    "pki/tls/certs pki/ca-trust passwd group nsswitch.conf hosts resolv.conf protocols services "
+    "localtime os-release mime.types fonts"
+)
+"""The parts of /etc that programs need. The rest may hold secrets."""
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Confinement:
+    """The limits on a `Workspace`'s commands."""
+
+    network: bool = False
+    """Share the machine's network, including its loopback and whatever listens there."""
+    readable: Sequence[str | Path] = ()
+    """Further files and folders to show, read-only and at their own paths."""
+    env: Mapping[str, str] = field(default_factory=dict)
+    timeout_s: float = 600.0
+    """For one command. A call may ask for less."""
+    output_bytes: int = 32_000
+    """Of longer output, the start and the end are kept."""
+    memory_bytes: int = 4096 * MIB
+    """For all the workspace's processes and temporary files together."""
+    processes: int = 1024
+    """Each thread counts as one."""
+    bubblewrap: bool = True
+    """False: commands can use all the files, processes and network that the node can."""
+
+    def __post_init__(self) -> None:
+        for name in ("timeout_s", "output_bytes", "memory_bytes", "processes"):
+            value, kinds = getattr(self, name), int | float if name == "timeout_s" else int
+            if not isinstance(value, kinds) or not 0 < value < inf:
+                raise ConfigError(f"`{name}` must be a whole number above 0, not {value!r}")
+        if self.output_bytes > TEXT_BYTES_MAX:
+            raise ConfigError(f"`output_bytes` can be at most {TEXT_BYTES_MAX:,}")
+        paths = self.readable
+        if not isinstance(paths, list | tuple) or not all(map(os.path.isabs, paths)):
+            raise ConfigError(f"`readable` must be a list of absolute paths, not {paths!r}")
+
+    def environment(self) -> dict[str, str]:
+        path = f"{Path(sys.executable).parent}:/usr/local/bin:/usr/bin:/bin"
+        home = "/tmp" if self.bubblewrap else str(Path.home())
+        plain = {"LANG": "C.UTF-8", "TERM": "dumb", "PYTHONUNBUFFERED": "1"}
+        return {"PATH": path, "HOME": home, **plain, **self.env}
+
+    def command_line(self, directory: Path) -> list[str]:
+        """Starts `init_main` in `directory`."""
+        init = [sys.executable, "-IS", str(_INIT)]
+        if not self.bubblewrap:
+            return init
+        if (program := shutil.which("bwrap")) is None:
+            raise ConfigError(f"commands cannot be confined, since there is no `bwrap`. {WAYS_OUT}")
+        words = [program, "--unshare-all", "--unshare-user", *["--share-net"] * bool(self.network)]
+        words += "--cap-drop", "ALL", "--new-session", "--die-with-parent", "--as-pid-1"
+        words += "--proc", "/proc", "--remount-ro", "/proc", "--dev", "/dev"
+        for scratch in ("/tmp", "/dev/shm"):
+            words += "--size", str(self.memory_bytes), "--tmpfs", scratch
+        for name in (*_SYSTEM.split(), *(f"etc/{each}" for each in _SETTINGS.split())):
+            words += "--ro-bind-try", f"/{name}", f"/{name}"
+        for path in map(str, (sys.base_prefix, sys.prefix, _INIT.parents[1], *self.readable)):
+            words += "--ro-bind", path, path
+        words += "--bind", str(directory), _ROOT, "--chdir", _ROOT
+        return [*words, "--remount-ro", "/dev", "--remount-ro", "/", *init]

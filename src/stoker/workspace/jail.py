@@ -1,0 +1,141 @@
+"""A worker's side of a workspace's confinement: one bubblewrap, in which all its commands run."""
+
+import asyncio
+import socket
+import subprocess
+import weakref
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from stoker.errors import ConfigError
+from stoker.workflow.showing import show
+from stoker.workspace.confinement import WAYS_OUT, Confinement
+
+STOP_S = 1.5
+"""If a command is not over this long after it was stopped, the whole jail is killed. That must be
+done within the grace that a cancelled call has."""
+SEND_S = 30.0
+
+Limit = Literal["", "time", "memory", "processes"]
+
+
+class Order(msgspec.Struct):
+    command: str
+    in_shell: bool
+    stdin: str
+    kept: int
+    """How many bytes of its output."""
+    shown: bool
+
+
+class Outcome(msgspec.Struct):
+    exit_code: int
+    data: str
+    """The output's bytes, as Latin-1."""
+    omitted: int
+    stopped: Limit
+    has_shell: bool
+
+
+_decode = msgspec.json.Decoder(str | Outcome).decode
+
+
+class Jail:
+    """Its processes end when it is closed or dropped, or when this process dies."""
+
+    def __init__(self, confinement: Confinement, directory: Path) -> None:
+        words = confinement.command_line(directory)
+        self._confinement = confinement
+        self._socket, theirs = socket.socketpair()
+        with theirs:
+            end = theirs.fileno()
+            self._process = subprocess.Popen(
+                words, stdin=end, stdout=end, stderr=end, cwd=directory, env={}
+            )
+        self._socket.settimeout(SEND_S)
+        self._heard = bytearray()
+        self._is_ready = False
+        self.close = weakref.finalize(self, _end, self._process, self._socket)
+
+    @property
+    def alive(self) -> bool:
+        return self._process.poll() is None
+
+    async def run(self, order: Order, timeout_s: float) -> Outcome:
+        """Cancelling it stops only this command."""
+        outcome = None
+        try:
+            if not self._is_ready:
+                await self._set_up()
+            self._send(order)
+            try:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(timeout_s):
+                        outcome = await self._outcome()
+            finally:
+                outcome = outcome or await self._stop()
+        finally:
+            if outcome is None or outcome.stopped in ("memory", "processes"):
+                self.close()  # That also frees its temporary files.
+        return outcome or Outcome(137, "", 0, "time", has_shell=False)
+
+    async def _set_up(self) -> None:
+        limits = self._confinement
+        sizes = {"processes": limits.processes, "memory_bytes": limits.memory_bytes}
+        self._send({"env": limits.environment(), **sizes})
+        if (line := await self._line()) != b'""':
+            said = line.decode(errors="replace")
+            raise ConfigError(f"commands cannot be confined ({said}). {WAYS_OUT}")
+        self._is_ready = True
+
+    async def _stop(self) -> Outcome | None:
+        self._send(None)
+        with suppress(TimeoutError, ChildProcessError):
+            async with asyncio.timeout(STOP_S):
+                return await self._outcome()
+        return None
+
+    async def _outcome(self) -> Outcome:
+        while True:
+            try:
+                said: str | Outcome = _decode(line := await self._line())
+            except msgspec.DecodeError:
+                last = (line + self._heard).decode(errors="replace")
+                raise ChildProcessError(f"the workspace's processes were lost. {last}") from None
+            if isinstance(said, Outcome):
+                return said
+            show(said)
+
+    def _send(self, value: object) -> None:
+        with suppress(ConnectionError):  # The next line says why.
+            self._socket.sendall(msgspec.json.encode(value) + b"\n")
+
+    async def _line(self) -> bytes:
+        """`sock_recv` could lose what it had read if it were cancelled."""
+        loop, readable, searched = asyncio.get_running_loop(), asyncio.Event(), 0
+        while (end := self._heard.find(b"\n", searched)) < 0:
+            searched = len(self._heard)
+            loop.add_reader(self._socket, readable.set)
+            try:
+                await readable.wait()
+                self._heard += self._socket.recv(1 << 18) or b"\n"
+            except ConnectionError:
+                self._heard += b"\n"
+            finally:
+                loop.remove_reader(self._socket)
+                readable.clear()
+        line = bytes(self._heard[:end])
+        del self._heard[: end + 1]
+        return line
+
+
+def _end(process: "subprocess.Popen[bytes]", link: socket.socket) -> None:
+    """Its first process kills the others when the socket closes."""
+    link.close()
+    with suppress(subprocess.TimeoutExpired):
+        process.wait(0.2)
+    process.kill()
+    process.wait()

@@ -1,0 +1,120 @@
+"""The ready class for a coding agent: a durable directory, with confined commands and a shell."""
+
+import asyncio
+import shlex
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import PurePosixPath
+from typing import Any, ClassVar
+
+from stoker.errors import BadRequest, TooLarge
+from stoker.workflow.keeping import Directory, directory
+from stoker.workspace.confinement import TEXT_BYTES_MAX, Confinement
+from stoker.workspace.jail import Jail, Limit, Order, Outcome
+
+COMMAND_BYTES_MAX = 100_000
+"""Linux takes no argument of over 128 KiB."""
+
+
+@dataclass(frozen=True, slots=True)
+class Output:
+    """How a command ended."""
+
+    exit_code: int
+    text: str
+    """Its standard output and error together. A note stands for any middle that was left out."""
+    stopped: Limit = ""
+    """The limit that ended it, if one did."""
+    restarted: bool = False
+    """From `shell`, once for each loss: the earlier shell is gone, with its variables."""
+
+
+class Workspace:
+    """Subclass it under `@app.stateful`. Its attributes must be data, and its methods async."""
+
+    confinement: ClassVar[Confinement] = Confinement()
+    stateful_options: ClassVar[dict[str, Any]] = {
+        "directory": Directory(exclude=["__pycache__"]),
+        "on_failure": "keep",
+    }
+
+    _jail: Jail | None = None
+    _has_shell = _lost_shell = False
+
+    async def run(self, command: str, stdin: str = "", timeout_s: float | None = None) -> Output:
+        """Run a bash command in the workspace's top folder. Whatever it starts ends with it."""
+        return await self._command(command, False, stdin, timeout_s)
+
+    async def shell(self, command: str, timeout_s: float | None = None) -> Output:
+        """Run a command in a bash that keeps its folder, variables and background programs."""
+        return await self._command(command, True, "", timeout_s)
+
+    async def read(self, path: str) -> str:
+        """Read a text file. The path starts from the workspace's top folder."""
+        return await self._on_file(f"cat < {shlex.quote(path)}")
+
+    async def write(self, path: str, text: str) -> None:
+        """Write a text file, and make its folders. The path starts from the top folder."""
+        folder, file = shlex.quote(str(PurePosixPath(path).parent)), shlex.quote(path)
+        await self._on_file(f"[ -d {folder} ] || mkdir -p -- {folder} && cat > {file}", text)
+
+    async def edit(self, path: str, old: str, new: str) -> None:
+        """Replace the text `old`, which must be in the file exactly once, with `new`."""
+        text = await self.read(path)
+        if (first := text.find(old)) < 0 or first != text.rfind(old):
+            how = "more than once: give more of what is around it" if first >= 0 else "nowhere"
+            raise BadRequest(f"{path} has that text {how}")
+        await self.write(path, text.replace(old, new))
+
+    def snapshot(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name not in ("_jail", "_turn")}
+
+    def restore(self, saved: dict[str, Any]) -> None:
+        vars(self).update(saved)
+
+    @cached_property
+    def _turn(self) -> asyncio.Lock:
+        return asyncio.Lock()
+
+    async def _command(
+        self, command: str, in_shell: bool, stdin: str, timeout_s: float | None
+    ) -> Output:
+        if timeout_s is not None and not timeout_s > 0:
+            raise BadRequest(f"`timeout_s` must be above 0, not {timeout_s}")
+        order = Order(command, in_shell, stdin, self.confinement.output_bytes, shown=True)
+        outcome = await self._obey(order, timeout_s)
+        if restarted := in_shell and self._lost_shell:
+            self._lost_shell = False
+        text = outcome.data.encode("latin-1").decode(errors="replace")
+        return Output(outcome.exit_code, text, outcome.stopped, restarted)
+
+    async def _on_file(self, command: str, stdin: str = "") -> str:
+        """It is confined too, so no path or link leads to a file that a command cannot reach."""
+        outcome = await self._obey(Order(command, False, stdin, TEXT_BYTES_MAX, shown=False), None)
+        data = outcome.data.encode("latin-1")
+        if outcome.omitted:
+            raise TooLarge(f"the file has over {TEXT_BYTES_MAX:,} bytes: read a part, as with sed")
+        if outcome.stopped:
+            raise OSError(f"it passed the workspace's limit on {outcome.stopped}")
+        if outcome.exit_code:
+            raise OSError(data.decode(errors="replace").removeprefix("bash: line 1: ").strip())
+        return data.decode()
+
+    async def _obey(self, order: Order, timeout_s: float | None) -> Outcome:
+        if "\0" in order.command:
+            raise BadRequest("a command or a path cannot hold a zero byte")
+        if len(order.command.encode()) > COMMAND_BYTES_MAX:
+            raise TooLarge(f"a command may have {COMMAND_BYTES_MAX:,} bytes: write it to a file")
+        longest_s = self.confinement.timeout_s
+        async with self._turn:
+            if self._jail is None or not self._jail.alive:
+                self._note_shell(False)
+                self._jail = Jail(self.confinement, directory())
+            self._has_shell |= order.in_shell
+            outcome = await self._jail.run(order, min(timeout_s or longest_s, longest_s))
+        self._note_shell(outcome.has_shell and self._jail.alive)
+        return outcome
+
+    def _note_shell(self, is_there: bool) -> None:
+        self._lost_shell |= self._has_shell and not is_there
+        self._has_shell = is_there
