@@ -276,8 +276,9 @@ def _deal(size: int, processes: int, victims: Sequence[set[int]], cells: int) ->
     for member in range(size):
         alike.setdefault((member % cells, *(member in hit for hit in victims)), []).append(member)
     groups = []
-    for _, members in sorted(alike.items()):
-        parts = min(len(members), ceil(processes * len(members) / size))
+    for (cell, *_), members in sorted(alike.items()):
+        in_cell = len(range(cell, size, cells))
+        parts = min(len(members), ceil(ceil(processes / cells) * len(members) / in_cell))
         groups += [members[part::parts] for part in range(parts)]
     return groups
 
