@@ -15,7 +15,7 @@ import json
 import signal
 import tempfile
 from collections import Counter, defaultdict
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from random import Random
 from statistics import fmean
 
@@ -116,15 +116,19 @@ async def real(cells, route, seconds):
 
     def read(name):
         """With its descendants. Clients' connections are left out."""
-        family = [psutil.Process(pid) for pid in cluster.pids(name)]
-        sockets = (it for each in family for it in each.net_connections("tcp"))
-        return {
-            "cpu_ms": sum(sum(each.cpu_times()[:2]) for each in family) * 1000,
-            "messages": sum(each.io_counters().write_count for each in family),
-            "at_s": asyncio.get_running_loop().time(),
-            "memory_mb": sum(each.memory_full_info().uss for each in family) / 1e6,
-            "connections": sum(bool(it.raddr) and it.laddr.port not in ports for it in sockets),
-        }
+        row = Counter(at_s=asyncio.get_running_loop().time())
+        for pid in cluster.pids(name):
+            with suppress(psutil.Error):
+                sockets = (process := psutil.Process(pid)).net_connections("tcp")
+                row.update(
+                    cpu_ms=sum(process.cpu_times()[:4]) * 1000,
+                    messages=process.io_counters().write_count,
+                    memory_mb=process.memory_full_info().uss / 1e6,
+                    connections=sum(
+                        bool(it.raddr) and it.laddr.port not in ports for it in sockets
+                    ),
+                )
+        return dict(row)
 
     async def measure():
         before = {name: read(name) for name in cluster.children if await asyncio.sleep(0.02, True)}
@@ -144,9 +148,10 @@ async def real(cells, route, seconds):
             node.workers = len(node.instances)
         ports = {split_address(node.http)[1] for node in config.nodes}
         cluster = await stack.enter_async_context(LocalCluster(config))
+        warm_s = 50 if route == "owner" else 10  # The links of the client's first guesses close.
         lists = [cluster.urls] if route == "owner" else cluster.urls
         clients = [await stack.enter_async_context(stoker.AsyncClient(urls)) for urls in lists]
-        return await under_load(cells, lambda _, rng: rng.choice(clients), measure, warm_s=10)
+        return await under_load(cells, lambda _, rng: rng.choice(clients), measure, warm_s)
 
 
 @click.group()

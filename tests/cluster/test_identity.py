@@ -134,7 +134,9 @@ async def test_a_later_cell_waits_to_be_admitted_and_is_born_with_no_shards(file
     await admit(config, {0: ledgers[0], 1: wiped}, 1)
 
 
-async def test_only_requests_pass_between_nodes_of_two_cells(file, until):
+async def test_only_requests_pass_between_two_cells_and_unused_links_close(
+    file, until, monkeypatch
+):
     addresses, got = [node.address for node in file("a").nodes], []
     a, b = (TcpEndpoint(addresses[cell], None, "one", cell) for cell in (0, 1))
     try:
@@ -142,6 +144,9 @@ async def test_only_requests_pass_between_nodes_of_two_cells(file, until):
         a.send(b.address, Poke())
         a.send(b.address, Told(1, b""))
         assert await until(lambda: got) == [Told(1, b"")]
+        monkeypatch.setattr(tcp, "FORGET_S", 1.0)
+        monkeypatch.setattr(tcp, "UNUSED_S", 1.5)
+        await until(lambda: not a._peers and not b._peers)
     finally:
         await asyncio.gather(a.close(), b.close())
 

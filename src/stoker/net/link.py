@@ -86,7 +86,7 @@ class Link(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._dialled = bool(peer)
         self._greeting = b""
-        self._same_cell = False
+        self.same_cell = False
         self._frames = FrameDecoder(_DECODER)
         self.peer = peer
         self.rank = rank
@@ -113,7 +113,7 @@ class Link(asyncio.Protocol):
             if not self.ready:
                 data = self._greet(data)
             for messages in frames.feed(data):
-                self._owner.deliver(self.peer, messages if self._same_cell else _of_hosts(messages))
+                self._owner.deliver(self.peer, messages if self.same_cell else _of_hosts(messages))
         except BadFrame as error:
             self._owner.link_refused(self, str(error))
             self.transport.abort()
@@ -139,7 +139,7 @@ class Link(asyncio.Protocol):
             self._say_hello()
         if hello.version != PROTOCOL_VERSION:
             raise BadFrame(f"protocol {hello.version}, and this node speaks {PROTOCOL_VERSION}")
-        self._same_cell = hello.cluster == self._owner.cluster
+        self.same_cell = hello.cluster == self._owner.cluster
         if hello.cluster.partition("/")[0] != self._owner.cluster.partition("/")[0]:
             self._owner.link_foreign(hello.address)
             self.transport.close()  # Our greeting still goes out, so that the other end learns why.

@@ -38,6 +38,8 @@ SPARE_S = 3.0
 """A connection that has been replaced is closed after this much silence."""
 FORGET_S = 30.0
 """A peer that is neither heard nor written to is forgotten."""
+UNUSED_S = FORGET_S + 5
+"""A connection to another cell is closed after this long with no message, or they would pile up."""
 WRITES_PER_TURN = 8
 WINDOW_FRAMES = 8
 """Of large messages, on their way to one peer. Small messages wait behind no more than these."""
@@ -274,7 +276,8 @@ class TcpEndpoint:
             peer.choose_link(now)
             self.link_writable(peer.links[0])
         for link in peer.links:
-            if now - link.heard_at > (FORGET_S if link is peer.link else SPARE_S):
+            unused = not link.same_cell and now - peer.wanted_at > UNUSED_S and not peer.outbox.size
+            if unused or now - link.heard_at > (FORGET_S if link is peer.link else SPARE_S):
                 link.transport.abort()
         if peer.link is None:
             if not peer.outbox.size:

@@ -101,7 +101,7 @@ async def run_nodes(
         while not all(host.ready for host in hosts):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
         on_ready()
-        for ledger in ledgers if hosts else ():
+        if hosts:
             tasks.create_task(seal_old_values(ledger))
 
 
