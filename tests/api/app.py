@@ -88,3 +88,10 @@ async def worker(naps: list[float]) -> float:
 @app.agent
 async def team(naps: list[list[float]]) -> float:
     return sum(await asyncio.gather(*map(worker, naps)))
+
+
+@app.agent
+async def chatter(system: str) -> None:
+    chat = writer.chat(system, max_tokens=4)
+    while True:
+        await stoker.emit(await chat.ask(await stoker.receive(str)))

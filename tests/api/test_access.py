@@ -62,7 +62,9 @@ async def test_a_tenant_can_neither_see_nor_touch_anothers_session(url):
         session = await ann.open("echo", id="s")
         for route in ROUTES:
             if "{id}" in route.path and route.handler.__name__ != "open_session":
-                assert (await http.request(route.method, path_of(route), json=1)).status == 404
+                assert (await http.request(route.method, path_of(route), json=1)).status == (
+                    403 if route.for_operators else 404
+                )
         with pytest.raises(Forbidden):
             await bob.session("s", tenant="ann").status()
         with pytest.raises(Forbidden):

@@ -204,11 +204,17 @@ async def test_ready_follows_the_host_and_health_does_not(rig):
         assert (await http.get("/health")).status == 200
 
 
-async def test_every_route_answers_as_the_openapi_document_says(http):
+async def test_every_route_answers_as_the_openapi_document_says(rig, http):
     document = await (await http.get("/openapi.json")).json()
     validate(document)
     bodies = {"open_session": {"agent": "survey"}, "send_message": {"any": "value"}}
     bodies["answer_question"] = {"x": 1, "y": 2}
+    bodies["set_tenant"] = {"weight": 2}
+    bodies["add_server"] = {
+        "name": "new",
+        "pool": "writer",
+        "url": rig.ctx.cluster.instances[0].url,
+    }
     operations = [
         (method, path, operation)
         for path, methods in document["paths"].items()
@@ -217,7 +223,8 @@ async def test_every_route_answers_as_the_openapi_document_says(http):
     assert {(m.upper(), path) for m, path, _ in operations} == {(r.method, r.path) for r in ROUTES}
     operations.sort(key=lambda each: each[2]["operationId"] == "delete_session")
     for method, path, operation in operations:
-        url = path.format(id="s", message_id="m", name="global-0", seq=1)
+        name = "new" if "servers" in path else "global-0"
+        url = path.format(id="s", message_id="m", name=name, seq=1)
         url += "?through=0" * (operation["operationId"] == "drop_events")
         async with http.request(method, url, json=bodies.get(operation["operationId"])) as response:
             assert response.status == 200, await response.text()

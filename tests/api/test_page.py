@@ -116,6 +116,8 @@ async def test_a_long_timeline_marks_moves_and_retries_and_zooms(rig, page):
             for n in range(10_000)
             for timing in [Timing("box", 0.2, 0.7, 0.1, moves=int(n == 7), attempts=1 + (n == 9))]
         ]
+        for span in timeline.spans:
+            span.cause, timeline.began_at = span.index - 1, 0.0
         return timeline
 
     await page.goto(f"{await rig.front(Meddling(rig.host, meddle))}/#/session/s")

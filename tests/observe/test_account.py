@@ -15,6 +15,7 @@ T0 = 1_000_000.0
 def span(id, start, end, *after, kind="tool", commit_s=0.0, **timing):
     agent, _, index = id.rpartition(".")
     made = Span(agent, int(index), kind, f"a-{kind}", after, T0 + start)
+    made.cause = after[-1] if after else None
     if timing:
         made.timing = Timing(**timing)
     if end is not None:

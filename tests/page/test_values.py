@@ -26,7 +26,7 @@ async def shown(rig, page, agent, id, **args):
             await session.next_event()
     await page.goto(f"{rig.url}/#/session/{id}")
     await expect(page.locator("h1")).to_have_text(id)
-    return await page.locator("section.card pre").inner_text()
+    return await page.locator("section.card pre:not(.arguments)").inner_text()
 
 
 async def test_numbers_and_the_order_of_keys_are_kept(rig, page):

@@ -35,7 +35,7 @@ AGENTS = [take_notes, serve, emit_a_failure]
 
 
 def summary(d):
-    status, _, next_index = d.run.ended
+    status, _, next_index = d.run.ended[:3]
     return [[[index, mark] for index, _, mark, *_ in d.handed], d.cancels, status, next_index]
 
 

@@ -250,7 +250,7 @@ def test_such_a_message_survives_a_restart():
     d = Driver(impatient, b'{"again":true}')
     d.answer(1)
     d.answer(0, "hello")
-    status, args, next_index = d.run.ended
+    status, args, next_index = d.run.ended[:3]
     assert (status, next_index) == (Status.RESTARTED, 2)
     assert Driver(impatient, args, first_index=next_index).result == "in time"
 

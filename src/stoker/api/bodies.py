@@ -94,8 +94,14 @@ class SessionPage(Struct):
 
 
 class Timeline(Struct):
+    """`first_turn` is the oldest that can be asked for. `args` is the text of the JSON that the
+    session was opened with, or its first 4,000 bytes. `restarts` are those of its first agent."""
+
     status: Status
     turn: Account
+    first_turn: int = 1
+    args: str = ""
+    restarts: int = 0
 
 
 class Problem(Struct, omit_defaults=True):
@@ -213,7 +219,8 @@ def present(reply: requests.Reply) -> Body:
             unreadable = reply.unreadable if reply.complete else []
             return SessionPage(sessions, reply.complete and not unreadable, unreadable)
         case requests.Timeline():
-            return Timeline(present_status(reply.status), account_for(reply))
+            more = reply.first_turn, reply.args, reply.restarts
+            return Timeline(present_status(reply.status), account_for(reply), *more)
         case _:
             assert not isinstance(reply, requests.Oversize)
             return reply

@@ -62,6 +62,10 @@ class Paging(OfSession):
     after: Cursor = 0
 
 
+class OfTurn(OfSession):
+    turn: Annotated[int, Meta(ge=0, le=2**53, description="From 1. 0 is the latest.")] = 0
+
+
 class Dropping(OfSession, kw_only=True):
     through: Cursor
 

@@ -321,12 +321,19 @@ async def resume_session(request: web.Request, query: queries.OfSession) -> web.
     )
 
 
-@_route("GET /v1/sessions/{id}/timeline", queries.OfSession, bodies.Timeline)
-async def get_timeline(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
-    """Get the futures of the current turn, or else the last one, and where its time went."""
-    return await _survey(
-        request, _pinned(request, requests.ReadTimeline(*_session(request, query)), query)
-    )
+@_route("GET /v1/sessions/{id}/timeline", queries.OfTurn, bodies.Timeline)
+async def get_timeline(request: web.Request, query: queries.OfTurn) -> web.StreamResponse:
+    """Get the futures of one of the session's turns, and where its time went."""
+    question = requests.ReadTimeline(*_session(request, query), query.turn)
+    return await _survey(request, _pinned(request, question, query))
+
+
+@_route("GET /v1/sessions/{id}/chats", queries.Paging, bodies.EventPage, for_operators=True)
+async def get_chats(request: web.Request, query: queries.Paging) -> web.StreamResponse:
+    """Read the chats of the session's live agents as they are now, until a page is empty.
+    Each event's value has an `agent`'s path, the number of its `chat`, and one `message`."""
+    question = requests.ReadChats(*_session(request, query), query.after)
+    return await _answer(request, _pinned(request, question, query))
 
 
 @_route("DELETE /v1/sessions/{id}", queries.OfSession, bodies.Status)

@@ -71,6 +71,8 @@ def _echo_figures(overview: Overview) -> None:
 def _load(view: LoadView, serves_models: bool) -> list[str]:
     shares = view.cache_fill, view.prefill_busy, view.hit_rate_predicted, view.hit_rate_observed
     cells = [f"{share:.0%}" if serves_models else "-" for share in shares]
+    if view.cache_fill > 1:
+        cells[0] = f"full, {view.cache_fill:.1f}x needed"
     return [f"{view.running:,}/{view.slots:,}", f"{view.queued:,}", *cells]
 
 

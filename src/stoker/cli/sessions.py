@@ -14,7 +14,7 @@ import msgspec
 
 from stoker.cli.connection import connected
 from stoker.cli.text import echo, echo_json, echo_table, echo_value
-from stoker.cli.timeline import echo_timeline
+from stoker.cli.timeline import echo_chats, echo_timeline
 from stoker.cli.tokens import Floor
 from stoker.errors import BadRequest, Unavailable
 from stoker.limits import VALUE_BYTES_MAX
@@ -278,8 +278,9 @@ def _echo_sessions(found: Sequence[Status], as_json: bool, limit: int) -> None:
     now = time.time()
     rows = [
         [
-            *(each.id, each.tenant, each.agent, each.state, str(each.turns)),
-            *(duration(each.turn_s), str(each.pending), duration(max(now - each.created_at, 0))),
+            *(each.id, each.tenant, each.agent, each.state + ", asks" * bool(each.questions)),
+            *(str(each.turns), duration(each.turn_s), str(each.pending)),
+            duration(max(now - each.created_at, 0)),
         ]
         for each in found
     ]
@@ -292,16 +293,28 @@ def _echo_sessions(found: Sequence[Status], as_json: bool, limit: int) -> None:
 @_SESSION
 @click.option("--all", "every", is_flag=True, help="Every future, not only the critical path.")
 @click.option("--messages", is_flag=True, help="Print the messages that it holds instead.")
+@click.option("--chats", is_flag=True, help="For operators: print its agents' chats instead.")
+@click.option("--turn", type=click.IntRange(1, 2**53), help="Its number.  [default: the latest]")
 @connected
-def show(client: Client, as_json: bool, session_id: str, every: bool, messages: bool) -> None:
-    """Show a session, and why its turn took as long as it did."""
+def show(
+    client: Client,
+    as_json: bool,
+    session_id: str,
+    every: bool,
+    messages: bool,
+    chats: bool,
+    turn: int | None,
+) -> None:
+    """Show a session, and why one of its turns took as long as it did."""
+    if chats:
+        return echo_chats(client.session(session_id).chats(), as_json)
     if messages:
         for each in client.session(session_id).messages():
             if not as_json:
                 echo("given   " if each.at else "waiting ", nl=False)
             echo_json(each if as_json else each.value)
         return
-    timeline = client.session(session_id).timeline()
+    timeline = client.session(session_id).timeline(turn or 0)
     if as_json:
         echo_json(timeline)
     else:

@@ -2,16 +2,22 @@
 
 from __future__ import annotations
 
+import json
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from itertools import groupby
 from typing import TYPE_CHECKING
 
 from msgspec.structs import astuple
 
-from stoker.cli.text import echo, echo_table
+from stoker.cli.text import echo, echo_json, echo_table
 from stoker.observe.wording import counted, duration, state_of
+from stoker.protocol.replies import text_of
 
 if TYPE_CHECKING:
     from stoker.api.bodies import Timeline
     from stoker.observe.account import Future
+    from stoker.protocol.requests import ChatMessage
 
 ROWS_MAX = 25
 _BAR_COLUMNS = 32
@@ -26,6 +32,13 @@ def echo_timeline(timeline: Timeline, every: bool) -> None:
         f"agent {status.agent}, version {status.version}, tenant {status.tenant}; "
         f"{counted(status.turns, 'turn')}, {counted(status.events, 'event')}"
     )
+    facts = [f"opened {_moment(status.created_at)} with {timeline.args}"]
+    facts += [f"restarted {counted(timeline.restarts, 'time')}"] * bool(timeline.restarts)
+    facts += [f"ended {_moment(status.updated_at)}"] * (status.stopped and status.state != "parked")
+    echo("; ".join(facts))
+    if status.turns > 1:
+        others = f"--turn takes {timeline.first_turn} to {status.turns}"
+        echo(f"turn {turn.number} began {_moment(turn.began_at)}; {others}")
     if status.error:
         echo(f"\n{status.error.kind}: {status.error.message}", fg="red")
         echo(status.error.traceback, nl=False)
@@ -51,12 +64,32 @@ def echo_timeline(timeline: Timeline, every: bool) -> None:
         )
 
 
+def echo_chats(messages: Sequence[ChatMessage], as_json: bool) -> None:
+    for each in messages if as_json else ():
+        echo_json(each)
+    if not (messages or as_json):
+        echo("None of its live agents holds a chat.")
+    for (agent, chat), run in groupby(() if as_json else messages, lambda it: (it.agent, it.chat)):
+        echo(f"agent {agent}, chat {chat}", fg="green")
+        for message in (each.message for each in run):
+            calls = json.dumps(message["tool_calls"]) if message.get("tool_calls") else ""
+            echo(f"[{message.get('role')}] {text_of(message.get('content'))}{calls}")
+
+
+def _moment(at: float) -> str:
+    return f"{datetime.fromtimestamp(at, UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+
 def _row(future: Future, length_s: float) -> list[str]:
     notes: list[str] = [future.outcome] if future.outcome != "ok" else []
     if future.moves:
         notes.append(counted(future.moves, "move"))
     if future.attempts > 1:
         notes.append(counted(future.attempts, "attempt"))
+    if future.interrupted_s:
+        notes.append(
+            f"interrupted {duration(future.interrupted_s)}" + ", sent again" * future.sent_again
+        )
     if future.split.recomputing_s:
         notes.append(f"recomputed {duration(future.split.recomputing_s)}")
     times_s = future.end_s - future.start_s, future.split.waiting_s, future.split.service_s

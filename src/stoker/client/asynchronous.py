@@ -379,9 +379,18 @@ class AsyncSession:
                 value = _decode(f"message {each.seq}", each.value, each.notes, returns)
                 found.append(Event(each.seq, each.at, value))
 
-    async def timeline(self) -> Timeline:
-        """The futures of the current turn, or else the last one, and where its time went."""
-        return await self._ask(requests.ReadTimeline(self.id, self.tenant), Timeline)
+    async def timeline(self, turn: int = 0) -> Timeline:
+        """The futures of a turn, and where its time went. Turns count from 1; 0 is the latest."""
+        return await self._ask(requests.ReadTimeline(self.id, self.tenant, turn), Timeline)
+
+    async def chats(self) -> Sequence[requests.ChatMessage]:
+        """For operators: the messages of the chats that its live agents hold now."""
+        found: list[requests.ChatMessage] = []
+        while True:
+            request = requests.ReadChats(self.id, self.tenant, len(found))
+            if not (page := (await self._ask(request, EventPage)).events):
+                return found
+            found += (json.decode(each.value, type=requests.ChatMessage) for each in page)
 
     async def cancel(self) -> Status:
         """Cancel the agent, and let it clean up."""

@@ -149,6 +149,7 @@ class Session(_Blocking):
     answer = _blocking(AsyncSession.answer)
     status = _blocking(AsyncSession.status)
     timeline = _blocking(AsyncSession.timeline)
+    chats = _blocking(AsyncSession.chats)
     cancel = _blocking(AsyncSession.cancel)
     close = _blocking(AsyncSession.close)
     delete = _blocking(AsyncSession.delete)

@@ -184,8 +184,10 @@ def _call_for(request: Request) -> _Call:
             return _Call("GET", f"{path}/questions", bodies.EventPage, query | {"after": after})
         case requests.DropEvents(through=through):
             return _Call("DELETE", f"{path}/events", bodies.Status, query | {"through": through})
-        case requests.ReadTimeline():
-            return _Call("GET", f"{path}/timeline", bodies.Timeline, query)
+        case requests.ReadTimeline(turn=turn):
+            return _Call("GET", f"{path}/timeline", bodies.Timeline, query | {"turn": turn or None})
+        case requests.ReadChats(after=after):
+            return _Call("GET", f"{path}/chats", bodies.EventPage, query | {"after": after})
     return _Call("POST", f"{path}/{_VERBS[type(request)]}", bodies.Status, query)
 
 

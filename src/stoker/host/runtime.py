@@ -1,6 +1,7 @@
 """Drives the host's core: gives it events and the time, and performs its effects."""
 
 import asyncio
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -26,7 +27,6 @@ from stoker.host.execution.interface import (
 from stoker.host.shards.shard import Shard
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Item
-from stoker.host.timelines import Timelines
 from stoker.protocol.direct import private_shard
 from stoker.protocol.requests import Span
 from stoker.protocol.steps import Done
@@ -52,6 +52,7 @@ class Runtime:
         """`programs` is by version."""
         self.config = ctx.cluster
         self.counters = ctx.counters
+        self.earlier_counters = deque([Counter[str]()], maxlen=3)
         self.warnings = ctx.warnings
         self.rng = ctx.rng
         self.wall = ctx.wall
@@ -67,8 +68,7 @@ class Runtime:
         self.state.tenants = ctx.tenants
         self.executor: Executor = open_executor(programs, self._on_agent, ctx.counters, workers)
         self.shards: dict[int, Shard] = {}
-        self.timelines = Timelines()
-        self.on_turn_finished: Callable[[Session, list[Span]], None] | None = None
+        self.on_turn_finished: Callable[[Session, list[Span], float], None] | None = None
         self.judge_space: Callable[[], None] = lambda: None
         self._unjudged_bytes = 0
         self.private_shard = ShardState(private_shard(ctx.incarnation), epoch=0)
@@ -162,9 +162,7 @@ class Runtime:
 
     def _keep_turn(self, effect: effects.TurnEnded) -> None:
         if effect.finished and self.on_turn_finished is not None:
-            self.on_turn_finished(effect.session, effect.spans)
-        if effect.spans:
-            self.timelines.keep(effect.session.uid, effect.spans)
+            self.on_turn_finished(effect.session, effect.spans, effect.length_s)
 
 
 def _show(effect: effects.Show) -> None:

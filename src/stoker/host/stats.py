@@ -20,5 +20,5 @@ def host_stats(
         name, len(rt.shards), session_counts(rt), len(rt.state.steps) + agents, dict(rt.counters),
         cuts[49], cuts[98], reachable, summary,
         [*rt.warnings.values(), *rt.fleet.warnings(rt.now()), *context_warnings(rt.fleet.servers)],
-        *loose_end_counts(rt),
+        *loose_end_counts(rt), recent=dict(rt.counters - rt.earlier_counters[0]),
     )  # fmt: skip

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from bisect import bisect_right, insort
 from collections import defaultdict
 from collections.abc import Container, Iterable
 from math import inf
@@ -12,12 +11,12 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
+from stoker.limits import SILENCE_S
+from stoker.observe.causes import RESTS, STEP_KINDS, critical_path
 from stoker.observe.wording import counted, duration
 from stoker.protocol.outcomes import Status, Timing
-from stoker.protocol.requests import Span, Timeline
+from stoker.protocol.requests import CANCEL, END, TIMEOUT, Span, Timeline
 
-ROOT = "0"
-STEP_KINDS = ("model", "tool", "method")
 SLOW_SHARE = 0.1
 """A turn that lost less than this share of its time is put down to its own work."""
 GAP_S_MIN = 0.25
@@ -47,8 +46,9 @@ class Split(Struct, gc=False):
 
 class Future(Struct, gc=False):
     """One call. Times are seconds from the turn's start. An agent's own calls have its `id` as
-    their `agent`, and hold its time. `gated_s`, `unplaced_s` and `queued_s` are parts of
-    `split.waiting_s`. The rest of it went to failed attempts, or its cause is not recorded."""
+    their `agent`, and hold its time. `interrupted_s`, `gated_s`, `unplaced_s` and `queued_s` are
+    parts of `split.waiting_s`. The rest went to failed attempts, or its cause is not recorded.
+    `sent_again`: after the interruption, no instance had the call. `taken_over`: one did."""
 
     id: str
     agent: str
@@ -68,6 +68,9 @@ class Future(Struct, gc=False):
     cached_tokens: int | None
     critical: bool = False
     unplaced_s: float = 0.0
+    interrupted_s: float = 0.0
+    sent_again: bool = False
+    taken_over: bool = False
 
     @property
     def title(self) -> str:
@@ -83,67 +86,46 @@ class Account(Struct):
     why: str
     critical: Split
     futures: list[Future]
+    number: int = 0
 
 
 def account_for(timeline: Timeline) -> Account:
-    status = timeline.status
-    finished, spans = status.state != "working", _without_timeouts(timeline.spans)
-    spans = [span for span in spans if _matters(span, finished)]
-    began = min((span.ready_at for span in spans), default=timeline.now)
-    last_heard = max((span.committed_at or span.ready_at for span in spans), default=began)
-    now = last_heard if finished else max(timeline.now, last_heard)
-    if finished and any(span.status is None for span in spans):  # It was stopped from outside.
-        now = max(status.updated_at, now)
-        spans = [each if each.status is not None else _cut_off(each) for each in spans]
-    futures = _without_idle_timers(_futures(spans, began, now))
-    path = _critical_path(futures)
-    for future in path:
-        future.critical = True
-    account = Account(began, now - began, finished, "", _sum(path), futures)
-    account.why = _why(account, path, max(account.length_s, status.turn_s))
-    if status.state == "parked":
+    status, spans = timeline.status, timeline.spans
+    is_latest = timeline.turn in (0, status.turns)
+    finished = not is_latest or status.state != "working"
+    began = timeline.began_at or min((span.ready_at for span in spans), default=timeline.now)
+    work = (span for span in spans if span.kind not in RESTS)
+    heard_at = max((span.committed_at or span.ready_at for span in work), default=began)
+    now = max(began + status.turn_s * is_latest if finished else timeline.now, heard_at)
+    was_stopped = status.state not in ("working", "waiting") and is_latest
+    cut_at = critical_path(spans, not finished or (was_stopped and now > heard_at + GAP_S_MIN))
+    shown = [_as_shown(span, cut_at, was_stopped) for span in spans if _matters(span, cut_at)]
+    now = max([now, *(span.committed_at or now for span in shown)])
+    futures = _futures(shown, began, now)
+    for span, future in zip(shown, futures, strict=True):
+        future.critical = (span.agent, span.index) in cut_at
+    path = [future for future in futures if future.critical]
+    account = Account(began, now - began, finished, "", _sum(path), futures, timeline.turn)
+    account.why = _why(account, path)
+    if is_latest and status.questions:
+        account.why += f" It waits for {counted(len(status.questions), 'answer')} from the user."
+    if is_latest and status.state == "parked":
         account.why = "This turn stopped when its session was parked. The calls before are shown."
     return account
 
 
-def _cut_off(span: Span) -> Span:
-    return replace(span, status=Status.CANCELLED)
+def _matters(span: Span, path: Container[tuple[str, int]]) -> bool:
+    """A timeout, or a wait for a message, is shown only if the turn hung on it."""
+    if span.kind in RESTS:
+        was_waited_out = span.status is Status.OK and span.name not in (TIMEOUT, "receive")
+        return was_waited_out or (span.agent, span.index) in path
+    return span.kind not in (CANCEL, END)
 
 
-def _matters(span: Span, finished: bool) -> bool:
-    """Waiting for the user is not part of a turn, nor is a timer that outlasts it."""
-    if span.kind in ("sleep", "question"):
-        return span.status is not None or not finished
-    return span.kind != "receive"
-
-
-def _without_timeouts(spans: list[Span]) -> list[Span]:
-    """A timer is a timeout if it ended with another call, and one of the two was cancelled."""
-    ends: defaultdict[tuple[str, bool], list[float]] = defaultdict(list)
-    for span in spans:
-        if span.kind != "sleep" and span.finished_at is not None:
-            insort(ends[span.agent, span.status is Status.CANCELLED], span.finished_at)
-
-    def is_timeout(timer: Span) -> bool:
-        if timer.kind != "sleep" or (at := timer.finished_at) is None:
-            return False
-        rivals = [True, False] if timer.status is Status.CANCELLED else [True]
-        since, until = max(at - GAP_S_MIN, timer.ready_at), at + GAP_S_MIN
-        lists = (ends[timer.agent, cancelled] for cancelled in rivals)
-        return any(bisect_right(each, since) < bisect_right(each, until) for each in lists)
-
-    return [span for span in spans if not is_timeout(span)]
-
-
-def _without_idle_timers(futures: list[Future]) -> list[Future]:
-    """A timer that runs beside other calls is a timeout, and nothing is waiting for it."""
-    busy = {each.agent for each in futures if each.outcome == "pending" and each.kind != "sleep"}
-    busy.update(each.id for each in futures if each.kind == "agent" and each.outcome != "pending")
-    return [
-        each
-        for each in futures
-        if each.kind != "sleep" or each.outcome != "pending" or each.agent not in busy
-    ]
+def _as_shown(span: Span, cut_at: dict[tuple[str, int], float], was_stopped: bool) -> Span:
+    if span.kind in RESTS and (at := cut_at.get((span.agent, span.index), inf)) < inf:
+        return replace(span, status=Status.CANCELLED, finished_at=at, committed_at=at)
+    return replace(span, status=Status.CANCELLED) if was_stopped and span.status is None else span
 
 
 def _futures(spans: list[Span], began: float, now: float) -> list[Future]:
@@ -151,28 +133,32 @@ def _futures(spans: list[Span], began: float, now: float) -> list[Future]:
     not start until that outcome had committed, and counting from earlier would count it twice."""
     made: dict[str, Future] = {}
     for span in spans:
-        after = [f"{span.agent}.{index}" for index in span.after]
-        start_s = span.ready_at - began
+        start_s, cause = max(span.ready_at - began, 0.0), made.get(f"{span.agent}.{span.cause}")
         if agent := made.get(span.agent):
             start_s = max(start_s, agent.start_s)
-        for id in after:
-            if (before := made.get(id)) and before.outcome != "pending":
-                start_s = max(start_s, before.end_s)
+        if cause and cause.outcome != "pending":
+            start_s = cause.end_s if span.kind == "sleep" else max(start_s, cause.end_s)
         end_s = max((span.committed_at or now) - began, start_s)
         finished_s = end_s if span.finished_at is None else span.finished_at - began
         commit_s = end_s - min(max(finished_s, start_s), end_s)
         split = _split(span, max(end_s - commit_s - start_s, 0.0), commit_s)
-        future = _future(span, after, start_s, end_s, split)
-        made[future.id] = future
+        after = [f"{span.agent}.{index}" for index in span.after if index >= 0]
+        made[f"{span.agent}.{span.index}"] = _future(span, after, start_s, end_s, split)
     return list(made.values())
 
 
 def _future(span: Span, after: list[str], start_s: float, end_s: float, split: Split) -> Future:
     timing = span.timing or _NO_TIMING
     held = span.kind in STEP_KINDS and span.status is None and span.timing is None
-    gated_s = split.waiting_s if held else min(timing.gated_s, split.waiting_s)
+    ran_on_s = 0.0 if span.sent_at else timing.queued_s
+    interrupted_s = max(min(span.resumed_at - span.ready_at, split.waiting_s - ran_on_s), 0.0)
+    waiting_s = split.waiting_s - interrupted_s
+    # A run that outlasted the interruption, and was delayed by it, can only have begun after it.
+    began_late = interrupted_s > GAP_S_MIN and (span.finished_at or 0) > span.resumed_at + SILENCE_S
+    sent_again = bool(span.resumed_at and span.sent_at) or began_late
+    gated_s = waiting_s if held else min(timing.gated_s, waiting_s)
     unsent = span.status is None and not timing.instance
-    unsent_s = split.waiting_s if unsent else min(max(span.unsent_s, gated_s), split.waiting_s)
+    unsent_s = waiting_s if unsent else min(max(span.unsent_s, gated_s), waiting_s)
     queued_s = inf if span.finished_at is None else timing.queued_s - timing.warmed_s
     cached = timing.cached_tokens >= 0 and not timing.warmed_s
     return Future(
@@ -188,7 +174,10 @@ def _future(span: Span, after: list[str], start_s: float, end_s: float, split: S
         instance=timing.instance,
         gated_s=gated_s,
         unplaced_s=unsent_s - gated_s,
-        queued_s=max(min(queued_s, split.waiting_s - unsent_s), 0.0),
+        queued_s=max(min(queued_s, waiting_s - unsent_s), 0.0),
+        interrupted_s=interrupted_s,
+        sent_again=sent_again,
+        taken_over=bool(span.resumed_at) and not sent_again,
         moves=timing.moves,
         attempts=timing.attempts,
         prompt_tokens=timing.prompt_tokens,
@@ -200,13 +189,13 @@ def _split(span: Span, before_s: float, commit_s: float) -> Split:
     """The parts come from different clocks, so each is cut to what the others have left."""
     if span.kind == "agent":
         return Split(commit_s=commit_s)
-    if span.kind == "sleep":
+    if span.kind in RESTS:
         return Split(service_s=before_s, commit_s=commit_s)
     if span.kind not in STEP_KINDS:
         return Split(commit_s=before_s + commit_s)
     timing = span.timing or _NO_TIMING
     if span.status is Status.CANCELLED or (span.finished_at is None and timing.instance):
-        queued_s = (span.queued_at or span.ready_at) - span.ready_at
+        queued_s = max(span.queued_at or 0.0, span.sent_at) - span.ready_at
         waiting_s = min(max(timing.gated_s, span.unsent_s, queued_s), before_s)
         return Split(waiting_s=waiting_s, under_way_s=before_s - waiting_s, commit_s=commit_s)
     served_s = min(timing.service_s + timing.warmed_s, before_s)
@@ -214,51 +203,18 @@ def _split(span: Span, before_s: float, commit_s: float) -> Split:
     return Split(before_s - served_s, recomputing_s, served_s - recomputing_s, 0.0, commit_s)
 
 
-def _critical_path(futures: list[Future]) -> list[Future]:
-    """From each agent's last call back through whichever dependency ended last, and so on down.
-    After a restart or a timeout no dependency is on record, and the call before stands in."""
-    by_agent: defaultdict[str, dict[str, Future]] = defaultdict(dict)
-    for future in futures:
-        by_agent[future.agent][future.id] = future
-    path, agents = [], [ROOT]
-    while agents:
-        calls = by_agent[agents.pop()]
-        link, by_end = _last(calls.values()), sorted(calls.values(), key=attrgetter("end_s"))
-        while link is not None:
-            path.append(calls.pop(link.id))
-            if link.kind == "agent":
-                agents.append(link.id)
-            before = _last(calls[id] for id in link.after if id in calls)
-            link = before or _pop_before(link, by_end, calls)
-    return path
-
-
-def _pop_before(link: Future, by_end: list[Future], calls: Container[str]) -> Future | None:
-    while by_end:
-        each = by_end.pop()
-        ended = each.end_s - each.split.commit_s < link.start_s + GAP_S_MIN
-        if ended and each.start_s < link.start_s and each.id in calls:
-            return each
-    return None
-
-
-def _last(futures: Iterable[Future]) -> Future | None:
-    return max(futures, key=lambda future: (future.end_s, -future.start_s), default=None)
-
-
 def _sum(path: list[Future]) -> Split:
     parts = Split.__struct_fields__
     return Split(*(sum(getattr(future.split, part) for future in path) for part in parts))
 
 
-def _why(account: Account, path: list[Future], turn_s: float) -> str:
+def _why(account: Account, path: list[Future]) -> str:
     if not path:
         return "No call of this turn is on record: it made none, or its timeline has been let go."
-    total = account.critical
-    gap_s = turn_s - sum(astuple(total))
-    incomplete = gap_s > max(SLOW_SHARE * turn_s, GAP_S_MIN)
-    length_s = turn_s if incomplete else account.length_s
-    length = duration(length_s)
+    total, length_s, length = account.critical, account.length_s, duration(account.length_s)
+    notable_s = max(SLOW_SHARE * length_s, GAP_S_MIN)
+    tail_s = max(each.end_s for each in account.futures) - max(each.end_s for each in path)
+    gap_s = length_s - tail_s - sum(astuple(total))
     words = [f"This turn took {length}." if account.finished else f"This turn is {length} old."]
     lost_s = total.waiting_s + total.recomputing_s + total.commit_s
     if lost_s > SLOW_SHARE * length_s:
@@ -266,27 +222,45 @@ def _why(account: Account, path: list[Future], turn_s: float) -> str:
         cost_s, cause = max(_causes(path))
         words.append(f"Its critical path lost {share:.0%} of that, above all {duration(cost_s)}")
         words.append(f"{cause}.")
-    elif total.service_s > total.under_way_s and not incomplete:
-        name, service_s = _largest((each.name or each.kind, each.split.service_s) for each in path)
-        calls = counted(sum((each.name or each.kind) == name for each in path), "call")
-        words.append(f"Only {duration(lost_s)} was lost. The rest is its own work,")
-        words.append(f"above all {duration(service_s)} in {calls} of {name}.")
+    elif total.service_s > total.under_way_s and gap_s <= notable_s:
+        words.append(f"Only {duration(lost_s)} was lost. {_own_work(path)}")
     step = max(path, key=lambda future: future.split.under_way_s)
-    if step.split.under_way_s > SLOW_SHARE * account.length_s:
+    if step.split.under_way_s > SLOW_SHARE * length_s:
         age = duration(step.split.under_way_s)
-        if step.outcome == "pending":
+        if step.outcome == "pending" and step.taken_over:
+            words.append(f"A call of {step.name} is {age} old, and is with {step.instance}.")
+            words.append("Its session has changed hosts meanwhile, which may have delayed it.")
+        elif step.outcome == "pending":
             words.append(f"A call of {step.name} has been with {step.instance} for {age}.")
         else:
             words.append(f"A call of {step.name} was cancelled after {age}.")
-    if incomplete:
+    if any(each.kind == "sleep" and each.outcome == "cancelled" for each in path):
+        words.append("A sleep was cut short.")
+    if tail_s > notable_s:
+        words.append(f"Calls that nothing waited for ran on for {duration(tail_s)}.")
+    if gap_s > notable_s:
         words.append(f"There is no record of {duration(gap_s)} of it.")
     return " ".join(words)
+
+
+def _own_work(path: list[Future]) -> str:
+    names = ["" if each.kind in ("question", "receive") else each.name for each in path]
+    name, service_s = _largest(zip(names, (each.split.service_s for each in path), strict=True))
+    if not name:
+        return f"It waited {duration(service_s)} for the user."
+    calls = counted(names.count(name), "call")
+    return f"The rest is its own work, above all {duration(service_s)} in {calls} of {name}."
 
 
 def _causes(path: list[Future]) -> list[tuple[float, str]]:
     """Each way to lose time, with its cost in seconds."""
     instance, queued_s = _largest((each.instance, each.queued_s) for each in path)
-    rest = [(it, it.split.waiting_s - it.gated_s - it.unplaced_s - it.queued_s) for it in path]
+    rest = [
+        (it, it.split.waiting_s - it.interrupted_s - it.gated_s - it.unplaced_s - it.queued_s)
+        for it in path
+    ]
+    stopped = max(path, key=attrgetter("interrupted_s"))
+    again = f", after which {stopped.name} was sent again" * stopped.sent_again
     unplaced = [(each.name, each.unplaced_s) for each in path]
     retried = [(each.name, rest_s) for each, rest_s in rest if each.attempts > 1]
     retries = counted(sum(each.attempts - 1 for each in path), "failed attempt")
@@ -294,6 +268,10 @@ def _causes(path: list[Future]) -> list[tuple[float, str]]:
     contexts = [each.split.recomputing_s for each in redone if each.kind == "model"]
     states = [each.split.recomputing_s for each in redone if each.kind != "model"]
     return [
+        (
+            sum(each.interrupted_s for each in path),
+            f"in which its host had stopped or the session was parked{again}",
+        ),
         (
             sum(each.gated_s for each in path),
             "held at the gate, until the fleet had room for more work",

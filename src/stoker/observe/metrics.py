@@ -37,7 +37,7 @@ _POOL_GAUGES = {
     "queued": "Steps in local controllers' queues.",
 }
 _MODEL_POOL_GAUGES = {
-    "cache_fill": "Mean share of the cache in use.",
+    "cache_fill": "Mean share of the cache that the chats in use need. It can pass 1.",
     "prefill_busy": "Mean share of time spent on prefill.",
     "hit_rate_predicted": "Mean cache hit rate that the policy expected.",
     "hit_rate_observed": "Mean cache hit rate that the engines reported.",

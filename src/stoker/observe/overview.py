@@ -12,14 +12,15 @@ from msgspec import Struct
 from stoker.blobs.interface import MemberState
 from stoker.config import SANDBOX_POOL, NodeConfig
 from stoker.ledger.interface import Health
-from stoker.observe.wording import some_of
+from stoker.observe.wording import counted, some_of
 from stoker.protocol.requests import CellStats, ClusterStats, InstanceStats
 from stoker.protocol.signals import Load
 
 WINDOW_S = 30.0
 LATE_SHARE_MAX = 0.01
 """The promise is about the 99th percentile."""
-SHORT_STEPS_MIN = 100
+EVENTS_MIN = 5
+"""Fewer late steps or refusals may be chance."""
 FAILED_SHARE_MAX = 0.1
 HIT_RATE_GAP_MAX = 0.15
 LEDGER_FILL_MAX = 0.6
@@ -152,9 +153,11 @@ class Window:
 
     def __init__(self) -> None:
         self._samples: deque[tuple[float, dict[str, dict[str, int]]]] = deque()
+        self._recent: list[dict[str, int]] = []
 
     def add(self, stats: ClusterStats, now: float) -> None:
         self._samples.append((now, {host.name: dict(host.counters) for host in stats.hosts}))
+        self._recent = [host.recent for host in stats.hosts]
         while now - self._samples[0][0] > WINDOW_S:
             self._samples.popleft()
 
@@ -171,6 +174,10 @@ class Window:
                 grown += value - before if value >= before else value
                 last[host] = value
         return grown
+
+    def recent(self, counter: str) -> int:
+        """Hosts keep such counts too, since this window is empty until someone looks."""
+        return max(self.growth(counter), sum(each.get(counter, 0) for each in self._recent))
 
     def per_s(self, counter: str) -> float:
         return self.growth(counter) / self.length_s if self.length_s else 0.0
@@ -221,8 +228,8 @@ def summarise(
             _total_limit(answered, "running_agents_max"),
         ),
         short_steps=ShortSteps(
-            window.growth("short_steps"),
-            window.growth("short_steps_late"),
+            window.recent("short_steps"),
+            window.recent("short_steps_late"),
             totals["short_steps"],
             totals["short_steps_late"],
         ),
@@ -240,6 +247,11 @@ def summarise(
     overview.warnings += _of_blobs(overview.ledgers, blobs)
     overview.warnings += _of_hosts(overview, stats.shards, nodes)
     overview.warnings += _of_failures(overview, window)
+    if (refused := window.recent("refused")) >= EVENTS_MIN:
+        overview.warnings.append(
+            f"New sessions were refused {counted(refused, 'time')} in the last half minute, "
+            f"and {overview.door.waiting:,} wait in line."
+        )
     overview.warnings += _of_fleet(overview)
     overview.warnings += dict.fromkeys(text for host in stats.hosts for text in host.warnings)
     return overview
@@ -396,7 +408,7 @@ def _of_failures(overview: Overview, window: Window) -> Iterator[str]:
 
 def _of_fleet(overview: Overview) -> Iterator[str]:
     short = overview.short_steps
-    if short.recent >= SHORT_STEPS_MIN and short.recent_late > LATE_SHARE_MAX * short.recent:
+    if short.recent_late >= EVENTS_MIN and short.recent_late > LATE_SHARE_MAX * short.recent:
         yield (
             f"{short.recent_late / short.recent:.1%} of short steps took over 3 times their "
             f"service time. The promise allows {LATE_SHARE_MAX:.0%}."

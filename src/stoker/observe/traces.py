@@ -15,7 +15,8 @@ from opentelemetry.trace import Link, Span, StatusCode, set_span_in_context
 
 from stoker.context import NodeContext
 from stoker.errors import ConfigError
-from stoker.observe.account import ROOT, Account, Future, account_for
+from stoker.observe.account import Account, Future, account_for
+from stoker.observe.causes import ROOT
 from stoker.protocol.requests import Timeline
 
 SHARE_DEFAULT = 0.02

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from contextvars import ContextVar
-from typing import Literal, Protocol
+from typing import Any, Literal, Protocol
 
 from msgspec import Struct
 
@@ -124,6 +124,20 @@ class ReadMessages(SessionRequest):
     after: int = 0
 
 
+class ReadChats(SessionRequest):
+    """Replies with `Events`, whose values are each a `ChatMessage` of an agent that is live."""
+
+    after: int = 0
+
+
+class ChatMessage(Struct):
+    """`chat` numbers the chats of one agent. `message` is as the OpenAI API has it."""
+
+    agent: str
+    chat: int
+    message: dict[str, Any]
+
+
 class ReadQuestions(SessionRequest):
     """Replies with `Events`: those past `after` that are open questions."""
 
@@ -131,7 +145,9 @@ class ReadQuestions(SessionRequest):
 
 
 class ReadTimeline(SessionRequest):
-    """Replies with `Timeline`: the current turn, or else the last one."""
+    """Replies with `Timeline`: the turn with this number, or with 0 the latest."""
+
+    turn: int = 0
 
 
 class ListSessions(Wire):
@@ -245,6 +261,12 @@ class Events(Struct, tag=True, tag_field="type"):
     tokens_cursor: int = 0
 
 
+CANCEL, RESTART, END = "cancel", "restart", "end"
+"""The kinds of spans that mark a moment of an agent. Their indexes are below 0."""
+TIMEOUT = "timeout"
+"""The name of a sleep that is not an `asyncio.sleep`."""
+
+
 class Span(Struct, array_like=True, gc=False):
     """One future of a turn, in wall time. Its id is `agent.index`; the root agent is `0`."""
 
@@ -265,12 +287,25 @@ class Span(Struct, array_like=True, gc=False):
     a server that was being left alone."""
     queued_at: float | None = None
     """When its instance last said that it had not begun."""
+    cause: int | None = None
+    """The call of its agent whose outcome let it start."""
+    cancelled_by: int | None = None
+    sent_at: float = 0.0
+    """Of its last attempt."""
+    resumed_at: float = 0.0
+    """When a replay took it up, after its host had stopped or its session had parked."""
 
 
 class Timeline(Struct, tag=True, tag_field="type"):
     status: SessionStatus
     now: float
     spans: list[Span]
+    began_at: float = 0.0
+    """0: with its first call."""
+    turn: int = 0
+    first_turn: int = 1
+    args: str = ""
+    restarts: int = 0
 
 
 class SessionList(Struct, tag=True, tag_field="type"):
@@ -303,6 +338,8 @@ class HostStats(Struct):
     """How many of its sessions list an unhandled failure."""
     sessions_ended_unread: int = 0
     """How many have ended with a message that no agent read."""
+    recent: dict[str, int] = {}
+    """How much each of the counters has grown in about the last half minute."""
     cell: int = 0
 
 
@@ -355,7 +392,7 @@ class Oversize(Struct, tag=True, tag_field="type"):
 
 OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
-    | DropEvents | ReadMessages | ReadQuestions
+    | DropEvents | ReadMessages | ReadChats | ReadQuestions
 )  # fmt: skip
 Request = OfSession | ListSessions | ReadStats | Drain | Forget | Operation | CatchUp
 Reply = (

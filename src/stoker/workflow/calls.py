@@ -20,6 +20,8 @@ KNOWN_LOOP_RULES = range(1, LOOP_RULES + 1)
 """The rules that this release can replay."""
 UNREAD = "$unread"
 """Beside the arguments of a restart: messages that were committed, but that nobody read."""
+OF_A_TIMEOUT = b'{"timeout":true}'
+"""The arguments of a sleep that is for any other timer than `asyncio.sleep`."""
 
 
 class Kind(StrEnum):

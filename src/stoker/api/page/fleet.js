@@ -13,6 +13,7 @@ const SHADES = {
   misses: ["Misses", (each) => 4 * shortfall(each), "25 points fewer hits than predicted"],
 };
 
+const fill = (share) => (share > 1 ? `full, ${share.toFixed(1)}× needed` : percent(share));
 const shortfall = (view) => Math.max(view.hit_rate_predicted - view.hit_rate_observed, 0);
 
 export function fleetCards(pools, chosen) {
@@ -57,7 +58,7 @@ function gauges(pool) {
     gauge("Slots", `${count(running)} / ${count(slots)}`, meter(running / slots)),
     gauge("Queued", count(queued), meter(queued / slots)),
     pool.serves_models && [
-      gauge("Cache", percent(pool.cache_fill), meter(pool.cache_fill)),
+      gauge("Cache", fill(pool.cache_fill), meter(pool.cache_fill)),
       gauge("Prefill", percent(pool.prefill_busy), meter(pool.prefill_busy)),
       gauge("Hits predicted", percent(predicted, 1), meter(predicted, "quiet")),
       gauge("Hits observed", percent(seen, 1), meter(seen, "good")),
@@ -70,7 +71,7 @@ export function instanceTip(pools, name) {
     const found = pool.instances.find((each) => each.name === name);
     if (!found) continue;
     const ofModels = [
-      ["cache", percent(found.cache_fill)],
+      ["cache", fill(found.cache_fill)],
       ["prefill", percent(found.prefill_busy)],
       ["hits predicted", percent(found.hit_rate_predicted, 1)],
       ["hits observed", percent(found.hit_rate_observed, 1)],

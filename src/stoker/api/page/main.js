@@ -7,6 +7,7 @@ import { sessionsView } from "./sessions.js";
 import { usageView } from "./usage.js";
 
 const REFRESH_MS = 2000;
+const LATE_MS = 2000;
 const TIMEOUT_MS = 8000;
 
 const main = document.querySelector("main");
@@ -58,8 +59,12 @@ function fail(error) {
 async function refresh() {
   const [mine, began] = [view, performance.now()];
   clearTimeout(timer);
+  if (document.hidden && loaded) return showLink("down", "Out of date: this tab was hidden");
+  const late = setTimeout(() => {
+    if (mine === view && loaded) showLink("down", "Out of date: no answer yet");
+  }, LATE_MS);
   try {
-    if (!document.hidden || !loaded) await mine.load(get);
+    await mine.load(get).finally(() => clearTimeout(late));
     if (mine !== view) return;
     signIn.hidden = loaded = true;
     showLink("live", "Live");
@@ -78,7 +83,7 @@ function route() {
   const [path, query] = location.hash.slice(2).split("?");
   const [name, id] = path.split("/");
   const options = new URLSearchParams(query);
-  if (name === "session" && id) view = sessionView(id, draw);
+  if (name === "session" && id) view = sessionView(id, options, draw);
   else if (name === "usage") view = usageView(options);
   else view = name === "sessions" ? sessionsView(options) : overviewView(options);
   document.getElementById("to-overview").setAttribute("aria-current", !name);
@@ -111,4 +116,5 @@ for (const type of ["pointermove", "pointerleave", "pointerdown", "pointerup", "
 }
 addEventListener("hashchange", route);
 addEventListener("resize", draw);
+document.addEventListener("visibilitychange", () => signIn.hidden && refresh());
 route();

@@ -115,7 +115,7 @@ function figures(now) {
       "within 3×",
       (then) => 1 - lateShare(then),
       short.recent
-        ? `${count(short.recent_late)} late of ${count(short.recent)} in ${duration(now.window_s)}`
+        ? `${count(short.recent_late)} late of ${count(short.recent)} lately`
         : `${count(short.total_late)} late of ${count(short.total)} in all`,
       "promise 99%",
       late > LATE_SHARE_MAX ? "bad" : "good",

@@ -2,7 +2,7 @@
 
 import { h, tip } from "./dom.js";
 import { indent, parseSparingValues } from "./json.js";
-import { badge, card, count, duration, facts, percent, table } from "./parts.js";
+import { badge, card, count, duration, facts, percent, table, tabs } from "./parts.js";
 import { PARTS, Timeline } from "./timeline.js";
 
 const LONGEST = 8;
@@ -10,13 +10,19 @@ const VALUE_CHARS_MAX = 4000;
 const CARD_MARGINS_PX = 84;
 
 /** `id` is as it stands in the address, still encoded. */
-export function sessionView(id, redraw) {
+export function sessionView(id, options, redraw) {
   const timeline = new Timeline(redraw);
-  let status, turn, latest;
+  const chosen = new URLSearchParams({ turn: options.get("turn") ?? 0 });
+  let status, turn, more, latest, chats;
   return {
     async load(get) {
       const shown = status?.generation;
-      ({ status, turn } = await get(`sessions/${id}/timeline`, parseSparingValues));
+      const path = `sessions/${id}/timeline?${chosen}`;
+      ({ status, turn, ...more } = await get(path, parseSparingValues));
+      if (options.has("chats")) {
+        const after = new URLSearchParams({ after: options.get("chats") || 0 });
+        chats ??= (await get(`sessions/${id}/chats?${after}`)).events; // Each read may be a replay.
+      }
       if (status.generation !== shown) latest = undefined;
       timeline.show(turn);
       if (status.events > Math.max(latest?.seq ?? 0, status.events_dropped ?? 0)) {
@@ -26,14 +32,21 @@ export function sessionView(id, redraw) {
       }
     },
     render: (width) => [
-      title(status),
+      title(status, more.restarts),
       status.error && failure(status),
       (status.unhandled ?? []).map(unhandled),
-      h("section.card", h("p.why", turn.why), turn.futures.length > 0 && breakdown(turn.critical)),
+      card(
+        `Turn ${count(turn.number)}, ${moment(turn.began_at)}`,
+        turnLinks(id, turn.number, more.first_turn, status.turns, Boolean(chats)),
+        h("p.why", turn.why),
+        turn.futures.length > 0 && breakdown(turn.critical),
+      ),
+      chats && chatCards(id, chats),
       turn.futures.length > 0 && [
         card("Timeline", timeline.controls(), timeline.render(width - CARD_MARGINS_PX), legend()),
         card("Longest steps on the critical path", "", longest(turn.futures)),
       ],
+      more.args !== "{}" && card("Arguments", "", h("pre.arguments", more.args)),
       latest && card("Latest event", `number ${count(latest.seq)}`, excerpt(latest.value)),
       status.state === "done" &&
         status.result !== "null" &&
@@ -46,7 +59,34 @@ export function sessionView(id, redraw) {
   };
 }
 
-const title = (status) =>
+const moment = (at) => new Date(at * 1000).toLocaleString();
+
+const turnLinks = (id, number, first, last, withChats) =>
+  tabs(
+    [
+      number > first && ["earlier", `#/session/${id}?turn=${number - 1}`, false],
+      number < last && ["later", `#/session/${id}?turn=${number + 1}`, false],
+      ["latest", `#/session/${id}`, number === last && !withChats],
+      ["chats", `#/session/${id}?chats`, withChats],
+    ].filter(Boolean),
+  );
+
+function chatCards(id, events) {
+  if (!events.length) return card("Chats", "", h("p.empty", "Its live agents hold no more."));
+  const chats = Map.groupBy(events, ({ value }) => `Agent ${value.agent}, chat ${value.chat}`);
+  const said = ({ role, content, tool_calls: calls }) => [
+    h("span.dim", String(role)),
+    [content, calls].filter(Boolean).map((part) => excerpt(JSON.stringify(part))),
+  ];
+  return [
+    [...chats].map(([name, own]) =>
+      card(name, "as when you opened this", ...own.map(({ value }) => said(value.message))),
+    ),
+    h("a.more", { href: `#/session/${id}?chats=${events.at(-1).seq}` }, "Any later messages"),
+  ];
+}
+
+const title = (status, restarts) =>
   h(
     "div.title",
     h("h1", status.id),
@@ -54,7 +94,10 @@ const title = (status) =>
     h(
       "span.dim",
       `${status.agent} · version ${status.version} · tenant ${status.tenant} · `,
-      `turn ${count(status.turns)} · opened ${new Date(status.created_at * 1000).toLocaleString()}`,
+      `turns: ${count(status.turns)} · opened ${moment(status.created_at)}`,
+      !["working", "waiting", "parked"].includes(status.state) &&
+        ` · ended ${moment(status.updated_at)}`,
+      restarts > 0 && ` · restarts: ${count(restarts)}`,
       status.unread > 0 && ` · unread messages: ${count(status.unread)}`,
     ),
   );
@@ -116,11 +159,14 @@ const legend = () =>
     h("span", h("span.retry-mark", "▼"), " retried or failed"),
   );
 
-function notes({ outcome, moves, attempts, gated_s, prompt_tokens, cached_tokens }) {
+function notes(future) {
+  const { outcome, moves, attempts, gated_s, prompt_tokens, cached_tokens } = future;
   const cached = cached_tokens === null ? "" : `, ${percent(cached_tokens / prompt_tokens)} cached`;
   return [
     outcome !== "ok" && outcome,
     gated_s > 0.001 && `${duration(gated_s)} at the gate`,
+    future.interrupted_s > 0 && `interrupted for ${duration(future.interrupted_s)}`,
+    future.sent_again && "sent again",
     moves > 0 && `moved ${moves}×`,
     attempts > 1 && `${attempts} attempts`,
     prompt_tokens > 0 && `${count(prompt_tokens)} tokens${cached}`,

@@ -53,7 +53,7 @@ export function sessionsView(options) {
 
 const row = (status) => [
   sessionLink(status.id),
-  badge(status.state),
+  [badge(status.state), status.questions?.length > 0 && h("span.dim", " asks the user")],
   status.tenant,
   status.agent,
   count(status.turns),

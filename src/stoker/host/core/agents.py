@@ -22,14 +22,16 @@ from stoker.host.storage.records import (
 )
 from stoker.limits import PENDING_CALLS_MAX
 from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Failure, Status
-from stoker.protocol.requests import Span
-from stoker.workflow.calls import LOOP_RULES, Call, Ended, Kind, Start
+from stoker.protocol.requests import CANCEL, END, RESTART, TIMEOUT, Span
+from stoker.workflow.calls import LOOP_RULES, OF_A_TIMEOUT, Call, Ended, Kind, Start
 
 SMALL_END_BYTES = 1000
 """A result of this size never waits for space."""
 LAUNCHES_MAX = 16
 """How many agents of one session start at once. Each may make `PENDING_CALLS_MAX` calls."""
 TURN_SPANS_MAX = 20_000
+OUTAGE_S = 5.0
+"""A longer delay than a takeover causes."""
 UNHANDLED_CHARS_MAX = 300
 """Of a failure's message. Each host keeps all its sessions' rows in memory."""
 _SLEEP, _AGENT = Kind.SLEEP, Kind.AGENT
@@ -74,6 +76,7 @@ class Agents:
                 if caller is None:
                     session.cancelled_at = entry.at
         tree.live[start.agent] = agent
+        agent.cause, agent.cause_at = _end_index(start.first_index), start.at
         if _can_wait(tree, agent):
             self._state.counters["replays_put_off"] += 1
             tree.dormant[agent] = None
@@ -144,6 +147,10 @@ class Agents:
                     self._retire(tree, child, finished=True)
             else:
                 self._calls.release(tree, future, drop=True)
+                if session.turn is None and span.name != TIMEOUT:
+                    self._turns.prolong(session)
+                elif span.resumed_at and _was_held_up(span):
+                    self._turns.timelines.store_agent(agent)  # The shard often moves again soon.
         if agent.launched and not session.finishing:  # or it finds the entry in its journal
             agent.unfed += 1
             tree.unfed += 1
@@ -151,17 +158,22 @@ class Agents:
 
     def on_ran(self, agent: Agent, tree: Tree, ran: AgentRan) -> None:
         replaying = agent.replayed_spans is not None
-        if (entry := ran.entry) is not None and entry.index != CANCEL_INDEX:
-            self._close_future(tree, agent, entry)
+        if (entry := ran.entry) is not None:
+            if entry.index != CANCEL_INDEX:
+                self._close_future(tree, agent, entry)
+            else:
+                _mark(agent, CANCEL, CANCEL_INDEX, entry.at)
+            agent.cause, agent.cause_at = entry.index, entry.at
         for call in ran.calls:
             future = self._open_future(agent, call)
             if not replaying:
                 if len(spans := agent.session.spans) < TURN_SPANS_MAX:
                     spans.append(future.span)
+                    agent.spans.append(future.span)
                 tree.todo.append(future)
         for index in ran.cancels:
             if (unwanted := agent.futures.get(index)) is not None:
-                unwanted.unwanted = True
+                unwanted.unwanted, unwanted.span.cancelled_by = True, agent.cause
                 if not replaying:
                     tree.todo.append(unwanted)
         if ran.more:
@@ -180,8 +192,14 @@ class Agents:
             self._end(tree, agent, agent.ended)
 
     def _open_future(self, agent: Agent, call: Call) -> Future:
-        ready_at = agent.session.history.updated_at if call.kind is _SLEEP else call.at
-        span = Span(agent.start.agent, call.index, call.kind, call.name, call.after, ready_at)
+        span = Span(agent.start.agent, call.index, call.kind, call.name, call.after, call.at)
+        span.cause = agent.cause
+        if call.kind is _SLEEP:  # Its timer may be older, and have waited behind another.
+            span.ready_at, span.name = (
+                agent.cause_at,
+                TIMEOUT if call.args == OF_A_TIMEOUT else call.name,
+            )
+            span.cause = call.after[0] if call.after else _end_index(agent.start.first_index)
         future = agent.futures[call.index] = Future(agent, call, span, self._state.now)
         if (chat := call.chat) is not None:
             agent.chats[chat.number] = chat
@@ -205,7 +223,7 @@ class Agents:
         span.finished_at, span.status, span.timing = entry.at, entry.status, entry.timing
         if (spans := agent.replayed_spans) is not None:
             span.committed_at = entry.at
-            if entry.at >= tree.spans_from and len(spans) < TURN_SPANS_MAX:
+            if entry.at > tree.spans_from and len(spans) < TURN_SPANS_MAX:
                 spans.append(span)
         if call.chat is not None:
             if entry.status is OK and entry.timing is not None:
@@ -233,9 +251,12 @@ class Agents:
         tree.unrun.pop(agent.start.agent, None)
         spans += map(attrgetter("span"), futures)
         spans.sort(key=attrgetter("index"))
-        session.spans += spans[: max(TURN_SPANS_MAX - len(session.spans), 0)]
+        del spans[max(TURN_SPANS_MAX - len(session.spans), 0) :]
+        session.spans += spans
+        agent.spans += spans
+        resumed_at = self._proposals.wall(session) if tree.waking and not tree.first else 0.0
         for future in futures:
-            future.ready_s = self._state.now
+            future.ready_s, future.span.resumed_at = self._state.now, resumed_at
         tree.todo.extend(futures)
         if agent.caller is None:
             tree.unread = 0
@@ -271,9 +292,15 @@ class Agents:
             ended = Ended(status, value, ended.next_index)
         tree.ends.pop(agent, None)
         agent.ending = True
+        restarts = ended.status is Status.RESTARTED
+        _mark(agent, RESTART if restarts else END, _end_index(ended.next_index), at)
+        if restarts or agent.caller is not None:
+            self._turns.timelines.store_agent(agent)
+        else:
+            self._turns.timelines.store_all(session, stopped=True)
         if session.holding:
             self._leave(session, agent.start.agent, ended.status)
-        if ended.status is Status.RESTARTED:
+        if restarts:
             proposals.propose(session, self._restarted(agent, ended, at))
         elif agent.caller is None:
             proposals.propose(session, Finished(_ENDINGS[ended.status], ended.value, at))
@@ -353,6 +380,26 @@ def _can_wait(tree: Tree, agent: Agent) -> bool:
     if tree.heard is None or agent.caller is None or agent.cancelled or not agent.steps_done:
         return False
     return tree.heard.can_wait(agent.name) and not (tree.in_doubt or tree.cancelled_unseen)
+
+
+def _was_held_up(span: Span) -> bool:
+    took_s = (span.finished_at or 0.0) - span.ready_at
+    return (
+        span.timing is not None and took_s > span.timing.service_s + span.timing.queued_s + OUTAGE_S
+    )
+
+
+def _end_index(next_index: int) -> int:
+    """That of the span which marks the end of a run, and so the start of the next."""
+    return CANCEL_INDEX - 1 - next_index
+
+
+def _mark(agent: Agent, kind: str, index: int, at: float) -> None:
+    if len(spans := agent.session.spans) < TURN_SPANS_MAX:
+        spans.append(
+            Span(agent.start.agent, index, kind, kind, (), at, at, at, OK, cause=agent.cause)
+        )
+        agent.spans.append(spans[-1])
 
 
 def _note_loose_ends(agent: Agent, ran: AgentRan) -> None:

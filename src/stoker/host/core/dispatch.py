@@ -241,7 +241,7 @@ class Dispatch:
         self._attempts += 1
         if not step.sends:
             step.future.span.unsent_s = self._state.now - step.ready_s
-        step.instance = instance
+        step.instance, step.future.span.sent_at = instance, self._state.wall
         if self._set_aside:
             self._take_up(step)
         step.attempt = shard.epoch << 40 | self._attempts

@@ -48,6 +48,8 @@ class WakeAt(Struct, gc=False):
 class TurnEnded(Struct, gc=False):
     session: Session
     spans: list[Span]
+    length_s: float
+    """Both are since the session last waited."""
     finished: bool
     """False if it was cut short, or left this host."""
 

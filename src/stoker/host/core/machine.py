@@ -46,7 +46,7 @@ class HostCore:
 
         outbox, salts = self.outbox, Salts(state.tenants)
         proposals, turns = Proposals(state, outbox), Turns(state, outbox)
-        self._proposals = proposals
+        self._proposals, self._timelines = proposals, turns.timelines
         self._dispatch = dispatch = Dispatch(state, outbox, proposals)
         self._bindings = bindings = Bindings(state, outbox, proposals, dispatch)
         self._calls = calls = Calls(state, proposals, dispatch, turns)
@@ -291,6 +291,7 @@ class HostCore:
             self._sessions.unpause(session)
         self._calls.review_fan_outs()
         self._direct.tick()
+        self._timelines.tick()
         self._poll_policy()
 
     def _on_time_up(self, event: ev.TimeUp) -> None:

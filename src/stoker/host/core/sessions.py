@@ -34,6 +34,7 @@ from stoker.host.storage.records import (
     Record,
     Restarted,
     Row,
+    Traced,
     Unheeded,
 )
 from stoker.host.storage.stored import Stored
@@ -153,7 +154,7 @@ class Sessions:
             unclaimed_messages=len(history.inbox),
             finishing=history.finished is not None,
             parked=Failure("Parked", history.halted) if history.halted else None,
-            turn_s=row.turn_s if row else 0.0,
+            turn_s=history.turn_s or (row.turn_s if row and row.turns == history.turns else 0.0),
             quiet_since=history.updated_at,
         )  # fmt: skip
         if row is not None and row.held is not None and not session.finishing:
@@ -195,7 +196,7 @@ class Sessions:
         tree.cancelled_unseen = tree.unheeded = history.unheeded
         if in_turn:
             self._turns.begin(session, since=history.turn_at)
-            tree.spans_from = history.turn_at
+        tree.spans_from = history.traced_through or history.turn_times[0]
         if self._agents.add(session, tree, history.first_start(session.name), None).cancelled:
             self._allow_clean_up(session)
         self._state.stirred[session] = None
@@ -328,6 +329,7 @@ class Sessions:
         logger.warning("session %s is parked: %s", session.id, reason)
         self._state.counters["parked"] += 1
         session.parked = Failure("Parked", reason)
+        self._turns.timelines.store_all(session, stopped=session.turn is not None)
         if session.tree is not None:
             unread.count_at_stop(session, session.tree)
         else:
@@ -376,6 +378,7 @@ class Sessions:
         session.doom = None
         if not session.finishing:
             if session.tree is not None:
+                self._turns.timelines.store_all(session, stopped=True)
                 unread.count_at_stop(session, session.tree)
                 self._agents.freeze(session.tree)
             if session.holding:
@@ -417,6 +420,8 @@ class Sessions:
             if session.finishing or session.parked:
                 self._bindings.release(session)
             return
+        if type(record) is Traced:
+            return session.tracing.remove(record)
         session.unsettled -= 1
         session.unsettled_bytes -= size
         if type(record) is Halted and not record.reason:

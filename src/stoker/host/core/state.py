@@ -20,7 +20,7 @@ from stoker.host.execution.interface import AgentTask
 from stoker.host.storage.bills import Tally
 from stoker.host.storage.files import warm_until
 from stoker.host.storage.history import History
-from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Emitted, LooseEnds, Record, Row
+from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Emitted, LooseEnds, Record, Row, Traced
 from stoker.host.storage.stored import Stored
 from stoker.limits import MIB
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
@@ -144,7 +144,7 @@ class Tree:
     heeding: bool = False
     """The record that lifts that is on its way."""
     spans_from: float = inf
-    """A replayed call belongs to the timeline if it ended at this wall time or later."""
+    """A replayed call belongs to the timeline if it ended after this wall time."""
     heard: Heard | None = None
     """While it wakes after a takeover: what controllers have said of its steps."""
     deferred: bool = False
@@ -237,9 +237,13 @@ class Session:
     tree: Tree | None = None
     lease: Lease = field(default_factory=Lease)
     turn: TurnInfo | None = None
+    turn_began_s: float = 0.0
+    """With its last message. `turn` begins anew after each question or long sleep."""
     turn_s: float = 0.0
     quiet_since: float = 0.0
     spans: list[Span] = field(default_factory=list)
+    tracing: list[Traced] = field(default_factory=list)
+    """On their way to the ledger. They are not `unsettled`, since nothing waits for them."""
     provisional: deque[Provisional] | None = None
     provisional_cursor: int = 0
     provisional_chars: int = 0
@@ -302,6 +306,9 @@ class Session:
             self.clock_origin, wall = latest - now, latest
         return wall
 
+    def turn_age(self, now: float) -> float:
+        return self.turn_s if self.turn is None else now - self.turn_began_s
+
     def exceeds(self, limit: int, more: int = 0) -> bool:
         """Whether it surely holds more than this. Only a replay shows which snapshots have been
         replaced, so until then none is counted."""
@@ -349,6 +356,11 @@ class Agent(AgentTask):
     """How many of its start and its entries it has been given, and has yet to report on."""
     replayed_spans: list[Span] | None = field(default_factory=list)
     """None once it has reached the end of its journal. None of its calls is acted on before."""
+    spans: list[Span] = field(default_factory=list)
+    """Those that are open, or have yet to be stored."""
+    cause: int = 0
+    cause_at: float = 0.0
+    """The index and the time of the last entry that it has had."""
     cancelled: bool = False
     """A cancellation is in its journal, or on the way there."""
     ended: Ended | None = None

@@ -4,6 +4,7 @@ from collections import OrderedDict
 
 from stoker.host.core.effects import Outbox, TurnEnded
 from stoker.host.core.state import Agent, HostState, Session
+from stoker.host.core.timelines import Timelines
 from stoker.policy.interface import AgentInfo, TurnInfo
 
 UNLOADED_MAX = 65_536
@@ -12,6 +13,7 @@ UNLOADED_MAX = 65_536
 
 class Turns:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
+        self.timelines = Timelines(state, outbox)
         self._state = state
         self._outbox = outbox
         self._unloaded: OrderedDict[str, dict[str, str]] = OrderedDict()
@@ -19,11 +21,12 @@ class Turns:
 
     def begin(self, session: Session, since: float | None = None) -> TurnInfo:
         """`since` is the wall time at which it began, if that was before now."""
+        state, history = self._state, session.history
+        now, wall = state.now, session.wall(state.now, state.wall)
+        session.turn_began_s = now - max(wall - history.turn_times[-1], 0)
         if session.turn is None:
-            state, history = self._state, session.history
-            now, wall = state.now, session.wall(state.now, state.wall)
             began_s = now if since is None else now - max(wall - since, 0)
-            first = history.turns == 1
+            first = history.turns == 1 and history.turn_at == history.opened.at
             session.turn = TurnInfo(
                 session.uid, session.tenant, history.opened.agent, began_s, first,
                 idle_s=0.0 if first else max(wall - session.quiet_since, 0),
@@ -48,9 +51,18 @@ class Turns:
         del state.working[session.uid]
         session.turn, session.quiet_since = None, session.history.updated_at
         quiet_s = session.wall(state.now, state.wall) - session.quiet_since
-        session.turn_s = max(state.now - turn.began_s - quiet_s, 0)
-        self._outbox.append(TurnEnded(session, session.spans, finished))
+        if finished or session.finishing or not session.turn_s:  # or it has only been replayed
+            session.turn_s = max(session.quiet_since - session.history.turn_times[-1], 0)
+        length_s = max(state.now - turn.began_s - quiet_s, 0)
+        self._outbox.append(TurnEnded(session, session.spans, length_s, finished))
+        if not session.finishing:
+            self.timelines.store_soon(session)
         session.spans = []
+
+    def prolong(self, session: Session) -> None:
+        """A long sleep, or an event after one, has ended. The policy need not know of that."""
+        session.turn_s = session.history.updated_at - session.history.turn_times[-1]
+        self.timelines.store_soon(session)
 
     def join(self, agent: Agent) -> AgentInfo:
         """Make the agent part of the turn, and begin one if there is none."""

@@ -6,21 +6,16 @@ would let a bad deploy fail every waiting session at once. See journal/checking-
 
 import asyncio
 from contextlib import suppress
-from dataclasses import dataclass, field
 
 from stoker.errors import Unavailable
-from stoker.host.core import upgrades
-from stoker.host.execution.interface import AgentParked, AgentRan, StartAgent, StopAgent
-from stoker.host.runtime import DryRun, Runtime
+from stoker.host.dry_replay import replay_dry
+from stoker.host.runtime import Runtime
 from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.shard import Shard
-from stoker.host.storage.history import History, child_start
 from stoker.host.storage.records import Row
 from stoker.host.storage.slicing import drive
 from stoker.host.storage.stored import Stored
 from stoker.protocol.requests import GATEWAY_AGENT
-from stoker.protocol.sharding import id_in
-from stoker.workflow.calls import Call, Kind, Start
 
 LOOK_S = 1.0
 SHOWN_CHARS = 400
@@ -28,28 +23,6 @@ QUICK_SESSIONS = 100
 QUICK_REST, REST = 3, 100
 """After each replay it rests so many times as long: for a host's first sessions, and from then on.
 A deploy that breaks many shows among the first."""
-
-
-@dataclass(slots=True)
-class _Outcome:
-    """Of one agent's replay."""
-
-    events_left: int
-    over: asyncio.Event = field(default_factory=asyncio.Event)
-    open: dict[int, Call] = field(default_factory=dict)
-    trouble: str = ""
-
-    def hear(self, event: AgentRan | AgentParked) -> None:
-        if isinstance(event, AgentParked):
-            self.trouble, self.events_left = str(event.reason), 0
-        else:
-            if event.entry is not None:
-                self.open.pop(event.entry.index, None)
-            self.open |= {call.index: call for call in event.calls if call.kind is Kind.AGENT}
-            self.trouble = self.trouble or upgrades.why_ends(event.task.start, event.ended)
-            self.events_left -= not event.more
-        if not self.events_left:
-            self.over.set()
 
 
 def _untried_row(shard: Shard, id: str) -> Row | None:
@@ -101,22 +74,7 @@ class DeployWatch:
             history = await drive(rebuilding(shard.number, id, found), lambda _: asyncio.sleep(0))
         except Exception as error:  # If it has only been compacted meanwhile, so has its row.
             return f"it cannot be read: {error!r}"
-        trouble = upgrades.why_unknown(history, self._rt.state.versions)
-        starts = [history.first_start(id_in(id))]
-        while starts and not trouble:
-            outcome = await self._replay(start := history.current_start(starts.pop()), history)
-            starts += (child_start(start, call) for call in outcome.open.values())
-            trouble = outcome.trouble
-        return trouble
-
-    async def _replay(self, start: Start, history: History) -> _Outcome:
-        journal = history.journals.get(start.agent, [])
-        outcome = _Outcome(len(journal) + 1)
-        task = DryRun(start, history.opened.version, outcome.hear)
-        self._rt.executor.start(StartAgent(task, journal, replaying=True))
-        await outcome.over.wait()
-        self._rt.executor.stop(StopAgent(task))
-        return outcome
+        return (await replay_dry(self._rt, id, history)).trouble
 
     async def _rest(self, for_s: float) -> None:
         until_s = self._rt.now() + for_s

@@ -22,7 +22,7 @@ from stoker.membership import Membership
 from stoker.protocol import operations as op
 from stoker.protocol.requests import CALLER_WAITS, Question
 
-ROUND_S = 1.0
+ROUND_S, COUNTERS_S = 1.0, 10.0
 CATCH_UP_S = 1.0
 """A host that takes longer learns of a change with its next beat."""
 
@@ -129,9 +129,15 @@ class Operations:
         adder = Adder(ctx.ledger, ctx.node.cell, self._today)
         async with asyncio.TaskGroup() as group:
             group.create_task(DeployWatch(self._rt, ctx.node.name).run())
+            group.create_task(self._keep_counters())
             group.create_task(self._repeat(direct.flush, lambda: True))
             for work in (adder.add_up, self._servers.look_up_names, self._servers.place):
                 group.create_task(self._repeat(work, self._leads))
+
+    async def _keep_counters(self) -> None:
+        while True:
+            await asyncio.sleep(COUNTERS_S)
+            self._rt.earlier_counters.append(self._rt.counters.copy())
 
     def on_membership(self) -> None:
         self._ctx.tenants.follow(self._membership.settings)

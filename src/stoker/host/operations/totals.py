@@ -24,6 +24,8 @@ USED = b"used/"
 PROGRESS = b"billed"
 GAP_S = 0.1
 """After each full transaction, so that totals take at most 1,000 of a ledger's writes a second."""
+IDLE_S = 2.0
+"""After a look that finds no bill."""
 MONTHS_MAX = 24
 ROWS_MAX = 100_000
 SLICE_LINES = 2000
@@ -61,13 +63,17 @@ class Adder:
         self._today = today
         self._guard = Guard(PROGRESS, None)
         self._progress = _Progress()
+        self._idle = False
 
     async def add_up(self) -> None:
         """All the bills that there are now. Raises `LedgerUnavailable`."""
+        if self._idle and not (await self._ledger.read([Range.prefix(BILLS)]))[0]:
+            return await asyncio.sleep(IDLE_S)
         value = await _value(self._ledger, PROGRESS)  # All that is read later is at least as new.
         self._guard = Guard(PROGRESS, value)
         self._progress = stored.decode(value, _Progress) if value else _Progress()
         bills = dict((await self._ledger.read([Range.prefix(BILLS)]))[0])
+        self._idle = not bills
         try:
             if (begun := self._progress.bill) in bills:
                 await self._add(begun, bills.pop(begun))

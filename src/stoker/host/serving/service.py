@@ -22,11 +22,13 @@ from stoker.errors import (
 from stoker.host.cluster.peers import Peers
 from stoker.host.core import events
 from stoker.host.core.state import Session
+from stoker.host.dry_replay import replay_dry
 from stoker.host.runtime import Runtime
 from stoker.host.serving import naming
 from stoker.host.serving.door import Door
 from stoker.host.serving.views import (
     as_output,
+    chat_messages,
     event_of,
     listed,
     messages_of,
@@ -41,7 +43,7 @@ from stoker.host.storage.history import answer_id, is_same_message, message_dige
 from stoker.host.storage.records import ENDINGS, ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
-from stoker.workflow.calls import LOOP_RULES, Program
+from stoker.workflow.calls import LOOP_RULES, ChatState, Program
 
 COMMIT_WAIT_S = 5.0
 REPLAY_WAIT_S = 20.0
@@ -115,19 +117,22 @@ class Service:
                 await self._resume(shard, session)
             case rq.DropEvents():
                 await self._drop_events(shard, session, request.through)
-            case rq.ReadTimeline():
+            case rq.ReadTimeline() | rq.ReadChats():
                 await self._await_replay(shard, session)
         await self._barrier(shard, session.id)
         if isinstance(request, rq.ReadMessages):
             held = islice(enumerate(messages_of(session), 1), max(request.after, 0), None)
             page = _page_of(rq.Event(seq, at, as_output(value)) for seq, (at, value) in held)
             return rq.Events(page, self._status(session))
+        if isinstance(request, rq.ReadChats):
+            page = _page_of(chat_messages(await self._chats_of(session), request.after))
+            return rq.Events(page, self._status(session))
         if isinstance(request, rq.ReadQuestions):
             numbers = (seq for seq in session.history.questions if seq > request.after)
             page = _page_of(event_of(session.history, seq) for seq in numbers)
             return rq.Events(page, self._status(session))
         if isinstance(request, rq.ReadTimeline):
-            return timeline_of(self._rt, session)
+            return timeline_of(self._rt, session, request.turn)
         if isinstance(request, rq.Close) and request.delete:
             await self._delete(manager, session)
         return self._status(session)
@@ -392,6 +397,15 @@ class Service:
         await self._await_replay(shard, session)
 
     # Reading
+
+    async def _chats_of(self, session: Session) -> list[tuple[str, ChatState]]:
+        """Looking wakes no session. One that is halted might block a worker again."""
+        if session.tree is None and not (session.finishing or session.history.halted):
+            replay = await replay_dry(self._rt, session.id, session.history)
+            if session.tree is None and not session.finishing:
+                return [*replay.chats]
+        live = session.tree.live.items() if session.tree else ()
+        return [(path, chat) for path, agent in live for chat in agent.chats.values()]
 
     async def _describe(self, manager: ShardManager, request: rq.Describe) -> rq.SessionStatus:
         poll = rq.ReadEvents(request.session, request.tenant, _NO_EVENTS, request.wait_s)

@@ -3,7 +3,7 @@
 import heapq
 from bisect import insort
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from itertools import chain, islice
 from math import inf
@@ -12,18 +12,22 @@ from typing import Any
 
 import msgspec
 
+from stoker.errors import NotFound
 from stoker.host.core.state import GATED, Session
+from stoker.host.core.timelines import spans_between
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage.history import History
 from stoker.host.storage.records import ENDINGS, NO_LOOSE_ENDS, ROOT, Row
 from stoker.protocol.outcomes import OK, Failure, Timing
-from stoker.protocol.outputs import ENVELOPE_OPENING, NOTES_MARK
+from stoker.protocol.outputs import ENVELOPE_OPENING, NOTES_MARK, split_output
 from stoker.protocol.requests import Event, ListSessions, SessionStatus, Span, Timeline
 from stoker.protocol.sharding import id_in
-from stoker.workflow.calls import handed_on
+from stoker.workflow.calls import ChatState, handed_on
 from stoker.workflow.replay.receives import receive_call
+
+ARGS_BYTES_MAX = 4000
 
 
 def status_of(
@@ -100,7 +104,12 @@ def as_output(message: bytes) -> bytes:
     return message
 
 
-def timeline_of(runtime: Runtime, session: Session) -> Timeline:
+def timeline_of(runtime: Runtime, session: Session, turn: int) -> Timeline:
+    """Of the turn with this number, or with 0 the latest."""
+    history = session.history
+    times, turn = [*history.turn_times, inf], turn or history.turns
+    if not (first := history.turns + 2 - len(times)) <= turn <= history.turns:
+        raise NotFound(f"session {session.name!r} has turns {first} to {history.turns} on record")
     for agent in session.tree.live.values() if session.tree else ():
         for future in agent.futures.values():
             step = future.step
@@ -111,19 +120,45 @@ def timeline_of(runtime: Runtime, session: Session) -> Timeline:
     for queue in session.tree.held.values() if session.tree else ():
         for future in queue:
             future.span.timing = Timing()
-    under_way = session.turn is not None or any(span.finished_at for span in session.spans)
-    spans = session.spans[:] if under_way else runtime.timelines.get(session.uid)
-    return timeline_with(runtime, session, spans)
+    since, until = times[turn - first : turn - first + 2]
+    args = _without_notes(history.opened.args)
+    return Timeline(
+        status_of(runtime, session.id, session), runtime.wall_of(session),
+        spans_between(session, since, until), since, turn, first,
+        args[:ARGS_BYTES_MAX].decode(errors="ignore") + "…" * (len(args) > ARGS_BYTES_MAX),
+        history.restart_count,
+    )  # fmt: skip
 
 
-def timeline_with(runtime: Runtime, session: Session, spans: list[Span]) -> Timeline:
-    return Timeline(status_of(runtime, session.id, session), runtime.wall_of(session), spans)
+def _without_notes(args: bytes) -> bytes:
+    if len(args) <= 16 * ARGS_BYTES_MAX:
+        with suppress(msgspec.DecodeError, RecursionError):
+            fields = msgspec.json.decode(args, type=dict[str, msgspec.Raw])
+            plain = {name: split_output(as_output(bytes(it)))[0] for name, it in fields.items()}
+            return msgspec.json.encode({name: msgspec.Raw(it) for name, it in plain.items()})
+    return args
+
+
+def timeline_with(
+    runtime: Runtime, session: Session, spans: list[Span], length_s: float
+) -> Timeline:
+    """Of the work that it has done since it last waited."""
+    status = status_of(runtime, session.id, session)
+    status.turn_s = length_s
+    return Timeline(status, runtime.wall_of(session), spans)
+
+
+def chat_messages(chats: Iterable[tuple[str, ChatState]], after: int) -> Iterator[Event]:
+    """As `ReadChats` says. `chats` are by their agents' paths."""
+    found = ((path, chat.number, it) for path, chat in chats for it in chat.transcript.messages)
+    for seq, (path, number, message) in islice(enumerate(found, 1), max(after, 0), None):
+        yield Event(
+            seq, 0, b'{"agent":"%b","chat":%d,"message":%b}' % (path.encode(), number, message)
+        )
 
 
 def _turn_s(found: Session | Row, now: float) -> float:
-    if isinstance(found, Session) and found.turn is not None:
-        return now - found.turn.began_s
-    return found.turn_s
+    return found.turn_age(now) if isinstance(found, Session) else found.turn_s
 
 
 def session_counts(runtime: Runtime) -> dict[str, int]:

@@ -343,7 +343,7 @@ class ShardManager:
     async def _evict(self) -> None:
         shard, now = self.shard, self._rt.now()
         for session in list(shard.sessions.values()):
-            if session.state == "working" or session.unsettled:
+            if session.state == "working" or session.unsettled or session.tracing:
                 continue
             if session.keeps_time(self._rt.now(), self._rt.wall()):
                 continue

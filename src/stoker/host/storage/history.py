@@ -31,6 +31,7 @@ from stoker.host.storage.records import (
     Spilled,
     Suspected,
     Ticked,
+    Traced,
     Unheeded,
 )
 from stoker.protocol.bindings import Binding
@@ -45,6 +46,8 @@ MESSAGE_IDS_KEPT = 10_000
 LONG_JOURNAL = 50_000
 """Emptying more entries would hold the event loop, so their memory waits for the next
 compaction."""
+TRACES_BYTES_MAX, TURN_TIMES_MAX = 2 << 20, 2000
+"""Past either, the accounts of a session's oldest turns are forgotten."""
 _REFORMAT_BYTES_MAX = 64_000
 _decode_exactly = msgspec.json.Decoder(float_hook=Decimal).decode
 _encode_sorted = msgspec.json.Encoder(order="sorted", decimal_format="number").encode
@@ -58,7 +61,7 @@ def weight(record: Record) -> int:
         return RECORD_BYTES + len(record.value) + len(record.state or b"")
     if isinstance(record, Opened | Restarted):
         return RECORD_BYTES + len(record.args)
-    if isinstance(record, Posted | Emitted | Finished | Answered):
+    if isinstance(record, Posted | Emitted | Finished | Answered | Traced):
         return RECORD_BYTES + len(record.value)
     return record.weight if type(record) is Spilled else RECORD_BYTES
 
@@ -148,10 +151,22 @@ class History(Struct):
     """The open ones, without their values, by the number of their event."""
     loans: dict[str, dict[int, Loan]] = {}
     """By the agent that made the object, and its number there."""
+    traces: list[Traced] = []
+    traces_bytes: int = 0
+    traced_through: float = 0.0
+    turn_s: float = 0.0
+    """As the last of the `traces` to say so had them."""
+    turn_times: list[float] = []
+    """When the latest turns began. `turn_at` is when the last was taken up after a question."""
+    restart_count: int = 0
+    """Of its first agent."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
         return cls(opened, opened.at, opened.at, weight(opened))
+
+    def __post_init__(self) -> None:
+        self.turn_times = self.turn_times or [self.turn_at]
 
     @property
     def event_count(self) -> int:
@@ -201,6 +216,9 @@ class History(Struct):
             case Delivered():
                 value = self.inbox.pop(0)
                 self.size -= len(value)
+                self.turns += 1
+                self.turn_times.append(record.at)
+                del self.turn_times[:-TURN_TIMES_MAX]
                 return self._from_user(record, value, record.at)
             case Posted(message_id, value, digest):
                 self.inbox.append(value)
@@ -211,6 +229,7 @@ class History(Struct):
                 # A cancellation outlives a restart, or the two could race and lose it.
                 cancels = [entry for entry in self._forget(agent) if entry.index == CANCEL_INDEX]
                 self.restarts[agent] = record
+                self.restart_count += agent == ROOT
                 if record.version:
                     self.opened = replace(self.opened, version=record.version)
                 self.size += weight(record)
@@ -246,6 +265,8 @@ class History(Struct):
             case Lent((maker, number), agent):
                 old = self.loan(record.object)
                 self.loans.setdefault(maker, {})[number] = Loan(agent, old.count + 1, old.saved)
+            case Traced():
+                self._trace(record)
             case Spilled():
                 raise AssertionError("a large record must be read before it is applied")
         return None
@@ -268,9 +289,19 @@ class History(Struct):
         return self._journal(replace(entry, state=None, state_version="", lent=None))
 
     def _from_user(self, call: Emitted | Delivered, value: bytes, at: float) -> Entry:
-        self.turns += 1
-        self.turn_at = at
+        self.turn_at, self.turn_s = at, 0.0
         return self._journal(Entry(call.agent, call.index, call.fingerprint, Status.OK, value, at))
+
+    def _trace(self, record: Traced) -> None:
+        self.traces.append(record)
+        self.size += weight(record)
+        self.traced_through = record.through or self.traced_through
+        if record.turn_s and record.turn == self.turns:
+            self.turn_s = record.turn_s
+        self.traces_bytes += weight(record)
+        while self.traces_bytes > TRACES_BYTES_MAX:
+            self.traces_bytes -= (size := weight(self.traces.pop(0)))
+            self.size -= size
 
     def _close_questions(self, agent: str, index: int | None = None) -> None:
         for number, asked in list(self.questions.items()):

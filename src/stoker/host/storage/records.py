@@ -209,9 +209,22 @@ class Dropped(_Record, tag=16):
     through: int
 
 
+class Traced(_Record, tag=19):
+    """Spans of calls that were open between `since` and `at`. Nothing but a timeline reads them."""
+
+    since: float
+    at: float
+    value: bytes
+    through: float
+    """Unless 0: every call that had ended by then has its span here or in an earlier record."""
+    turn: int
+    turn_s: float
+    """Unless 0: the length so far of the turn with that number."""
+
+
 Record = (
     Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound | Halted | Purged
-    | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | Answered | Lent
+    | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | Answered | Lent | Traced
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""

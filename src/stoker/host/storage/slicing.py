@@ -114,6 +114,7 @@ def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
         yield from _members(dict(run), run_size)
     ends_size = sum(weight(record) for record in (fields["opened"], fields["finished"]) if record)
     ends_size += sum(loan.size for loans in fields["loans"].values() for loan in loans.values())
+    ends_size += fields["traces_bytes"]
     yield from _members(fields | {"size": size + ends_size}, ends_size)
 
 

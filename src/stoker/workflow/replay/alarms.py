@@ -4,11 +4,15 @@ An alarm whose timer was cancelled stays out, and covers later timers until it r
 around each step costs one entry for each timeout's length, and not two for each step.
 """
 
+import asyncio
 from math import inf
 
-from stoker.workflow.calls import Call, Kind
+from stoker.workflow.calls import OF_A_TIMEOUT, Call, Kind
 from stoker.workflow.replay.futures import fingerprint
+from stoker.workflow.replay.loop import Callback
 from stoker.workflow.replay.pending import PendingCalls
+
+_ENDS_A_SLEEP = vars(asyncio.futures)["_set_result_unless_cancelled"]
 
 
 class Alarms:
@@ -20,15 +24,16 @@ class Alarms:
         self._live_from = 0
         """Those with a lower index have been cancelled."""
 
-    def cover(self, due: float | None, pending: PendingCalls) -> Call | None:
+    def cover(self, timer: Callback, pending: PendingCalls) -> Call | None:
         """A new alarm, unless one rings by then already."""
-        if due is None or due == inf:
+        if (due := timer.at) == inf:
             return None
         last = next(reversed(self.out.values()), None)
         if last is not None and last.index >= self._live_from and last.at <= due:
             return None
         mark = fingerprint(Kind.SLEEP, "sleep", repr(float(due)).encode())
-        alarm = Call(pending.take_index(), Kind.SLEEP, "sleep", b"{}", mark, due, pending.cause)
+        args = b"{}" if timer.function is _ENDS_A_SLEEP else OF_A_TIMEOUT
+        alarm = Call(pending.take_index(), Kind.SLEEP, "sleep", args, mark, due, timer.cause)
         self.out[alarm.index] = alarm
         return alarm
 

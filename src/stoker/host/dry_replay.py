@@ -1,0 +1,53 @@
+"""Replays a session in the host's workers, apart from the core, so none of it is acted on."""
+
+import asyncio
+
+from stoker.host.core import upgrades
+from stoker.host.execution.interface import AgentParked, AgentRan, StartAgent, StopAgent
+from stoker.host.runtime import DryRun, Runtime
+from stoker.host.storage.history import History, child_start
+from stoker.protocol.sharding import id_in
+from stoker.workflow.calls import Call, ChatState, Kind, Start
+
+
+class DryReplay:
+    def __init__(self) -> None:
+        self.trouble = ""
+        """Why the session could not go on, if it was waiting."""
+        self.chats: dict[tuple[str, ChatState], None] = {}
+        """Those that have been sent to a model, each with its agent's path."""
+
+    async def run(self, runtime: Runtime, start: Start, history: History) -> list[Call]:
+        """Replay one agent, and return its open calls of other agents."""
+        journal, over = history.journals.get(start.agent, [])[:], asyncio.Event()
+        children, events_left = dict[int, Call](), len(journal) + 1
+
+        def hear(event: AgentRan | AgentParked) -> None:
+            nonlocal events_left
+            if isinstance(event, AgentParked):
+                self.trouble = str(event.reason)
+                return over.set()
+            if event.entry is not None:
+                children.pop(event.entry.index, None)
+            children.update({call.index: call for call in event.calls if call.kind is Kind.AGENT})
+            self.chats |= {(start.agent, call.chat): None for call in event.calls if call.chat}
+            self.trouble = self.trouble or upgrades.why_ends(start, event.ended)
+            if not (events_left := events_left - (not event.more)):
+                over.set()
+
+        task = DryRun(start, history.opened.version, hear)
+        runtime.executor.start(StartAgent(task, journal, replaying=True))
+        try:
+            await over.wait()
+        finally:
+            runtime.executor.stop(StopAgent(task))
+        return [*children.values()]
+
+
+async def replay_dry(runtime: Runtime, key: str, history: History) -> DryReplay:
+    replay, starts = DryReplay(), [history.first_start(id_in(key))]
+    replay.trouble = upgrades.why_unknown(history, runtime.state.versions)
+    while starts and not replay.trouble:
+        start = history.current_start(starts.pop(0))
+        starts += (child_start(start, call) for call in await replay.run(runtime, start, history))
+    return replay

@@ -1,0 +1,114 @@
+"""The critical path of a turn: the chain of calls that each agent really waited for.
+
+Each span names the call whose outcome let it start, and the one whose outcome had it cancelled.
+So the path is read backwards from an agent's end. See journal/true-causes.md.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from math import inf
+
+from stoker.protocol.requests import CANCEL, END, RESTART, TIMEOUT, Span
+
+ROOT = "0"
+MARKS = (CANCEL, END, RESTART)
+STEP_KINDS = ("model", "tool", "method")
+RESTS = {"question": 1, "sleep": 2, "receive": 3}
+"""An agent that also has work under way is taken to wait for that, and else for the lowest."""
+
+
+def critical_path(spans: list[Span], under_way: bool) -> dict[tuple[str, int], float]:
+    """The calls on it, by agent and index, each with the time at which the wait for it was cut
+    short, or infinity. `under_way`: the turn was still waiting for its open calls at its end."""
+    by_agent: defaultdict[str, dict[int, Span]] = defaultdict(dict)
+    heard_at: dict[str, float] = {}
+    for span in spans:
+        by_agent[span.agent][span.index] = span
+        agent, at = span.agent, 0.0 if span.kind in RESTS else span.committed_at or 0.0
+        while agent and at > heard_at.get(agent, 0.0):
+            heard_at[agent], agent = at, agent.rpartition(".")[0]
+    path, agents = {}, [ROOT]
+    while agents:
+        agent = agents.pop()
+        for span, until in _Walk(by_agent[agent], heard_at).back(under_way):
+            path[agent, span.index] = until
+            if span.kind == "agent":
+                agents.append(f"{agent}.{span.index}")
+    return path
+
+
+class _Walk:
+    """Through one agent's calls."""
+
+    def __init__(self, calls: dict[int, Span], heard_at: dict[str, float]) -> None:
+        """`heard_at` has the time of the latest outcome in each agent or its children."""
+        self._calls = calls
+        self._heard_at = heard_at
+        self._cancelled = {
+            span.cancelled_by: span
+            for span in reversed(calls.values())
+            if span.cancelled_by is not None and span.kind != "sleep"
+        }
+
+    def back(self, under_way: bool) -> Iterator[tuple[Span, float]]:
+        link, until, seen = self._last(under_way), inf, set[int]()
+        while link is not None and link.index not in seen:
+            seen.add(link.index)
+            if link.kind == CANCEL:
+                until, link = link.ready_at, self._awaited_at(link.ready_at)
+                continue
+            if link.kind not in MARKS:
+                yield link, until
+            until, link = inf, self._waited_for(link.cause)
+
+    def _waited_for(self, index: int | None) -> Span | None:
+        """What the agent was waiting for when it got this call's outcome."""
+        span = None if index is None else self._calls.get(index)
+        for _ in self._calls:  # Nobody waits for a call that they have cancelled.
+            if span is None or span.cancelled_by is None:
+                break
+            span = self._calls.get(span.cancelled_by)
+        return self._cancelled.get(span.index, span) if span and _is_timeout(span) else span
+
+    def _awaited_at(self, at: float) -> Span | None:
+        """Which of its open calls an agent needs shows only once one ends, so this is a guess."""
+        open_ = (
+            span
+            for span in self._calls.values()
+            if span.ready_at < at <= (span.finished_at or inf) and span.kind not in MARKS
+        )
+        return min(open_, key=_likelihood, default=None)
+
+    def _last(self, under_way: bool) -> Span | None:
+        """The last call whose outcome led to anything, or one that followed from it."""
+        calls = self._calls.values()
+        if end := next((span for span in calls if span.kind == END), None):
+            return end
+        awaited = self._awaited_at(inf) if under_way else None
+        if awaited and awaited.kind != "receive":
+            return awaited
+        causes = {span.cause for span in calls if span.cause is not None}
+        led_on = self._latest(filter(None, map(self._waited_for, causes)))
+        since = self._ended_at(led_on) if led_on else -inf
+        later = (
+            span
+            for span in calls
+            if span.kind not in RESTS and span.cancelled_by is None
+            if not led_on or self._waited_for(span.cause) is led_on or span.status is None
+        )
+        last = self._latest(later)
+        return last if last and self._ended_at(last) >= since else led_on
+
+    def _latest(self, spans: Iterable[Span]) -> Span | None:
+        return max(spans, key=lambda span: (self._ended_at(span), span.index), default=None)
+
+    def _ended_at(self, span: Span) -> float:
+        return span.committed_at or self._heard_at.get(f"{span.agent}.{span.index}", span.ready_at)
+
+
+def _is_timeout(span: Span) -> bool:
+    return span.kind == "sleep" and span.name == TIMEOUT
+
+
+def _likelihood(span: Span) -> tuple[bool, int, float]:
+    return _is_timeout(span), RESTS.get(span.kind, 0), span.ready_at

@@ -1,0 +1,290 @@
+"""Any turn can be explained later, by what its agents really waited for."""
+
+import asyncio
+import contextlib
+
+import pytest
+from playwright.async_api import expect
+
+import stoker
+from stoker import sim
+from stoker.client import AsyncClient
+from stoker.config import InstanceConfig
+from stoker.host.storage import history
+from tests.api import conftest, test_page
+from tests.api.rig import Meddling
+from tests.cluster.test_operating import Shell
+from tests.host.rig import Parrot, crash_hosts, stored_bytes, turn
+
+rig, page = conftest.rig, test_page.page
+
+app = stoker.App("history")
+model = app.model("model")
+
+
+async def pause(seconds: float, fails: bool = False) -> None:
+    await asyncio.sleep(seconds)
+    assert not fails
+
+
+work, aside = (app.tool(name=name)(pause) for name in ("work", "aside"))
+
+
+@app.agent
+async def child(sleep_s: float = 0) -> None:
+    await work(1)
+    await asyncio.sleep(sleep_s)
+
+
+@app.agent
+async def job(how: str, ends: bool = True) -> None:
+    match how:
+        case "background":
+            other = aside(600)
+            await work(5)
+            other.cancel()
+        case "background and sleep":
+            other = aside(600)
+            await asyncio.sleep(5)
+            other.cancel()
+        case "race" | "loser runs on":
+            _, (loser,) = await asyncio.wait([aside(9), work(5)], return_when="FIRST_COMPLETED")
+            await stoker.emit(how == "race" and loser.cancel())
+        case "failed gather":
+            with contextlib.suppress(stoker.CallFailed):
+                await asyncio.gather(other := aside(600), work(5, fails=True))
+            other.cancel()
+        case "spent timeout":
+            async with asyncio.timeout(7):
+                await work(5)
+            await asyncio.sleep(4)
+        case "one chat":
+            chat = model.chat()
+            await [chat.ask(str(n)) for n in range(5)][-1]
+        case "children":
+            for seconds in (0, 35):
+                await child(seconds)
+        case "crowd":
+            await asyncio.gather(*(work(1) for _ in range(60)))
+        case "approval":
+            await work(5)
+            await stoker.ask_user("May I?")
+            await aside(1)
+        case "sleep" | "tool":
+            try:
+                await (asyncio.sleep(25) if how == "sleep" else work(25))
+            finally:
+                await aside(1)
+    if not ends:
+        await stoker.receive()
+
+
+@app.agent
+async def talk(sheds: bool = False) -> None:
+    chat = model.chat("system")
+    while True:
+        count = await stoker.receive(int)
+        for _ in range(count):
+            await child()
+        await stoker.emit(chat.ask(str(count)))
+        if sheds:
+            stoker.restart(sheds)
+
+
+def play(story):
+    async def run():
+        fleet = [[InstanceConfig(name="box"), InstanceConfig(name="gpu", pool="model")]]
+        async with sim.SimCluster(sim.layout("history", fleet, shards=2), app, Parrot) as c:
+            c.user = c.client(timeout_s=600)
+            return await story(c)
+
+    return sim.run(run())
+
+
+def path(timeline):
+    futures = timeline.turn.futures
+    return [
+        it.name for it in futures if it.critical and it.kind not in ("emit", "agent", "restart")
+    ]
+
+
+@pytest.mark.parametrize("ends", [True, False])
+@pytest.mark.parametrize(
+    ("how", "calls", "length_s"),
+    [
+        ("background", ["work"], 5),
+        ("background and sleep", ["sleep"], 5),
+        ("race", ["work"], 5),
+        ("failed gather", ["work"], 5),
+        ("spent timeout", ["work", "sleep"], 9),
+        ("one chat", ["model"] * 5, 1),
+        ("children", ["work", "work", "sleep"], 37),
+    ],
+)
+def test_the_path_is_what_the_agent_waited_for(how, calls, length_s, ends):
+    async def story(c):
+        session = await c.user.open("job", {"how": how, "ends": ends})
+        await asyncio.sleep(40)
+        seen = [await session.timeline()]
+        for idle_s in (0, 200):
+            await asyncio.sleep(idle_s)
+            await crash_hosts(c)
+            seen.append(await session.timeline())
+        return seen
+
+    for timeline in play(story):
+        assert path(timeline) == calls and "no record" not in timeline.turn.why
+        assert [timeline.turn.length_s, timeline.status.turn_s] == [
+            pytest.approx(length_s, abs=0.1)
+        ] * 2
+
+
+@pytest.mark.parametrize(
+    ("how", "then", "calls", "truth"),
+    [
+        ("sleep", "close", ["sleep"], "10 s in 1 call of sleep. A sleep was cut short."),
+        ("sleep", "cancel", ["sleep", "aside"], "10 s in 1 call of sleep. A sleep was cut short."),
+        ("tool", "cancel", ["work", "aside"], "A call of work was cancelled after 10 s."),
+        ("loser runs on", "status", ["work"], "Calls that nothing waited for ran on for 4.0 s."),
+        ("approval", "status", ["work"], "It waits for 1 answer from the user."),
+    ],
+)
+def test_a_turn_that_is_stopped_or_rests(how, then, calls, truth):
+    async def story(c):
+        session = await c.user.open("job", {"how": how, "ends": False})
+        await asyncio.sleep(10)
+        await getattr(session, then)()
+        await asyncio.sleep(3)
+        await crash_hosts(c)
+        return await session.timeline()
+
+    timeline = play(story)
+    assert path(timeline) == calls and timeline.turn.why.endswith(truth)
+
+
+def test_an_approval_hides_none_of_the_work_before_it():
+    async def story(c):
+        session = await c.user.open("job", {"how": "approval"})
+        await asyncio.sleep(305)
+        await session.answer((await session.questions())[0].seq, "Yes")
+        await session.result()
+        return await session.timeline()
+
+    timeline = play(story)
+    assert path(timeline) == ["work", "question", "aside"]
+    assert timeline.turn.why.endswith("It waited 5.0 min for the user.")
+
+
+@pytest.mark.parametrize("victims", ["running", "hosts"])
+def test_an_outage_is_not_put_down_to_the_sandbox(victims):
+    async def story(c):
+        session = await c.user.open("job", {"how": "tool"})
+        await asyncio.sleep(10)
+        await c.fault("kill", "host", list(getattr(c, victims)), 30)
+        await asyncio.sleep(10)
+        during = await session.timeline()
+        await session.result()
+        return during.turn, (await session.timeline()).turn
+
+    during, after = play(story)
+    assert "host" in during.why and "has been with box for 50" not in during.why
+    assert "in which its host had stopped" in after.why
+    assert ("work was sent again" in after.why) == (victims == "running")
+
+
+@pytest.mark.parametrize("sheds", [False, True])
+def test_every_turn_and_the_chats_outlast_crashes_at_once_and_later(sheds):
+    async def story(c):
+        session = await c.user.open("talk", {"sheds": sheds})
+        for count in (1, 2, 3):
+            await turn(session, count)
+            await turn(session, 0)
+            await crash_hosts(c)
+        for idle_s in (0, 200):
+            await asyncio.sleep(idle_s)
+            turns = [await session.timeline(number) for number in range(2, 8)]
+            assert [sorted(path(it)) for it in turns] == [
+                ["model", *["work"] * count] for count in (1, 0, 2, 0, 3, 0)
+            ]
+            assert (turns[0].restarts, turns[0].args) == (6 * sheds, f'{{"sheds":{sheds}}}'.lower())
+            said = [each.message["content"] for each in await session.chats()]
+            assert said[:3] == ([] if sheds else ["system", "1", "2:1"]) and len(said) in (0, 13)
+        with pytest.raises(stoker.NotFound, match="turns 1 to 7"):
+            await session.timeline(8)
+
+    play(story)
+
+
+def test_only_the_oldest_turns_of_a_long_life_are_forgotten(monkeypatch):
+    monkeypatch.setattr(history, "TRACES_BYTES_MAX", 5000)
+    monkeypatch.setattr(history, "TURN_TIMES_MAX", 50)
+
+    async def story(c):
+        session = await c.user.open("talk", {"sheds": True})
+        for _ in range(200):
+            await turn(session, 1)
+        await asyncio.sleep(200)
+        assert stored_bytes(c) < 25_000
+        assert path(latest := await session.timeline()) and latest.first_turn == 152
+        assert "let go" in (await session.timeline(152)).turn.why
+
+    play(story)
+
+
+@pytest.mark.parametrize(
+    ("how", "count", "said"), [("crowd", 1, "short steps took over"), ("race", 60, "were refused")]
+)
+def test_the_first_look_at_a_cluster_shows_the_overload_before_it(how, count, said):
+    async def story(c):
+        sessions = await asyncio.gather(*(c.user.open("job", {"how": how}) for _ in range(count)))
+        await asyncio.gather(*(session.result() for session in sessions))
+        first = (await c.user.overview()).warnings
+        await asyncio.sleep(40)
+        return first, (await c.user.overview()).warnings
+
+    first, later = play(story)
+    assert any(said in each for each in first) and not later
+
+
+async def test_earlier_turns_and_chats_on_the_page_and_in_show(rig, page):
+    shell = Shell()
+    shell.url = rig.url
+    async with AsyncClient(rig.url) as client:
+        session = await client.open("chatter", {"system": test_page.MARKUP}, id="s")
+        for message in ("first", "second"):
+            await turn(session, message)
+    shown = await shell("show s --turn 2")
+    assert "turn 2 began" in shown and "0.1*" in shown and "onerror" in shown
+    assert f"[system] {test_page.MARKUP}\n[user] first" in await shell("show s --chats")
+    await page.goto(f"{rig.url}/#/session/s")
+    await expect(page.locator("pre.arguments")).to_contain_text("onerror")
+    await page.get_by_role("link", name="earlier").click()
+    await expect(page.locator("main h2").first).to_contain_text("Turn 2")
+    await expect(page.locator("td .id").first).to_have_text("0.1")
+    await page.get_by_role("link", name="chats").click()
+    await expect(page.locator("main")).to_contain_text(f"system{test_page.MARKUP}userfirst")
+    assert await page.locator("main img").count() == 0
+    await shell("close s")
+    await expect(page.locator(".title")).to_contain_text("ended")
+
+
+async def test_a_frozen_host_or_a_hidden_tab_is_not_shown_as_live(rig, page):
+    (flowing := asyncio.Event()).set()
+
+    async def meddle(request, ask):
+        await flowing.wait()
+        return await ask(request)
+
+    hide = """(value) => {
+        Object.defineProperty(document, "hidden", { value, configurable: true });
+        document.dispatchEvent(new Event("visibilitychange"));
+    }"""
+    await page.goto(f"{await rig.front(Meddling(rig.host, meddle))}/#/sessions")
+    await expect(link := page.locator("#link")).to_have_text("Live")
+    await page.evaluate(hide, True)
+    await expect(link).to_contain_text("hidden")
+    flowing.clear()
+    await page.evaluate(hide, False)
+    await expect(link).to_have_text("Out of date: no answer yet")
+    flowing.set()
+    await expect(link).to_have_text("Live")
