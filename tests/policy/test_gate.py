@@ -9,9 +9,10 @@ from tests.policy.hosts import Host
 
 
 def full_host(limit=10, weighs=None, **plan):
-    """Turns of `job` are long, those of `marathon` longer, and those of `root` short."""
+    """`job` takes long steps, `marathon` longer ones, and `root` and `chatty` short ones."""
     host = Host(weighs=weighs)
-    host.teach("tool", 1.0, 100, "job")
+    host.teach("tool", 3.0, 40, "job")
+    host.teach("tool", 1.0, 1000, "chatty")
     host.teach("tool", 10.0, 100, "marathon")
     host.teach("tool", 1.0, 3)
     running = [host.call(host.agent(), "tool") for _ in range(10)]
@@ -38,6 +39,7 @@ SWAMPED = {"limit": 6, "cache_fill": 1.0, "fair_share": 5.0}
         ({}, {}, True),
         ({"limit": 11}, {}, False),
         ({}, {"root": "root"}, False),
+        ({}, {"root": "chatty"}, True),
         ({}, {"recovered": True}, False),
         ({}, {"tool": None}, False),
         ({"limit": 6}, {"root": "root"}, False),
@@ -83,7 +85,7 @@ def test_no_turn_waits_over_a_minute_while_the_servers_cope():
 
 def test_an_endless_turn_waits_at_under_one_step_in_a_hundred():
     host, _ = full_host(cached=True)
-    agent, holds = host.agent(), 0
+    agent, holds = host.agent(host.turn(root="chatty")), 0
     for _ in range(1000):
         if (step := host.call(agent, "tool")).instance is None:
             holds += 1

@@ -218,3 +218,36 @@ async def test_a_modest_tenant_s_new_session_finds_a_slot_beside_a_flood(office,
     await office.work([new], use, 0.7, steps=1)
     await asyncio.sleep(5)
     assert office.ratios("user", 0.7)[0] <= 3
+
+
+@in_office(slots=16)
+async def test_undeclared_long_calls_that_follow_short_ones_leave_the_kept_slots(office):
+    askers, builders = await office.admitted("team", 4), await office.admitted("team", 8)
+    await office.work(askers, "shell", 0.5)
+    await office.work(builders, "shell", 0.4, steps=1)
+    await asyncio.sleep(5)
+    await office.work(builders, "shell", 20, agents=4)
+    await asyncio.sleep(65)
+    assert office.ratios("team", 0.5)[-1] <= 3
+
+
+@in_office(slots=8)
+async def test_undeclared_short_commands_stay_prompt_beside_long_ones_of_the_same_tool(office):
+    for n, session in enumerate(await office.admitted("team", 12)):
+        await office.work([session], "shell", [0.5] * 6 + [20 + 1.7 * n])
+    await asyncio.sleep(90)
+    office.steps.clear()
+    await asyncio.sleep(100)
+    assert office.ratios("team", 0.5)[-1] <= 3
+
+
+@in_office(slots=8, model_slots=8)
+async def test_a_rare_short_call_finds_a_slot_beside_many_sessions_of_one_long_call(office):
+    user, batch = await office.admitted("user"), await office.admitted("batch", 8)
+    await office.work(user, "model", 0.5, steps=1)
+    await asyncio.sleep(120)
+    await office.work(batch, "model", 600)
+    await asyncio.sleep(30)
+    await office.work(user, "model", 0.5, steps=1)
+    await asyncio.sleep(3)
+    assert office.done("user") == 2

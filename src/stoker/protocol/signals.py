@@ -114,6 +114,8 @@ class Load(Struct, array_like=True, gc=False):
     """How long an unused prefix lasts there."""
     recompute: float = 0.0
     """The share of its time that goes on prefill beyond each step's `Hint.new_s`."""
+    memory_fill: float = 0.0
+    """The share of its first tier that its running and queued steps need."""
     extra: tuple[float, ...] = ()
     """For a user's own policy."""
 
@@ -122,7 +124,9 @@ class Tally(Struct):
     """What hosts have seen of one kind of session. Tallies add up."""
 
     turns: float = 0.0
-    steps: float = 0.0
+    steps: dict[str, float] = {}
+    short: dict[str, float] = {}
+    """Its steps, and the short ones among them, by name. First steps have names of their own."""
     width: float = 0.0
     """The sum of the most agents that each turn had at work."""
     pools: dict[str, float] = {}
@@ -142,6 +146,9 @@ class Table(Struct, frozen=True):
     """What to expect of a turn of one kind."""
 
     steps: float = 0.0
+    short_steps: float = 0.0
+    short: dict[str, float] = {}
+    """The chance that a step is short, by its name in the tally."""
     width: float = 1.0
     pools: tuple[str, ...] = ()
     floor_s: float = 0.0

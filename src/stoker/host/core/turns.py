@@ -31,7 +31,8 @@ class Turns:
                 session.uid, session.tenant, history.opened.agent, began_s, first,
                 idle_s=0.0 if first else max(wall - session.quiet_since, 0),
                 sandbox=history.binding.instance if history.binding else None,
-                recovered=since is not None and not (session.tree and session.tree.first),
+                recovered=since is not None and history.updated_at > history.turn_at
+                and not (session.tree and session.tree.first),
             )  # fmt: skip
             state.working[session.uid] = session
             state.policy.turn_began(session.turn, now)

@@ -15,8 +15,18 @@ from stoker.policy.default.gate import Gate
 from stoker.policy.default.options import Options
 from stoker.policy.default.placement import Placement
 from stoker.policy.default.planner import GlobalPlanner
-from stoker.policy.default.progress import HOLD_STEPS, AgentProgress, StepProgress, TurnProgress
-from stoker.policy.default.tables import AGENTS, KINDS_MAX, USER, Tallies, remember, waits_of
+from stoker.policy.default.progress import LIGHT_STEPS, AgentProgress, StepProgress, TurnProgress
+from stoker.policy.default.tables import (
+    AGENTS,
+    FIRST,
+    KINDS_MAX,
+    OPENING,
+    USER,
+    Tallies,
+    count_steps,
+    remember,
+    waits_of,
+)
 from stoker.policy.interface import Advising, AgentInfo, Setting, StepInfo, TurnInfo
 from stoker.protocol.histogram import Histogram
 from stoker.protocol.outcomes import OK, Result
@@ -26,8 +36,7 @@ DIRECTIVE_LIFE_S = 3.0
 """In real seconds. A host that has had no directive for so long plans by its own figures."""
 TALLIES_EVERY_S = 2.0
 REPLIES_REMEMBERED = 4000
-LIGHT_STEPS, LIGHT_SESSIONS_MAX = 20, 65_536
-"""After a turn of fewer steps, a session is judged by that and not by its kind."""
+LIGHT_SESSIONS_MAX = 65_536
 HELD = Advice(ranks=((0.0, 0.004),), wait_s=250.0, working=False)
 """A wait at the gate tends to last minutes."""
 _UNSEEN = Wait()
@@ -37,14 +46,14 @@ class HostDispatcher(StickyDispatcher):
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
         self._options = Options.read(setting.options)
-        self._gate = Gate(setting.weights)
+        self._durations = Durations()
+        self._gate = Gate(setting.weights, self._durations)
         self._door = Door(self._gate, setting.weights)
         self._placement = Placement(self.fleet, self._options)
-        self._durations = Durations()
         self._tallies = Tallies()
         self._tables: OrderedDict[str, Table] = OrderedDict()
         self._replies: defaultdict[str, Histogram] = defaultdict(Histogram)
-        self._light: OrderedDict[str, float] = OrderedDict()
+        self._light: OrderedDict[str, bool] = OrderedDict()
         self._own_planner: GlobalPlanner | None = None
         self._share = 1.0
         self._directed_s = self._tallied_s = -inf
@@ -102,8 +111,9 @@ class HostDispatcher(StickyDispatcher):
             progress.tally.turns += 0.5
         if finished and progress.steps and not turn.recovered:
             progress.tally.floors.add(progress.floor_s)
+            self._gate.close(progress, now)
             if progress.steps < LIGHT_STEPS < progress.table.steps:
-                remember(self._light, turn.session, progress.steps, LIGHT_SESSIONS_MAX)
+                remember(self._light, turn.session, True, LIGHT_SESSIONS_MAX)
 
     def agent_began(self, agent: AgentInfo, now: float) -> None:
         parent: AgentProgress | None = agent.parent.notes if agent.parent else None
@@ -137,7 +147,8 @@ class HostDispatcher(StickyDispatcher):
                 gate.join(turn, step.pool)
         if step.stateful:
             self._door.methods[turn.tenant, step.agent.turn.root] += 1
-        step.notes = StepProgress(agent.path_s or turn.inherited_s)
+        name = OPENING if not turn.steps else step.name if step.agent.steps_done else FIRST
+        step.notes = StepProgress(agent.path_s or turn.inherited_s, name)
         if (transcript := step.transcript) is not None:
             known = transcript.sizes[self._placement.known_count(step, transcript)]
             per_byte = gate.pools[step.pool].plan.costs.k_per_byte
@@ -148,8 +159,9 @@ class HostDispatcher(StickyDispatcher):
         if step.instance is not None:
             self._count_sent(step)
         elif self._options.gate and gate.holds(step, now):
-            if step.chat and step.home:
-                self._advice.append(Advising(step.home, step.chat, HELD))
+            chat, home = (step.chat, step.home) if step.chat else (agent.chat, agent.home)
+            if chat and home:
+                self._advice.append(Advising(home, chat, HELD))
             return False
         gate.start(step)
         return True
@@ -160,7 +172,9 @@ class HostDispatcher(StickyDispatcher):
         agent: AgentProgress = step.agent.notes
         plan = self._gate.pools[step.pool].plan
         if step.transcript is not None:
-            member = self._placement.chat(step, step.transcript, plan, now)
+            line = self._gate.pools[step.pool].line(agent.turn.tenant)
+            level = max(line.level, line.door_level)
+            member = self._placement.chat(step, step.transcript, plan, level, now)
             if member and step.chat and step.home and step.home != member.instance.name:
                 self.chat_ended(step.chat, step.home, now)
         elif step.stateful:
@@ -177,7 +191,7 @@ class HostDispatcher(StickyDispatcher):
             tenant=turn.tenant, age_s=now - turn.began_s, path_s=path_s, floor_s=turn.floor_s,
             rest_s=turn.rest_s, width=turn.outstanding,
         )  # fmt: skip
-        self._durations.describe(step, turn.kind, hint)
+        hint.length, hint.expected_s = self._durations.describe(step, turn.kind)
         if step.transcript is not None:
             costs = self._gate.pools[step.pool].plan.costs
             k = step.transcript.sizes[-1] * costs.k_per_byte
@@ -197,9 +211,7 @@ class HostDispatcher(StickyDispatcher):
         agent: AgentProgress = step.agent.notes
         turn, timing, plan = agent.turn, result.timing, self._gate.pools[step.pool].plan
         turn.steps += 1
-        turn.tally.steps += 1
         agent.gathering = False
-        self._door.patient.add(turn.expected_steps >= HOLD_STEPS)
         if result.status is not OK:
             return
         alone_s = timing.service_s / plan.slow.get(step.instance or "", 1.0)
@@ -209,6 +221,7 @@ class HostDispatcher(StickyDispatcher):
                 self._replies[step.pool].add(timing.output_tokens)
                 sizes = timing.prompt_tokens / 1000, step.notes.new_k, timing.output_tokens
                 alone_s = min(alone_s, plan.costs.alone(*sizes)) if plan.cached else alone_s
+        count_steps(turn.tally, step.notes.name, 1, alone_s <= SHORT_S)
         self._durations.ran(step, turn.kind, alone_s)
         if (path_s := step.notes.path_s + alone_s) > agent.path_s:
             agent.path_s = path_s
@@ -229,12 +242,13 @@ class HostDispatcher(StickyDispatcher):
             turn.inherited_s = turn.floor_s = (now - turn.began_s) / plan.slowness
         else:
             turn.booked = 0 if step.agent.parent else round(turn.table.width)
-            turn.expected_steps = self._light.pop(info.session, turn.table.steps)
+            turn.light = self._light.pop(info.session, False)
+            self._gate.open(turn)
         for pool in turn.table.pools:
             self._gate.join(turn, pool)
         if info.idle_s and step.home:
             _waited(turn, USER, info.idle_s * self.setting.speed)
-        self._door.turn_opened(info)
+        turn.refused_s = self._door.turn_opened(info)
 
     def _wait(self, agent: AgentProgress, name: str, expected_s: float = 0.0) -> None:
         """Tell its chat's server what the chat waits for, unless that takes only a moment."""

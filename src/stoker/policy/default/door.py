@@ -14,8 +14,8 @@ from heapq import heappop, heappush
 from math import inf, sqrt
 
 from stoker.config import SANDBOX_POOL
-from stoker.policy.default.estimates import Average, Mean, Rate
-from stoker.policy.default.gate import Gate, Line
+from stoker.policy.default.estimates import Average, Rate
+from stoker.policy.default.gate import Gate, Line, PoolUse
 from stoker.policy.default.tables import remember
 from stoker.policy.interface import TurnInfo
 
@@ -38,6 +38,9 @@ PATIENCE_S, MOMENT_S = 0.5, 0.04
 RETRY_MIN_S, RETRY_MAX_S = 0.25, 60.0
 LAPSE_S = 3.0
 """Room that those in line have not come for in this time goes to anybody."""
+RESERVED = 0.15
+"""The gate leaves this share of the limit to tickets. More would be idle until they came back."""
+HEAD_START_S = 1e6
 TICKETS_MAX, USERS_MAX = 100_000, 65_536
 
 
@@ -45,12 +48,16 @@ TICKETS_MAX, USERS_MAX = 100_000, 65_536
 class Entrance:
     """For the sessions that use the same pools. It keeps only the ages of tickets."""
 
-    opening: deque[float] = field(default_factory=deque)
+    opening: deque[tuple[float, float]] = field(default_factory=deque)
+    """When each was admitted, and how long it had waited."""
     asleep: int = 0
     """How many in a row have opened, and then neither taken a step nor ended their turn."""
     typing: OrderedDict[str, float] = field(default_factory=OrderedDict)
     tickets: list[float] = field(default_factory=list)
-    due: list[tuple[float, float]] = field(default_factory=list)
+    due: list[tuple[float, float, str]] = field(default_factory=list)
+    tenants: Counter[str] = field(default_factory=Counter)
+    crowd: str = ""
+    """The last tenant to have had most of the tickets."""
     ahead_until_s: OrderedDict[str, float] = field(default_factory=OrderedDict)
     """The tenants that have a ticket at the head of the line."""
     admitted: Rate = field(default_factory=lambda: Rate(MEMORY_S))
@@ -59,8 +66,6 @@ class Entrance:
 
 class Door:
     def __init__(self, gate: Gate, weights: Mapping[str, float]) -> None:
-        self.patient = Mean(2000)
-        """The share of steps whose turns can bear a wait at the gate."""
         self.methods: Counter[tuple[str, str]] = Counter()
         """The outstanding calls of stateful objects, by tenant and root agent."""
         self._leased = True
@@ -83,14 +88,25 @@ class Door:
         """0, or the seconds after which to try again."""
         pools, entrance = self._find(tenant, root)
         self._expire(entrance, now)
-        places = min(self._places(pool, tenant, root, bool(entrance.tickets)) for pool in pools)
+        contended = bool(entrance.tickets)
+        levels = (
+            (use.line(tenant).level - use.plan.slowness) / self._gate.per_length.value
+            for use in self._uses(pools)
+            if use.line(tenant).held
+        )
+        is_next = waited_s >= max(levels, default=inf)
+        places = min(self._places(pool, tenant, root, is_next, contended) for pool in pools)
         if places <= 0 or not entrance.tickets:
             entrance.full_s = now
-        first = entrance.ahead_until_s.get(tenant, 0) <= now and self._is_modest(tenant, pools)
-        ticket = now - waited_s - first * 1e6
+        crowded = 2 * entrance.tenants[entrance.crowd] > len(entrance.tickets)
+        first = crowded and tenant != entrance.crowd and self._is_modest(tenant, pools)
+        first = first and entrance.ahead_until_s.get(tenant, 0) <= now
+        ticket = now - waited_s - first * HEAD_START_S
         ahead = bisect_left(entrance.tickets, ticket)
         if ahead < places or now > entrance.full_s + LAPSE_S:
-            entrance.opening.append(now)
+            entrance.opening.append((now, waited_s))
+            for use in self._uses(pools):
+                use.line(tenant).moved_s = now if contended else use.line(tenant).moved_s
             entrance.admitted.add(1)
             return 0.0
         if not entrance.tickets and waited_s < PATIENCE_S:
@@ -100,7 +116,10 @@ class Door:
         retry_s = max(RETRY_MIN_S, min(retry_s, RETRY_MAX_S))
         if len(entrance.tickets) < TICKETS_MAX:
             insort(entrance.tickets, ticket)
-            heappush(entrance.due, (now + retry_s, ticket))
+            heappush(entrance.due, (now + retry_s, ticket, tenant))
+            entrance.tenants[tenant] += 1
+            if 2 * entrance.tenants[tenant] > len(entrance.tickets):
+                entrance.crowd = tenant
         if first:
             remember(entrance.ahead_until_s, tenant, now + retry_s, USERS_MAX)
         return retry_s
@@ -109,21 +128,21 @@ class Door:
         for key in (turn.tenant, turn.root), ("", turn.root):
             remember(self._pools, key, self._pools.get(key, frozenset()) | {pool}, USERS_MAX)
 
-    def turn_opened(self, turn: TurnInfo) -> None:
-        """It has a step, so from now on the gate counts it."""
+    def turn_opened(self, turn: TurnInfo) -> float:
+        """It has a step, so from now on the gate counts it. Returns its wait here."""
         self._turns += 1
         self._came_back.add(self._thinking.pop(turn.session, None) is not None)
         for entrance in self._entrances.values():
             entrance.typing.pop(turn.session, None)
-        if turn.first:
-            self._opened(turn)
+        return self._opened(turn) if turn.first else 0.0
 
     def turn_ended(self, turn: TurnInfo, worked: bool, now: float) -> None:
         if worked:
             self._turns -= 1
             self._thinking[turn.session] = now
         elif turn.first:
-            self._opened(turn).typing[turn.session] = now
+            self._opened(turn)
+            self._find(turn.tenant, turn.root)[1].typing[turn.session] = now
 
     def tick(self, share: float, leased: bool, now: float) -> None:
         """`leased`: some sandbox can run methods."""
@@ -142,6 +161,10 @@ class Door:
         self._usual = {line: self._usual.get(line) or Average(MEMORY_S) for line in lines}
         for line, usual in self._usual.items():
             usual.update(line.wanting, now)
+            line.reserved, line.door_level = 0, 0.0
+        for (pools, flood), entrance in self._entrances.items():
+            if entrance.tickets and (uses := self._uses(pools)):
+                self._reserve(entrance, uses, flood, now)
 
     def _find(self, tenant: str, root: str) -> tuple[frozenset[str], Entrance]:
         """The pools that such sessions have used, or failing that, all."""
@@ -151,33 +174,49 @@ class Door:
         floods = any(tenant in use.floods for use in uses.values())
         return pools, self._entrances[pools, tenant if floods else ""]
 
-    def _opened(self, turn: TurnInfo) -> Entrance:
+    def _opened(self, turn: TurnInfo) -> float:
         own = self._find(turn.tenant, turn.root)[1]
         if entrance := next((e for e in (own, *self._entrances.values()) if e.opening), None):
-            entrance.opening.popleft()
             entrance.asleep = 0
-        return own
+            return entrance.opening.popleft()[1]
+        return 0.0
 
-    def _places(self, pool: str, tenant: str, root: str, contended: bool) -> float:
+    def _uses(self, pools: frozenset[str]) -> list[PoolUse]:
+        return [use for pool, use in self._gate.pools.items() if pool in pools]
+
+    def _reserve(self, entrance: Entrance, uses: list[PoolUse], flood: str, now: float) -> None:
+        """Tickets stand in one line with the turns at the gate."""
+        tickets, rate = entrance.tickets, self._gate.per_length.value
+        oldest = min(bisect_left(tickets, now - HEAD_START_S / 2), len(tickets) - 1)
+        for use in uses:
+            line = use.line(flood)
+            line.door_level = use.plan.slowness + rate * ((now - tickets[oldest]) % HEAD_START_S)
+            ahead = bisect_left(tickets, now - (line.level - use.plan.slowness) / rate)
+            line.reserved = min(line.reserved + ahead, RESERVED * line.limit)
+
+    def _places(self, pool: str, tenant: str, root: str, is_next: bool, contended: bool) -> float:
         use = self._gate.pools.get(pool)
         line = use.line(tenant) if use else Line()
+        opening = typing = 0.0
+        for (pools, flood), entrance in self._entrances.items():
+            if (pool in pools or "" in pools) and flood in ("", tenant):
+                opening += len(entrance.opening) / (1 + entrance.asleep)
+                typing += len(entrance.typing)
+        burst = SHUTS_AT if use and use.plan.cached and not contended else 1.0
+        if use and is_next:
+            return sqrt(burst) * use.tolerance * line.limit - line.running - opening
+
         fleet_limit = line.fleet_limit if line.fleet_limit < inf else PLACES_UNPLANNED
         limit = fleet_limit * self._share if contended or line.limit == inf else line.limit
         prompt = ((sqrt(SPARE_DEVIATIONS**2 + 4 * fleet_limit) - SPARE_DEVIATIONS) / 2) ** 2
         # Long turns are better off at the gate, until they wait there for as long as they run.
-        limit *= prompt / fleet_limit * (1 + self.patient.value)
-        limit *= SHUTS_AT if use and use.plan.cached and not contended else 1.0
+        limit *= prompt / fleet_limit * (1 + self._gate.patient.value) * burst
 
         active = self._active.value + 0.05  # With nothing seen lately, a session is always at work.
         usual = self._usual[line].value if line in self._usual else 0.0
         thinking = len(self._thinking) * min(self._came_back.value * MEMORY_S, 1.0)
         expected = (self._gate.wanting + thinking) * usual / active
         duty = (self._working.value + 0.05) / (active + self._stayed_silent.value * TYPING_S)
-        opening = typing = 0.0
-        for (pools, flood), entrance in self._entrances.items():
-            if (pool in pools or "" in pools) and flood in ("", tenant):
-                opening += len(entrance.opening) / (1 + entrance.asleep)
-                typing += len(entrance.typing)
         load = (
             max(line.wanting + opening, expected + duty * opening) + TYPING_WEIGHT * duty * typing
         )
@@ -192,14 +231,18 @@ class Door:
     def _is_modest(self, tenant: str, pools: frozenset[str]) -> bool:
         """It has under half of its share, so another tenant's crowd must not keep it out."""
         half = self._weights.get(tenant, 1.0) * self._share / 2
-        uses = (use for pool, use in self._gate.pools.items() if pool in pools)
+        uses = self._uses(pools)
         return all(use.wanting.get(tenant, 0.0) <= half * use.plan.fair_share for use in uses)
 
     def _expire(self, entrance: Entrance, now: float) -> None:
         """A ticket that is due comes back, or has given up."""
         while entrance.due and entrance.due[0][0] <= now:
-            del entrance.tickets[bisect_left(entrance.tickets, heappop(entrance.due)[1])]
-        while entrance.opening and entrance.opening[0] < now - TYPING_S:
+            _, ticket, tenant = heappop(entrance.due)
+            del entrance.tickets[bisect_left(entrance.tickets, ticket)]
+            entrance.tenants[tenant] -= 1
+            if not entrance.tenants[tenant]:
+                del entrance.tenants[tenant]
+        while entrance.opening and entrance.opening[0][0] < now - TYPING_S:
             entrance.opening.popleft()
             entrance.asleep += 1
         self._stayed_silent.add(_drop_older(entrance.typing, now - TYPING_S))

@@ -13,10 +13,10 @@ class Mean:
         self.value = prior
         self.count = 0
 
-    def add(self, sample: float) -> None:
+    def add(self, sample: float, weight: float = 1.0) -> None:
         if self.count < self.span:
             self.count += 1
-        self.value += (sample - self.value) / self.count
+        self.value += weight * (sample - self.value) / self.count
 
 
 class Average:

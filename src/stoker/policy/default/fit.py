@@ -127,7 +127,7 @@ class Engine:
         self._decoders, self.decoding_k = 0, 0.0
         self._decoded = self._decoded_k = 0.0
         self._prefilled: tuple[float, ...] = (0.0,) * 4
-        self._at_s = self._unanswered_s = 0.0
+        self._at_s = self._unanswered_s = self._merit = 0.0
         self._lesson: tuple[Sent, Work, _Prefill, int, float] | None = None
 
     def advance(self, now: float) -> None:
@@ -160,16 +160,22 @@ class Engine:
 
     def note(self, sent: Sent, start_k: float, end_k: float, tokens: int) -> None:
         """What the request that has just ended did. One that waited long would teach nothing."""
-        if (
-            took_s := self._at_s - sent.at_s - sent.behind_s
-        ) > 5 * sent.behind_s and self.owed_s < took_s:
-            self._lesson = sent, self._total(), _prefill(start_k, end_k), tokens, took_s
+        took_s = self._at_s - sent.at_s - sent.behind_s
+        if took_s > 5 * sent.behind_s and self.owed_s < took_s:
+            # The less it waited, the clearer it is. Every other lesson is to be about prefill.
+            merit, costs = took_s / (took_s + 30 * sent.behind_s), self.fit.costs
+            if self.fit.samples % 2:
+                merit *= min(costs.prefill(start_k, end_k) / (costs.step_s * (tokens + 5)), 1.0)
+            if merit >= self._merit:
+                self._lesson = sent, self._total(), _prefill(start_k, end_k), tokens, took_s
+                self._merit = merit
 
     def review(self) -> None:
         """Learn from the last request that was noted, off any step's path."""
         if self._lesson is None:
             return
         (sent, total, prefill, tokens, took_s), self._lesson = self._lesson, None
+        self._merit = 0.0
         during = Work(*map(sub, total, sent.before))
         steps = tokens + 0.5 * bool(self._decoders)  # It came in the middle of one.
         batch: tuple[float, float] = self._decoders, self.decoding_k

@@ -6,18 +6,37 @@ takes memory between steps too. One with several calls at once counts for each.
 
 from __future__ import annotations
 
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
 
 from stoker.config import SANDBOX_POOL
-from stoker.policy.default.progress import AgentProgress, TurnProgress
+from stoker.policy.default import SHORT_S
+from stoker.policy.default.durations import Durations
+from stoker.policy.default.estimates import Mean
+from stoker.policy.default.progress import LIGHT_STEPS, AgentProgress, TurnProgress
+from stoker.policy.default.tables import KINDS_MAX, OPENING, remember
 from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
-from stoker.protocol.signals import Allowance, Demand, PoolPlan
+from stoker.protocol.signals import Allowance, Demand, Length, PoolPlan
 
+LATE_SHARE, CREDIT_MAX = 0.007, 20.0
+"""A short step that is held is late. Each kind of turn may spend this much of the promise's 1% so,
+and save up so many steps."""
+AGAIN_STEPS = 100
+"""A wait that costs an agent its context is rare enough once in so many steps."""
+ROOMY = 0.7
+"""While the caches are emptier than this, an agent that waits keeps its context."""
+MARGIN = 1.1
+"""The agents pass the limit by this much in the usual course, since turns go whole."""
+THRASHING = 0.4
+"""With working contexts this far beyond the caches, a short step is late, held or not."""
+LEVEL_MIN = 1.25
+"""The first turns to wait are expected to end this much slower than tokens are."""
+PATIENCE_S = 600.0
+"""A turn that has been held for this long, and for its own length, goes before all others."""
 WIDE = 32
 """A turn is let in whole, up to so many agents. Each further one waits for room."""
 SANDBOX_TOLERANCE = 1.5
@@ -45,6 +64,14 @@ class Line:
     reported: float = 0.0
     moved_s: float = 0.0
     held: KeyedHeap[StepInfo] = field(default_factory=KeyedHeap)
+    door_level: float = 0.0
+    reserved: float = 0.0
+    """The slowdown of the oldest ticket at the door, and the tickets that go before all `held`."""
+
+    @property
+    def level(self) -> float:
+        """The slowdown of the turn that goes next."""
+        return -self.held.peek()[0] if self.held else 0.0
 
     def allow(self, allowance: Allowance, share: float) -> None:
         """Spare room is divided by shards, and a shortage by demand, so waits are the same on
@@ -81,11 +108,25 @@ class PoolUse:
             del self.running[tenant], self.wanting[tenant]
 
 
+@dataclass(slots=True)
+class _Kind:
+    credit: float = 0.0
+    """The short steps that it may still make late."""
+    exposure: float = 1.0
+    """Its slower turns' slowdown, but for holds, over that of tokens. Time in tools lowers it."""
+
+
 class Gate:
-    def __init__(self, weights: Mapping[str, float]) -> None:
+    def __init__(self, weights: Mapping[str, float], durations: Durations) -> None:
         self.pools: defaultdict[str, PoolUse] = defaultdict(PoolUse)
         self.held: dict[StepInfo, PoolUse] = {}
         self.running = self.wanting = 0.0
+        self.floor_s, self.per_length, self.patient = Mean(200), Mean(200, 1.0), Mean(200)
+        """Of the last turns: the floor, 1 over the expected length, and the share that can wait."""
+        self._kinds: OrderedDict[str, _Kind] = OrderedDict()
+        self._parked = 0
+        """The held agents that have contexts."""
+        self._durations = durations
         self._weights = weights
         self._share = 1.0
         self._reorder_s = 0.0
@@ -133,32 +174,39 @@ class Gate:
         turn.pools.append(pool)
         self.pools[pool].count(turn.tenant, *turn.counted)
 
+    def open(self, turn: TurnProgress) -> None:
+        earned = LATE_SHARE * turn.table.short_steps
+        kind = self._kind(turn)
+        kind.credit = min(kind.credit + earned, CREDIT_MAX)
+        turn.let_in_s = turn.began_s
+        self.per_length.add(1 / turn.length_s)
+        self.patient.add(earned >= turn.table.short.get(OPENING, 1.0) and not turn.light)
+
+    def close(self, turn: TurnProgress, now: float) -> None:
+        self.floor_s.add(turn.floor_s)
+        if not turn.held_at:
+            kind, slowness = self._kind(turn), max(self.pools[p].plan.slowness for p in turn.pools)
+            slower = now - turn.let_in_s > kind.exposure * slowness * turn.floor_s
+            kind.exposure = min(kind.exposure * (1.06 if slower else 0.996), 1.0)
+
     def holds(self, step: StepInfo, now: float) -> bool:
-        """Where a wait is cheapest: a whole turn that is long enough to bear it, or one more agent
-        of a wide turn."""
         agent: AgentProgress = step.agent.notes
         turn = agent.turn
-        if agent.running:
-            whole = turn.widest == 1 and not (turn.outstanding or agent.gathering)
-            whole = whole and self.pools[step.pool].plan.cached
-        else:
-            whole = not turn.running and not (turn.steps or step.agent.turn.recovered)
-        if not whole and (agent.running or step.agent.steps_done or turn.running < WIDE):
+        if agent.outstanding or agent.gathering:
             return False
         for pool in turn.pools:
             use = self.pools[pool]
             line = use.line(turn.tenant)
-            if line.running - turn.running < use.tolerance * line.limit and not line.held:
-                continue
-            bearable = not whole or turn.held or turn.patient
-            # A warm chat on a paced pool may need only a moment.
-            cold = not (turn.steps or (step.home and use.plan.paced))
-            if bearable or (cold and self._is_swamped(use, line, turn)):
+            taken = line.running - min(turn.running, WIDE) + line.reserved
+            if (taken >= use.tolerance * line.limit or line.held) and (
+                agent.held or self._must_wait(step, use, line) or self._can_wait(step, use, now)
+            ):
                 if not line.held:
                     line.moved_s = now
-                turn.holds += whole and not turn.held
-                turn.held[step] = None
-                self.held[step] = use
+                turn.due_s = turn.due_s if turn.held else now + max(PATIENCE_S, turn.length_s)
+                turn.held[step], turn.held_at, self.held[step] = None, turn.steps, use
+                agent.held += 1
+                self._parked += bool(agent.chat)
                 self._queue(step, use)
                 self.rest(agent)
                 return True
@@ -217,34 +265,79 @@ class Gate:
             trickle_s = (TRICKLE_AT_STAKE_S if at_stake else TRICKLE_S) / self._share
             for line in use.lines():
                 while line.held:
-                    step = line.held.peek()[1]
-                    due_s = line.moved_s + trickle_s * min(step.agent.notes.turn.booked or 1, WIDE)
-                    if line.running >= use.tolerance * line.limit and now < due_s:
+                    turn = line.held.peek()[1].agent.notes.turn
+                    due_s = line.moved_s + trickle_s * min(turn.booked or 1, WIDE)
+                    if line.running + line.reserved >= use.tolerance * line.limit and now < due_s:
                         break
                     line.moved_s = now
-                    turn = step.agent.notes.turn
                     for each in list(islice(turn.held, max(WIDE - turn.running, 1))):
                         self._withdraw(each)
                         self.start(each)
+                        each.agent.notes.left_s = turn.let_in_s = now
                         yield each
 
-    def _is_swamped(self, use: PoolUse, line: Line, turn: TurnProgress) -> bool:
-        """Then any new turn waits, if its tenant asks for more than its share."""
-        plan = use.plan
-        harmful = plan.cache_fill > CACHES_AT_STAKE or (plan.cached and not turn.table.floor_s)
+    def _must_wait(self, step: StepInfo, use: PoolUse, line: Line) -> bool:
+        """Whether it is short or not, since its turn or its tenant asks for too much."""
+        turn, plan = step.agent.notes.turn, use.plan
+        if turn.running >= WIDE and not step.agent.steps_done:
+            return True
         fair = plan.fair_share * self._weights.get(turn.tenant, 1.0)
         greedy = turn.tenant in plan.shares or use.wanting.get(turn.tenant, 0.0) + 1 > fair
-        return harmful and greedy and line.running > OVERSHOOT * line.limit
+        if not greedy or line.running <= MARGIN * line.limit:
+            return False
+        if turn.steps or turn.running or step.agent.turn.recovered:
+            return plan.cache_fill > 1 + THRASHING * self._risk(step) and plan.pressure > MARGIN
+        harmful = plan.cache_fill > CACHES_AT_STAKE or (plan.cached and not turn.table.floor_s)
+        cold = not (step.home and plan.paced)  # A warm chat may need only a moment.
+        return harmful and cold and line.running > OVERSHOOT * line.limit
+
+    def _can_wait(self, step: StepInfo, use: PoolUse, now: float) -> bool:
+        """Its turn is ahead of those that wait, by enough to be worth the risk of a late step."""
+        turn: TurnProgress = step.agent.notes.turn
+        line, slowness, kind = use.line(turn.tenant), use.plan.slowness, self._kind(turn)
+        level = max(line.level, line.door_level, LEVEL_MIN * slowness)
+        wait_s = (level - turn.slowdown(slowness * kind.exposure, now)) * turn.length_s
+        if turn.steps:
+            fill = max(self.pools[pool].plan.cache_fill for pool in turn.pools)
+            kept = fill * (self.running + self._parked) < ROOMY * self.running
+            fits = kept or turn.steps >= turn.held_at + AGAIN_STEPS * turn.widest
+        else:
+            served = turn.refused_s > wait_s and line.running < MARGIN * use.tolerance * line.limit
+            fits = not (served or turn.running or step.agent.turn.recovered)
+        if not fits or wait_s <= 0 or (turn.light and turn.steps < LIGHT_STEPS):
+            return False
+        wait_s = min(wait_s, max(PATIENCE_S, turn.length_s))
+        risk = self._risk(step)
+        if kind.credit < risk * (1 + slowness * self.floor_s.value / wait_s):
+            return False
+        kind.credit -= risk
+        return True
+
+    def _kind(self, turn: TurnProgress) -> _Kind:
+        return remember(self._kinds, turn.kind, self._kinds.get(turn.kind) or _Kind(), KINDS_MAX)
+
+    def _risk(self, step: StepInfo) -> float:
+        """The chance that it is short, so that a wait would make it late."""
+        plan, turn = self.pools[step.pool].plan, step.agent.notes.turn
+        if step.length:
+            return step.length is Length.SHORT
+        if plan.cached and step.notes.new_k * plan.costs.prefill_s_per_k > SHORT_S:
+            return 0.0
+        was_short = self._durations.describe(step, turn.kind)[0] is Length.SHORT
+        return float(max(turn.table.short.get(step.notes.name, 1.0), 0.5 * was_short))
 
     def _queue(self, step: StepInfo, use: PoolUse) -> None:
         """The turn that is heading for the highest slowdown goes first."""
         turn: TurnProgress = step.agent.notes.turn
-        lost_s = self._reorder_s - turn.began_s - turn.floor_s
-        slowdown = lost_s / (turn.floor_s + turn.rest_s + 1)
+        slowdown = turn.slowdown(use.plan.slowness * self._kind(turn).exposure, self._reorder_s)
+        if self._reorder_s > turn.due_s:
+            slowdown = 1e6 + self._reorder_s - turn.due_s
         use.line(turn.tenant).held.put(step, -slowdown * self._weights.get(turn.tenant, 1.0))
 
     def _withdraw(self, step: StepInfo) -> None:
         turn: TurnProgress = step.agent.notes.turn
         self.held.pop(step).line(turn.tenant).held.discard(step)
         del turn.held[step]
+        step.agent.notes.held -= 1
+        self._parked -= bool(step.agent.notes.chat)
         self.recount(turn)

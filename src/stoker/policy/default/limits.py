@@ -58,10 +58,12 @@ class PoolLimit:
         plan.pressure, queued = busy, demand.wanting > QUEUED * running
         if plan.cached:
             shown = min(running, self._shown.update(running, now))
-            plan.pressure = max(
-                busy / SLOTS_MAX, self._cache_pressure(plan, loads, queued or refusing, now)
-            )
-        usual = self._running.update(running, now)
+            busy = max(busy, fmean([load.memory_fill for load in loads]) * 1.1)
+            # Agents that stand in a queue ask for no more prefill until they are served.
+            served = max(1 - sum(load.queued for load in loads) / (running + 1), 0.3)
+            caches = self._cache_pressure(plan, loads, served, queued or refusing, now)
+            plan.pressure = max(busy / SLOTS_MAX, caches)
+        usual = self._running.update(running / slots, now) * slots  # Instances come and go.
         pressure = self._pressure.update(plan.pressure, now)
         if plan.cached and pressure < 1 and queued:
             pressure = sqrt(pressure)
@@ -69,16 +71,18 @@ class PoolLimit:
         self._most = max(shown, self._most * FADING)
         size = max(slots, self._most)
         if plan.pressure < CALM:
-            limit = max(limit, shown + (CALM - plan.pressure) * size, slots)
+            roomy = max(shown + (CALM - plan.pressure) * size, slots)
+            limit = max(limit, min(roomy, (running + 1) * CALM / (plan.pressure + 1e-9)))
         # Until its load has shown, each new agent may need a slot.
         plan.limit = max(min(limit, shown + max(1 - plan.pressure, 0.05) * size), 1.0)
 
     def _cache_pressure(
-        self, plan: PoolPlan, loads: Sequence[Load], lasting: bool, now: float
+        self, plan: PoolPlan, loads: Sequence[Load], served: float, lasting: bool, now: float
     ) -> float:
         """Misses and queues grow three or four times as fast as the agents, hence the roots."""
         if not (fitted := [load for load in loads if load.costs]):
-            return 0.0
+            # Until costs are learnt, only a real queue shows that the prefill takes time.
+            return fmean([load.prefill_busy * (load.queued > 2) for load in loads]) / served
         stalls = plan.costs.stall > 0.5
         most_s = BACKLOG_S if stalls else LANE_BACKLOG_S if lasting else LANE_BURST_S
         backlog = fmean([min(load.backlog_s / most_s, 8.0) for load in fitted])
@@ -91,7 +95,7 @@ class PoolLimit:
         else:
             memory = min(plan.cache_fill / LANE_FILL_MAX, prefill / LANE_HOT)
             misses = min(backlog ** (1 / 4), prefill / LANE_WARM)
-        return float(max(memory, misses, prefill / PREFILL_MAX))
+        return float(max(memory, misses, prefill / served / PREFILL_MAX))
 
 
 def add_up(demands: Sequence[Demand], scale: float) -> Demand:

@@ -33,8 +33,12 @@ LOADED_S = 20.0
 """A context that has been idle for longer may have to be loaded from the host tier."""
 FEW = 2
 """With more cold jobs than this, one that went whole would make more steps late than it saved."""
-STILL_THERE = 0.2
-"""About this share of what the shadow cache has evicted turns out to be cached."""
+LATE_S, SETBACK_MAX_S = 1.0, 120.0
+"""A step that has queued so long is likely to be late, and is set back by half its turn's time."""
+REPLY_TOKENS = 200
+"""A shorter reply counts for less in the time of a token, since more of its own is waiting."""
+KIN_MAX = 32
+"""So many of the newest cold jobs are checked for a shared prefix."""
 _LEFT = Advice(ranks=((0.0, 0.0),), working=False)
 
 
@@ -60,6 +64,8 @@ class ModelScheduler(BaseScheduler):
         self._cold: KeyedHeap[Job] = KeyedHeap()
         self._ready: dict[Job, float] = {}
         """Those that have a slot, and when each next asks the `Pacer`."""
+        self._fresh: dict[Job, None] = {}
+        """Those that wait for a slot or for slices, and can still be on time."""
         self._leaving: dict[Job, str] = {}
         self._slicing: Job | None = None
         self._warming: dict[int, Request] = {}
@@ -93,6 +99,7 @@ class ModelScheduler(BaseScheduler):
         due_s = self._pacer.due_s(hint, self._token_s.value, now)
         job.notes = Request(context, transcript, hint, k, done_k, now, context.used_s, due_s)
         job.notes.may_slice, job.notes.sent = self._slices, Sent(now)
+        job.notes.shared = len(context.heads) if context.held_k else 0
         self._jobs, self._jobs_k = self._jobs + 1, self._jobs_k + k
         cache.pin(context)
         cache.advise(job.chat, None, now)
@@ -119,12 +126,14 @@ class ModelScheduler(BaseScheduler):
             self._serve_cold(self._cold.peek()[1], now)
         while job := self._slots.next(now):
             self._ready[job] = now
+            self._fresh.pop(job, None)
         for job, look_s in self._ready.items():
             request: Request = job.notes
             if now >= look_s:
                 if not pacer.yields(request, pacer.todo_s(request), now):
                     del self._ready[job]
                     job.engine_priority = self._send(request, request.k, True, now)
+                    self._share(request, now)
                     return job
                 self._ready[job] = look_s = now + AHEAD_S
             self.wake_s = min(self.wake_s or inf, look_s)
@@ -143,21 +152,19 @@ class ModelScheduler(BaseScheduler):
             timing.recompute_s = min(lost_s, timing.service_s)
             self._cache.answered(context, transcript, k, tokens / 1000, now)
             if tokens > 20 and (decode_s := timing.service_s - costs.prefill(cached_k, k)) > 0:
-                self._token_s.add(decode_s / tokens)
-                self._slowness.add(decode_s / tokens / (costs.step_s + costs.decode(k)))
+                weight = min(tokens / REPLY_TOKENS, 1.0)
+                self._token_s.add(decode_s / tokens, weight)
+                self._slowness.add(decode_s / tokens / (costs.step_s + costs.decode(k)), weight)
         self._slots.release(job, timing.service_s if timing else None)
         self._forget(job, now)
 
     def orders(self, now: float) -> Sequence[CacheOrder]:
         cache = self._cache
         while self._refreshes_left and self._slots.free and (context := cache.to_refresh(now)):
-            assert context.transcript is not None
-            if (done_k := cache.whole(min(context.held_k, context.k - 0.001))) > 0:
-                transcript, sizes = (
-                    context.transcript.prefix(context.count + 1),
-                    (context.k, done_k),
-                )
-                request = Request(context, transcript, Hint(), *sizes, now, context.used_s)
+            k, whole = context.k or context.held_k, context.transcript
+            if whole and (done_k := cache.whole(min(context.held_k, k - 0.001))) > 0:
+                transcript = whole.prefix(context.count + 1 if context.count else len(whole))
+                request = Request(context, transcript, Hint(), k, done_k, now, context.used_s)
                 request.sent = self._engine.send(done_k, done_k, False, now)
                 self._refreshes_left -= 1
                 self._warm(request, done_k, 0)
@@ -178,11 +185,13 @@ class ModelScheduler(BaseScheduler):
         self._slicing = None
         if self._cold.discard(job):
             self._queue(job, now)
+        self._share(request, now)
 
     def load(self, now: float) -> Load:
         cache, slots, fit = self._cache, self._slots, self._fit
         self._engine.advance(now)
         slots.review(now)
+        self._set_back(now)
         if self._leaving:  # Its last peer has gone, so nobody asks.
             self.offers({}, now)
         for job in list(self._cold)[-1:]:  # A peer may have come back, or caught up.
@@ -191,7 +200,7 @@ class ModelScheduler(BaseScheduler):
                 self._leaving[job] = peer
         if now >= self._reviewed_s + REVIEW_S:
             self._reviewed_s = now
-            cache.review(fit.costs, self._pacer.plan.paced, now)
+            cache.review(fit.costs, now)
         if self._reviewed_s == now or fit.samples < 5 * SETTLED:
             self._engine.review()
         settled, own = fit.samples >= SETTLED, bool(self.instance.cache_tokens)
@@ -214,6 +223,7 @@ class ModelScheduler(BaseScheduler):
             cache_k=own * cache.capacity_k,
             evict_age_s=cache.evict_age_s,
             recompute=self._recompute.update(now),
+            memory_fill=own and 1000 * cache.pinned_k / self.instance.cache_tokens,
         )
         return self._last_load
 
@@ -240,13 +250,44 @@ class ModelScheduler(BaseScheduler):
 
     def _queue(self, job: Job, now: float) -> None:
         request: Request = job.notes
+        from_s, width = request.came_s + request.setback_s, max(job.hint.width, 1)
         if self._pacer.slice_s(request):
-            self._cold.put(job, request.came_s + self._pacer.weighted_s(request))
+            kin = 1 if request.context.count else width  # They wait for the same prefix.
+            self._cold.put(job, from_s + self._pacer.weighted_s(request) / kin)
         elif self._slots.take(job, now):
             self._ready[job] = now
+            self._fresh.pop(job, None)
+            return
         else:
-            lead_s = HEAD_START_S / max(job.hint.width, 1) - self._pacer.weighted_s(request)
-            self._slots.wait(job, request.came_s - lead_s * self._options.priority)
+            lead_s = HEAD_START_S / width - self._pacer.weighted_s(request)
+            self._slots.wait(job, from_s - lead_s * self._options.priority)
+        if not request.setback_s and self._options.priority:
+            self._fresh[job] = None
+
+    def _set_back(self, now: float) -> None:
+        """In a lasting queue every step would be late. So those that are late already let the
+        others pass, for as long as their turns can bear."""
+        late_s = now - LATE_S * self._slowness.value
+        for job in [job for job in self._fresh if job.notes.came_s < late_s]:
+            if job is not self._slicing and job not in self._leaving:
+                del self._fresh[job]
+                length_s = job.hint.floor_s + job.hint.rest_s + 1
+                job.notes.setback_s = min(length_s * self._slowness.value / 2, SETBACK_MAX_S)
+                if not self._cold.discard(job):
+                    self._slots.withdraw(job)
+                self._queue(job, now)
+
+    def _share(self, request: Request, now: float) -> None:
+        """Cold jobs need not prefill the first messages that this request has just brought."""
+        if (heads := len(request.context.heads)) > request.shared:
+            request.shared = heads
+            for job in list(self._cold)[-KIN_MAX:]:
+                other: Request = job.notes
+                done_k = self._cache.whole(self._cache.cached_k(other.context, other.transcript))
+                if done_k > other.done_k and job is not self._slicing:
+                    other.done_k = done_k
+                    self._cold.discard(job)
+                    self._queue(job, now)
 
     def _serve_cold(self, job: Job, now: float) -> None:
         request: Request = job.notes
@@ -267,7 +308,7 @@ class ModelScheduler(BaseScheduler):
 
     def _send(self, request: Request, end_k: float, decodes: bool, now: float) -> int:
         """Returns its priority in the engine."""
-        self._cache.fill(request.context, request.transcript, request.k, now)
+        self._cache.fill(request.context, request.transcript, end_k, request.k, now)
         request.sent = self._engine.send(request.done_k, end_k, decodes, now)
         self._pacer.protect(request)
         return self._pacer.priority(request) if self._options.priority else 0
@@ -302,7 +343,8 @@ class ModelScheduler(BaseScheduler):
         )
         cached_k = min(request.done_k if told < 0 else told / 1000, k)
         since_s, request.idle_since_s = request.idle_since_s, None
-        self._prefill.add(prefill_s := prefill(cached_k, k))
+        # However wrong the costs are, it took no longer than the whole request.
+        self._prefill.add(prefill_s := min(prefill(cached_k, k), timing.service_s))
         # All that lies before its new text and its last, partial block is being done again.
         again_s = prefill(cached_k + self._cache.block_k, request.k) - request.hint.new_s
         self._recompute.add(min(max(again_s, 0.0), prefill_s))
@@ -321,6 +363,7 @@ class ModelScheduler(BaseScheduler):
     def _forget(self, job: Job, now: float) -> None:
         self._jobs, self._jobs_k = self._jobs - 1, self._jobs_k - job.notes.k
         self._pacer.forget(job.notes)
+        self._fresh.pop(job, None)
         self._cache.unpin(job.notes.context, now)
 
     def _better_peer(self, job: Job) -> str | None:
@@ -328,11 +371,10 @@ class ModelScheduler(BaseScheduler):
         request, plan, mine, slots = job.notes, self._pacer.plan, self._last_load, self._slots
         if not (self._peers and job.movable and self._options.migration) or job.moves:
             return None
-        cold = 2 * request.done_k < request.k and is_crowded(mine, self.instance.slots)
+        lost = request.context.count or is_crowded(mine, self.instance.slots)
+        cold = 2 * request.done_k < request.k and lost
         if slots.free and not cold and mine.instance not in plan.slow:
             return None
-        prefill, context = self._fit.costs.prefill, request.context
-        kept_s = prefill(self._cache.common_k(request.transcript), request.done_k)
-        kept_s += STILL_THERE * context.evicted * prefill(request.done_k, context.k)
+        kept_s = self._fit.costs.prefill(self._cache.common_k(request.transcript), request.done_k)
         mine = replace(mine, running=self._jobs - 1, queued=0)
         return better_peer(mine, self._peers.values(), plan, self.instance.slots, kept_s)

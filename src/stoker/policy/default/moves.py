@@ -12,6 +12,8 @@ HORIZON_TOKENS = 1400
 """A chat's time on a server is reckoned over a few replies."""
 TOLL = 10
 """Prefill that is done twice delays about so many other requests."""
+BACKLOG_WEIGHT = 4
+"""Slices go only between the others' steps, so a backlog takes several times its length."""
 GAIN_S = 0.5
 """A move must gain this much, since reports are a little old."""
 BACKLOG_S = 4.0
@@ -30,7 +32,8 @@ def better_peer(
     def cost_s(load: Load) -> float:
         replies_s = HORIZON_TOKENS * (plan.costs.step_s + load.decode_s)
         crowding = 2 * max((load.running + load.queued) / slots - 0.9, 0.0) + load.cache_fill / 4
-        return (plan.slow.get(load.instance, 1.0) + crowding) * replies_s + load.backlog_s
+        slow = plan.slow.get(load.instance, 1.0)
+        return (slow + crowding) * replies_s + BACKLOG_WEIGHT * load.backlog_s
 
     # When every server is crowded, moves would only add work.
     best = min((peer for peer in peers if not is_crowded(peer, slots)), key=cost_s, default=mine)

@@ -50,7 +50,10 @@ class Request:
     """Its context's last use, until a reply has shown whether the engine still had that."""
     due_s: float = -inf
     """If it yields for longer, it may be late."""
+    setback_s: float = 0.0
     may_slice: bool = False
+    shared: int = 0
+    """Its first messages that other requests know to be cached."""
     stride: float = 1.0
     """How many slices long the next one is."""
     sent: Sent = _UNSENT

@@ -7,11 +7,8 @@ from dataclasses import dataclass, field
 from stoker.policy.interface import StepInfo
 from stoker.protocol.signals import Table, Tally
 
-HOLD_STEPS = 70
-"""A hold makes at most one step late. Turns of a kind that takes so many steps may wait at their
-start, which keeps that near the promise's 1%."""
-AGAIN_STEPS = 200
-"""A turn of one agent may also wait once in so many steps. Each such wait may cost its context."""
+LIGHT_STEPS = 20
+"""After a turn of fewer steps, a session is judged by that and not by its kind."""
 REST_SHARE = 0.3
 """A turn that has outlived its estimate is taken to need this share of its floor again."""
 
@@ -30,7 +27,10 @@ class TurnProgress:
     used: list[str] = field(default_factory=list)
     """The pools that it has called."""
     steps: int = 0
-    expected_steps: float = 0.0
+    light: bool = False
+    """Its session's last turn was far shorter than those of its kind."""
+    refused_s: float = 0.0
+    """How long it waited at the door."""
     outstanding: int = 0
     widest: int = 0
     pools: list[str] = field(default_factory=list)
@@ -40,7 +40,10 @@ class TurnProgress:
     booked: int = 0
     """The agents that it is expected to start after its first step."""
     counted: tuple[float, float] = (0.0, 0.0)
-    holds: int = 0
+    let_in_s: float = 0.0
+    due_s: float = 0.0
+    held_at: int = 0
+    """Its steps when it was last held."""
 
     @property
     def rest_s(self) -> float:
@@ -48,11 +51,12 @@ class TurnProgress:
         return max(self.table.floor_s - self.floor_s, REST_SHARE * self.floor_s)
 
     @property
-    def patient(self) -> bool:
-        """It can bear a wait at the gate now."""
-        if not self.steps:
-            return self.expected_steps >= HOLD_STEPS
-        return self.steps >= AGAIN_STEPS * (self.holds + 0.5)
+    def length_s(self) -> float:
+        return self.floor_s + self.rest_s + 1
+
+    def slowdown(self, slowness: float, now: float) -> float:
+        """What it is heading for, if it waits no more."""
+        return (now - self.began_s + self.refused_s + slowness * (self.rest_s + 1)) / self.length_s
 
 
 @dataclass(slots=True, eq=False)
@@ -63,6 +67,7 @@ class AgentProgress:
     outstanding: int = 0
     """Its steps that have passed the gate."""
     running: bool = False
+    held: int = 0
     gathering: bool = False
     """Its next step consumes the results of other agents."""
     chat: str | None = None
@@ -75,5 +80,7 @@ class AgentProgress:
 @dataclass(slots=True, eq=False)
 class StepProgress:
     path_s: float
+    name: str
+    """As its kind's tally counts it."""
     new_k: float = 0.0
     """The part of its prompt that no server has had."""

@@ -6,6 +6,7 @@ same end: a valuable context is refreshed just before its turn to go.
 
 from collections import Counter, OrderedDict
 from dataclasses import dataclass
+from itertools import chain
 from math import inf, pow
 
 from stoker.policy.interface import CacheOrder, Evict, Rank
@@ -23,8 +24,6 @@ KEEP = 0.9
 """The share of the cache that is worth refreshing. Refreshes double from 0.88 to 0.92."""
 DEARNESS = 2.5
 """The power of a token's cost in its worth. A cheap miss spoils no turn, and a dear one may."""
-OPENING = 3.0
-"""Where turns can be brief, a miss does so many times the harm at a turn's start as later."""
 REFRESH_GAP_S = 3.0
 """Without it, refreshes could go round and round a cache that is too small."""
 CORRECTION = 0.02
@@ -56,6 +55,7 @@ class Context:
     """Without the reply, of which a chat template may leave out the reasoning."""
     heads: tuple[tuple[int, float], ...] = ()
     """The digest and the size of each message that it may share."""
+    heads_k: float = 0.0
     held_k: float = 0.0
     """How much of it is cached, or is being computed. 0: it is lost."""
     evicted: bool = False
@@ -66,6 +66,7 @@ class Context:
     advised_s: float = 0.0
     rank: float = inf
     """The hits expected for each second that it is held."""
+    rank_until_s: float = -inf
 
     def size_k(self, transcript: Transcript, k_per_byte: float) -> float:
         """Of a later prompt of this chat."""
@@ -73,9 +74,10 @@ class Context:
 
     def rank_at(self, now: float) -> float:
         ranks = (self.advice and self.advice.ranks) or UNADVISED.ranks
-        found, age_s = ranks[0][1], now - self.advised_s
+        found, age_s, self.rank_until_s = ranks[0][1], now - self.advised_s, inf
         for from_s, rank in ranks:
             if from_s > age_s:
+                self.rank_until_s = self.advised_s + from_s
                 break
             found = rank
         return found
@@ -89,9 +91,10 @@ class ShadowCache:
             self.capacity_k if ranked else inf
         )  # Others may have a tier that is not told.
         self.block_k = max(instance.block_tokens, 1) / 1000
+        self._tiered = instance.host_cache_tokens > instance.cache_tokens
         self.orders: list[CacheOrder] = []
-        self.working, self.working_k, self.evict_age_s = 0, 0.0, 3600.0
-        self._ranked, self._costs, self._opening = ranked, PRIOR, 1.0
+        self.working, self.working_k, self.pinned_k, self.evict_age_s = 0, 0.0, 0.0, 3600.0
+        self._ranked, self._costs = ranked, PRIOR
         self._chats: OrderedDict[str, Context] = OrderedDict()
         self._holders: Counter[int] = Counter()
         self._head_k: dict[int, float] = {}
@@ -133,30 +136,37 @@ class ShadowCache:
     def pin(self, context: Context) -> None:
         """A request of this chat is here, until `unpin`."""
         context.users += 1
-        self._idle.discard(context)
-        self._doomed_k -= self._doomed.pop(context, 0.0)
 
     def unpin(self, context: Context, now: float) -> None:
         context.users -= 1
         context.used_s = now
-        if context.held_k and not context.users:
-            self._idle.put(context, context.rank if self._ranked else now)
+        if context.held_k:
+            self._touch(context, now)
 
-    def fill(self, context: Context, transcript: Transcript, k: float, now: float) -> None:
-        """The engine is to hold this much of the chat, and evicts others to fit it."""
+    def fill(
+        self, context: Context, transcript: Transcript, k: float, whole_k: float, now: float
+    ) -> None:
+        """The engine is to hold `k` of this prompt's `whole_k`, and evicts others to fit it."""
         if not context.held_k:
-            sizes, heads = transcript.sizes, []
-            for n in range(1, min(HEADS + 1, len(transcript))):
-                digest = transcript.digests[n]
-                if digest not in self._head_k:
-                    self._head_k[digest] = k * (sizes[n] - sizes[n - 1]) / sizes[-1]
-                    self._used_k += self._head_k[digest]
-                self._holders[digest] += 1
-                heads.append((digest, self._head_k[digest]))
-            context.heads, context.held_k = tuple(heads), sum(k for _, k in heads)
+            context.heads, context.heads_k = (), 0.0
+        sizes = transcript.sizes
+        for n in range(len(context.heads) + 1, min(HEADS + 1, len(transcript))):
+            if whole_k * sizes[n] > k * sizes[-1]:
+                break
+            digest = transcript.digests[n]
+            head_k = self._head_k.setdefault(
+                digest, whole_k * (sizes[n] - sizes[n - 1]) / sizes[-1]
+            )
+            self._used_k -= head_k * (digest in self._holders)
+            self._holders[digest] += 1
+            context.heads += ((digest, head_k),)
+            context.heads_k += head_k
         self._used_k += k - context.held_k
         context.held_k = k
+        self._touch(context, now)
         while (excess_k := self._used_k - self.capacity_k) > 0 and (victim := self._next_to_go()):
+            if victim is context:
+                break
             victim.evicted = True
             if self._own_k(victim) > excess_k + self.block_k:  # A context goes from its tail.
                 victim.held_k -= excess_k
@@ -177,7 +187,7 @@ class ShadowCache:
             prompt_k,
             prompt_k + reply_k,
         )
-        self.fill(context, transcript, context.k, now)
+        self.fill(context, transcript, context.k, context.k, now)
         self.advise(context.chat, None, now)
 
     def advise(self, chat: str, advice: Advice | None, now: float) -> None:
@@ -213,44 +223,55 @@ class ShadowCache:
             context = self._idle.pop()
             self._doomed[context] = self._own_k(context)
             self._doomed_k += self._doomed[context]
-            if self._worth(context) > self._price:
+            if context.users or self._worth(context) > self._price:
                 return context
         return None
 
-    def review(self, costs: Costs, paced: bool, now: float) -> None:
+    def review(self, costs: Costs, now: float) -> None:
         """Rank the chats again, count the working ones, and find what a kept one must be worth."""
-        heads: dict[int, float] = {}
-        self._opening = OPENING if paced else 1.0
-        self.working, self.working_k, self._price, self._costs = 0, 0.0, 0.0, costs
+        working = []
         for context in self._chats.values():
-            self._rank(context, now)
-            advice = context.advice
-            waits_for_tool = advice.working if advice else now < context.used_s + UNADVISED_S
-            if context.users or (waits_for_tool and context.rank > WORKING_RANK):
-                heads.update(context.heads)
-                self.working += 1
-                self.working_k += max(context.k, context.held_k) - sum(k for _, k in context.heads)
-        self.working_k += sum(heads.values())
+            if now >= context.rank_until_s:
+                self._rank(context, now)
+            if context.users or (
+                context.rank > WORKING_RANK
+                and (
+                    context.advice.working if context.advice else now < context.used_s + UNADVISED_S
+                )
+            ):
+                working.append(context)
+        self.working, self.working_k = len(working), _together_k(working)
+        self.pinned_k = _together_k([context for context in working if context.users])
+        self._price, self._costs = 0.0, costs
         excess_k = max(self._used_k, (1 - MARGIN) * self.capacity_k) - KEEP * self.capacity_k
-        if 2 * self._used_k > self.capacity_k and not self._ranked:
-            idle = [(self._worth(c), self._own_k(c)) for c in (*self._doomed, *self._idle)]
+        if self._used_k > KEEP**2 * self.capacity_k and not self._ranked:
+            idle = [
+                (self._worth(c), self._own_k(c))
+                for c in (*self._doomed, *self._idle)
+                if not c.users
+            ]
             for worth, own_k in sorted(idle):
                 self._price, excess_k = worth, excess_k - own_k
                 if excess_k <= 0:
                     break
 
     def check_invariants(self) -> None:
-        pinned = [context for context in self._chats.values() if context.users]
-        assert not any(context in self._idle or context in self._doomed for context in pinned)
         assert all(context.held_k for context in (*self._idle, *self._doomed))
         assert self._holders.keys() == self._head_k.keys()
         assert abs(self._doomed_k - sum(self._doomed.values())) < 1e-3
 
+    def _touch(self, context: Context, now: float) -> None:
+        """A request keeps its blocks in the first tier. In the host's they age while it runs."""
+        self._doomed_k -= self._doomed.pop(context, 0.0)
+        if context.users and not self._tiered:
+            self._idle.discard(context)
+        else:
+            self._idle.put(context, context.rank if self._ranked else now)
+
     def _worth(self, context: Context) -> float:
         """The harm that it is expected to save, for each k and second that it is held."""
         per_k_s = self._costs.prefill_s_per_k + self._costs.prefill_s_per_k2 * context.k / 2
-        opens = context.advice is not None and not context.advice.working
-        return context.rank * pow(per_k_s, DEARNESS) * (self._opening if opens else 1.0)
+        return context.rank * pow(per_k_s, DEARNESS)
 
     def _rank(self, context: Context, now: float) -> None:
         if (rank := context.rank_at(now)) != context.rank:
@@ -261,7 +282,12 @@ class ShadowCache:
                     self._idle.put(context, rank)
 
     def _own_k(self, context: Context) -> float:
-        return context.held_k - sum(k for digest, k in context.heads if self._holders[digest] > 1)
+        own_k = context.held_k
+        for digest, k in context.heads:
+            if self._holders[digest] < 2:
+                break
+            own_k -= k
+        return own_k
 
     def _next_to_go(self) -> Context | None:
         return next(iter(self._doomed), None) or (self._idle.peek()[1] if self._idle else None)
@@ -281,3 +307,9 @@ class ShadowCache:
                 self._holders[digest] -= 1
                 if not self._holders[digest]:
                     del self._holders[digest], self._head_k[digest]
+
+
+def _together_k(contexts: list[Context]) -> float:
+    """With what they share counted once."""
+    own_k = sum([(c.k if c.k > c.held_k else c.held_k) - c.heads_k for c in contexts])
+    return own_k + sum(dict(chain.from_iterable([c.heads for c in contexts])).values())

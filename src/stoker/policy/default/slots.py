@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from math import ceil, exp, inf
 
 from stoker.policy.default import SHORT_S
+from stoker.policy.default.tables import remember
 from stoker.policy.interface import Job
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.signals import Length
@@ -81,8 +82,8 @@ class Slots:
         self._short_waiting: dict[Job, None] = {}
         self._short_running: dict[Job, float] = {}
         self._short_peak = self._now = 0.0
-        self._short_users: OrderedDict[str, float] = OrderedDict()
-        """The last two sessions that made short calls, and when."""
+        self._short_users: OrderedDict[tuple[str, str], float] = OrderedDict()
+        """The last two sessions that made short calls, with their tenants, and when."""
 
     def take(self, job: Job, now: float) -> bool:
         """Give it a slot at once, if there is plenty of room and nobody waits."""
@@ -125,10 +126,7 @@ class Slots:
         if service_s is not None and service_s <= SHORT_S:
             if not job.hint.length and self._short_peak < FIRST_CALLS:
                 self._short_peak += 1
-            self._short_users[job.session] = self._now
-            self._short_users.move_to_end(job.session)
-            if len(self._short_users) > 2:
-                self._short_users.popitem(last=False)
+            remember(self._short_users, (job.session, job.hint.tenant), self._now, 2)
         session = self._leave(job, 1)
         if self.queued:
             session.reorder()
@@ -138,15 +136,19 @@ class Slots:
         Others leave those that are kept, or half of them if they are within their share."""
         if job.hint.length is _SHORT or not self.free:
             return self.free > 0
-        users = self._short_users.items()
-        expected = any(name != job.session and self._now < at + RETURN_S for name, at in users)
+        expected = foreign = False
+        for (name, owner), at_s in self._short_users.items():
+            if name != job.session and self._now < at_s + RETURN_S:
+                expected, foreign = True, foreign or owner != job.hint.tenant
         kept = min(max(ceil(self._short_peak - 0.5), expected), self._count // 4)
         tenant, session = self._tenants.get(job.hint.tenant), self._sessions.get(job.session)
         if len(self._tenants) > 1:
             if not tenant or tenant.calls * len(self._tenants) <= 4 * tenant.quarter:
                 kept = kept // 2 if job.hint.length is _LONG else 0
         elif not (session and session.held) and len(self._sessions) <= self._count:
-            kept //= 1 if self.queued > self._count // 2 + 1 else 2  # A backlog is not modest.
+            modest = self.queued <= self._count // 2 + 1
+            hogged = tenant is not None and tenant.held > len(self._sessions)
+            kept = (kept + (foreign and not hogged)) // 2 if modest else kept
         return self.free + len(self._short_running) > kept
 
     def short_waiting(self) -> Iterator[Job]:

@@ -18,6 +18,8 @@ Value = TypeVar("Value")
 
 USER, AGENTS = "<user>", "<agents>"
 """What a chat can wait for, besides a tool."""
+OPENING, FIRST = "<turn>", "<agent>"
+"""A turn's first step and an agent's, which are unlike the later ones of their name."""
 KINDS_MAX, WAITS_MAX = 32, 32
 """These bound a summary's size."""
 OPENINGS_MAX, OPENINGS_COMMON = 64, 4
@@ -69,13 +71,21 @@ def waits_of(tally: Tally, name: str) -> Histogram:
     return waits
 
 
+def count_steps(tally: Tally, name: str, steps: float, short: float) -> None:
+    if name in tally.steps or len(tally.steps) < WAITS_MAX:
+        tally.steps[name] = tally.steps.get(name, 0.0) + steps
+        tally.short[name] = tally.short.get(name, 0.0) + short
+
+
 def tabulate(tallies: Iterable[Tally]) -> Table:
     total = Tally()
     for tally in tallies:
         _add(total, tally, 1.0)
     turns, begun = max(total.turns, 1.0), max([*total.pools.values(), 1.0])
     return Table(
-        steps=total.steps / turns,
+        steps=sum(total.steps.values()) / turns,
+        short_steps=sum(total.short.values()) / turns,
+        short={name: total.short[name] / steps for name, steps in total.steps.items()},
         width=max(total.width / begun, 1.0),
         pools=tuple(pool for pool, used in total.pools.items() if used >= POOL_SHARE * begun),
         floor_s=total.floors.quantile(LOW_QUANTILE),
@@ -89,7 +99,8 @@ def tabulate(tallies: Iterable[Tally]) -> Table:
 
 def _add(total: Tally, tally: Tally, weight: float) -> None:
     total.turns += weight * tally.turns
-    total.steps += weight * tally.steps
+    for name, steps in tally.steps.items():
+        count_steps(total, name, weight * steps, weight * tally.short[name])
     total.width += weight * tally.width
     total.floors.merge(tally.floors, weight)
     for pool, used in tally.pools.items():
