@@ -91,7 +91,7 @@ def test_an_endless_turn_waits_at_under_one_step_in_a_hundred():
             holds += 1
             host.now += 11
             host.release()
-        host.finish(step)
+        host.finish(step, 1.0)
     assert 3 < holds < 10
 
 

@@ -11,13 +11,14 @@ from stoker.protocol.costs import PRIOR, Costs
 
 NOISE = 0.15**2
 """The variance of a request's log time that no coefficient explains."""
-DOUBT, DRIFT = 1.0, 2e-4
+DOUBT, DRIFT = 1.0, 6e-4
 """The variance of each log coefficient at first, and what it gains with each request. So a server
 whose speed changes is learnt again within some dozens of requests."""
 RANGE = 1000
 """A coefficient stays within this factor of its prior, from where it can still come back."""
 SETTLED = 40
 """With fewer requests than this, the pool's costs are better than a server's own."""
+LONG_TOKENS = 100
 TEMPLATE_BYTES = 150
 """About what a chat template adds to a prompt."""
 _PRIOR = astuple(PRIOR)[:-1]
@@ -101,7 +102,9 @@ class Fit:
             self.pace = sorted(self._ratios)[len(self._ratios) // 5]
         shares = [seconds / expected_s for seconds in terms]
         spread = [sum(map(mul, row, shares)) for row in self._covariance]
-        variance = sum(map(mul, spread, shares)) + NOISE
+        # Others' prefill may have gone ahead of it, which matters the more the shorter it is.
+        passed = sum(map(mul, astuple(self.costs), others)) / (1 + own.steps / LONG_TOKENS)
+        variance = sum(map(mul, spread, shares)) + NOISE + 2 * (passed / expected_s) ** 2
         most = 2 * sqrt(variance)
         # A request that was slow may only have waited, but one that was quick cannot lie.
         error = min(max(log(took_s / expected_s), -most), most / 2)
@@ -112,7 +115,9 @@ class Fit:
             row[n] += DRIFT * (row[n] < DOUBT)
             value = astuple(self.costs)[n] * exp(gain * error)
             values.append(min(max(value, _PRIOR[n] / RANGE), _PRIOR[n] * RANGE))
-        values[-1:] = min(values[-1], 1.0), self.costs.k_per_byte
+        # A short reply cannot tell others' prefill among its tokens from a wait before them.
+        most = 1.0 if own.steps > LONG_TOKENS else self.costs.stall
+        values[-1:] = min(values[-1], most), self.costs.k_per_byte
         self.costs = Costs(*values)
 
 
@@ -165,7 +170,11 @@ class Engine:
             # The less it waited, the clearer it is. Every other lesson is to be about prefill.
             merit, costs = took_s / (took_s + 30 * sent.behind_s), self.fit.costs
             if self.fit.samples % 2:
+                others_k = self._prefilled[0] - sent.before.prefilled_k
+                merit /= 1 + 2 * others_k / (end_k - start_k + 0.1)
                 merit *= min(costs.prefill(start_k, end_k) / (costs.step_s * (tokens + 5)), 1.0)
+            else:
+                merit *= min(tokens / LONG_TOKENS, 4.0)
             if merit >= self._merit:
                 self._lesson = sent, self._total(), _prefill(start_k, end_k), tokens, took_s
                 self._merit = merit

@@ -14,6 +14,8 @@ TOLL = 10
 """Prefill that is done twice delays about so many other requests."""
 BACKLOG_WEIGHT = 4
 """Slices go only between the others' steps, so a backlog takes several times its length."""
+NEEDED = 0.8
+"""At this pressure hosts may use slow lanes on purpose, so no step leaves one for being slow."""
 GAIN_S = 0.5
 """A move must gain this much, since reports are a little old."""
 BACKLOG_S = 4.0
@@ -28,11 +30,12 @@ def better_peer(
     mine: Load, peers: Iterable[Load], plan: PoolPlan, slots: int, kept_s: float
 ) -> str | None:
     """`mine` leaves the step out. `kept_s` is the prefill that a peer would have to do again."""
+    needed = plan.costs.stall < 0.5 and plan.pressure > NEEDED
 
     def cost_s(load: Load) -> float:
         replies_s = HORIZON_TOKENS * (plan.costs.step_s + load.decode_s)
         crowding = 2 * max((load.running + load.queued) / slots - 0.9, 0.0) + load.cache_fill / 4
-        slow = plan.slow.get(load.instance, 1.0)
+        slow = 1.0 if needed else plan.slow.get(load.instance, 1.0)
         return (slow + crowding) * replies_s + BACKLOG_WEIGHT * load.backlog_s
 
     # When every server is crowded, moves would only add work.
