@@ -53,6 +53,7 @@ _Prefill = tuple[float, float, float, float]
 
 
 def _prefill(start_k: float, end_k: float) -> _Prefill:
+    start_k = min(start_k, end_k)  # Both are estimates.
     return end_k - start_k, (end_k * end_k - start_k * start_k) / 2, 1.0, end_k
 
 

@@ -285,7 +285,7 @@ class ModelScheduler(BaseScheduler):
                 other: Request = job.notes
                 done_k = self._cache.whole(self._cache.cached_k(other.context, other.transcript))
                 if done_k > other.done_k and job is not self._slicing:
-                    other.done_k = done_k
+                    other.done_k = min(done_k, other.k)
                     self._cold.discard(job)
                     self._queue(job, now)
 
