@@ -339,8 +339,8 @@ async def exits():
     ("main", "words"),
     [
         (returns_future, "returned a future"),
-        (returns_object, "cannot be passed or returned"),
-        (passes_object, "cannot be passed or returned"),
+        (returns_object, "cannot be returned, or passed"),
+        (passes_object, "cannot be returned, or passed"),
         (passes_chat_untyped, "annotate it with stoker.Chat"),
         (formats_future, "await it"),
         (reads_attribute, "public methods of Box"),
