@@ -22,8 +22,8 @@ from tests.sim.custody import WatchedBlobs
 SIZE = 2_000_000
 
 
-async def begin(c, **options):
-    """Gives a session that appends to a file, and the breaches of the rules for blobs."""
+def declare_writer(c, **options):
+    """Adds an agent that appends each message to a file."""
 
     @c.app.stateful(directory=True, **options)
     class Disk:
@@ -61,7 +61,13 @@ async def begin(c, **options):
 
     c.folder = tempfile.TemporaryDirectory()  # Seeded clusters would all use the same paths.
     c.config.directories = c.folder.name
-    c.paths, breaches = set(), await watched(c)
+    c.paths = set()
+
+
+async def begin(c, **options):
+    """Gives a session of that agent, and the breaches of the rules for blobs."""
+    declare_writer(c, **options)
+    breaches = await watched(c)
     await crash_sandboxes(c)
     return await c.user.open("writer"), breaches
 
