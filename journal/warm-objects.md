@@ -12,7 +12,7 @@ A trial as a new user found that a session which waited for 70 to 110 s lost its
 | Give up the binding, and let the sandbox keep the process | The session could then be bound elsewhere while its old programs still ran, which breaks the promise of one holder. Not built |
 | Leave memory and keep the binding | Chosen |
 
-The row now has the binding and the time at which its warmth ends. A new owner leaves such a session on disk. Each pass over a shard loads those whose time is up, or whose sandbox is lost or draining, and the usual code ends their bindings. That takes no replay. An earlier plan put the end of warmth into the row's `wake_at`. Reading the code showed that a session which is loaded without a replay copies that field, so its real timers would have been lost.
+The row now has the binding and the time at which its warmth ends. A new owner leaves such a session on disk. Each pass over a shard loads those whose time is up, or whose sandbox is lost or draining, and the usual code ends their bindings. That takes no replay. A first plan put the end of warmth into the row's `wake_at`. Reading the code showed that a session which is loaded without a replay copies that field, so its real timers would have been lost.
 
 A drain does not wait for these sessions. If the drained node is stopped within the minute before the next pass, a user who writes in that minute waits out one lease.
 
@@ -28,7 +28,7 @@ A host commits a cancellation at once, without asking the sandbox, and a failure
 |---|---|
 | Wait for the sandbox before committing a cancellation | Stop would be as slow as the slowest sandbox, and failures would need snapshots in the journal and in replay |
 | Let the next successful call commit what was left | No new code. But a user who presses Stop and goes home would lose those files when the warmth ends, with no fault |
-| Have the agent's handle make a call that does nothing | Chosen. It is eight lines, and commits by the ordinary path |
+| Have the agent's handle make a call that does nothing | Chosen. It is a dozen lines, and commits by the ordinary path |
 
 The sandbox goes on from a kept copy only for a later call, or for the retry of a call that itself failed. A call that runs again after a fault starts from the committed state, so it never finds its own first attempt.
 

@@ -1,0 +1,52 @@
+# Durable directories
+
+## The problem
+
+A trial with a real checkout of 72 MB could not save it: the snapshot was 23 MB, against a limit of 16 MiB. Saving a git diff instead cost 0.4 to 1.2 s for each command, and silently lost ignored files when a sandbox was killed. The aim was that on 1 GB in 50,000 files an edit adds under 100 ms, and a restore takes under 30 s.
+
+The least that an edit can cost is one synced write on a majority of members, or about 5 to 10 ms here. The least for a restore is creating the files, which tar shows.
+
+## What is stored
+
+A directory is a stack of layers. Each call that changes something writes one: a manifest, with the data inside it if that is under 1 MiB, and otherwise in packs of 16 MiB. The top manifest's name rides in the result's `state_version`. So it goes wherever a snapshot goes, also to a child agent, and replay did not change.
+
+| option | why, or why not |
+|---|---|
+| A tar file for each call | 6.5 s for each edit at 1 GB |
+| Git as the store | 354 ms for an edit and 26 s for the first commit. It keeps no times, empty folders or nested repositories |
+| One chain under a prefix, with a whole manifest every 32nd call | The first plan, not built. A backup would have to trust a listing, which may lack names while a member catches up. And a chain gains a blob with every edit, until all of it is rewritten |
+| Layers that take in the small ones below them | Chosen. After 200 small edits a directory has under 12 blobs. The ledger names each, so backups, quotas and moves between cells needed almost no code |
+
+Taking in a layer downloads nothing. Its paths are simply read from the disk again, like changed ones. Restoring and rolling back are also one routine: find what differs, remove it, and write it again.
+
+The node copies files, in threads, because workers cannot read the cluster's key. It opens each part of a path from the part above, so no swapped link can lead it into a hidden folder. During a first save of 1 GB, a neighbour's calls took 27 ms in the median and 64 ms at worst, against 22 and 53 ms alone. That neighbour was not pinned to the same sandbox. Each large save holds a few packs in memory, and only the node's slots bound how many run at once.
+
+## Who deletes a blob
+
+Sandboxes write these blobs, so an owner cannot know which are under way. A fence cannot tell it either: a result is still accepted after its binding has ended, until the next one begins. The rule is that a sweep takes an unnamed blob only while its session has no call open, and only if the call was sent in this epoch or an earlier one. So the blobs of a cancelled save stay, uncounted, until a sweep finds their session at rest.
+
+## Finding changes
+
+| an edit in 50,000 files, saved to memory | |
+|---|---|
+| Scanning all of it | 904 ms |
+| Looking only at the names that inotify gives | 3 ms |
+
+A user has only 128 inotify instances on many systems, and development servers need them. So small trees are scanned whole, and a node takes at most a quarter. One instance for the whole node would avoid that limit, but one busy writer would overflow its queue for everyone.
+
+Three things fool both methods, and each has a rule. A second write in one clock tick keeps a file's times, so recent files are hashed again. A write through a shared mapping shows nowhere, so the object's processes' mappings are read. A write through a hard link is told only to that name, so any change to such a file means a whole scan.
+
+## One path on every sandbox
+
+Two nodes on one machine share that path. A lock would let a paused node hold up the heir of its sessions for ever. So the heir renames the old folder away. The old node works only through its descriptor, and checks after each call that the path still leads there.
+
+## Results
+
+docs/objects.md has the table. At 1 GB an edit added 12 ms, the worst of 100 took 48 ms in all, and a restore took 12.5 s, or 18.7 s from the kill. The machine's load was 36 to 63 on 32 cores. Stoker was ahead of git for edits at every size, while syncing two copies. It was behind tar for every first save and restore, and behind git for restores of the three smaller trees.
+
+## What failed
+
+- Writing three packs' files at once gained little: 9.5 and 6.6 s against 12.1 and 6.9 s, in alternate runs on a machine whose load was changing. Its CPU time was higher. One thread writes.
+- Rewriting a session's history freed every blob that its row named, and so its files. A simulated crash after a compaction found that before it landed.
+- An object that was lent to a child kept the snapshot from before the loan, and with it a whole old copy of its files.
+- A file whose folder was renamed away and back while it was read counted as removed, and nothing marked it as changed. Such a path is now read again.
