@@ -99,7 +99,7 @@ headers = st.dictionaries(
 )
 def test_no_request_is_an_internal_error(live, route, segment, query, body, extra):
     rig, _ = live
-    path = route.path.format(id=segment, message_id=segment, name=segment)
+    path = route.path.format(id=segment, message_id=segment, name=segment, seq=segment)
     connection = http.client.HTTPConnection(rig.url.removeprefix("http://"), timeout=60)
     try:
         sent = {"Content-Type": "application/json", **extra}

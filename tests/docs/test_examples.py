@@ -19,6 +19,7 @@ import pytest
 
 from stoker.config import DEFAULT_PORT
 from stoker.workflow.loading import load_app
+from tests.needs import require_bubblewrap
 
 ROOT = Path(__file__).parents[2]
 EXAMPLE = ROOT / "examples/quillhaven.py"
@@ -58,6 +59,8 @@ def test_a_page_s_examples_run(page, tmp_path, monkeypatch):
     for fragment in blocks(page, "py"):
         ast.parse(fragment)
     source, port = "\n\n".join(blocks(page, "python")), free_port()
+    if "stoker.Workspace" in source:
+        require_bubblewrap()
     script = tmp_path / "page.py"
     script.write_text(source.replace(f":{DEFAULT_PORT}", f":{port}"))
     exports = " ".join(re.findall(rf"^export (.*:{DEFAULT_PORT}.*)$", page.read_text(), re.M))

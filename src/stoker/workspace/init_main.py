@@ -5,6 +5,8 @@ of JSON: first the settings, then orders, each of which a `null` may stop. It an
 strings of output and last with an object. See journal/one-jail-for-each-workspace.md.
 """
 
+from __future__ import annotations
+
 import codecs
 import ctypes
 import json
@@ -18,7 +20,10 @@ import threading
 import time
 from collections.abc import Collection, Iterator
 from contextlib import suppress
-from typing import Any
+
+TYPE_CHECKING = False  # Importing `typing` would add a tenth to its start.
+if TYPE_CHECKING:
+    from typing import Any
 
 SHOW_S, SHOWN_BYTES_MAX = 0.05, 64_000
 GRACE_S = 0.3
