@@ -261,7 +261,7 @@ def test_restart_waits_for_futures():
 
     d = Driver(main, first_index=5)
     d.answer(5, 3)
-    assert d.run.ended == (Status.RESTARTED, b'{"n":3}', 6)
+    assert d.run.ended[:3] == (Status.RESTARTED, b'{"n":3}', 6)
 
 
 def test_a_cancelled_agent_cannot_restart():
