@@ -34,6 +34,8 @@ Only an interactive bash gives up a whole command line and lives on. A plain SIG
 
 The floor is the command plus one commit, and a small `run` is 1 ms above that. The worst gap is a new workspace's first command: 64, 78 and 93 ms, most of it Python's start. Not importing `typing` took the first process's start from 64 to 57 ms, in 30 alternate runs on a busier machine, where an empty Python took 18. Cached bytecode would gain about 5 ms more, and `json` with what it imports costs 15. I left those, since a workspace pays once.
 
+A later run, beside other work, was slower throughout: 3.4, 20.2, 13.5, 17.2 and 13.6 ms down the first column, and 118 ms for a first command. So the gain of 7 ms was not shown through the cluster.
+
 ## What went wrong
 
 - The benchmark's check of every answer found what the tests had not: after `yes | head`, bash added a complaint about `tcsetattr` to the output. Its prompts now go to a pseudo-terminal that nothing else uses.
