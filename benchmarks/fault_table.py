@@ -20,7 +20,7 @@ FAULTS = {
     "split": ('do="split", count=0.2', 40),
     "ledger": ('do="kill", target="ledger", count=3', 15),
 }
-AFTER_S = 30
+GAP_S = 33
 
 
 def settings(names, warmup_s, gap_s):
@@ -51,7 +51,7 @@ if __name__ == "__main__":
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--scenario", default="peak")
     parser.add_argument("--warmup-s", type=float, default=300)
-    parser.add_argument("--gap-s", type=float, default=AFTER_S, help="from an undoing to the next")
+    parser.add_argument("--gap-s", type=float, default=GAP_S, help="from an undoing to the next")
     options, others = parser.parse_known_args()
     command = [sys.executable, "-m", "stoker", "bench", options.scenario, f"--out={options.out}"]
     command += settings(options.faults, options.warmup_s, options.gap_s)

@@ -223,8 +223,9 @@ def lay_out(job: Job, plan: Plan, cores: int) -> Layout:
     def sized(rate: float, per_process: float, share_of_cores: float) -> int:
         return max(1, min(ceil(rate / per_process), int(cores * share_of_cores)))
 
+    steps_a_host = 850 if scenario.faults else 1700  # Survivors need room for a takeover.
     hosts = chosen.hosts or max(
-        3 if scenario.faults else 2, sized(model_rate + tool_rate, 1700, 0.35)
+        3 if scenario.faults else 2, sized(model_rate + tool_rate, steps_a_host, 0.35)
     )
     seats, models, sandboxes = scenario.load.sessions, scenario.models, scenario.sandboxes
     fitting = ceil((models.instances + sandboxes.instances) / _INSTANCES_PER_CELL)
