@@ -80,7 +80,7 @@ class Shard:
         args, old = self._args, []
         while self._log and self._log[0][0] < beat - self._beats(args.keep):
             old.append(self._log.popleft())
-        for session in range(round(args.compact * sum(size for _, size in old) / args.chunk)):
+        for session in range(round(args.fold * sum(size for _, size in old) / args.chunk)):
             key, value = (
                 b"chunk/%04d/%d/%x" % (self._number, session, beat),
                 self._value(args.chunk),
@@ -158,7 +158,7 @@ async def counters(cluster: LocalCluster) -> Counter[str]:
 
 async def measure(cluster: LocalCluster, ledger: EtcdLedger, args: argparse.Namespace) -> None:
     hosts = [Host(number, ledger, args) for number in range(HOSTS)]
-    age_s = args.trim + args.keep + (args.life if args.compact else 0)
+    age_s = args.trim + args.keep + (args.life if args.fold else 0)
     await asyncio.gather(*(host.fill(age_s) for host in hosts))
     await asyncio.gather(*(host.play(args.settle) for host in hosts))
     before = await counters(cluster)
