@@ -78,12 +78,14 @@ def test_ledger_members_lose_their_disks_and_then_are_needed(play):
     )
 
 
-def test_with_no_majority_all_pause_and_all_resume(play):
+@pytest.mark.parametrize("grace_s", [0, 30])
+def test_with_no_majority_all_pause_and_all_resume(play, grace_s):
     report = play(
         fault(3, "kill", "ledger", count=2, for_s=6),
         fault(18, "pause", "ledger", count=2, for_s=5),
+        sets=[f"cluster.lease_grace_s={grace_s}"],
     )
-    assert report["events"]["sandbox_lease_lapses"] > 0
+    assert report["events"]["sandbox_leases_promised" if grace_s else "sandbox_lease_lapses"] > 0
 
 
 def test_the_whole_cluster_is_killed_at_once(play):

@@ -140,13 +140,34 @@ def test_a_reply_that_comes_back_changed_does_not_mean_a_lost_cache(reply):
     assert server.warms == warms and server.load.cache_k == (1 << 20) / 1000
 
 
-def test_three_misses_show_that_all_older_contexts_are_lost_too():
+def test_two_misses_and_no_hit_show_that_the_other_contexts_are_lost_too():
     server, chats = Server().follow(), {f"{n}": chat((n, 80_000)) for n in range(5)}
     for name, transcript in chats.items():
         server.answer(name, transcript)
     server.engine.drop_cache()
     waits = [server.answer(name, chats[name]).queued_s > 0 for name in "43201"]
-    assert waits == [False, False, False, True, True]
+    assert waits == [False, False, True, True, True]
+
+
+def test_steps_that_were_sent_to_an_emptied_cache_count_in_its_backlog():
+    server, chats = Server("lane").follow(), {f"{n}": chat((n, 40_000)) for n in range(12)}
+    for name, transcript in chats.items():
+        server.answer(name, transcript)
+    server.engine.drop_cache()
+    jobs = [server.ask(*each) for each in chats.items()]
+    server.timing(jobs[1])
+    server.wait(0.3)
+    assert server.load.backlog_s > 3
+
+
+def test_slices_of_several_jobs_overlap_while_replies_are_slow_to_come(monkeypatch):
+    server = Server().follow()
+    monkeypatch.setattr(server, "_collect", lambda: None)
+    for n in range(8):
+        server.ask(f"{n}", chat((n, 80_000)))
+    assert server.warms == 1
+    server.wait(5)
+    assert server.warms == 3
 
 
 def test_a_cache_that_is_larger_than_it_says_is_found_out():

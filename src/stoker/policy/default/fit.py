@@ -157,6 +157,12 @@ class Engine:
         self.decoding_k += decodes * end_k
         return Sent(now, behind_s, prefill_s, decodes * end_k, self._total())
 
+    def underrated(self, sent: Sent, more_s: float) -> Sent:
+        """A request in flight has this much more to prefill."""
+        self.owed_s += more_s
+        self._unanswered_s += more_s
+        return sent._replace(prefill_s=sent.prefill_s + more_s)
+
     def ended(self, sent: Sent, now: float) -> None:
         self.advance(now)
         self._unanswered_s -= sent.prefill_s

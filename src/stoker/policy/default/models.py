@@ -1,6 +1,6 @@
 """A model server's scheduler.
 
-A job with much to prefill is cold, and one such at a time is sliced. Then, like any other, it waits
+A job with much to prefill is cold, and is sliced in its turn. Then, like any other, it waits
 for a slot and for the `Pacer`. So cold work goes last, and thrash cannot feed itself.
 """
 
@@ -37,6 +37,8 @@ LATE_S, SETBACK_MAX_S = 1.0, 120.0
 """A step that has queued so long is likely to be late, and is set back by half its turn's time."""
 REPLY_TOKENS = 200
 """A shorter reply counts for less in the time of a token, since more of its own is waiting."""
+SLICING_MAX = 3
+"""Cold jobs at once. A slice's round trip can be much longer than its prefill."""
 KIN_MAX = 32
 """So many of the newest cold jobs are checked for a shared prefix."""
 _LEFT = Advice(ranks=((0.0, 0.0),), working=False)
@@ -67,7 +69,8 @@ class ModelScheduler(BaseScheduler):
         self._fresh: dict[Job, None] = {}
         """Those that wait for a slot or for slices, and can still be on time."""
         self._leaving: dict[Job, str] = {}
-        self._slicing: Job | None = None
+        self._slicing: dict[Request, Job] = {}
+        self._running: dict[Request, None] = {}
         self._warming: dict[int, Request] = {}
         """By the `id` of the order, since two may be equal."""
         self._peers: Mapping[str, Load] = {}
@@ -122,7 +125,7 @@ class ModelScheduler(BaseScheduler):
 
     def next_job(self, now: float) -> Job | None:
         pacer, self.wake_s = self._pacer, None
-        if self._cold and not self._slicing:
+        if self._cold and (not self._slicing or self._may_overlap(now)):
             self._serve_cold(self._cold.peek()[1], now)
         while job := self._slots.next(now):
             self._ready[job] = now
@@ -133,6 +136,7 @@ class ModelScheduler(BaseScheduler):
                 if not pacer.yields(request, pacer.todo_s(request), now):
                     del self._ready[job]
                     job.engine_priority = self._send(request, request.k, True, now)
+                    self._running[request] = None
                     self._share(request, now)
                     return job
                 self._ready[job] = look_s = now + AHEAD_S
@@ -174,15 +178,14 @@ class ModelScheduler(BaseScheduler):
         return orders
 
     def warmed(self, order: Warm, result: Result, now: float) -> None:
-        request, job = self._warming.pop(id(order)), self._slicing
+        job = self._slicing.pop(request := self._warming.pop(id(order)), None)
         self._engine.ended(request.sent, now)
         self._pacer.forget(request)
         self._cache.unpin(request.context, now)
         request.may_slice = result.status is OK and self._sliced(request, result.timing, now)
-        if job is None or job.notes is not request:
+        if job is None:
             self._refreshes_left += 1
             return
-        self._slicing = None
         if self._cold.discard(job):
             self._queue(job, now)
         self._share(request, now)
@@ -195,7 +198,7 @@ class ModelScheduler(BaseScheduler):
         if self._leaving:  # Its last peer has gone, so nobody asks.
             self.offers({}, now)
         for job in list(self._cold)[-1:]:  # A peer may have come back, or caught up.
-            if job is not self._slicing and (peer := self._better_peer(job)):
+            if job.notes not in self._slicing and (peer := self._better_peer(job)):
                 self._cold.discard(job)
                 self._leaving[job] = peer
         if now >= self._reviewed_s + REVIEW_S:
@@ -269,7 +272,7 @@ class ModelScheduler(BaseScheduler):
         others pass, for as long as their turns can bear."""
         late_s = now - LATE_S * self._slowness.value
         for job in [job for job in self._fresh if job.notes.came_s < late_s]:
-            if job is not self._slicing and job not in self._leaving:
+            if job.notes not in self._slicing and job not in self._leaving:
                 del self._fresh[job]
                 length_s = job.hint.floor_s + job.hint.rest_s + 1
                 job.notes.setback_s = min(length_s * self._slowness.value / 2, SETBACK_MAX_S)
@@ -284,10 +287,18 @@ class ModelScheduler(BaseScheduler):
             for job in list(self._cold)[-KIN_MAX:]:
                 other: Request = job.notes
                 done_k = self._cache.whole(self._cache.cached_k(other.context, other.transcript))
-                if done_k > other.done_k and job is not self._slicing:
+                if done_k > other.done_k and other not in self._slicing:
                     other.done_k = min(done_k, other.k)
                     self._cold.discard(job)
                     self._queue(job, now)
+
+    def _may_overlap(self, now: float) -> bool:
+        """Whether the engine stands idle before a backlog, while slices' replies travel."""
+        if len(self._slicing) == SLICING_MAX or len(self._cold) <= len(self._slicing) + FEW:
+            return False
+        self._engine.advance(now)
+        self.wake_s, last = now + AHEAD_S, next(reversed(self._slicing)).sent
+        return not self._engine.owed_s and now > last.at_s + last.behind_s + 1.5 * last.prefill_s
 
     def _serve_cold(self, job: Job, now: float) -> None:
         request: Request = job.notes
@@ -303,7 +314,8 @@ class ModelScheduler(BaseScheduler):
         else:
             more_k = slice_s / prefill(done_k, done_k + 1)
             more_k *= slice_s / prefill(done_k, done_k + more_k)
-            end_k, self._slicing = done_k + max(cache.whole(more_k), cache.block_k), job
+            end_k, self._slicing[request] = done_k + max(cache.whole(more_k), cache.block_k), job
+            self._cold.put(job, inf)
             self._warm(request, end_k, self._send(request, end_k, False, now))
 
     def _send(self, request: Request, end_k: float, decodes: bool, now: float) -> int:
@@ -355,14 +367,24 @@ class ModelScheduler(BaseScheduler):
             if k and told >= 0:
                 self._predicted.add(min(request.done_k / k, 1.0))
                 self._observed.add(cached_k / k)
-                self._cache.check(request.context, request.done_k, cached_k, since_s)
+                idle = since_s, request.sent.at_s
+                self._rebook(self._cache.check(request.context, request.done_k, cached_k, *idle))
         if k and plain:
             self._engine.note(request.sent, cached_k, k, timing.output_tokens)
         return cached_k
 
+    def _rebook(self, emptied_s: float) -> None:
+        """Requests that were sent as warm since then are cold, which hosts and peers must see."""
+        for each in self._running if emptied_s > -inf else ():
+            if each.idle_since_s is not None and each.idle_since_s < emptied_s <= each.sent.at_s:
+                left_k = min(self._cache.common_k(each.transcript), each.done_k)
+                more_s = self._fit.costs.prefill(left_k, each.done_k)
+                each.done_k, each.sent = left_k, self._engine.underrated(each.sent, more_s)
+
     def _forget(self, job: Job, now: float) -> None:
         self._jobs, self._jobs_k = self._jobs - 1, self._jobs_k - job.notes.k
         self._pacer.forget(job.notes)
+        self._running.pop(job.notes, None)
         self._fresh.pop(job, None)
         self._cache.unpin(job.notes.context, now)
 

@@ -4,7 +4,7 @@ An engine that obeys ranks is told them. One that evicts the least recently used
 same end: a valuable context is refreshed just before its turn to go.
 """
 
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, deque
 from dataclasses import dataclass
 from itertools import chain
 from math import inf, pow
@@ -28,8 +28,7 @@ REFRESH_GAP_S = 3.0
 """Without it, refreshes could go round and round a cache that is too small."""
 CORRECTION = 0.02
 """A surprise moves the capacity this far, since stated sizes have been wrong."""
-EMPTIED = 0.25
-"""With this share of the last steps missing unexpectedly, three at least, the cache was emptied."""
+HITS_KEPT = 32
 UNADVISED = Advice(ranks=((0.0, 1.0), (8.0, 0.06), (30.0, 0.015), (120.0, 0.002), (900.0, 0.0003)))
 """Without word from the host: the longer a chat has been away, the longer it will stay away."""
 UNADVISED_S = 8.0
@@ -98,7 +97,11 @@ class ShadowCache:
         self._chats: OrderedDict[str, Context] = OrderedDict()
         self._holders: Counter[int] = Counter()
         self._head_k: dict[int, float] = {}
-        self._used_k = self._doomed_k = self._price = self._misses = 0.0
+        self._used_k = self._doomed_k = self._price = 0.0
+        self._missed_s = -inf
+        """When the last request that missed unexpectedly was sent."""
+        self._hits: deque[tuple[float, float]] = deque(maxlen=HITS_KEPT)
+        """From when and until when idle contexts are known to have lasted."""
         self._idle: KeyedHeap[Context] = KeyedHeap()
         """In the order of eviction."""
         self._doomed: dict[Context, float] = {}
@@ -200,20 +203,30 @@ class ShadowCache:
         if context := self._chats.pop(chat, None):
             self._bury(context)
 
-    def check(self, context: Context, expected_k: float, cached_k: float, used_s: float) -> None:
-        """Correct the picture by what the engine had of a context that was idle since `used_s`."""
+    def check(
+        self, context: Context, expected_k: float, cached_k: float, used_s: float, sent_s: float
+    ) -> float:
+        """Correct the picture by what the engine had of a context that was idle in that time.
+
+        Returns a time by which the cache was emptied: two contexts were gone, and none lasted."""
         error_k = 2 * self.block_k + context.k / 8
         missed = cached_k < min(expected_k, context.prompt_k) - error_k
-        self._misses += (missed - self._misses) / 8
         if missed:
             self.capacity_k = max(self.capacity_k * (1 - CORRECTION), self._stated_k * KEEP, 1.0)
         elif context.evicted and min(cached_k, context.prompt_k) > expected_k + error_k:
             self.capacity_k = min(self.capacity_k * (1 + CORRECTION), self._most_k)
-        if missed and self._misses > EMPTIED:
-            for other in [*self._doomed, *self._idle]:
-                if other.used_s <= used_s:
-                    self._drop(other)
         context.evicted = False
+        if not missed:
+            if cached_k > error_k + sum(k for _, k in context.heads):
+                self._hits.append((used_s, sent_s))
+            return -inf
+        emptied_s, self._missed_s = min(self._missed_s, sent_s), sent_s
+        if any(from_s < emptied_s < until_s for from_s, until_s in self._hits):
+            return -inf
+        for other in [*self._doomed, *self._idle]:
+            if other.used_s <= emptied_s:
+                self._drop(other)
+        return emptied_s
 
     def to_refresh(self, now: float) -> Context | None:
         """The next context that the engine would soon evict, and should not."""
