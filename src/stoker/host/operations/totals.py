@@ -96,6 +96,8 @@ class Adder:
             tally.merge(unpack(bills.pop(key)))
             await asyncio.sleep(0)
         merged = Put(b"%bmerged/%d" % (BILLS, self._progress.serial), tally.take())
+        if merged.key in keys:  # It landed between the reads of the progress and of the bills.
+            raise _Overtaken
         await self._commit([*map(Range.key, keys), merged])
         bills[merged.key] = merged.value
         return True
