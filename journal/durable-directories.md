@@ -42,7 +42,7 @@ Two nodes on one machine share that path. A lock would let a paused node hold up
 
 ## Results
 
-docs/objects.md has the table. At 1 GB an edit added 12 ms, the worst of 100 took 48 ms in all, and a restore took 12.5 s, or 18.7 s from the kill. The machine's load was 36 to 63 on 32 cores. Stoker was ahead of git for edits at every size, while syncing two copies. It was behind tar for every first save and restore, and behind git for restores of the three smaller trees.
+docs/objects.md has the table. At 1 GB an edit added 12 ms, the worst of 100 took 48 ms in all, and a restore took 12.5 s, or 18.7 s from the kill. The machine's load was 36 to 63 on 32 cores. A second run, at a load of 15, gave 12 ms and 8.0 s. Stoker was ahead of git for edits at every size, while syncing two copies. It was behind tar for every first save and restore, and behind git for restores of the three smaller trees.
 
 ## What failed
 
