@@ -25,7 +25,7 @@ def _planning(command):
         click.option("--users", default=24),
         click.option("--profile", type=click.Choice([*PROFILES]), default="storm"),
         click.option("--members", type=click.Choice([3, 5]), default=3),
-        click.option("--ledgers", default=1),
+        click.option("--cells", default=1),
         click.option("--shards", default=64),
         click.option("--policy", default="aware"),
         _older,
@@ -35,12 +35,12 @@ def _planning(command):
     return command
 
 
-def _plan(machines, folder, seed, seconds, users, profile, members, ledgers, older, **settings):
+def _plan(machines, folder, seed, seconds, users, profile, members, cells, older, **settings):
     seed = secrets.randbelow(10**9) if seed is None else seed
     plan = Plan(folder, seed, seconds, users, profile, members, older)
-    plan.lay_out(list(machines), ledgers)
+    plan.lay_out(list(machines), cells := 2 if profile == "growing" else cells)
     plan.write(**settings | ({"policy": "audit.moody:policy"} if profile == "deposed" else {}))
-    click.echo(f"seed {plan.seed}, profile {profile}, {ledgers} x {members} members")
+    click.echo(f"seed {plan.seed}, profile {profile}, {cells} x {members} members")
     return plan
 
 

@@ -28,6 +28,8 @@ class Place:
     machine: int
     ip: str
     ports: list[int]
+    cell: int | None = 0
+    """None for a mock, which serves every cell."""
 
     def address(self, index=0):
         return f"{self.ip}:{self.ports[index]}"
@@ -72,17 +74,19 @@ class Plan:
     def ip(index):
         return f"{SUBNET}.{index + 1}.2"
 
-    def lay_out(self, machines, ledgers=1):
+    def lay_out(self, machines, cells=1):
         """With no machines, each process gets an address of its own."""
-        counts = {"ledger": ledgers * self.members, **COUNTS}
-        roles = [(role, number) for role, count in counts.items() for number in range(count)]
+        counts = {"ledger": self.members, **COUNTS}
+        totals = {role: count * cells for role, count in counts.items()} | {"mock": counts["mock"]}
+        roles = [(role, number) for role, count in totals.items() for number in range(count)]
         local = machines == ["127.0.0.1"]
         ports = _free_ports(3 * len(roles)) if local else range(7500, 7500 + 3 * len(roles))
         for index, (role, number) in enumerate(roles):
             machine = index % len(machines) if machines else 0
             ip = machines[machine] if machines else self.ip(index)
             mine = list(ports[3 * index : 3 * index + 3])
-            self.places.append(Place(f"{role}-{number}", role, machine, ip, mine))
+            cell = None if role == "mock" else number // counts[role]
+            self.places.append(Place(f"{role}-{number}", role, machine, ip, mine, cell))
 
     def write(self, **settings):
         self.folder.mkdir(parents=True)
@@ -96,7 +100,10 @@ class Plan:
             }
             for p in self.of("ledger")
         ]
-        ledgers = [{"members": [m for m in members if m["name"] in each]} for each in self.ledgers]
+        ledgers = [
+            {"members": [m for m in members if m["name"] in each], **_in_cell(cell)}
+            for cell, each in enumerate(self.ledgers)
+        ]
         nodes = [self.node(place) for place in self.of("host", "global", "sandbox", "models")]
         tls = {"ca": "../tls/ca.crt", "cert": "../tls/node.crt", "key": "../tls/node.key"}
         config = {"app": "audit.app:app", "data": "../data", "tls": tls, **settings}
@@ -115,11 +122,16 @@ class Plan:
             "slots": 3 if self.profile in ("overload", *CROWDS) else 64,
         }
         if place.role == "models":
-            mock = self.of("mock")[place == self.of("models")[1]]
+            mock = self.of("mock")[place in self.of("models")[1::2]]
             instance |= {"pool": "mock", "url": f"http://{mock.address()}", "cache_tokens": 50_000}
         if place.role in ("sandbox", "models"):
             node |= {"role": "instances", "instances": [instance]}
-        return {**node, "http": place.address()}
+        return {**node, "http": place.address(), **_in_cell(place.cell)}
+
+
+def _in_cell(cell):
+    """An older release knows no such key."""
+    return {"cell": cell} if cell else {}
 
 
 def _stoker(*arguments):

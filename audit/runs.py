@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 
+from audit.growth import Operator
 from audit.machine import Machine, sleep_until
 from audit.record import FOLDER_VARIABLE, note, now
 from audit.users import FINISH_S, Users
@@ -30,17 +31,23 @@ def open_wire(plan):
 async def on_one_machine(plan, network):
     async with open_wire(plan) as wire:
         machine, users = Machine(plan, 0, wire, network), Users(plan, wire)
+        operator = Operator(plan, wire, machine) if plan.profile == "growing" else None
+        ready = asyncio.create_task(operator.found() if operator else wire.ready())
         async with beside(machine.keep()):
-            await asyncio.wait_for(wire.ready(), BOOT_S)
+            await asyncio.wait_for(ready, BOOT_S)
             start = now()
             note("run", ledgers=plan.ledgers, profile=plan.profile)
             harm = asyncio.create_task(machine.harm(start))
-            await users.work(start)
+            async with beside(operator.meddle()) if operator else contextlib.nullcontext():
+                await users.work(start)
             machine.mend()
             await asyncio.wait_for(harm, FINISH_S)
-            async with machine.down(machine.nodes.values()):
-                note("blackout")
-            await users.read_back()
+            if operator:
+                await operator.retire()
+            async with operator.without(0) if operator else contextlib.nullcontext():
+                async with machine.down(machine.nodes.values()):
+                    note("blackout")
+                await users.read_back()
 
 
 def _blackout_at(plan, start):

@@ -10,6 +10,7 @@ from stoker.ledger.binary import find_etcd
 _BARRIER = "await self._barrier(manager.shard, naming.key_of(manager.shard, request))"
 EDITS = {
     "fence": [("host/storage/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
+    "moved-log": [("host/storage/records.py", 'b"deleted", b"log", ', 'b"deleted", ')],
     "take-fence": [("host/shards/heads.py", ".txn(guards, puts", ".txn([], puts")],
     "owner-versions": [("host/shards/heads.py", "puts + new_versions(new.items())", "puts")],
     "early-listing": [("host/serving/overview.py", "await ownership.prove(LIST_WAIT_S)", "[True]")],

@@ -25,6 +25,7 @@ PROFILES = {
     "engines": "a storm, with model replies that are aborted, broken or never end",
     "closes": "as `deposed`, with short sessions whose `close` is tried once before it is repeated",
     "deploy": "a storm, during a rolling deploy of a new version",
+    "growing": "a storm, while a cell is added and shards move to and fro; then the first retires",
     "bulk": "mostly on hosts, with many values of 1.5 MB",
     "deposed": "hosts lose the ledger but not their clients, and the door refuses by chance",
     "upgrade": "a storm, in which every node stops and starts on new code; needs --older",
@@ -216,7 +217,11 @@ class Drawing:
         """The core is all that promise 5 asks for: a majority, a host, an instance of each pool."""
         plan, dice = self.plan, self.dice
         core = [name for each, _ in self.ledgers for name in dice.sample(each, len(each) // 2 + 1)]
-        core += [dice.choice(plan.names(role)) for role in ("host", "sandbox", "models")]
+        core += [
+            dice.choice([place.name for place in plan.of(role) if place.cell == cell])
+            for cell in range(len(plan.ledgers))
+            for role in ("host", "sandbox", "models")
+        ]
         share, links = dice.choice([0.15, 0.3, 0.5]), []
         for a, b in itertools.combinations(self.everyone, 2):
             if not {a, b} <= {*core} and dice.random() < share:

@@ -66,6 +66,7 @@ JOBS = [
     ),
     *map(_run, ["storm", "thinkers", "leftovers", "closes", "swarms", "engines", "bulk"]),
     *map(_run, ["ledger", "deploy", "tangle", "overload", "clocks", "crowd"]),
+    _run("growing", "--hurried"),
     _run("waking")._replace(known=("short_steps_on_time",)),
     *(_run(profile, "--hurried") for profile in ["families", "calendar", "marathon", "deposed"]),
     Job(

@@ -24,6 +24,7 @@ from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.protocol import stored
 from tests.host.rig import Parrot, make_app, reach, turn
+from tests.host.test_directories import begin
 
 
 def cluster(shards=16, cells=2, **fields):
@@ -218,6 +219,30 @@ def test_a_restore_can_multiply_the_shards(tmp_path, cells):
             assert await turn(await user.open("mirror", id="reused"), "again") == "again"
 
     sim.run(main())
+
+
+@pytest.mark.parametrize("age_s", [0, 150], ids=["logged", "warm and out of memory"])
+def test_a_directory_outlasts_a_move_and_a_restore_with_more_shards(tmp_path, age_s):
+    async def main():
+        async with first_cell(shards=1) as c:
+            session, breaches = await begin(c, keep_warm=500)
+            await turn(session, "a")
+            await asyncio.sleep(age_s)
+            await add(c, 1)
+            await c.growth.replan({0: 0})
+            assert await counts(c) == [0, 1]
+            assert not [key for key in c.stores[0].items if key.startswith(b"binding/")]
+            assert await asyncio.wait_for(turn(session, "b"), 1) == ["ab", 1] and not breaches
+            await backup.back_up(c.stores, 1, tmp_path / "backup")
+        app, folder, c = c.app, c.folder, cluster(shards=64)
+        c.app, c.config.directories = app, folder.name
+        await backup.restore(c.stores, c.config, tmp_path / "backup")
+        async with c:
+            await add(c, 1)
+            await (session := c.client(timeout_s=60).session(session.id)).send("c")
+            assert [(await session.next_event()).value for _ in "abc"][-1] == ["abc", 2]
+
+    sim.run(asyncio.wait_for(main(), 600))
 
 
 @given(
