@@ -37,12 +37,12 @@ The drain was 400 s, which left 7 to 8% of the turns unfinished, so both slowdow
 **It has a cost that we had not foreseen.** By our reading, tests that used to start again now finish during the outage, so nearly every agent calls its model in the second that the ledger returns. Those steps queue for some seconds.
 Killing the tests had spread them out, by making each agent lose far more time.
 
-`tests/sim/test_grace.py` removes each of four safeguards in turn, and finds two holders each time.
+`tests/sim/test_grace.py` removes each of four safeguards in turn, and finds two holders each time. By hand, 165 more seeded storms with many outages and a grace of 6 s found nothing. Promises renewed a lease in 157 of them.
 
 ## The ledger's own return
 
 In the whole of `peak` on real processes, with eight hosts and the machine's load at 55, steps resolved again 4 to 5 s after the three members were started. No lease lapsed, and short steps were late for another 10 s.
-An earlier run with saturated hosts took about 14 s. Its folders, of 970 MB each, later started in 5.7 to 6.1 s at a load of 10:
+A second run took 7 to 8 s, and an earlier one with saturated hosts took about 14 s. The last one's folders, of 970 MB each, later started in 5.7 to 6.1 s at a load of 10:
 
 | part | seconds |
 |---|---|
@@ -52,7 +52,7 @@ An earlier run with saturated hosts took about 14 s. Its folders, of 970 MB each
 | The election | 0.4 |
 | Two members compare hashes | 0.8 to 1.1 |
 
-So the target of 5 s is met only narrowly, and not by a fuller ledger. Nothing here was changed. The comparison keeps damaged data from clients, and the index follows the count of keys.
+So the target of 5 s was met in one run of three. Nothing here was changed. The comparison keeps damaged data from clients, and the index follows the count of keys.
 
 ## Many shards cost the ledger keys
 

@@ -160,16 +160,6 @@ def test_steps_that_were_sent_to_an_emptied_cache_count_in_its_backlog():
     assert server.load.backlog_s > 3
 
 
-def test_slices_of_several_jobs_overlap_while_replies_are_slow_to_come(monkeypatch):
-    server = Server().follow()
-    monkeypatch.setattr(server, "_collect", lambda: None)
-    for n in range(8):
-        server.ask(f"{n}", chat((n, 80_000)))
-    assert server.warms == 1
-    server.wait(5)
-    assert server.warms == 3
-
-
 def test_a_cache_that_is_larger_than_it_says_is_found_out():
     server, chats = Server(stated=100_000), {f"{n}": chat((n, 20_000)) for n in range(12)}
     for _ in range(12):

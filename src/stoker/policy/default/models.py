@@ -37,8 +37,6 @@ LATE_S, SETBACK_MAX_S = 1.0, 120.0
 """A step that has queued so long is likely to be late, and is set back by half its turn's time."""
 REPLY_TOKENS = 200
 """A shorter reply counts for less in the time of a token, since more of its own is waiting."""
-SLICING_MAX = 3
-"""Cold jobs at once. A slice's round trip can be much longer than its prefill."""
 KIN_MAX = 32
 """So many of the newest cold jobs are checked for a shared prefix."""
 _LEFT = Advice(ranks=((0.0, 0.0),), working=False)
@@ -69,7 +67,7 @@ class ModelScheduler(BaseScheduler):
         self._fresh: dict[Job, None] = {}
         """Those that wait for a slot or for slices, and can still be on time."""
         self._leaving: dict[Job, str] = {}
-        self._slicing: dict[Request, Job] = {}
+        self._slicing: Job | None = None
         self._running: dict[Request, None] = {}
         self._warming: dict[int, Request] = {}
         """By the `id` of the order, since two may be equal."""
@@ -125,7 +123,7 @@ class ModelScheduler(BaseScheduler):
 
     def next_job(self, now: float) -> Job | None:
         pacer, self.wake_s = self._pacer, None
-        if self._cold and (not self._slicing or self._may_overlap(now)):
+        if self._cold and not self._slicing:
             self._serve_cold(self._cold.peek()[1], now)
         while job := self._slots.next(now):
             self._ready[job] = now
@@ -178,14 +176,15 @@ class ModelScheduler(BaseScheduler):
         return orders
 
     def warmed(self, order: Warm, result: Result, now: float) -> None:
-        job = self._slicing.pop(request := self._warming.pop(id(order)), None)
+        request, job = self._warming.pop(id(order)), self._slicing
         self._engine.ended(request.sent, now)
         self._pacer.forget(request)
         self._cache.unpin(request.context, now)
         request.may_slice = result.status is OK and self._sliced(request, result.timing, now)
-        if job is None:
+        if job is None or job.notes is not request:
             self._refreshes_left += 1
             return
+        self._slicing = None
         if self._cold.discard(job):
             self._queue(job, now)
         self._share(request, now)
@@ -198,7 +197,7 @@ class ModelScheduler(BaseScheduler):
         if self._leaving:  # Its last peer has gone, so nobody asks.
             self.offers({}, now)
         for job in list(self._cold)[-1:]:  # A peer may have come back, or caught up.
-            if job.notes not in self._slicing and (peer := self._better_peer(job)):
+            if job is not self._slicing and (peer := self._better_peer(job)):
                 self._cold.discard(job)
                 self._leaving[job] = peer
         if now >= self._reviewed_s + REVIEW_S:
@@ -272,7 +271,7 @@ class ModelScheduler(BaseScheduler):
         others pass, for as long as their turns can bear."""
         late_s = now - LATE_S * self._slowness.value
         for job in [job for job in self._fresh if job.notes.came_s < late_s]:
-            if job.notes not in self._slicing and job not in self._leaving:
+            if job is not self._slicing and job not in self._leaving:
                 del self._fresh[job]
                 length_s = job.hint.floor_s + job.hint.rest_s + 1
                 job.notes.setback_s = min(length_s * self._slowness.value / 2, SETBACK_MAX_S)
@@ -287,18 +286,10 @@ class ModelScheduler(BaseScheduler):
             for job in list(self._cold)[-KIN_MAX:]:
                 other: Request = job.notes
                 done_k = self._cache.whole(self._cache.cached_k(other.context, other.transcript))
-                if done_k > other.done_k and other not in self._slicing:
+                if done_k > other.done_k and job is not self._slicing:
                     other.done_k = min(done_k, other.k)
                     self._cold.discard(job)
                     self._queue(job, now)
-
-    def _may_overlap(self, now: float) -> bool:
-        """Whether the engine stands idle before a backlog, while slices' replies travel."""
-        if len(self._slicing) == SLICING_MAX or len(self._cold) <= len(self._slicing) + FEW:
-            return False
-        self._engine.advance(now)
-        self.wake_s, last = now + AHEAD_S, next(reversed(self._slicing)).sent
-        return not self._engine.owed_s and now > last.at_s + last.behind_s + 1.5 * last.prefill_s
 
     def _serve_cold(self, job: Job, now: float) -> None:
         request: Request = job.notes
@@ -314,8 +305,7 @@ class ModelScheduler(BaseScheduler):
         else:
             more_k = slice_s / prefill(done_k, done_k + 1)
             more_k *= slice_s / prefill(done_k, done_k + more_k)
-            end_k, self._slicing[request] = done_k + max(cache.whole(more_k), cache.block_k), job
-            self._cold.put(job, inf)
+            end_k, self._slicing = done_k + max(cache.whole(more_k), cache.block_k), job
             self._warm(request, end_k, self._send(request, end_k, False, now))
 
     def _send(self, request: Request, end_k: float, decodes: bool, now: float) -> int:
