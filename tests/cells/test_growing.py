@@ -6,16 +6,20 @@ from contextlib import asynccontextmanager
 from datetime import date
 
 import pytest
+from click.testing import CliRunner
 from hypothesis import given
 from hypothesis import strategies as st
 
 from stoker import sim
 from stoker.blobs.names import name_blob
+from stoker.cli.main import main
+from stoker.cluster.configuration.configfile import read_config
 from stoker.cluster.data import backup
 from stoker.cluster.data.joining import start_afresh
 from stoker.cluster.growth import Growth
 from stoker.config import InstanceConfig, TenantConfig
 from stoker.errors import ConfigError, NotFound, Unavailable
+from stoker.host.moving import turns
 from stoker.host.moving.plan import rebalance, shares
 from stoker.host.moving.transfer import Transfer, sweep
 from stoker.host.moving.turns import hold_moves
@@ -170,6 +174,13 @@ async def test_no_shard_moves_during_a_hold_or_else_the_hold_fails():
 
 
 @in_virtual_time
+async def test_a_turn_is_taken_again_if_its_key_has_gone():
+    async with turns.turn(ledger := MemoryLedger(), "me"):
+        del ledger.items[turns.TURN_KEY]
+        await reach(lambda: turns.TURN_KEY in ledger.items)
+
+
+@in_virtual_time
 async def test_a_late_sweep_spares_the_blobs_of_a_shard_that_has_come_back():
     here, there, name = MemoryLedger(), MemoryLedger(), name_blob(0, "h", b"data")
     for ledger, head in (
@@ -257,3 +268,18 @@ def test_a_plan_follows_the_capacities_and_moves_no_shard_needlessly(shards, cha
             assert abs(count - shards * capacities[cell] / sum(capacities.values())) < 1
         moved = sum(old != new for old, new in zip(before, cells, strict=True))
         assert moved == (Counter(cells) - Counter(before)).total()
+
+
+def test_a_cell_is_added_to_the_file_that_init_wrote(tmp_path):
+    def stoker(*words):
+        return CliRunner().invoke(main, list(map(str, words)))
+
+    path, machines = tmp_path / "cluster" / "cluster.toml", [f"127.0.0.{n}" for n in range(1, 7)]
+    assert stoker("init", "some.app", *machines[:3], "--out", path).exit_code == 0
+    assert "stoker cell add" in stoker("cell", "init", path, *machines[3:]).output
+    config = read_config(path)
+    assert config.cells == [0, 1] and config.hosts_beyond(0)[1][0].startswith("127.0.0.4:")
+    assert stoker("cell", "init", path, *machines[3:]).exit_code == 1
+    assert read_config(path) == config
+    assert "CELL=CAPACITY, as in" in stoker("cell", "balance", path, "1").output
+    assert "has no cell 7" in stoker("cell", "add", path, 7).output

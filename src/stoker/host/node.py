@@ -38,7 +38,7 @@ from stoker.host.storage.privacy import record_private
 from stoker.host.storage.records import Head
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
-from stoker.membership import LINEAGE, Member, Membership
+from stoker.membership import LINEAGE, TICKET_KEY, Member, Membership
 from stoker.protocol import requests as rq
 from stoker.protocol import steps, stored
 from stoker.protocol.direct import Homed, Streamed
@@ -53,7 +53,6 @@ _FROM_CONTROLLERS = frozenset(
     (steps.Done, steps.Kept, steps.Need, steps.Returned, steps.Moved, steps.Tokens, steps.Trial,
      steps.Released)
 )  # fmt: skip
-_SECRET = b"door/secret"
 
 
 class Host:
@@ -283,12 +282,12 @@ class Host:
 
     async def _prepare(self) -> None:
         """Learn the membership, and the key that signs tickets, before taking any shard."""
-        secret = Put(_SECRET, stored.encode(secrets.token_bytes(32)))
+        secret = Put(TICKET_KEY, stored.encode(secrets.token_bytes(32)))
         while True:
             with suppress(LedgerUnavailable):
                 ledger = self._ctx.ledger
-                reads = [Range.key(_SECRET), Range.key(LINEAGE)]
-                reply = await ledger.txn([Guard(_SECRET, None)], [secret], reads)
+                reads = [Range.key(TICKET_KEY), Range.key(LINEAGE)]
+                reply = await ledger.txn([Guard(TICKET_KEY, None)], [secret], reads)
                 for _, lineage in reply.reads[1]:
                     self._rt.state.lineage = stored.decode(lineage, str)
                 self._door.secret = stored.decode(reply.reads[0][0][1], bytes)

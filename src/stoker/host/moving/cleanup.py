@@ -66,6 +66,8 @@ class Cleanup:
             while True:
                 await asyncio.sleep(LOOK_S)
                 sealed = self._older("sealed", FINISH_AFTER_S * (1 + self._rank()))
+                if not sealed:
+                    self._ctx.warnings.pop("sealed", None)
                 for cell in sorted({head.cell or 0 for head in sealed.values()}):
                     if cell not in finishing or finishing[cell].done():
                         shards = [n for n, head in sealed.items() if head.cell == cell]
@@ -79,10 +81,12 @@ class Cleanup:
         return {n: head for n, (head, at_s) in seen if head.state == state and at_s < since_s}
 
     async def _finish(self, shards: list[int], cell: int) -> None:
-        with suppress(Unavailable):
+        try:
             async with self._open_ledger(cell) as ledger:
                 await Transfer(self._ctx.ledger, self._ctx.node.cell, ledger, cell).finish(shards)
             self._ctx.counters["moves_finished_late"] += 1
+        except Unavailable as error:
+            self._ctx.warnings["sealed"] = f"Sessions wait on their way to cell {cell}: {error}."
 
     async def _keep_sweeping(self, plan: Callable[[], Plan | None]) -> None:
         for look in count():

@@ -33,9 +33,10 @@ async def turn(ledger: Ledger, me: str) -> AsyncIterator[None]:
         nonlocal seen, seen_s, mine
         guard = Guard(TURN_KEY, seen if mine or now() - seen_s > SILENCE_S else None)
         put = Put(TURN_KEY, stored.encode((me, next(serials))))
-        (((_, value),),) = (await ledger.txn([guard], [put], [Range.key(TURN_KEY)])).reads
-        if value != seen:
-            seen, seen_s, mine = value, now(), stored.decode(value, tuple[str, int])[0] == me
+        (found,) = (await ledger.txn([guard], [put], [Range.key(TURN_KEY)])).reads
+        if (value := dict(found).get(TURN_KEY)) != seen:
+            seen, seen_s = value, now()
+            mine = value is not None and stored.decode(value, tuple[str, int])[0] == me
         return mine
 
     async def renew() -> None:
