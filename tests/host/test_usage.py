@@ -143,3 +143,25 @@ def test_rival_hosts_and_late_transactions_add_each_bill_once(seed):
     for row in sim.run(play()):
         found[row.tenant] += row.output_tokens
     assert found == expected and not ledger.scan(Range.prefix(BILLS))
+
+
+@simulated(cells=2, shards=8)
+async def test_usage_budgets_and_servers_span_cells(c):
+    first, last = (
+        stoker.AsyncClient(c.sessions()[at], rng=Random(0), timeout_s=9) for at in (0, -1)
+    )
+    for n in range(12):
+        await turn(await first.open("talker", id=f"s{n}", tenant="a"), "hi")
+    assert await steps(c) == {("a", "model"): 12, ("a", "sandbox"): 12}
+    assert all(each.store.scan(Range.prefix(b"used/")) for each in c.ledgers)
+    row = (await last.usage()).rows[0]
+    await first.set_tenant("a", tokens_per_month=row.prompt_tokens + row.output_tokens)
+    with pytest.raises(stoker.OverBudget):
+        await last.open("talker", tenant="a")
+    await first.add_server("gpu", "model", "http://one")
+    await asyncio.sleep(5)
+    assert [it.state for it in (await last.remove_server("gpu")).instances] == ["up"]
+    await asyncio.sleep(10)
+    assert not await last.servers()
+    with c.ledgers[1].without([0, 1, 2]), pytest.raises(stoker.Unavailable):
+        await first.usage()  # and not a part of the bill
