@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from stoker.config import Role
 from stoker.errors import ConfigError
-from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range, Write
+from stoker.ledger.interface import Guard, Items, Ledger, LedgerUnavailable, Put, Range, Write
 from stoker.ledger.replica import Replica
 from stoker.protocol import stored
 from stoker.protocol.cells import Entry
@@ -78,6 +78,7 @@ class Membership:
         self._incarnation = incarnation
         self._on_change = on_change
         self._changes = 0
+        self._settings_stamp: Items = []
         self.version: bytes | None = None
         self._told_s = -inf
         self._outdated = asyncio.Event()
@@ -175,18 +176,22 @@ class Membership:
     async def refresh(self) -> None:
         """Catch up. Raises `LedgerUnavailable`."""
         known = self.version
-        (found,) = await self._ledger.read([Range.key(VERSION)])
+        found, stamp = await self._ledger.read([Range.key(VERSION), self.settings.stamp])
         version = found[0][1] if found else None
         if version == self.version:
             return
-        spans = [Range.prefix(MEMBERS), Range.prefix(DRAINING), self.settings.span]
-        members, drains, settings = await self._ledger.read(spans)
+        spans = [Range.prefix(MEMBERS), Range.prefix(DRAINING)]
+        if not stamp or stamp != self._settings_stamp:  # There may be thousands of tenants.
+            spans.append(self.settings.span)
+        members, drains, *settings = await self._ledger.read(spans)
         if self.version != known:  # another refresh overtook this one, and may be the older
             await self.refresh()
             return
         entries = (stored.decode(value, Member) for _, value in members)
         self._entries = {member.name: member for member in entries}
-        self.settings.on_read(settings)
+        self._settings_stamp = stamp
+        if settings:
+            self.settings.on_read(settings[0])
         self.servers = decoded(self.settings, SERVER, AddedServer)
         self.placements = placed = decoded(self.settings, PLACEMENT, Placement)
         self.members = _current(self._entries.values(), placed)

@@ -22,6 +22,8 @@ class Replica:
     def __init__(self, ledger: Ledger, prefix: bytes, new_version: Callable[[], Put]) -> None:
         """Each change also writes `new_version()`, which tells readers to look again."""
         self.span = Range.prefix(prefix)
+        self.stamp = Range.key(prefix.rstrip(b"/"))
+        """The version that its last change wrote."""
         self.entries: dict[str, Entry] = {}
         self.digest = b""
         """The same for two copies that agree."""
@@ -52,12 +54,12 @@ class Replica:
             before = dict((await self._ledger.read([Range.key(key)]))[0]).get(key)
             last_us = stored.decode(before, Entry).at_us if before else 0
             put = Put(key, stored.encode(Entry(max(at_us, last_us + 1), value or b"")))
-            if (await self._ledger.txn([Guard(key, before)], [put, self._new_version()])).ok:
+            if (await self._ledger.txn([Guard(key, before)], [put, *self._versions()])).ok:
                 return
 
     async def merge(self, theirs: Mapping[str, Entry]) -> None:
         wanted = [(self._key(name), entry) for name, entry in newer(theirs, self.entries).items()]
-        while batch := wanted[: TXN_OPS_MAX - 1]:
+        while batch := wanted[: TXN_OPS_MAX - 2]:
             found = await self._ledger.read([Range.key(key) for key, _ in batch])
             held = dict(item for items in found for item in items)
             puts = [
@@ -66,8 +68,12 @@ class Replica:
                 if key not in held or entry > stored.decode(held[key], Entry)
             ]
             guards = [Guard(put.key, held.get(put.key)) for put in puts]
-            if not puts or (await self._ledger.txn(guards, [*puts, self._new_version()])).ok:
+            if not puts or (await self._ledger.txn(guards, [*puts, *self._versions()])).ok:
                 del wanted[: len(batch)]
+
+    def _versions(self) -> tuple[Put, Put]:
+        version = self._new_version()
+        return version, Put(self.stamp.start, version.value)
 
     def _key(self, name: str) -> bytes:
         return self.span.start + name.encode()

@@ -15,7 +15,7 @@ from stoker.protocol.operations import OfTenants, ReadTenants, SetTenant, Tenant
 from stoker.settings import TENANT
 
 TENANTS_MAX = 5000
-"""Every node reads them all whenever the membership changes."""
+"""Every node reads them all whenever a setting changes."""
 
 
 class TenantAdmin:
