@@ -312,7 +312,7 @@ class Session:
     def exceeds(self, limit: int, more: int = 0) -> bool:
         """Whether it surely holds more than this. Only a replay shows which snapshots have been
         replaced, so until then none is counted."""
-        excess = self.history.size + more - limit
+        excess = self.history.size - self.history.traces_bytes + more - limit
         if excess > 0 and (self.tree is None or self.tree.waking):
             entries = (entry for journal in self.history.journals.values() for entry in journal)
             excess -= sum(len(entry.state or b"") for entry in entries)
