@@ -22,10 +22,10 @@ def limit_after(lates_s, sessions):
 @pytest.mark.parametrize(
     ("lates_s", "sessions", "tenant", "refused"),
     [
-        ([0.05] * 20, 1000, "a", True),
-        ([0.05] * 20, 1000, "modest", False),
-        ([0.05] * 20, SESSIONS_MIN - 1, "a", False),
-        ([0.05] * 20 + [0] * 20, 1000, "a", False),
+        ([0.15] * 20, 1000, "a", True),
+        ([0.15] * 20, 1000, "modest", False),
+        ([0.15] * 20, SESSIONS_MIN - 1, "a", False),
+        ([0.15] * 20 + [0] * 20, 1000, "a", False),
         ([0] * 13 + [5.0], 1000, "a", False),
         ([0.01] * 20, 1000, "a", False),
     ],
@@ -35,7 +35,7 @@ def test_only_a_lasting_lag_keeps_out_a_tenant_that_has_a_crowd(lates_s, session
 
 
 def test_those_refused_come_back_at_a_bounded_rate():
-    limit = limit_after([0.05] * 20, 1000)
+    limit = limit_after([0.15] * 20, 1000)
     assert [limit.admit("a", 100) for _ in range(10 * RETRIES_PER_S)][-1] == pytest.approx(11)
 
 

@@ -8,7 +8,7 @@ from stoker.host.core.state import Session
 from stoker.limits import RETRY_AFTER_MAX_S
 
 REVIEW_S, TICKS_MIN = 1.0, 3
-LAG_S = 0.03
+LAG_S = 0.1
 """A loop whose timers are usually later than this has more work than time."""
 SESSIONS_MIN = 256
 """So many may always work. If a few sessions can fill a host, keeping others out cures nothing."""
@@ -21,20 +21,23 @@ class ConcurrencyLimit:
     def __init__(self, working: Mapping[str, Session]) -> None:
         self.limit = inf
         self._working = working
-        self._behind: list[bool] = []
+        self._late: list[bool] = []
+        self._worker_behind = True
         self._reviewed_s = self._retry_s = -inf
         self._by_tenant = Counter[str]()
 
     def on_tick(self, late_s: float, worker_behind: bool, now: float) -> None:
-        self._behind.append(worker_behind or late_s > LAG_S)
-        if now < self._reviewed_s + REVIEW_S or len(self._behind) < TICKS_MIN:
+        self._late.append(late_s > LAG_S)
+        self._worker_behind &= worker_behind
+        if now < self._reviewed_s + REVIEW_S or len(self._late) < TICKS_MIN:
             return
         count = len(self._working)
-        if 2 * sum(self._behind) > len(self._behind) and count >= SESSIONS_MIN:
+        behind = self._worker_behind or 2 * sum(self._late) > len(self._late)
+        if behind and count >= SESSIONS_MIN:
             self.limit = max(SHRINK * count, SESSIONS_MIN)
         else:
             self.limit = GROW * max(self.limit, count) if 2 * count > self.limit else inf
-        self._behind, self._reviewed_s = [], now
+        self._late, self._worker_behind, self._reviewed_s = [], True, now
         sessions = self._working.values() if self.limit < inf else ()
         self._by_tenant = Counter(session.tenant for session in sessions)
 
