@@ -14,6 +14,7 @@ Nothing is measured on a step's path. Use of CPU would have been no signal: the 
 | 30 ms, or a worker that is behind at most ticks | 900 | 1,029 | 0.55 / 1.2 |
 | | 3,600 | 758 | 0.73 / 2.3 |
 | **100 ms** | 900 | 1,377 | 0.63 / 1.8 |
+| | 2,200 | 1,506 | 2.4 / 5.8 |
 | | 3,600 | 792 | 2.1 / 10.0 |
 | 250 ms | 3,600 | 1,311 | 5.2 / 13.1 |
 
