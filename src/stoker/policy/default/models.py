@@ -225,7 +225,7 @@ class ModelScheduler(BaseScheduler):
             cache_k=own * cache.capacity_k,
             evict_age_s=cache.evict_age_s,
             recompute=self._recompute.update(now),
-            memory_fill=own and 1000 * cache.pinned_k / self.instance.cache_tokens,
+            memory_fill=1000 * cache.pinned_k / self.instance.cache_tokens if own else 0.0,
         )
         return self._last_load
 
