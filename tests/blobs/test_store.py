@@ -93,6 +93,18 @@ async def test_a_checked_deletion_spares_what_is_put_again_after_the_check(retur
     assert await store.list(["0/"]) == [*blobs] * returns
 
 
+@pytest.mark.parametrize("after_s", [1, KEEP_S + 10])
+@simulated
+async def test_a_member_copies_a_cleared_blob_that_has_returned_to_the_others(after_s):
+    store, blobs = await stored(rig := Rig(), 100)
+    await store.delete([*blobs], lambda: asyncio.sleep(0))
+    await asyncio.sleep(after_s)
+    for member in rig.members[1:]:
+        member.store.write(blobs)
+    await asyncio.sleep(2 * COMPARE_EVERY_S)
+    assert rig.members[0].store.names() == [*blobs]
+
+
 @simulated
 async def test_bytes_that_are_spoiled_on_the_way_are_no_answer():
     store, blobs = await stored(rig := Rig(), 100)

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from contextlib import asynccontextmanager
 from datetime import date
+from functools import partialmethod
 
 import pytest
 from click.testing import CliRunner
@@ -19,10 +20,13 @@ from stoker.cluster.data.joining import start_afresh
 from stoker.cluster.growth import Growth
 from stoker.config import InstanceConfig, TenantConfig
 from stoker.errors import ConfigError, NotFound, Unavailable
+from stoker.gateway import orders
+from stoker.gateway.agent import app as gateway_app
 from stoker.host.moving import turns
 from stoker.host.moving.plan import rebalance, shares
 from stoker.host.moving.transfer import Transfer, sweep
 from stoker.host.moving.turns import hold_moves
+from stoker.host.node import Host
 from stoker.host.storage.records import Head, Piece, head_key, log_key
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
@@ -125,6 +129,17 @@ async def test_ages_tombstones_and_privacy_move_too():
         await asyncio.sleep(250)
         with pytest.raises(NotFound):
             await ended.status()
+
+
+@in_virtual_time
+async def test_a_session_of_stokers_own_agent_moves():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Host, "__init__", partialmethod(Host.__init__, builtin=gateway_app))
+        async with first_cell(shards=1) as c:
+            await c.user.open(orders.AGENT, {"quiet_s": 3600})
+            await add(c, 1)
+            await asyncio.wait_for(c.growth.retire(0, c.said.append), 60)
+            assert await counts(c) == [1]
 
 
 @in_virtual_time

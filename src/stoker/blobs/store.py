@@ -39,6 +39,8 @@ class Store:
         """When each was deleted, oldest first. Their files are still there."""
         self._erased: dict[str, float] = {}
         """The same without a file. They are not copied back from a member that still has them."""
+        self._cleared: set[str] = set()
+        """Those of `_deleted` whose shard has left. It may return, so they are copied back."""
         self._deleted_bytes = self._arriving_bytes = 0
         self._folders: set[str] = set()
         self._drafts = count()
@@ -105,6 +107,7 @@ class Store:
     def _forget(self, name: str) -> None:
         self._held.discard(name)
         self._damaged.discard(name)
+        self._cleared.discard(name)
         self._erased.pop(name, None)
         if self._deleted.pop(name, None) is not None:
             self._deleted_bytes -= parse_name(name).size
@@ -152,14 +155,18 @@ class Store:
                     self._forget(name)
                     self._deleted[name] = now
                     self._deleted_bytes += parse_name(name).size
+                    if writes is not None:
+                        self._cleared.add(name)
 
     def erase(self, deleted_by: float) -> None:
         """Remove the files of what was deleted at or before this time."""
         for name in self._oldest(self._deleted, deleted_by):
             with self._lock:
                 if (deleted_at := self._deleted.get(name)) is not None:
+                    cleared = name in self._cleared
                     self._forget(name)
-                    self._erased[name] = deleted_at
+                    if not cleared:
+                        self._erased[name] = deleted_at
                     with suppress(OSError):
                         self._files.remove(name)
 
@@ -203,4 +210,8 @@ class Store:
     def lacking(self, names: Iterable[str]) -> list[str]:
         """Those of another member's names that it should copy."""
         known = self._held, self._deleted, self._erased
-        return [name for name in names if not any(name in each for each in known)]
+        return [
+            name
+            for name in names
+            if name in self._cleared or not any(name in each for each in known)
+        ]

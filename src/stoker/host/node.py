@@ -98,7 +98,9 @@ class Host:
             ctx, self._owned_shards, self._membership, tuple(program.versions())
         )
         self._owned_shards.reconciler.membership_version = peers.membership_version
-        self._exporter = Exporter(ctx, rt, self._owned_shards, self._open_ledger)
+        self._exporter = Exporter(
+            ctx, rt, self._owned_shards, self._open_ledger, program.versions()
+        )
         self._cleanup = Cleanup(ctx, rt, peers, self._open_ledger)
         self._ownership = Ownership(ctx, peers, self._owned_shards, self._on_moved)
         rt.wall = peers.wall

@@ -5,7 +5,7 @@ more working sessions than the other cell replays in about a second.
 """
 
 import asyncio
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 
@@ -74,8 +74,15 @@ def _first(shards: Iterable[Shard], size: Callable[[Shard], int], room: int) -> 
 
 class Exporter:
     def __init__(
-        self, ctx: NodeContext, runtime: Runtime, owned: OwnedShards, open_ledger: OpenLedger
+        self,
+        ctx: NodeContext,
+        runtime: Runtime,
+        owned: OwnedShards,
+        open_ledger: OpenLedger,
+        versions: Collection[str],
     ) -> None:
+        """`versions` are the app's. Every host has Stoker's own agents."""
+        self._app_versions = versions
         self._ctx = ctx
         self._rt = runtime
         self._owned = owned
@@ -145,7 +152,7 @@ class Exporter:
         return shard.damage or self._lacking(shard, target)
 
     def _lacking(self, shard: Shard, target: Target) -> str:
-        lacking = target.lacks(self._rt.state.versions)
+        lacking = target.lacks(self._app_versions)
         for version in sorted(_versions(shard).intersection(lacking)) if lacking else ():
             return f"sessions need version {version} of the app, which a host there lacks"
         return ""
