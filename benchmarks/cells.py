@@ -1,7 +1,7 @@
 """What each process costs as cells are added, with the same load on every cell.
 
-python benchmarks/cells.py run --sim --cells 1,2,4,8,16,32,100 > sim.jsonl
-python benchmarks/cells.py run --cells 1,2,4,8,16 > real.jsonl
+python benchmarks/cells.py run --sim --cells 1,2,4,10,32,100 > sim.jsonl
+python benchmarks/cells.py run --cells 1,4,16 > real.jsonl
 python benchmarks/cells.py plot sim.jsonl real.jsonl cells.png
 
 A light cell has two hosts, a global controller, a sandbox node, a ledger of one member, and 20
@@ -14,8 +14,10 @@ import asyncio
 import json
 import signal
 import tempfile
+import time
 from collections import Counter, defaultdict
 from contextlib import AsyncExitStack, suppress
+from functools import partial
 from random import Random
 from statistics import fmean
 
@@ -32,6 +34,7 @@ FIGURES = {
     "connections": "Connections",
     "messages": "Messages a second",
 }
+TURNS = Counter()
 
 app = stoker.App("cells")
 
@@ -57,17 +60,16 @@ async def under_load(cells, client_for, measure, warm_s):
             session.cursor = n - 1
             await session.send(n)
             assert (await session.next_event(int)).value == 2 * n
-            turns[0] += 1
+            TURNS[id] += 1
             await asyncio.sleep(rng.uniform(0.5, 1.5))
 
-    turns = [0]
     async with asyncio.TaskGroup() as group:
         users = [group.create_task(user(f"s{n}")) for n in range(SESSIONS_A_CELL * cells)]
         await asyncio.sleep(warm_s)
-        before, found = turns[0], await measure()
+        found = await measure()
         for task in users:
             task.cancel()
-    return found, turns[0] - before
+    return found
 
 
 async def simulated(cells, route, seconds):
@@ -91,6 +93,7 @@ async def simulated(cells, route, seconds):
             ledger.call = lambda name, *a, call=ledger.call: note(name, call) or call(name, *a)
         signal.signal(signal.SIGPROF, lambda *_: samples.update([sim.current_node()]))
         signal.setitimer(signal.ITIMER_PROF, SAMPLE_S, SAMPLE_S)
+        turns = TURNS.total()
         await asyncio.sleep(seconds)
         signal.setitimer(signal.ITIMER_PROF, 0)
         return {
@@ -100,7 +103,7 @@ async def simulated(cells, route, seconds):
                 "messages": sent[name] / seconds,
             }
             for name, up in c.running.items()
-        }
+        }, TURNS.total() - turns
 
     config = sim.layout("cells", [[InstanceConfig(name="box")]], cells=cells, shards=SHARDS)
     async with sim.SimCluster(config, app, None) as c:
@@ -114,30 +117,33 @@ async def real(cells, route, seconds):
     from stoker.cluster.machine.local import LocalCluster
     from stoker.config import ClusterConfig, InstanceConfig, split_address
 
-    def read(name):
-        """With its descendants. Clients' connections are left out."""
-        row = Counter(at_s=asyncio.get_running_loop().time())
-        for pid in cluster.pids(name):
-            with suppress(psutil.Error):
-                sockets = (process := psutil.Process(pid)).net_connections("tcp")
-                row.update(
-                    cpu_ms=sum(process.cpu_times()[:4]) * 1000,
-                    messages=process.io_counters().write_count,
-                    memory_mb=process.memory_full_info().uss / 1e6,
-                    connections=sum(
-                        bool(it.raddr) and it.laddr.port not in ports for it in sockets
-                    ),
-                )
-        return dict(row)
+    def work(process):
+        cpu_s, writes = sum(process.cpu_times()[:2]), process.io_counters().write_count
+        return Counter(cpu_ms=cpu_s * 1000 / seconds, messages=writes / seconds)
 
-    async def measure():
-        before = {name: read(name) for name in cluster.children if await asyncio.sleep(0.02, True)}
-        await asyncio.sleep(seconds)
-        after = {name: read(name) for name in cluster.children if await asyncio.sleep(0.02, True)}
-        for name, row in after.items():
-            took_s = row.pop("at_s") - before[name]["at_s"]
-            row |= {key: (row[key] - before[name][key]) / took_s for key in ("cpu_ms", "messages")}
-        return after
+    def holdings(process):
+        """Clients' connections are left out."""
+        peers = [it for it in process.net_connections() if it.raddr and it.laddr.port not in ports]
+        return {"memory_mb": process.memory_full_info().uss / 1e6, "connections": len(peers)}
+
+    def read(figures, names):
+        found = {}
+        for pid in names:
+            with suppress(psutil.Error):
+                found[pid] = figures(psutil.Process(pid))
+        return found
+
+    def measure():
+        """In a thread, since reading many processes would hold the users up."""
+        names = {pid: name for name in cluster.children for pid in cluster.pids(name)}
+        before, turns, rows = read(work, names), TURNS.total(), defaultdict(Counter)
+        time.sleep(seconds)
+        turns = TURNS.total() - turns
+        for pid, done in read(work, before).items():
+            rows[names[pid]].update(done - before[pid])
+        for pid, held in read(holdings, names).items():
+            rows[names[pid]].update(held)
+        return rows, turns
 
     async with AsyncExitStack() as stack:
         data = stack.enter_context(tempfile.TemporaryDirectory())
@@ -151,7 +157,9 @@ async def real(cells, route, seconds):
         warm_s = 50 if route == "owner" else 10  # The links of the client's first guesses close.
         lists = [cluster.urls] if route == "owner" else cluster.urls
         clients = [await stack.enter_async_context(stoker.AsyncClient(urls)) for urls in lists]
-        return await under_load(cells, lambda _, rng: rng.choice(clients), measure, warm_s)
+        return await under_load(
+            cells, lambda _, rng: rng.choice(clients), partial(asyncio.to_thread, measure), warm_s
+        )
 
 
 @click.group()
@@ -197,7 +205,7 @@ def plot(results, image):
                     points = [row["cells"] for row in rows], [row[key] for row in rows]
                     style, label = "o-" if route == "owner" else "x--", f"{role}; asking {route}"
                     axes.plot(*points, style, color=colours[role], label=label)
-            place = "simulated" if in_sim else "real processes"
+            place = "simulated" if in_sim else "real"
             axes.set(title=f"{title} ({place})", xlabel="cells", xscale="log", ylim=0)
             axes.xaxis.set_major_formatter("{x:g}")
             axes.set_visible(bool(axes.lines))
