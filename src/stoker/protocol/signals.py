@@ -170,6 +170,9 @@ class Demand(Struct):
     """Those that have passed the gate, and have yet to commit."""
     replies: Histogram | None = None
     """Their lengths in tokens. It comes with the tallies."""
+    late_per_s: float = 0.0
+    bearable_per_s: float = 0.0
+    """The short steps that were late for a wait at its instances, and those that may be."""
 
 
 class Allowance(Struct, array_like=True, frozen=True):
@@ -185,6 +188,8 @@ class PoolPlan(Struct):
     costs: Costs = PRIOR
     slowness: float = 1.0
     """The mean of `Load.slowness`."""
+    token_s: float = PRIOR.step_s
+    """A step of the mean server, with no prefill in it."""
     cached: bool = False
     """Its instances are model servers with caches of a known size."""
     cache_fill: float = 0.0

@@ -29,8 +29,8 @@ from stoker.policy.default.tables import (
 )
 from stoker.policy.interface import Advising, AgentInfo, Setting, StepInfo, TurnInfo
 from stoker.protocol.histogram import Histogram
-from stoker.protocol.outcomes import OK, Result
-from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary, Table, Wait
+from stoker.protocol.outcomes import OK, Result, Timing
+from stoker.protocol.signals import Advice, Directive, Hint, Load, PoolPlan, Summary, Table, Wait
 
 DIRECTIVE_LIFE_S = 3.0
 """In real seconds. A host that has had no directive for so long plans by its own figures."""
@@ -75,7 +75,7 @@ class HostDispatcher(StickyDispatcher):
         self._door.tick(self._share, bool(self.fleet.pools.get(SANDBOX_POOL)), now)
         summary = Summary(
             self.setting.node, round(gate.running), len(gate.held), self._door.waiting,
-            share=self._share, pools={pool: gate.demand(pool) for pool in gate.pools},
+            share=self._share, pools={pool: gate.demand(pool, now) for pool in gate.pools},
         )  # fmt: skip
         if now >= self._tallied_s + TALLIES_EVERY_S:
             self._tallied_s, summary.tallies = now, dict(self._tallies.by_kind)
@@ -214,13 +214,18 @@ class HostDispatcher(StickyDispatcher):
         agent.gathering = False
         if result.status is not OK:
             return
-        alone_s = timing.service_s / plan.slow.get(step.instance or "", 1.0)
+        service_s = timing.service_s
+        alone_s = service_s / plan.slow.get(step.instance or "", 1.0)
         if step.chat is not None:
             agent.chat, agent.home, agent.left_s = step.chat, step.instance or "", now
             if timing.prompt_tokens and timing.output_tokens > 0:
                 self._replies[step.pool].add(timing.output_tokens)
                 sizes = timing.prompt_tokens / 1000, step.notes.new_k, timing.output_tokens
                 alone_s = min(alone_s, plan.costs.alone(*sizes)) if plan.cached else alone_s
+                if alone_s <= SHORT_S and plan.costs.stall < 0.5:
+                    service_s = _on_a_lane(timing, plan)
+        if alone_s <= SHORT_S:
+            self._gate.time_short(step.pool, timing, service_s)
         count_steps(turn.tally, step.notes.name, 1, alone_s <= SHORT_S)
         self._durations.ran(step, turn.kind, alone_s)
         if (path_s := step.notes.path_s + alone_s) > agent.path_s:
@@ -264,6 +269,12 @@ class HostDispatcher(StickyDispatcher):
             ranks = tuple([(age * factor, rank / factor) for age, rank in wait.ranks])
             advice = Advice(ranks=ranks, wait_s=wait.mean_s * factor, working=working)
             self._advice.append(Advising(agent.home, agent.chat, advice))
+
+
+def _on_a_lane(timing: Timing, plan: PoolPlan) -> float:
+    """A request's service time, where others' prefill does not slow its tokens."""
+    k, cached_k = timing.prompt_tokens / 1000, max(timing.cached_tokens, 0) / 1000
+    return plan.costs.alone(k, k - cached_k, 0.0) + timing.output_tokens * plan.token_s
 
 
 def _waited(turn: TurnProgress, name: str, seconds: float) -> None:

@@ -15,19 +15,22 @@ from math import inf
 from stoker.config import SANDBOX_POOL
 from stoker.policy.default import SHORT_S
 from stoker.policy.default.durations import Durations
-from stoker.policy.default.estimates import Mean
+from stoker.policy.default.estimates import Mean, Rate
 from stoker.policy.default.progress import LIGHT_STEPS, AgentProgress, TurnProgress
 from stoker.policy.default.tables import KINDS_MAX, OPENING, remember
 from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
+from stoker.protocol.outcomes import Timing
 from stoker.protocol.signals import Allowance, Demand, Length, PoolPlan
 
 LATE_SHARE, CREDIT_MAX = 0.007, 20.0
 """A short step that is held is late. Each kind of turn may spend this much of the promise's 1% so,
 and save up so many steps."""
+ALL_LATE, QUEUED_LATE = 0.009, 0.003
+"""Queues may make late what holds have left of the first share, and at least the second."""
 AGAIN_STEPS = 100
 """A wait that costs an agent its context is rare enough once in so many steps."""
-ROOMY = 0.7
+ROOMY = 0.45
 """While the caches are emptier than this, an agent that waits keeps its context."""
 MARGIN = 1.1
 """The agents pass the limit by this much in the usual course, since turns go whole."""
@@ -47,7 +50,7 @@ CACHES_AT_STAKE = 0.5
 """With emptier caches, too many agents only queue. With fuller ones they evict each other."""
 TRICKLE_S, TRICKLE_AT_STAKE_S = 1.0, 10.0
 """The fleet lets a held agent go this often at least, since those that run may never end."""
-REORDER_S = 4.0
+REORDER_S, LATENESS_S = 4.0, 40.0
 TENANTS_NAMED = 16
 """A host reports its largest tenants by name, so that a summary's size is bounded."""
 
@@ -91,6 +94,7 @@ class PoolUse:
     """By tenant."""
     steps: int = 0
     tolerance: float = 1.0
+    late: Rate = field(default_factory=lambda: Rate(LATENESS_S))
 
     def line(self, tenant: str) -> Line:
         return self.floods.get(tenant, self.common)
@@ -124,6 +128,7 @@ class Gate:
         self.floor_s, self.per_length, self.patient = Mean(200), Mean(200, 1.0), Mean(200)
         """Of the last turns: the floor, 1 over the expected length, and the share that can wait."""
         self._kinds: OrderedDict[str, _Kind] = OrderedDict()
+        self._short, self._held_short = Rate(LATENESS_S), Rate(LATENESS_S)
         self._parked = 0
         """The held agents that have contexts."""
         self._durations = durations
@@ -131,17 +136,20 @@ class Gate:
         self._share = 1.0
         self._reorder_s = 0.0
 
-    def demand(self, pool: str) -> Demand:
+    def demand(self, pool: str, now: float) -> Demand:
         use = self.pools[pool]
         for line in use.lines():
             line.reported = line.wanting
         largest = sorted(use.wanting, key=use.wanting.__getitem__)[-TENANTS_NAMED:]
+        short, held = self._short.update(now), self._held_short.update(now)
         return Demand(
             running=sum(line.running for line in use.lines()),
             wanting=sum(line.wanting for line in use.lines()),
             tenants=len(use.wanting),
             largest={tenant: use.wanting[tenant] for tenant in largest},
             steps=use.steps,
+            late_per_s=use.late.update(now),
+            bearable_per_s=max(ALL_LATE * short - held, QUEUED_LATE * short),
         )
 
     def follow(self, plans: Mapping[str, PoolPlan], share: float, now: float) -> None:
@@ -238,6 +246,14 @@ class Gate:
         if agent.outstanding:
             turn.running -= 1
             self.recount(turn)
+
+    def time_short(self, pool: str, timing: Timing, service_s: float) -> None:
+        """`service_s` leaves out any wait in an engine, which its timing does not."""
+        self._short.add(1)
+        if timing.gated_s > 2 * timing.service_s:
+            self._held_short.add(1)
+        elif timing.queued_s + timing.service_s > 3 * service_s:
+            self.pools[pool].late.add(1)
 
     def rest(self, agent: AgentProgress) -> None:
         """It has ended, is held, or waits for other agents."""

@@ -30,9 +30,10 @@ LANE_FILL_MAX, LANE_HOT = 1.2, 0.7
 """Where prefill has a lane of its own, a miss costs the others nothing until that is this busy."""
 LANE_WARM = 0.55
 """A backlog on lanes that are less busy than this is only a burst of new chats."""
-LANE_BACKLOG_S, LANE_BURST_S, BACKLOG_S = 0.35, 1.0, 30.0
-"""On a lane every step waits behind the backlog, which may be longer in a burst than in a lasting
-overload. Elsewhere only cold steps do."""
+LANE_BACKLOG_S, BACKLOG_S = 2.0, 30.0
+"""On a lane every step may wait behind the backlog. Elsewhere only cold steps do."""
+FEW_PER_S = 0.02
+"""Late steps that are rarer than this say little."""
 
 
 class PoolLimit:
@@ -61,7 +62,8 @@ class PoolLimit:
             busy = max(busy, fmean([load.memory_fill for load in loads]) * 1.1)
             # Agents that stand in a queue ask for no more prefill until they are served.
             served = max(1 - sum(load.queued for load in loads) / (running + 1), 0.3)
-            caches = self._cache_pressure(plan, loads, served, queued or refusing, now)
+            late = (demand.late_per_s + FEW_PER_S / 2) / (demand.bearable_per_s + FEW_PER_S)
+            caches = self._cache_pressure(plan, loads, served, late, now)
             plan.pressure = max(busy / SLOTS_MAX, caches)
         usual = self._running.update(running / slots, now) * slots  # Instances come and go.
         pressure = self._pressure.update(plan.pressure, now)
@@ -77,14 +79,14 @@ class PoolLimit:
         plan.limit = max(min(limit, shown + max(1 - plan.pressure, 0.05) * size), 1.0)
 
     def _cache_pressure(
-        self, plan: PoolPlan, loads: Sequence[Load], served: float, lasting: bool, now: float
+        self, plan: PoolPlan, loads: Sequence[Load], served: float, late: float, now: float
     ) -> float:
         """Misses and queues grow three or four times as fast as the agents, hence the roots."""
         if not (fitted := [load for load in loads if load.costs]):
             # Until costs are learnt, only a real queue shows that the prefill takes time.
             return fmean([load.prefill_busy * (load.queued > 2) for load in loads]) / served
         stalls = plan.costs.stall > 0.5
-        most_s = BACKLOG_S if stalls else LANE_BACKLOG_S if lasting else LANE_BURST_S
+        most_s = BACKLOG_S if stalls else LANE_BACKLOG_S
         backlog = fmean([min(load.backlog_s / most_s, 8.0) for load in fitted])
         backlog = self._backlog.update(backlog, now)
         prefill = fmean([load.prefill_busy for load in fitted])
@@ -94,7 +96,7 @@ class PoolLimit:
             misses = max(backlog, (waste / RECOMPUTE_MAX) ** (1 / 3))
         else:
             memory = min(plan.cache_fill / LANE_FILL_MAX, prefill / LANE_HOT)
-            misses = min(backlog ** (1 / 4), prefill / LANE_WARM)
+            misses = min(max(backlog, late) ** (1 / 5), prefill / LANE_WARM)
         return float(max(memory, misses, prefill / served / PREFILL_MAX))
 
 
@@ -110,6 +112,8 @@ def add_up(demands: Sequence[Demand], scale: float) -> Demand:
         tenants=sum(demand.tenants - len(demand.largest) for demand in demands),
         largest=largest,
         steps=round(scale * sum(demand.steps for demand in demands)),
+        late_per_s=sum(demand.late_per_s for demand in demands),
+        bearable_per_s=sum(demand.bearable_per_s for demand in demands),
     )
 
 

@@ -35,7 +35,7 @@ def better_peer(
     def cost_s(load: Load) -> float:
         replies_s = HORIZON_TOKENS * (plan.costs.step_s + load.decode_s)
         crowding = 2 * max((load.running + load.queued) / slots - 0.9, 0.0) + load.cache_fill / 4
-        slow = 1.0 if needed else plan.slow.get(load.instance, 1.0)
+        slow = 1.0 if needed and load is mine else plan.slow.get(load.instance, 1.0)
         return (slow + crowding) * replies_s + BACKLOG_WEIGHT * load.backlog_s
 
     # When every server is crowded, moves would only add work.

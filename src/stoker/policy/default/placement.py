@@ -26,8 +26,8 @@ tenant's chats spread over more servers than they need."""
 LANE_TOLL, COPY_MAX_S = 2, 0.15
 """Where prefill has a lane of its own, a crowd costs little, so even a short prefix is worth
 sharing. For long ones this extra toll would pile a large tenant onto full servers."""
-LANE_WAIT, LANE_MISS, LANE_BUSY = 0.3, 0.6, 0.4
-"""A wait for a lane is no part of a step's service, so one of 2 s is as bad as a miss of 1 s."""
+LANE_WAIT, LANE_MISS, LANE_BUSY = 0.25, 1.5, 0.3
+"""A wait for a lane is no part of a step's service, so one of 2 s is as bad as a miss of 0.4 s."""
 MEMORY_WEIGHT, SLOTS_WEIGHT = 0.8, 1.5
 """How much longer a chat is taken to need as a server's cache, and its slots, run out."""
 ROOMY = 0.6
@@ -125,7 +125,7 @@ class Placement:
         now: float,
     ) -> Member | None:
         """The chat's own time over its next few replies, plus what its miss costs the others.
-        A slow lane is as good as any while turns wait for a slowdown of `level`."""
+        A slow lane is as good as any while turns wait for a far worse slowdown, `level`."""
         costs = plan.costs
         k = transcript.sizes[-1] * costs.k_per_byte
         known_k = transcript.sizes[self.known_count(step, transcript)] * costs.k_per_byte
@@ -157,7 +157,7 @@ class Placement:
             if lane:
                 wait_s = min(load.backlog_s + slow * added.prefill_s, SHORT_S)
                 others_s += LANE_WAIT * wait_s * wait_s + LANE_MISS * miss_s
-                slow = max(slow / max(level, 1.0), 1.0) + LANE_BUSY * load.prefill_busy**2
+                slow = (slow if level < 1.5 * slow else 1.0) + LANE_BUSY * load.prefill_busy**2
             cost_s = (slow + crowding) * own_s + toll * others_s
             if cost_s < least_s:
                 best, least_s, best_miss_s = member, cost_s, miss_s

@@ -105,6 +105,7 @@ class GlobalPlanner:
         plan = PoolPlan(
             costs=costs,
             slowness=max(fmean([load.slowness for load in loads]), 1.0),
+            token_s=costs.step_s + fmean([load.decode_s for load in loads]),
             cached=any(instance.cache_tokens for instance, _ in members),
             cache_fill=fmean([load.cache_fill for load in loads]),
             chat_fill=sum(load.cache_fill for load in loads) / chats,
