@@ -26,7 +26,7 @@ from stoker.protocol.signals import Allowance, Demand, Length, PoolPlan
 LATE_SHARE, CREDIT_MAX = 0.007, 20.0
 """A short step that is held is late. Each kind of turn may spend this much of the promise's 1% so,
 and save up so many steps."""
-ALL_LATE, QUEUED_LATE = 0.009, 0.003
+ALL_LATE, QUEUED_LATE = 0.008, 0.003
 """Queues may make late what holds have left of the first share, and at least the second."""
 AGAIN_STEPS = 100
 """A wait that costs an agent its context is rare enough once in so many steps."""
@@ -40,6 +40,8 @@ LEVEL_MIN = 1.25
 """The first turns to wait are expected to end this much slower than tokens are."""
 PATIENCE_S = 600.0
 """A turn that has been held for this long, and for its own length, goes before all others."""
+OVERDUE = 1e6
+"""Its place in line. That is no slowdown for others to be held to."""
 WIDE = 32
 """A turn is let in whole, up to so many agents. Each further one waits for room."""
 SANDBOX_TOLERANCE = 1.5
@@ -311,7 +313,7 @@ class Gate:
         """Its turn is ahead of those that wait, by enough to be worth the risk of a late step."""
         turn: TurnProgress = step.agent.notes.turn
         line, slowness, kind = use.line(turn.tenant), use.plan.slowness, self._kind(turn)
-        level = max(line.level, line.door_level, LEVEL_MIN * slowness)
+        level = max(line.level * (line.level < OVERDUE), line.door_level, LEVEL_MIN * slowness)
         wait_s = (level - turn.slowdown(slowness * kind.exposure, now)) * turn.length_s
         if turn.steps:
             fill = max(self.pools[pool].plan.cache_fill for pool in turn.pools)
@@ -346,9 +348,10 @@ class Gate:
         """The turn that is heading for the highest slowdown goes first."""
         turn: TurnProgress = step.agent.notes.turn
         slowdown = turn.slowdown(use.plan.slowness * self._kind(turn).exposure, self._reorder_s)
+        slowdown *= self._weights.get(turn.tenant, 1.0)
         if self._reorder_s > turn.due_s:
-            slowdown = 1e6 + self._reorder_s - turn.due_s
-        use.line(turn.tenant).held.put(step, -slowdown * self._weights.get(turn.tenant, 1.0))
+            slowdown = OVERDUE + self._reorder_s - turn.due_s
+        use.line(turn.tenant).held.put(step, -slowdown)
 
     def _withdraw(self, step: StepInfo) -> None:
         turn: TurnProgress = step.agent.notes.turn

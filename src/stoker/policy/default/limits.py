@@ -30,7 +30,7 @@ LANE_FILL_MAX, LANE_HOT = 1.2, 0.7
 """Where prefill has a lane of its own, a miss costs the others nothing until that is this busy."""
 LANE_WARM = 0.55
 """A backlog on lanes that are less busy than this is only a burst of new chats."""
-LANE_BACKLOG_S, BACKLOG_S = 2.0, 30.0
+LANE_BACKLOG_S, BACKLOG_S = 0.7, 30.0
 """On a lane every step may wait behind the backlog. Elsewhere only cold steps do."""
 FEW_PER_S = 0.02
 """Late steps that are rarer than this say little."""

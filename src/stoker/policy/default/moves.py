@@ -12,12 +12,13 @@ HORIZON_TOKENS = 1400
 """A chat's time on a server is reckoned over a few replies."""
 TOLL = 10
 """Prefill that is done twice delays about so many other requests."""
-BACKLOG_WEIGHT = 4
+BACKLOG_WEIGHT = 3
 """Slices go only between the others' steps, so a backlog takes several times its length."""
 NEEDED = 0.8
 """At this pressure hosts may use slow lanes on purpose, so no step leaves one for being slow."""
-GAIN_S = 0.5
-"""A move must gain this much, since reports are a little old."""
+GAIN_S, GAIN_SHARE = 0.5, 0.15
+"""A move must gain this much, since reports are a little old. Where no turn is in a hurry it must
+gain the share, since the chats that follow it leave their prefixes behind."""
 BACKLOG_S = 4.0
 """Behind this much prefill, even a short step of the longest kind would be late."""
 
@@ -36,9 +37,12 @@ def better_peer(
         replies_s = HORIZON_TOKENS * (plan.costs.step_s + load.decode_s)
         crowding = 2 * max((load.running + load.queued) / slots - 0.9, 0.0) + load.cache_fill / 4
         slow = 1.0 if needed and load is mine else plan.slow.get(load.instance, 1.0)
-        return (slow + crowding) * replies_s + BACKLOG_WEIGHT * load.backlog_s
+        return (slow + crowding) * replies_s + (
+            1 + BACKLOG_WEIGHT * plan.costs.stall
+        ) * load.backlog_s
 
     # When every server is crowded, moves would only add work.
     best = min((peer for peer in peers if not is_crowded(peer, slots)), key=cost_s, default=mine)
     gain_s = cost_s(mine) - cost_s(best) - TOLL * plan.slowness * kept_s
-    return best.instance if gain_s > GAIN_S else None
+    urgent = plan.paced or is_crowded(mine, slots)
+    return best.instance if gain_s > (GAIN_S if urgent else GAIN_SHARE * cost_s(mine)) else None

@@ -22,6 +22,8 @@ OLDER = 2.0
 """A step yields only to a turn whose floor is this many times smaller than its own."""
 CALM = 3.0
 """A turn has slack until it has taken this many times its floor, however idle the fleet."""
+FAVOUR = 0.78
+"""Young turns are to have this share of the fleet's slowness. It costs 1 to 2% of throughput."""
 AHEAD_S = 0.1
 """How often a step that yields looks again, and so how far ahead it must look."""
 STILL_S = 8.0
@@ -126,8 +128,8 @@ class Pacer:
 
     def _find_frailest(self, now: float) -> tuple[float, float]:
         """The least slack among the young turns, and that turn's floor. Slack is what a turn may
-        still lose before it is slower than the fleet's tokens are."""
-        target, steps = max(CALM, self.plan.slowness), self._engine.steps
+        still lose before it is nearly as slow as the fleet's tokens."""
+        target, steps = max(CALM, FAVOUR * self.plan.slowness), self._engine.steps
         slacks = [
             (target * floor_s - (now - began_s), floor_s)
             for start_s, token_s, began_s in self._young.values()

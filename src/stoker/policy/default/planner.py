@@ -28,9 +28,10 @@ PACE_NOISE = 1.1
 """An instance within this factor of its pool's pace is not slow."""
 BRIEF_S, BRIEF_SHARE = 3.0, 0.005
 """Pacing costs work, and pays only if turns this brief are common enough to show in the p99."""
-SHORT_REPLY_QUANTILE, OVERLOAD = 0.03, 1.1
-"""Pacing may make this share of the steps that yield late. With demand this far over the limit they
-yield for less long, since the gate needs the promise's 1% for itself."""
+SHORT_REPLY_QUANTILE = 0.03
+"""At first, pacing may make this share of the steps that yield late."""
+SPENT, ADAPTING, YIELD_MIN, YIELD_MAX = 0.85, 0.004, 1 / 3, 2.0
+"""Yields then grow or shrink a little each round, until they cause most of the bearable lateness."""
 
 
 class GlobalPlanner:
@@ -43,6 +44,7 @@ class GlobalPlanner:
         self._kinds_due: list[str] = []
         self._floors: defaultdict[str, Histogram] = defaultdict(Histogram)
         self._compared: dict[str, tuple[float, Costs, dict[str, float]]] = {}
+        self._yields: dict[str, float] = {}
         self._paced: dict[str, bool] = {}
         self._short_replies: dict[str, float] = {}
 
@@ -120,8 +122,10 @@ class GlobalPlanner:
         refusing = any(each.waiting_sessions for each in summaries)
         self._limits[name].update(plan, loads, slots, demand, refusing, now)
         share_out(plan, demand, self._weights)
-        if demand.wanting > OVERLOAD * plan.limit:
-            plan.short_reply_tokens /= 3
+        spare = 1 - (demand.late_per_s + 1e-9) / (SPENT * demand.bearable_per_s + 1e-9)
+        factor = self._yields.get(name, 1.0) * (1 + ADAPTING * max(spare, -3.0))
+        self._yields[name] = factor = min(max(factor, YIELD_MIN), YIELD_MAX)
+        plan.short_reply_tokens *= factor
         return plan
 
 
