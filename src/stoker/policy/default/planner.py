@@ -31,7 +31,7 @@ BRIEF_S, BRIEF_SHARE = 3.0, 0.005
 SHORT_REPLY_QUANTILE = 0.03
 """At first, pacing may make this share of the steps that yield late."""
 SPENT, ADAPTING, YIELD_MIN, YIELD_MAX = 0.85, 0.004, 1 / 3, 2.0
-"""Yields then grow or shrink a little each round, until they cause most of the bearable lateness."""
+"""Yields then grow or shrink a little each round, until they cause most of the lateness allowed."""
 
 
 class GlobalPlanner:
