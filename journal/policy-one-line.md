@@ -38,6 +38,25 @@ Reserving room for every ticket left half of the fleet idle, since tickets come 
 
 A call is taken to be like its own last run with the same arguments, which are hashed and never read. A new call passes for short only after several new ones were. A first long call after many short ones still cannot be told apart.
 
+## Spending the rest of the 1%
+
+Hosts count the short steps that queues really make late. Young turns now aim at 0.78 of the fleet's slowness, and yields lengthen until they use most of the 1% that holds leave.
+With the Python front end, longer yields alone gave 5.6 and 6.6 against 5.9 and 6.6. With the lower aim too they gave 5.0 and 5.7 with short steps of 3.3, and with the feedback 5.0 and 6.0 with 2.8, for 1 to 2% of throughput.
+The same count limits a pool of lanes. With less spreading and fewer held contexts, `shared-prefixes` then had 1.63 / 2.7 and 1.35 / 2.8, but **`launch-day` went from 2.98 to 4.0**.
+
+## How it was judged, and the misses
+
+[Benchmarks](../docs/benchmarks.md#on-gpu-like-engines) has the figures on fresh seeds and draws. A draw's peer was `sticky` with no cap and, in twelve draws, one or two caps: the best that kept the 3x, or else the lowest p99. `blind` did not run.
+
+| Miss | Where the slowest 1% lost their time | What is known |
+|---|---|---|
+| `gpu-trace` at 1.2 times: 8.8, 12.5 and 20.1 | On tuning seeds, 27% to others' prefill, 24% to shared decoding and 29% to their own miss. In one run, 55% at the gate | The estimated bound is 7.5. With no gate or door it had 10.2 and 10.6, and with holds unbounded 9.8 and 9.6. So overdue turns probably shut the door on brief ones |
+| Draw 502: 37.8 against 28.7 | 95% at the door | The door cannot see a session's kind |
+| Draw 511: 181 / 4.9 against 133 / 1,060 | 70% at the door | The peer finished a fifth as many turns, so its figure is a lower bound |
+| Draw 513: 3.95 / 21 against 2.95 / 1.4 | 75% at the gate | Not looked into |
+| Draw 520: 5.7 / 3.8 against 2.1 / 9.5 | 96% at the gate | Holding cost a quarter of the throughput, and still did not give the 3x |
+| `gpu-trace` at 56,000: short steps 2.5 to 3.1 | At the gate and the door | After users thought twice as fast for 10 minutes, the trace was normal within 5. `gpu-prefixes` with no tier took 20 |
+
 ## A mistake
 
 A new field of `Load` was `False` for a server with no known cache size, so hosts could not decode its reports. The policy's tests all passed.
