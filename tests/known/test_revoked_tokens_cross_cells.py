@@ -1,0 +1,73 @@
+"""A cell whose ledger is down passes on the requests of a revoked token."""
+
+import asyncio
+from hashlib import sha256
+from types import SimpleNamespace
+
+import pytest
+
+from stoker.api.access import Access
+from stoker.config import TenantConfig
+from stoker.errors import Unavailable
+from stoker.protocol import operations as op
+from stoker.protocol import requests as rq
+from tests.cells.test_one_cluster import cell_of, cell_that_serves, chat, counters, losing
+from tests.host.rig import reach, simulated
+
+
+def digest(token):
+    return sha256(token.encode()).hexdigest()
+
+
+OPERATORS = {it: TenantConfig(token_sha256=digest(it), operator=True) for it in ("kept", "ended")}
+two_cells = simulated(cells=2, shards=8, tenants=OPERATORS)
+endings = pytest.mark.parametrize(
+    "change",
+    [{"token_sha256": ""}, {"token_sha256": digest("new")}, {"operator": False}],
+    ids=["revoked", "replaced", "demoted"],
+)
+
+
+async def send(host, token, request):
+    """As the HTTP server does: in a task of its own, once that host has accepted the token."""
+
+    async def handle():
+        headers = {"Authorization": f"Bearer {token}"}
+        Access(host._ctx.tenants).identify(SimpleNamespace(headers=headers))
+        is_call = not isinstance(request, rq.Request)
+        return await (cell_that_serves(host, request) if is_call else host.ask(request))
+
+    return await asyncio.create_task(handle())
+
+
+async def change_without_cell_1(c, change):
+    with pytest.raises(Unavailable, match="the change is stored, and cell 1"):
+        await send(c.hosts["host-0"], "kept", op.SetTenant("ended", op.TenantChange(**change)))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the receiving host checks a token"
+)
+@endings
+@two_cells
+async def test_a_cell_without_its_ledger_passes_on_only_valid_tokens(c, change):
+    ids, stale = [session.id for session in (await counters(c))[0]], c.hosts["host-0.1"]
+    await reach(lambda: len(stale.cells.atlas.cards) == 2, 5)
+    new = next(id for id in map(str, range(99)) if cell_of(c, id) == 0)
+
+    async def cells_that_chat(token):
+        return {await send(stale, token, chat(f"s{n}", "hello", 0)) for n in range(12)}
+
+    with losing(c, "ledger", 1):
+        await change_without_cell_1(c, change)
+        opening = rq.Open(new, "ended", "mirror", b"{}")
+        for request in (rq.Describe(ids[0], None), opening, rq.Drain("box-0")):
+            with pytest.raises(Unavailable):
+                await send(stale, "ended", request)
+            await send(stale, "kept", request)
+        assert not (await send(stale, "ended", rq.ListSessions())).sessions
+        assert len((await send(stale, "kept", rq.ListSessions())).sessions) == len(ids) + 1
+        for token, cells in (("ended", {1}), ("kept", {0, 1})):
+            assert {it.cell for it in (await send(stale, token, rq.ReadStats())).hosts} == cells
+        assert await cells_that_chat("ended") == {"1"}
+        assert await cells_that_chat("kept") == {"", "1"}
