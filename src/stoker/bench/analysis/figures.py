@@ -228,22 +228,16 @@ def _during(struck: Struck, course: Course, findings: Findings) -> Figures:
         "overhead_ms": _overhead(steps, course),
         "longest_stall_s": rounded(stalls["length_s"][running].max(initial=0)),
         "agent_wait_s": _agent_waits(
-            overlapping(findings.steps, "issued_s", "resolved_s", [window]), window[1]
+            overlapping(findings.steps, "issued_s", "resolved_s", [window])
         ),
         "admission_wait_s": spread(waits_s, "p50", "p99", "max"),
         "later_stall_s": rounded(stalls["length_s"][later].max(initial=0)),
     }
 
 
-def _agent_waits(steps: Array, ends_s: float) -> Figures:
-    """A turn has a step in service while any of its agents has, so its stalls hide these. A
-    step that started in time and runs beyond the window counts only with its wait for that start:
-    what happens to it later is another fault's doing."""
-    started_s = steps["started_s"]
-    outlasts = (started_s < ends_s) & (started_s + steps["service_s"] > ends_s)
-    most_s = np.where(outlasts, np.maximum(started_s - steps["issued_s"], 0), np.inf)
-    overhead_s = np.minimum(steps["overhead_s"], most_s)
-    unserved_s = np.minimum(steps["time_s"] - steps["service_s"], most_s)
-    return spread(overhead_s[np.isfinite(overhead_s)], "p99", "max") | {
+def _agent_waits(steps: Array) -> Figures:
+    """A turn has a step in service while any of its agents has, so its stalls hide these."""
+    unserved_s = steps["time_s"] - steps["service_s"]
+    return spread(steps["overhead_s"][np.isfinite(steps["overhead_s"])], "p99", "max") | {
         "max_with_waits": rounded(unserved_s.max(initial=0))
     }

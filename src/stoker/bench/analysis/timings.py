@@ -30,11 +30,10 @@ STEP_TIMES = np.dtype(
     [
         *((name, "i2") for name in ("name", "kind")),
         *((name, "f4") for name in ("issued_s", "resolved_s", "time_s", "service_s", "warm_s")),
-        *((name, "f4") for name in ("overhead_s", "started_s", "known_tokens", "cached_tokens")),
+        *((name, "f4") for name in ("overhead_s", "known_tokens", "cached_tokens")),
     ]
 )
-"""An unfinished step has an infinite `resolved_s`, its warm time for service, and no overhead.
-`started_s` is that of its first attempt."""
+"""An unfinished step has an infinite `resolved_s`, its warm time for service, and no overhead."""
 
 
 class Clock:
@@ -104,7 +103,6 @@ def step_times(evidence: Evidence, expected: Expectations, clock: Clock, turns: 
     rows["kind"] = turns["kind"][expected.turn_of]
     rows["issued_s"], rows["resolved_s"] = issued_s, resolved_s
     rows["time_s"], rows["service_s"] = time_s, service_s
-    rows["started_s"] = clock.at_s(first_of(evidence.starts, "at", steps, np.inf))
     rows["overhead_s"] = np.where(served, np.maximum(0, overhead_s), np.nan)
     rows["known_tokens"] = np.where(served, expected.known_tokens, 0)
     rows["cached_tokens"] = np.minimum(
