@@ -255,7 +255,7 @@ class SandboxNode:
         revoked = [stored.decode(value, Binding) for _, value in found]
         self._ctx.counters["sandbox_revocations_read"] += len(revoked)
         self._check_lease()
-        self._grace.on_read(sent.loop_s)
+        self._grace.on_read(sent)
         self._extend_lease(max(sent, self._lease_from), revoked)
 
     def _extend_lease(self, start: Moment, revoked: list[Binding]) -> None:
