@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import time
 from asyncio import create_subprocess_exec as spawn
 from asyncio.subprocess import PIPE
 from collections import Counter
@@ -182,6 +183,15 @@ async def test_blobs_leave_etcd_room_to_write_and_to_start(make_members):
     await store(single, "again")
 
 
+def freeze_in_mid_write(cluster, name):
+    """Or a power cut could fall between two writes, and have nothing to drop."""
+    (server := blob_server(cluster, name)).suspend()
+    time.sleep(0.05)
+    if not (writing := any((cluster.data / name / "blobs").glob("*/*.partial"))):
+        server.resume()
+    return writing
+
+
 def drop_unsynced(folder, traces):
     """Only a file that was synced, renamed, and then had its folder synced, stays."""
     safe = set()
@@ -218,6 +228,7 @@ async def test_a_power_cut_everywhere_leaves_each_confirmed_blob_on_a_majority(
 
     writers = asyncio.gather(*map(write, range(8)), return_exceptions=True)
     await until(lambda: len(confirmed) > 100)
+    await until(lambda: any(freeze_in_mid_write(trio, name) for name in trio.members))
     trio.crash(*trio.members)
     await asyncio.gather(writers, *(tracer.communicate() for tracer in tracers))
     assert sum(drop_unsynced(trio.data / name / "blobs", tmp_path / name) for name in trio.members)
