@@ -55,3 +55,7 @@ The quiet VM shows that the 328 s needed hosts that were saturated before the fa
 - Compressing small chunks without a stream saved 7 µs each. It was taken out again.
 
 Not tried: taking a host for dead as soon as its port refuses connections, which would save 0.6 s for a kill alone, and a giver that names its heir.
+
+## A measure that we took back
+
+For a while `agent_wait_s` counted a step that outlasts a fault's window only with its wait to start, so that a later fault would not be laid to an earlier one. A second reader showed that this also hides the fault's own harm: a long step that it delayed by 46 s counted as 0.01 s. The whole wait counts again, so faults must be spaced well apart. The benchmark also gives a scenario with faults twice the hosts, so compare only runs that state `cluster.hosts`.

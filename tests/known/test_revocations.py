@@ -1,5 +1,6 @@
 import pytest
 
+from tests.sim.test_grace import grace  # noqa: F401
 from tests.sim.trial import run_trial
 
 
