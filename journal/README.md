@@ -1,0 +1,206 @@
+# The journal
+
+Each entry records one design decision: the problem and how it showed, the options with their numbers, what was chosen, and what failed. An entry describes the code of its own day, so its names and figures may be out of date. [The manual](../README.md#documentation) describes the product as it is now, and [experiments/](../experiments) keeps the designs that lost.
+
+To learn why Stoker is as it is, read [the main job](main-job.md), [the host](host.md), [the ledger](ledger.md), [replay](replay.md) and [the policy](policy-two-levels.md) first. [bugs/](bugs) has an entry for each single bug, named after its symptom.
+
+## The main job and its measurement
+
+- [The main job and its target](main-job.md)
+- [The baseline](baseline.md)
+- [The benchmark: figures that cannot flatter the runtime](benchmark.md)
+- [The roofline of each scenario](roofline.md)
+- [Giving the peers their best](peers.md)
+- [Scenarios that nobody tuned to](draws.md)
+- [The stand-in model server](stand-ins.md)
+- [The batched stand-in](batched-stand-in.md)
+- [What the benchmark's own parts cost a simulated step](fast-stand-ins.md)
+- [The curves on GPU-like engines](gpu-curves.md)
+- [One simulator, and how fast it can be](fast-simulator.md)
+- [Compiling the simulator](compiled-simulator.md)
+- [A rig for policies](policy-rig.md)
+- [Figures of earlier releases](earlier-figures.md)
+
+## The scheduling policy
+
+- [What the policy achieves, and what each mechanism is worth](policy-results.md)
+- [Rebuilding the policy: hosts and the global controller](policy-two-levels.md)
+- [One line for the door and the gate, and a budget of late steps](policy-one-line.md)
+- [Two levels of control, and where a central scheduler really fails](two-levels.md)
+- [Where to make an agent wait](gate.md)
+- [A door that counts idle sessions](strict-door.md)
+- [Crowds that come, or wake, at once](crowds.md)
+- [Work that takes no slot must not shut the door](work-that-takes-no-slot.md)
+- [Who gets the next slot](slots.md)
+- [Pacing a model server](pacing.md)
+- [What to keep in the cache, and how to prefill what was lost](cache-lifetime.md)
+- [Learning what work costs](learnt-costs.md)
+- [Moving a queued step between controllers](migration.md)
+- [What retention and moves are worth](retention-and-moves.md)
+- [A fan-out of brief steps beside short turns](brief-steps.md)
+- [Why steps are late when part of the fleet is lost](cuts.md)
+- [Lost servers and emptied caches under the new policy](cuts-again.md)
+
+## Full size, and the cost of a step
+
+- [The whole of `peak` on one machine](whole-peak-runs.md)
+- [What gave way at full size](full-size.md)
+- [Carrying 40,000 sessions again](forty-thousand-again.md)
+- [Making a step and the defaults cheaper](step-cost.md)
+- [The cost of a step, beside Restate](restate.md)
+- [What a step costs its host](host-cost.md)
+- [What a commit costs its host](host-commits.md)
+- [What the fixes of format 3 cost a step](cost-of-format-3.md)
+- [What a model step costs its controller's node](model-nodes.md)
+- [What a tool step costs, and why](wakeups.md)
+- [Where a shared method call's CPU goes](a-shared-method-call.md)
+- [Python's garbage and base memory](garbage.md)
+- [What a small request costs a host](small-requests.md)
+- [Timing the client, the API and the commands](interfaces.md)
+
+## Growing a cluster
+
+- [Cells](cells.md)
+- [Moving shards between cells](moving-shards.md)
+- [Many cheap shards](many-cheap-shards.md)
+- [Scaling out, and the whole of `all-busy`](scaling-out.md)
+- [Ten times further: 400,000 sessions on 6,500 instances](ten-times.md)
+- [`peak` on several machines, through four faults](many-machines.md)
+
+## Hosts, takeovers and the network
+
+- [The host: one log a shard, and what follows from it](host.md)
+- [The host's core as a state machine](host-core.md)
+- [Commits in order only within a session, and long histories in slices](commit-order.md)
+- [Folding: copy only what outlives the log](folding.md)
+- [Takeover: resume sessions one by one](takeover.md)
+- [Taking hundreds of shards over](takeovers-in-bulk.md)
+- [Losing a host under the whole of `peak`](takeovers-at-peak.md)
+- [Handing over a large shard](handover.md)
+- [Starved hosts, and clients in an outage](starved-hosts.md)
+- [A host that is short of CPU](overloaded-hosts.md)
+- [Answers from a host that is deposed, or cut off from its peers](stale-hosts.md)
+- [A session that cannot be read](unreadable-sessions.md)
+- [Clocks: expiry counts measured time, and the time of day is put to a vote](clocks.md)
+- [One connection a pair, and healing after a silent cut](network.md)
+- [The client: noticing a silent host among 40,000 waits](client-failover.md)
+- [Late copies of requests, and ids that are used again](late-copies.md)
+- [Telling clusters apart](cluster-identity.md)
+
+## The ledger and blobs
+
+- [The ledger: etcd, and what a commit costs](ledger.md)
+- [The ledger's supervisor](ledger-supervisor.md)
+- [The ledger, read against etcd](ledger-against-etcd.md)
+- [Reads without etcd's read index](ledger-reads.md)
+- [The ledger's tail and cost at full size](ledger-tail.md)
+- [The ledger's space: a tenant may hold a multiple of what is free](ledger-space.md)
+- [Running methods outlast an outage of the ledger](ledger-outages.md)
+- [What happens to work under way when a tenant is paused for space](work-in-a-pause.md)
+- [Blobs on the members' own disks](blob-store.md)
+- [History and large values in blobs](history-in-blobs.md)
+- [Large values beside short turns](large-values.md)
+- [Dropping events](dropping-events.md)
+- [What a data folder remembers](data-folders.md)
+
+## Agents and values
+
+- [Replay: plain asyncio on a private loop, fed one outcome at a time](replay.md)
+- [Agents run in workers](agents-in-workers.md)
+- [Agents: fair slices of the loop, and workers for the heavy ones](agent-workers.md)
+- [Cancellation as in asyncio](cancellation-like-asyncio.md)
+- [One open receive](one-open-receive.md)
+- [Failures that nobody handles](unhandled-failures.md)
+- [Counting unread messages when an agent stops](unread-at-a-stop.md)
+- [Unread messages and unhandled failures in the status](loose-ends.md)
+- [A question is an event whose call stays open](questions-are-events.md)
+- [Four rules for values](value-contracts.md)
+- [Simple values are not read back](simple-values.md)
+- [What is left in `workflow/`](size-of-workflow.md)
+
+## Tools, objects and workspaces
+
+- [An object's state is `self`](state-is-self.md)
+- [A new process for each call of a plain class](a-process-for-each-call.md)
+- [A `cached_property` may not lose state](cached-properties.md)
+- [Rehearsals share the test's process](rehearsals-share-a-process.md)
+- [Where tools run](tool-workers.md)
+- [A process for each object and each call](own-processes.md)
+- [A sandbox's processes follow its slots, and not its tenants](workers-and-tenants.md)
+- [A cgroup for each stateful worker](worker-cgroups.md)
+- [Making a lease hold when its holder cannot run](sandbox-leases.md)
+- [Stateless tools on a sandbox that has no lease](tools-without-a-lease.md)
+- [Hiding folders and not files](hidden-folders.md)
+- [Children share an object, and the ledger says whose turn it is](lending-objects.md)
+- [Keeping an object warm, and keeping what a failed call did](warm-objects.md)
+- [Durable directories](durable-directories.md)
+- [One bubblewrap for each workspace, with a small first process inside](one-jail-for-each-workspace.md)
+
+## Model servers
+
+- [Talking to engines](engines.md)
+- [Running SGLang and vLLM without a GPU](real-engines.md)
+- [Committing only whole replies](whole-replies.md)
+- [Committing a stream only with evidence](stream-evidence.md)
+- [A server must serve its pool's model](the-pool-s-model.md)
+- [Servers that do not say what they are](unknown-servers.md)
+- [Model servers that fail in part](unsound-servers.md)
+- [Servers and requests that hang](hung-requests.md)
+- [A request that crashes every model server](crashing-requests.md)
+- [Pools that are gone, or out of one host's reach](absent-pools.md)
+- [Model servers that come and go](added-servers.md)
+
+## The gateway and other frameworks
+
+- [Serving agents that know nothing of Stoker](gateway.md)
+- [Three APIs on one inner request](gateway-three-apis.md)
+- [Gateway requests that are not stored](gateway-direct-calls.md)
+- [The gateway sends exactly what it was sent](gateway-exact-requests.md)
+- [Running other frameworks' agents](framework-integrations.md)
+- [anyio's task groups in an agent](anyio-in-agents.md)
+- [A tool's exception class in a framework's agent](exception-classes.md)
+
+## Tenants, deploys and operating
+
+- [Counting usage exactly once, and tenants with no restart](usage.md)
+- [Sharing a host between tenants' requests](noisy-clients.md)
+- [Where the promise beside a noisy tenant stands](noisy-neighbours.md)
+- [Bursts of connections, and uploads that wait](connection-bursts.md)
+- [The last spikes beside a noisy tenant](latency-spikes.md)
+- [A node runs the release that it started with](releases.md)
+- [Changing a prompt under live sessions](named-prompts.md)
+- [Finding the sessions that a deploy has broken](checking-deploys.md)
+- [Carrying on sessions that an earlier release began](adopting-old-sessions.md)
+- [Seeing why a session is slow, at no cost to the others](observability.md)
+- [Accounts that last, and that blame the right call](true-causes.md)
+
+## Tests and audits
+
+- [Simulating the whole cluster, and the bugs that it found](simulation.md)
+- [Faults on real processes](fault-injection.md)
+- [The audit of the promises](audit.md)
+- [Auditing isolation and silent changes](audit-isolation.md)
+- [Auditing agents' workers, reused ids and the new commit path](audit-workers.md)
+- [The upgrade storm, with a control](upgrade-storm.md)
+- [Fault tests that had been loosened](loosened-tests.md)
+- [A newcomer's review](review.md)
+
+## Designs that were replaced
+
+- [Snapshots that hold all of an object's state](whole-snapshots.md)
+- [State outside an object's attributes](state-outside-objects.md)
+- [Snapshots as one graph](one-graph.md)
+
+## Bugs that were open at release 0.4.0
+
+- [Tenants shared the cache of a vLLM whose name a proxy hid](open-a-proxy-hides-a-vllm-from-salts.md)
+- [Open bugs in clean-up](open-clean-up.md)
+- [Open in the ledger](open-ledger.md)
+- [Open bugs with messages and held failures](open-messages.md)
+- [Open bugs with model servers](open-model-servers.md)
+- [Open bugs in the state of objects](open-objects.md)
+- [Open bugs of tools and deploys](open-sandboxes.md)
+- [Open: scheduling](open-scheduling.md)
+- [Open bugs with sessions](open-sessions.md)
+- [The audit can miss a removed lease](open-the-audit-can-miss-a-removed-lease.md)
+- [Open bugs in values](open-values.md)
