@@ -20,16 +20,16 @@ import click
 import msgspec
 import numpy
 
-from stoker.control.effects import Send, Start, StartWarm, WakeAt
-from stoker.control.global_controller import Overview
+from stoker.control.effects import SendMessage, SetAlarm, StartJob, StartWarm
+from stoker.control.global_controller import LatestSignals
 from stoker.control.node import SURVEY_SLICE
 from stoker.control.switchboard import Switchboard
-from stoker.membership import Member
+from stoker.membership import EnrolledNode
 from stoker.policy.interface import AgentInfo, Setting, StepInfo, TurnInfo
 from stoker.policy.registry import load_policy
 from stoker.protocol import steps
 from stoker.protocol.messages import Message
-from stoker.protocol.outcomes import Result, Status, Timing
+from stoker.protocol.outcomes import OutcomeStatus, Result, Timing
 from stoker.protocol.signals import Hint, Instance
 from stoker.protocol.transcript import Transcript
 
@@ -91,7 +91,9 @@ def model_result(prompt_bytes, service_s):
     """A byte is a token. All but the new text was cached, and decoding took the rest."""
     cached = max(prompt_bytes - len(TEXT), 0) // 512 * 512
     decoded = max(round((service_s - (prompt_bytes - cached) / 150_000) / 0.012), 1)
-    return Result(Status.OK, REPLY, Timing("", 0, service_s, 0, prompt_bytes, cached, decoded))
+    return Result(
+        OutcomeStatus.OK, REPLY, Timing("", 0, service_s, 0, prompt_bytes, cached, decoded)
+    )
 
 
 class Plant:
@@ -166,10 +168,10 @@ class TwoLevel:
         self.hosts = [
             policy.dispatcher(Setting(f"h{n}", plant.rng, 1.0, {})) for n in range(self.host_count)
         ]
-        self.planner, self.overview = policy.planner(setting), Overview()
+        self.planner, self.overview = policy.planner(setting), LatestSignals()
         self.boards, self.node_of = {}, {}
-        members = [Member(f"h{n}", "host", f"h{n}", "") for n in range(self.host_count)]
-        members.append(Member("global", "global", "global", ""))
+        members = [EnrolledNode(f"h{n}", "host", f"h{n}", "") for n in range(self.host_count)]
+        members.append(EnrolledNode("global", "global", "global", ""))
         for n in range(node_count):
             name, carried = f"n{n}", tuple(instances[n::node_count])
             board = Switchboard(
@@ -181,7 +183,7 @@ class TwoLevel:
                 for host in self.hosts:
                     host.instance_up(instance, 0.0)
             self.boards[name] = board
-            members.append(Member(name, "instances", name, "", carried))
+            members.append(EnrolledNode(name, "instances", name, "", carried))
             plant.at(TICK_S * n / node_count, self.tick_node, name)
         for listener in (self.overview, *self.boards.values()):
             listener.on_membership(members, ())
@@ -238,7 +240,7 @@ class TwoLevel:
             work = steps.Invoke(step.name, TEXT, "1")
         else:
             base = agent.known if step.instance == agent.home else 0
-            work = steps.Prompt(
+            work = steps.ChatDelta(
                 step.chat, base, transcript.digests[base], transcript.messages[base:]
             )
         hint, key = dispatcher.hint(step, now), str(agent.number)
@@ -298,7 +300,9 @@ class TwoLevel:
 
     def drain(self, node):
         outbox = self.boards[node].outbox
-        letters = [(e.address, encode(e.message)) if type(e) is Send else ("", e) for e in outbox]
+        letters = [
+            (e.address, encode(e.message)) if type(e) is SendMessage else ("", e) for e in outbox
+        ]
         outbox.clear()
         return letters
 
@@ -307,17 +311,19 @@ class TwoLevel:
             self.plant.at(when_s, self.work, node, kind, agent, self.on_controller, node, *call)
 
         controllers = self.boards[node].controllers
-        if type(effect) is Start:
+        if type(effect) is StartJob:
             run, agent = effect.run, self.plant.agents[int(effect.run.key)]
             size, service_s = sum(map(len, effect.messages)), self.plant.duration_s(agent)
-            result = model_result(size, service_s) if size else Result(Status.OK, TEXT, Timing())
+            result = (
+                model_result(size, service_s) if size else Result(OutcomeStatus.OK, TEXT, Timing())
+            )
             finished = controllers[run.instance].on_finished
             later(done_s + service_s, "local finish", agent, finished, run, result)
         elif type(effect) is StartWarm:
             result = model_result(effect.order.transcript.sizes[-1], 0.02)
             warmed = controllers[effect.instance].on_warmed
             later(done_s + 0.02, "local other", None, warmed, effect.order, result)
-        elif type(effect) is WakeAt:
+        elif type(effect) is SetAlarm:
             alarm = controllers[effect.instance].on_alarm
             later(max(effect.at_s, done_s + 0.001), "local other", None, alarm)
 
@@ -365,7 +371,7 @@ def hot_path_us(policy, rounds=20_000):
     controller = board.equip(Instance("s", "sandbox", 8), 0.0)
     controller.serving = True
     run = steps.Run("s", "key", 0, 1, 1, "s", steps.Invoke("docs", TEXT, "1"), None, Hint())
-    drop, result = steps.Drop("s", "key", 0, 1), Result(Status.OK, TEXT, Timing())
+    drop, result = steps.Drop("s", "key", 0, 1), Result(OutcomeStatus.OK, TEXT, Timing())
     began = thread_time()
     for _ in range(rounds):
         board.on_message("host", run, 0.0)

@@ -11,12 +11,12 @@ import psutil
 import uvloop
 
 from stoker.cluster.configuration.layout import free_port
-from stoker.cluster.machine.processes import Child
+from stoker.cluster.machine.processes import ChildProcess
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines import open_engine
-from stoker.protocol.outcomes import Status
-from stoker.standins.server import Fleet, Served
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.standins.server import FleetSpec, Served
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import instruction, text
 
@@ -32,7 +32,7 @@ async def measure(engine, server, count, stream, calls):
 
     async def call_on():
         for _ in range(calls // AT_ONCE):
-            assert (await engine.complete(completion)).status is Status.OK
+            assert (await engine.complete(completion)).status is OutcomeStatus.OK
 
     began, server_began = time.process_time(), sum(server.cpu_times()[:2])
     await asyncio.gather(*(call_on() for _ in range(AT_ONCE)))
@@ -44,8 +44,10 @@ async def measure(engine, server, count, stream, calls):
 
 async def run(folder):
     port, path = free_port(), folder / "fleet.json"
-    path.write_bytes(msgspec.json.encode(Fleet([Served("m", port, ModelSpec(time_factor=0.01))])))
-    child = Child([sys.executable, "-m", "stoker.standins", str(path)], folder / "log")
+    path.write_bytes(
+        msgspec.json.encode(FleetSpec([Served("m", port, ModelSpec(time_factor=0.01))]))
+    )
+    child = ChildProcess([sys.executable, "-m", "stoker.standins", str(path)], folder / "log")
     url = f"http://127.0.0.1:{port}"
     engine = open_engine(InstanceConfig(name="m", pool="p", engine="standin", url=url))
     try:

@@ -25,9 +25,9 @@ from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
 from stoker.integrations import langgraph, openai_agents
 from stoker.integrations import pydantic_ai as for_pydantic
-from stoker.protocol.outcomes import Entry, Status
+from stoker.protocol.outcomes import Entry, OutcomeStatus
 from stoker.testing import tool_call
-from stoker.workflow.calls import Start
+from stoker.workflow.calls import RunStart
 
 SHAPES = {"short": {"rounds": 10, "size": 200}, "2 MB": {"rounds": 100, "size": 20_000}}
 REPEATS = 5
@@ -89,7 +89,7 @@ def expected(shape: dict) -> str:
 
 def in_process(name: str, shape: dict) -> tuple[float, float]:
     """The agent's CPU seconds, live and in a replay."""
-    start = Start("s", "s", "t", "0", name, json.dumps(shape).encode(), 0.0)
+    start = RunStart("s", "s", "t", "0", name, json.dumps(shape).encode(), 0.0)
     run, journal, began = app.begin(start), [], time.thread_time()
     run.start(replaying=False)
     live_s = time.thread_time() - began
@@ -101,7 +101,9 @@ def in_process(name: str, shape: dict) -> tuple[float, float]:
         else:
             value = read.function(**json.loads(call.args))
         data = json.dumps(value).encode()
-        entry = Entry("0", call.index, call.fingerprint, Status.OK, data, 0.0, finish_reason="stop")
+        entry = Entry(
+            "0", call.index, call.fingerprint, OutcomeStatus.OK, data, 0.0, finish_reason="stop"
+        )
         journal.append(entry)
         began = time.thread_time()
         run.feed(entry, replaying=False)

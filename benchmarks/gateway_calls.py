@@ -25,9 +25,9 @@ import uvloop
 
 from stoker.cluster.configuration.layout import free_port, plan
 from stoker.cluster.machine.local import LocalCluster
-from stoker.cluster.machine.processes import Child
+from stoker.cluster.machine.processes import ChildProcess
 from stoker.config import ClusterConfig, InstanceConfig
-from stoker.standins.server import Fleet, Served
+from stoker.standins.server import FleetSpec, Served
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import Conversation, instruction
 
@@ -62,7 +62,7 @@ CASES = {
 
 class Target(NamedTuple):
     urls: list[str]
-    children: dict[str, Child]
+    children: dict[str, ChildProcess]
 
     def processes(self):
         pids = [(name, pid) for name, child in self.children.items() for pid in child.pids()]
@@ -149,13 +149,13 @@ async def measure(http, target, case, seconds):
 
 async def start(stack, folder, spec):
     def child(name, *arguments):
-        started = Child([sys.executable, *arguments], folder / f"{name}.log")
+        started = ChildProcess([sys.executable, *arguments], folder / f"{name}.log")
         stack.callback(started.kill)
         return {name: started}
 
     servers = [Served(f"m{n}", free_port(), spec) for n in range(SERVERS)]
     urls = [f"http://127.0.0.1:{server.port}" for server in servers]
-    (folder / "fleet.json").write_bytes(msgspec.json.encode(Fleet(servers)))
+    (folder / "fleet.json").write_bytes(msgspec.json.encode(FleetSpec(servers)))
     (folder / "app.py").write_text('import stoker\n\napp = stoker.App("empty")\n')
     child("models", "-c", ONE_EVENT_A_TOKEN, str(folder / "fleet.json"))
     port = free_port()

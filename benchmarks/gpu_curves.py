@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from stoker.bench.curves.chart import draw
 from stoker.bench.curves.contest import PEERS
-from stoker.bench.curves.rows import SHORT_STEPS_MAX, Point, Row, read_rows
+from stoker.bench.curves.rows import SHORT_STEPS_MAX, Point, RunRow, read_rows
 from stoker.bench.curves.sweep import Sweep
 
 ROOT = Path(__file__).parents[1]
@@ -31,8 +31,8 @@ UNFINISHED_MAX = 0.01
 Key = TypeVar("Key", bound=Hashable)
 
 
-def grouped(rows: Iterable[Row], key: Callable[[Point], Key]) -> dict[Key, list[Row]]:
-    groups: dict[Key, list[Row]] = {}
+def grouped(rows: Iterable[RunRow], key: Callable[[Point], Key]) -> dict[Key, list[RunRow]]:
+    groups: dict[Key, list[RunRow]] = {}
     for row in rows:
         groups.setdefault(key(row.point), []).append(row)
     return groups
@@ -43,26 +43,26 @@ def load(point: Point) -> str:
     return f"`{point.scenario}` | {tier} | {point.sessions:,}"
 
 
-def middle(runs: Sequence[Row], figure: str) -> float:
+def middle(runs: Sequence[RunRow], figure: str) -> float:
     value: float = median(getattr(row, figure) for row in runs)
     return value
 
 
-def cell(runs: Sequence[Row]) -> str:
+def cell(runs: Sequence[RunRow]) -> str:
     slowdown, short, turns = (middle(runs, figure) for figure in FIGURES)
     plus = "+" * (median(row.unfinished / (row.turns or 1) for row in runs) > UNFINISHED_MAX)
     slow, quick = (f"{ratio:.{int(ratio < 9.95)}f}" for ratio in (slowdown, short))
     return f"{slow}{plus} / {quick} / {turns / 1000:.0f}" + "*" * (len(runs) < SEEDS)
 
 
-def named(runs: Sequence[Row]) -> str:
+def named(runs: Sequence[RunRow]) -> str:
     point = runs[0].point
     options = (option.rpartition("_options.")[2] for option in point.options)
     name = " ".join([point.policy + (f"@{point.cap}" if point.cap else ""), *options])
     return f"{cell(runs)} `{name}`"
 
 
-def curves(rows: Sequence[Row]) -> Iterator[str]:
+def curves(rows: Sequence[RunRow]) -> Iterator[str]:
     yield "| scenario | tier | sessions | `aware` | `pooled` | the best peer | within 3x |"
     yield "|---" * 7 + "|"
     for where, here in grouped(rows, load).items():
@@ -77,7 +77,7 @@ def curves(rows: Sequence[Row]) -> Iterator[str]:
         yield f"| {' | '.join(cells)} |"
 
 
-def twins(rows: Sequence[Row]) -> Iterator[str]:
+def twins(rows: Sequence[RunRow]) -> Iterator[str]:
     """Runs on real processes at speed 1, beside the simulated runs of the same points."""
     yield "| scenario | tier | sessions | policy | real processes | `--sim` differs by, % |"
     yield "|---" * 6 + "|"

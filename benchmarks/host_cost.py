@@ -21,10 +21,10 @@ import psutil
 from stoker import sim
 from stoker.bench.kit import MODEL_POOL, ROOT_AGENT, Kit
 from stoker.bench.planning.layout import setup_for
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import read_scenario
 from stoker.bench.workload.app import Workload
-from stoker.bench.workload.tools import Order, Outcome
+from stoker.bench.workload.tools import ToolOrder, ToolOutcome
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.host.core import events
@@ -32,11 +32,11 @@ from stoker.host.runtime import Runtime
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head, Opened
 from stoker.host.storage.stored import Stored
-from stoker.membership import Member
+from stoker.membership import EnrolledNode
 from stoker.policy.default.policy import POLICY
 from stoker.protocol import steps
 from stoker.protocol.messages import Message
-from stoker.protocol.outcomes import Result, Status, Timing
+from stoker.protocol.outcomes import OutcomeStatus, Result, Timing
 from stoker.protocol.signals import Instance, Load
 from stoker.standins.text import find_instruction, text
 from stoker.workflow.calls import LOOP_RULES
@@ -44,12 +44,12 @@ from stoker.workflow.calls import LOOP_RULES
 SHARDS, PACE_S, BATCH_MAX = 3, 0.02, 60
 encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Message).decode
-read_order = msgspec.json.Decoder(dict[str, Order]).decode
+read_order = msgspec.json.Decoder(dict[str, ToolOrder]).decode
 
 
 class Rig:
     def __init__(self, scenario, folder):
-        self.plan = Plan(scenario)
+        self.plan = WorkPlan(scenario)
         self.app = Workload(Kit(setup_for(self.plan, 1, folder))).app
         self.now, self.cpu_s, self.opened = 0.0, 0.0, 0
         self.sent, self.due, self.order = [], [], itertools.count()
@@ -62,7 +62,7 @@ class Rig:
         rt.on_turn_finished = lambda session, _: self.ended.append(session)
         pools = {"model": MODEL_POOL, "sandbox": SANDBOX_POOL}
         instances = [Instance(f"{k}-{n}", p, 9999) for k, p in pools.items() for n in range(40)]
-        member = Member("n", "instances", "n", "i", tuple(instances))
+        member = EnrolledNode("n", "instances", "n", "i", tuple(instances))
         rt.handle(events.MembershipChanged({"n": member}, frozenset()))
         rt.handle(events.Reported("n", steps.Report("n", "i", [Load(i.name) for i in instances])))
         for number in range(SHARDS):
@@ -84,21 +84,22 @@ class Rig:
         id = f"s{self.opened}"
         opened = Opened(f"{id}~0", "", ROOT_AGENT, args, self.app.version, LOOP_RULES, self.now)
         self.timed(
-            self.rt.handle, events.Open(self.rt.shards[self.opened % SHARDS].state, id, opened)
+            self.rt.handle,
+            events.OpenRequested(self.rt.shards[self.opened % SHARDS].state, id, opened),
         )
 
     def answer(self, run):
         work = run.work
-        if type(work) is steps.Prompt:
+        if type(work) is steps.ChatDelta:
             tokens = find_instruction(work.messages[-1]).reply_tokens
             value = {"role": "assistant", "content": text(run.key, tokens)}
             seconds, state = tokens * 0.012, ()
         else:
             order = read_order(work.args)["order"]
-            value, seconds = Outcome(text(run.key, order.tokens), order.step, 1), order.seconds
+            value, seconds = ToolOutcome(text(run.key, order.tokens), order.step, 1), order.seconds
             state = (b"x" * 40, run.key) if work.target else ()
         timing = Timing(run.instance, 0.001, seconds)
-        result = Result(Status.OK, msgspec.json.encode(value), timing, 0, *state)
+        result = Result(OutcomeStatus.OK, msgspec.json.encode(value), timing, 0, *state)
         done = steps.Done(run.instance, run.key, run.shard, run.attempt, result, 1, run.fingerprint)
         heapq.heappush(self.due, (self.now + seconds, next(self.order), encode(done)))
 

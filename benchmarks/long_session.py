@@ -12,9 +12,9 @@ from typing import Any
 
 from stoker.host.storage import chunks, packing
 from stoker.host.storage.history import History
-from stoker.host.storage.records import Emitted, Finished, Opened, Record, Row
+from stoker.host.storage.records import EventEmitted, Finished, Opened, Record, Row
 from stoker.limits import MIB
-from stoker.protocol.outcomes import Entry, Status, Timing
+from stoker.protocol.outcomes import Entry, OutcomeStatus, Timing
 
 
 def text(seed: int, size: int) -> bytes:
@@ -23,12 +23,14 @@ def text(seed: int, size: int) -> bytes:
 
 SHAPES: dict[str, Callable[[], Iterator[Record]]] = {
     "a million steps": lambda: (
-        Entry("0", n, n, Status.OK, b"%d" % n, n, Timing("box")) for n in range(1_000_000)
+        Entry("0", n, n, OutcomeStatus.OK, b"%d" % n, n, Timing("box")) for n in range(1_000_000)
     ),
-    "a million events": lambda: (Emitted("0", n, n, n, b"%d" % n) for n in range(1_000_000)),
-    "500 events of 500 KB": lambda: (Emitted("0", n, n, n, text(n, 500_000)) for n in range(500)),
+    "a million events": lambda: (EventEmitted("0", n, n, n, b"%d" % n) for n in range(1_000_000)),
+    "500 events of 500 KB": lambda: (
+        EventEmitted("0", n, n, n, text(n, 500_000)) for n in range(500)
+    ),
     "15 results of 16 MiB": lambda: (
-        Entry("0", n, n, Status.OK, text(n, 16 * MIB), n, Timing("box")) for n in range(15)
+        Entry("0", n, n, OutcomeStatus.OK, text(n, 16 * MIB), n, Timing("box")) for n in range(15)
     ),
 }
 

@@ -14,7 +14,7 @@ from math import inf
 import uvloop
 
 from stoker.bench.faults import enter_own_namespaces
-from stoker.bench.faults.network import Network
+from stoker.bench.faults.network import NamespaceNetwork
 from stoker.bench.planning.scenario import Fault
 from stoker.limits import MIB
 from stoker.net import tcp
@@ -73,7 +73,7 @@ async def probe(address, peer):
 
 
 def conduct():
-    network = Network(["echo", "probe"])
+    network = NamespaceNetwork(["echo", "probe"])
     network.open()
     addresses = [f"{ip}:7000" for ip in network.addresses.values()]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}

@@ -15,7 +15,7 @@ from random import Random
 from statistics import median
 
 import stoker
-from stoker.host.storage.bills import Tally
+from stoker.host.storage.bills import UsageCounts
 from stoker.host.storage.packing import pack
 from stoker.protocol.outcomes import OK, Timing
 from stoker.protocol.requests import Span
@@ -32,7 +32,7 @@ async def ask(times: int) -> int:
 
 
 def costs_of_a_step() -> None:
-    draw, tally = Random(0).random, Tally()
+    draw, tally = Random(0).random, UsageCounts()
 
     def span(n: int) -> Span:
         timing = Timing(f"coder-{n % 7}", draw(), draw(), 0.0, int(1e5 * draw()), 900 * n, 3 * n)

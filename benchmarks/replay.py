@@ -13,8 +13,8 @@ from dataclasses import dataclass
 import msgspec
 
 import stoker
-from stoker.protocol.outcomes import Entry, Status
-from stoker.workflow.calls import Kind, Start
+from stoker.protocol.outcomes import Entry, OutcomeStatus
+from stoker.workflow.calls import CallKind, RunStart
 
 REPEATS = 7
 TEXT = "x" * 1000
@@ -80,16 +80,16 @@ async def queued(count: int) -> None:
 
 
 VALUES = {
-    Kind.TOOL: msgspec.json.encode(TEXT),
-    Kind.METHOD: msgspec.json.encode(Report(False, TEXT)),
-    Kind.MODEL: msgspec.json.encode({"role": "assistant", "content": TEXT}),
-    Kind.AGENT: b"null",
-    Kind.SLEEP: b"null",
+    CallKind.TOOL: msgspec.json.encode(TEXT),
+    CallKind.METHOD: msgspec.json.encode(Report(False, TEXT)),
+    CallKind.MODEL: msgspec.json.encode({"role": "assistant", "content": TEXT}),
+    CallKind.AGENT: b"null",
+    CallKind.SLEEP: b"null",
 }
 
 
 def begin(agent, count, path="0"):
-    run = app.begin(Start("s", "s~1", "tenant", path, agent, b'{"count":%d}' % count, 0.0))
+    run = app.begin(RunStart("s", "s~1", "tenant", path, agent, b'{"count":%d}' % count, 0.0))
     run.start(replaying=True)
     return run
 
@@ -97,15 +97,15 @@ def begin(agent, count, path="0"):
 def record(agent, count):
     run, journal, sleeps = begin(agent, count), [], []
     while run.ended is None:
-        sleeps += [call for call in run.calls if call.kind is Kind.SLEEP]
-        calls = [call for call in run.calls if call.kind is not Kind.SLEEP] or sleeps
+        sleeps += [call for call in run.calls if call.kind is CallKind.SLEEP]
+        calls = [call for call in run.calls if call.kind is not CallKind.SLEEP] or sleeps
         run.calls.clear()
         for call in calls:
             journal.append(
-                Entry("0", call.index, call.fingerprint, Status.OK, VALUES[call.kind], 0)
+                Entry("0", call.index, call.fingerprint, OutcomeStatus.OK, VALUES[call.kind], 0)
             )
             run.feed(journal[-1], replaying=True)
-    assert run.ended.status is Status.OK, run.ended
+    assert run.ended.status is OutcomeStatus.OK, run.ended
     return journal
 
 

@@ -24,16 +24,16 @@ from stoker import sim
 from stoker.bench.analysis.findings import find
 from stoker.bench.kit import Kit, collecting_seldom, model_name, sandbox_name
 from stoker.bench.planning.layout import model_specs, setup_for
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import read_scenario
 from stoker.bench.records import WHOLE, Seen, digest, step_id
-from stoker.bench.runs import Course, Job
+from stoker.bench.runs import Course, RunRequest
 from stoker.bench.workload.script import Actor
 from stoker.bench.workload.tools import run_tool
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.standins.engine import StandinEngine
-from stoker.standins.tiers import Pool
+from stoker.standins.tiers import PooledTier
 
 EPOCH = 1e9
 
@@ -122,12 +122,16 @@ def main():
     window = ["run.warmup_s=0", f"run.measure_s={args.seconds}"]
     scenario = read_scenario(args.scenario, [*args.set, *window], args.scale)
     course = Course(
-        job=Job(scenario=scenario), epoch_at=EPOCH, ended_at=EPOCH + args.seconds - 1e-3
+        job=RunRequest(scenario=scenario), epoch_at=EPOCH, ended_at=EPOCH + args.seconds - 1e-3
     )
     with tempfile.TemporaryDirectory() as records:
         began = time.process_time()
         with collecting_seldom():
-            sim.run(play(Plan(scenario), records, args.seconds, Pool() if args.pooled else None))
+            sim.run(
+                play(
+                    WorkPlan(scenario), records, args.seconds, PooledTier() if args.pooled else None
+                )
+            )
         played = time.process_time()
         findings = find(course, Path(records))
     others = resource.getrusage(resource.RUSAGE_CHILDREN)

@@ -18,7 +18,7 @@ from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key
-from stoker.protocol.outcomes import Status
+from stoker.protocol.outcomes import OutcomeStatus
 from stoker.protocol.signals import Hint
 from stoker.protocol.steps import Invoke, Run, Target
 from stoker.sandbox.node import open_sandboxes
@@ -72,7 +72,7 @@ class Driver:
         self.boxes.start(Run("box", str(number), 0, 1, 1, "s", invoke, None, Hint()))
 
     def finished(self, run, result):
-        assert result.status is Status.OK, result.value
+        assert result.status is OutcomeStatus.OK, result.value
         self.outstanding -= 1
         self.done += 1
         if self.going:

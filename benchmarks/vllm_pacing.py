@@ -67,7 +67,7 @@ async def play(url: str) -> str:
 
 async def main(policies: list[str], folder: Path) -> None:
     from stoker.cluster.configuration.layout import free_port
-    from stoker.cluster.machine.processes import Child
+    from stoker.cluster.machine.processes import ChildProcess
     from tests.real.servers import KEY, Vllm
 
     server = Vllm("vllm", "vllm", folder)
@@ -83,7 +83,7 @@ async def main(policies: list[str], folder: Path) -> None:
             command = f"""{Path(sys.executable).with_name("stoker")} dev {__file__} --port {port}
                 --data {folder / str(port)} --model small={server.url} --engine vllm --slots 64
                 --api-key-env ENGINE_KEY --policy {policy}"""
-            node = Child(command.split(), folder / f"{port}.log", {"ENGINE_KEY": KEY})
+            node = ChildProcess(command.split(), folder / f"{port}.log", {"ENGINE_KEY": KEY})
             try:
                 print(f"{policy}: {await play(f'http://127.0.0.1:{port}')}", flush=True)
             finally:

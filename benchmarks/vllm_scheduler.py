@@ -27,7 +27,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from stoker.standins.batched import BatchedServer
-from stoker.standins.core import Phase, Request
+from stoker.standins.core import EngineRequest, RequestPhase
 from stoker.standins.generation import name_blocks
 from stoker.standins.spec import ModelSpec
 
@@ -132,13 +132,17 @@ class Standin:
     def submit(self, seat, ask, now):
         tokens, names = ask.tokens(), []
         name_blocks(names, tokens.tobytes(), 0, 4 * self.spec.block_tokens)
-        request = Request(names, len(tokens) - ask.reply_tokens, ask.reply_tokens, ask.priority)
+        request = EngineRequest(
+            names, len(tokens) - ask.reply_tokens, ask.reply_tokens, ask.priority
+        )
         self.seat_of[request] = seat
         self.server.submit(request, now)
 
     def advance(self, now):
         self.server.advance(now)
-        ended = [request for phase, request in self.server.changes if phase is Phase.FINISHED]
+        ended = [
+            request for phase, request in self.server.changes if phase is RequestPhase.FINISHED
+        ]
         self.server.changes.clear()
         self.prefilled += sum(request.prefilled_tokens for request in ended)
         self.loaded += sum(request.loaded_tokens for request in ended)

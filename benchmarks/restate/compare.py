@@ -26,7 +26,7 @@ from service import AGENTS, STEPS, expected
 
 from stoker.bench.staging.usage import Meter
 from stoker.cluster.configuration.layout import free_port
-from stoker.cluster.machine.processes import Child
+from stoker.cluster.machine.processes import ChildProcess
 
 HERE = Path(__file__).resolve().parent
 WARMUP_S, MEASURE_S, START_S = 5.0, 20.0, 120.0
@@ -79,11 +79,13 @@ async def run_restate(options: argparse.Namespace, folder: Path) -> dict[str, An
             path, first = folder / f"n{index}.toml", json.dumps(index == 1)
             shared = {"folder": folder, "peers": peers, "partitions": options.partitions}
             path.write_text(NODE.format(index=index, first=first, **shared, **own))
-            children[Child([options.server, "-c", str(path)], path.with_suffix(".log"))] = "server"
+            children[ChildProcess([options.server, "-c", str(path)], path.with_suffix(".log"))] = (
+                "server"
+            )
         granian = [sys.executable, "-m", "granian", "--interface=asginl", "--http=2"]
         granian += [f"--port={service_port}", f"--workers={options.workers}", "--backlog=4096"]
         granian += ["--loop=uvloop", f"--working-dir={HERE}", "service:app"]
-        children[Child(granian, folder / "service.log")] = "service"
+        children[ChildProcess(granian, folder / "service.log")] = "service"
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
             admin = f"http://127.0.0.1:{ports[0]['admin']}/deployments"
             await post_until_served(http, admin, {"uri": f"http://127.0.0.1:{service_port}"})

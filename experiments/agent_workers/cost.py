@@ -14,7 +14,7 @@ import stoker
 from stoker.host.execution.executor import AgentExecutor, WorkerSpec
 from stoker.host.execution.interface import AgentTask, FeedAgent, StartAgent
 from stoker.protocol.outcomes import OK, Entry
-from stoker.workflow.calls import Start
+from stoker.workflow.calls import RunStart
 
 AGENTS, COMMITS = 200, 300
 app = stoker.App("cost")
@@ -31,7 +31,7 @@ async def steps() -> None:
         await echo(1)
 
 
-STARTS = [Start("s", f"u{n}", "t", "0", "steps", b"{}", 0.0) for n in range(AGENTS)]
+STARTS = [RunStart("s", f"u{n}", "t", "0", "steps", b"{}", 0.0) for n in range(AGENTS)]
 
 
 async def measure(name, commit, fingerprint):

@@ -19,7 +19,7 @@ from benchmarks.control_cost import HOP_S, TICK_S, Plant, encode
 from experiments.central.scheduler import Assign, Finished, Lean, Ready, WholePolicy
 from stoker.policy.interface import Setting
 from stoker.policy.registry import load_policy
-from stoker.protocol.outcomes import Result, Status, Timing
+from stoker.protocol.outcomes import OutcomeStatus, Result, Timing
 
 HERE = Path(__file__).parent
 SLICES = 26
@@ -105,7 +105,7 @@ class PolicyCentre:
         return done_s
 
     def finish(self, agent, job, service_s):
-        result = Result(Status.OK, cost.TEXT, Timing())
+        result = Result(OutcomeStatus.OK, cost.TEXT, Timing())
         if job.transcript is not None:
             result = cost.model_result(job.transcript.sizes[-1], service_s)
             job.transcript.append(cost.REPLY)

@@ -19,7 +19,7 @@ import msgspec
 from stoker.bench import harness
 from stoker.bench.analysis.evidence import read_evidence
 from stoker.bench.analysis.findings import examine
-from stoker.bench.records import Table
+from stoker.bench.records import RowWriter
 from stoker.bench.runs import make_job
 from stoker.bench.staging.conductor import Conductor
 
@@ -35,7 +35,7 @@ def fork_for_each_variant(folders):
         shutil.rmtree(folders[1].parent, ignore_errors=True)
         shutil.copytree(folders[0], folders[1])
         gc.unfreeze()
-        for table in (each for each in gc.get_objects() if type(each) is Table):
+        for table in (each for each in gc.get_objects() if type(each) is RowWriter):
             table._folder, table._offset = folders[1] / "records", table._chunk_bytes
         gc.freeze()
         runpy.run_path(line.strip())
@@ -45,7 +45,7 @@ def fork_for_each_variant(folders):
 
 def main(scenario, out, seed, scale, at_s, *sets):
     job = make_job(scenario, sets, float(scale), seed=int(seed), sim=True)
-    plan, folders, conduct = harness.Plan(job.scenario), [Path(out, "warm")], Conductor.conduct
+    plan, folders, conduct = harness.WorkPlan(job.scenario), [Path(out, "warm")], Conductor.conduct
 
     def conduct_and_fork(self, *arguments):
         asyncio.get_running_loop().call_later(float(at_s), fork_for_each_variant, folders)

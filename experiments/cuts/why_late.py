@@ -17,7 +17,7 @@ import numpy as np
 from stoker.bench.analysis.evidence import count_of, first_of, read_evidence
 from stoker.bench.analysis.expectations import expect, step_names
 from stoker.bench.analysis.timings import Clock, _winners, fault_window, step_times, turn_times
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.records import Seen
 from stoker.bench.runs import Course
 
@@ -27,7 +27,7 @@ PARTS = 3
 def table(course, records, part):
     evidence, clock = read_evidence(course, records, part, PARTS), Clock(course)
     asked = np.unique(evidence.seen(Seen.ASKED)["step"])
-    expected = expect(Plan(course.job.scenario), asked, False)
+    expected = expect(WorkPlan(course.job.scenario), asked, False)
     rows = step_times(evidence, expected, clock, turn_times(evidence, expected, clock)[0])
     steps, won = expected.steps, _winners(evidence)
     columns = {name: rows[name] for name in rows.dtype.names} | {
@@ -93,7 +93,7 @@ def course_of(steps, begins_s, ends_s, row_s):
 def main(out, chosen=None, row_s=2):
     np.set_printoptions(suppress=True)
     course, steps = load(out)
-    names = step_names(Plan(course.job.scenario))
+    names = step_names(WorkPlan(course.job.scenario))
     for number, struck in enumerate(course.struck):
         if chosen not in (None, str(number)):
             continue

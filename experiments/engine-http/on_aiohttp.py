@@ -10,7 +10,7 @@ import aiohttp
 
 from benchmarks import engine_calls
 from stoker.engines import generic
-from stoker.engines.http import Response
+from stoker.engines.http import HttpResponse
 
 
 class AiohttpClient:
@@ -40,10 +40,10 @@ class AiohttpClient:
         method, data = ("POST", b"".join(body)) if body else ("GET", None)
         async with self.http.request(method, url, data=data, allow_redirects=False) as response:
             if not listener:
-                return Response(response.status, await response.read())
+                return HttpResponse(response.status, await response.read())
             while piece := await response.content.readany():
                 listener(piece)
-            return Response(response.status, None)
+            return HttpResponse(response.status, None)
 
     def close(self):
         self.closing = asyncio.create_task(self.http.close())

@@ -22,20 +22,20 @@ from xxhash import xxh3_64_intdigest
 from stoker import sim
 from stoker.bench.kit import MODEL_POOL
 from stoker.bench.planning.layout import lay_out, model_specs
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.work import HEAD_TOKENS
 from stoker.bench.runs import make_job
 from stoker.cluster.nodes.hugepages import move_to_huge_pages
 from stoker.control import effects as local
-from stoker.control.global_controller import Overview
+from stoker.control.global_controller import LatestSignals
 from stoker.control.switchboard import Switchboard
 from stoker.host.core import effects, events
-from stoker.host.core.fleet import Fleet
+from stoker.host.core.fleet import FleetHealth
 from stoker.host.core.machine import HostCore
 from stoker.host.core.state import HostState, ShardState
 from stoker.host.execution.interface import AgentRan, FeedAgent, StartAgent, StopAgent
 from stoker.host.storage.records import Opened
-from stoker.membership import Member
+from stoker.membership import EnrolledNode
 from stoker.policy.interface import Setting
 from stoker.policy.registry import load_policy
 from stoker.protocol import steps
@@ -43,13 +43,19 @@ from stoker.protocol.outcomes import OK, Result, Timing
 from stoker.protocol.signals import Instance
 from stoker.protocol.transcript import Transcript
 from stoker.standins.batched import BatchedServer
-from stoker.standins.core import FINISHED, Request
-from stoker.workflow.calls import LOOP_RULES, Call, ChatState, Ended, Kind, ObjectState
+from stoker.standins.core import FINISHED, EngineRequest
+from stoker.workflow.calls import LOOP_RULES, Call, CallKind, ChatState, ObjectState, RunEnded
 
 BEAT_S, COMMIT_S, TICK_S = 0.01, 0.0042, 0.25
 """A commit's time includes the hops of the messages, which take none here."""
 WRAPPING = len(b'{"role":"user","content":""}')
-MODEL, TOOL, METHOD, AGENT, RECEIVE = Kind.MODEL, Kind.TOOL, Kind.METHOD, Kind.AGENT, Kind.RECEIVE
+MODEL, TOOL, METHOD, AGENT, RECEIVE = (
+    CallKind.MODEL,
+    CallKind.TOOL,
+    CallKind.METHOD,
+    CallKind.AGENT,
+    CallKind.RECEIVE,
+)
 FLUSH, TICK = events.Flush(), events.Tick(False)
 
 
@@ -59,7 +65,7 @@ def message(label, tokens):
 
 class World:
     def __init__(self, job):
-        self.job, self.plan, self.policy = job, Plan(job.scenario), load_policy(job.policy)
+        self.job, self.plan, self.policy = job, WorkPlan(job.scenario), load_policy(job.policy)
         self.now, self.counters, self.rng = 0.0, Counter(), Random(job.scenario.seed)
         self.heap, self.serial, self.mail, self.places = [], count(), deque(), {}
         self.slowdowns, self.answered, self.awaited = [], 0, {}
@@ -68,10 +74,10 @@ class World:
         self.config = sim.layout("bench", groups, layout.hosts, **layout.settings(job))
         self.nodes = [Node(self, each) for each in self.config.nodes if each.instances]
         self.hosts = [Host(self, number, layout.hosts) for number in range(layout.hosts)]
-        self.overview, self.planner = Overview(), self.policy.planner(self.setting("global"))
+        self.overview, self.planner = LatestSignals(), self.policy.planner(self.setting("global"))
         self.places["global"] = lambda _, message: self.overview.on_message(message, self.now)
         members = [part.member for part in (*self.nodes, *self.hosts)]
-        members.append(Member("global", "global", "global", "1"))
+        members.append(EnrolledNode("global", "global", "global", "1"))
         self.overview.on_membership(members, ())
         for node in self.nodes:
             node.board.on_membership(members, ())
@@ -142,7 +148,7 @@ class World:
                 if self.awaited.pop(number, None):
                     self.slowdowns.append((self.now - asked_s) / visit.turn.floor_s)
                 yield self.plan.think_until(self.now, visit.turn.think_s)
-            host.handle(events.Close(visit.resident))
+            host.handle(events.CloseRequested(visit.resident))
             number += self.job.scenario.load.sessions
 
 
@@ -179,7 +185,7 @@ class Script:
             yield [self.call(AGENT, "developer", b"%d" % n) for n in range(1, len(turn.agents))]
             self.joined += sum(min(HEAD_TOKENS, a.steps[-1].tokens) for a in turn.agents[1:])
             yield from self.take([last])
-            yield [self.call(Kind.EMIT, "", b"0")]
+            yield [self.call(CallKind.EMIT, "", b"0")]
             self.world.at(self.world.now, self.world.resume, self.visit.user)
 
     def develop(self, number):
@@ -205,9 +211,9 @@ class Script:
 class Host:
     def __init__(self, world, number, hosts):
         self.world, self.name, self.share = world, f"host-{number}", 1 / hosts
-        self.member = Member(self.name, "host", self.name, "1")
+        self.member = EnrolledNode(self.name, "host", self.name, "1")
         self.policy = world.policy.dispatcher(world.setting(self.name))
-        fleet = Fleet(self.policy)
+        fleet = FleetHealth(self.policy)
         self.state = HostState(world.config, ["1"], self.policy, fleet, world.rng, world.counters)
         self.core, self.shard = HostCore(self.state), ShardState(number, 1)
         self.visits, self.scripts, self.work = {}, {}, deque()
@@ -228,7 +234,7 @@ class Host:
         id, tenant = f"session-{visit.session.number}", f"{visit.session.tenant}"
         opened = Opened(f"{id}~1", tenant, "assistant", b"{}", "1", LOOP_RULES, self.world.now)
         self.visits[id] = visit
-        self.handle(events.Open(self.shard, id, opened))
+        self.handle(events.OpenRequested(self.shard, id, opened))
         visit.resident = self.shard.sessions[id]
 
     def handle(self, event):
@@ -236,7 +242,7 @@ class Host:
         self.core.handle(event, world.now, world.now)
         while outbox:
             kind = type(effect := outbox.popleft())
-            if kind is effects.Send:
+            if kind is effects.SendToNode:
                 world.mail.append((self.name, effect.address, effect.message))
             elif kind is effects.Append:
                 if (beat := world.now // BEAT_S + 1) not in self.batches:
@@ -249,14 +255,14 @@ class Host:
             elif kind is StopAgent:
                 self.scripts.pop(effect.task, None)
             elif kind is effects.Defer:
-                world.at(world.now, self.handle, events.Resume(effect.session))
+                world.at(world.now, self.handle, events.ResumeDeferred(effect.session))
             elif kind is effects.WakeAt:
                 world.at(effect.at_s, self.handle, events.TimeUp(effect.at_s))
             elif kind is effects.TurnEnded:
                 effect.session.unfolded.clear()
 
     def commit(self, beat):
-        self.handle(events.Committed([(self.shard, *self.batches.pop(beat))]))
+        self.handle(events.RecordsCommitted([(self.shard, *self.batches.pop(beat))]))
         while self.work:
             order = self.work.popleft()
             task, entry, calls, ended = order.task, None, (), None
@@ -270,7 +276,7 @@ class Host:
                 try:
                     script.pending = len(calls := script.play.send(entry))
                 except StopIteration:
-                    ended = Ended(OK, b"0", next(script.index))
+                    ended = RunEnded(OK, b"0", next(script.index))
             self.handle(AgentRan(task, entry, calls, (), ended))
         self.handle(FLUSH)
 
@@ -310,7 +316,7 @@ class Node:
                 self.engines[each.name] = Engine(self, spec)
             self.board.equip(Instance(each.name, each.pool, each.slots, *cache), 0).serving = True
         instances = tuple(controller.instance for controller in self.board.controllers.values())
-        self.member = Member(self.name, "instances", self.name, "1", instances)
+        self.member = EnrolledNode(self.name, "instances", self.name, "1", instances)
         world.places[self.name] = self.receive
         world.every(TICK_S, self.tick)
 
@@ -330,9 +336,9 @@ class Node:
         method(*args, world.now)
         while outbox:
             kind = type(effect := outbox.popleft())
-            if kind is local.Send:
+            if kind is local.SendMessage:
                 world.mail.append((self.name, effect.address, effect.message))
-            elif kind is local.Start:
+            elif kind is local.StartJob:
                 run, controller = effect.run, controllers[effect.run.instance]
                 if engine := self.engines.get(run.instance):
                     engine.start(controller, run, effect.priority)
@@ -341,7 +347,7 @@ class Node:
                     world.at(end_s, self.tell, controller.on_finished, run, result)
             elif kind is local.StartWarm:
                 self.engines[effect.instance].warm(controllers[effect.instance], effect.order)
-            elif kind is local.WakeAt:
+            elif kind is local.SetAlarm:
                 alarm = controllers[effect.instance].on_alarm
                 world.at(max(effect.at_s, world.now + 0.001), self.tell, alarm)
 
@@ -373,7 +379,7 @@ class Engine:
         self.known[chat] = names, messages
         if len(self.known) > 1000:
             del self.known[next(iter(self.known))]
-        request = Request(names, tokens, reply_tokens, priority, chat)
+        request = EngineRequest(names, tokens, reply_tokens, priority, chat)
         self.submit(request, controller.on_finished, run, reply)
 
     def warm(self, controller, order):
@@ -383,7 +389,7 @@ class Engine:
             whole = len(transcript.messages[-1]) - WRAPPING
             tokens -= max(whole - order.last_message_chars, 0) // 4
         names = [*names[: tokens // self.block], self.world.rng.getrandbits(60)]
-        request = Request(names, tokens, 1, order.engine_priority, order.chat)
+        request = EngineRequest(names, tokens, 1, order.engine_priority, order.chat)
         self.submit(request, controller.on_warmed, order, b"0")
 
     def submit(self, request, *owner):

@@ -17,7 +17,7 @@ from experiments.old_policy.switches import Switches
 from experiments.old_policy.waits import Ranks, Waits
 from stoker.policy.baselines import StickyDispatcher
 from stoker.policy.interface import Advising, AgentInfo, Setting, StepInfo, TurnInfo
-from stoker.protocol.outcomes import Result, Status
+from stoker.protocol.outcomes import OutcomeStatus, Result
 
 LONG_S = 2 * SHORT_S
 LAST_AGENTS, HEAD_START_S = 2, 30.0
@@ -25,7 +25,7 @@ LAST_AGENTS, HEAD_START_S = 2, 30.0
 PROMPT_CALLS, YIELD_S = 32, 0.25
 """Beyond so many at once, each further call of a turn lets other sessions' calls pass for this
 much longer. Otherwise one fan-out would be at the head of every queue until it was done."""
-_OK = Status.OK
+_OK = OutcomeStatus.OK
 QUEUED_MIN_S = 0.1
 """In real seconds. A shorter wait for a slot says nothing of the load."""
 HELD_RANKS: Ranks = ((0.0, 0.004),)

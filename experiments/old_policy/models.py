@@ -22,7 +22,7 @@ from experiments.old_policy.switches import Switches
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import CacheOrder, Cut, Job, Setting, Warm
 from stoker.policy.queues import KeyedHeap
-from stoker.protocol.outcomes import Result, Status
+from stoker.protocol.outcomes import OutcomeStatus, Result
 from stoker.protocol.transcript import Transcript
 
 PATIENCE = 8.0
@@ -403,7 +403,7 @@ class ModelScheduler(BaseScheduler):
         booked = request.tokens - request.cached
         self._occupy(-1)
         self._lane.ended(booked, time)
-        if result is None or result.status is not Status.OK:
+        if result is None or result.status is not OutcomeStatus.OK:
             return False
         timing = result.timing
         cached, prompt = timing.cached_tokens, timing.prompt_tokens or request.tokens

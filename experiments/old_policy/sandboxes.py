@@ -17,7 +17,7 @@ from experiments.old_policy.switches import Switches
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import Job, Setting
 from stoker.policy.queues import KeyedHeap
-from stoker.protocol.outcomes import Result, Status
+from stoker.protocol.outcomes import OutcomeStatus, Result
 
 BEARABLE_SLOTS, BEARABLE_QUEUE = 0.91, 0.43
 """Short steps need free slots. A queue of long ones wastes none, and is ordered by slack."""
@@ -205,7 +205,7 @@ class SandboxScheduler(BaseScheduler):
 
     def finished(self, job: Job, result: Result | None, now: float) -> None:
         service_s = None
-        if result is not None and result.status is Status.OK:
+        if result is not None and result.status is OutcomeStatus.OK:
             service_s = (result.timing.service_s - result.timing.recompute_s) * self._speed
         self.running -= 1
         self._pace.ended(job, service_s)

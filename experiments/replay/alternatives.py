@@ -10,8 +10,8 @@ import timeit
 import msgspec
 
 import stoker
-from stoker.protocol.outcomes import Entry, Status
-from stoker.workflow.calls import Kind, Start
+from stoker.protocol.outcomes import Entry, OutcomeStatus
+from stoker.workflow.calls import CallKind, RunStart
 from stoker.workflow.encoding.values import Owned, fill, to_json
 from stoker.workflow.replay.loop import AgentLoop
 
@@ -104,14 +104,21 @@ def timers(steps=1000, step_s=2.0, timeout_s=60):
             async with asyncio.timeout(timeout_s):
                 await work()
 
-    run, now, out, entries = app.begin(Start("s", "s", "", "0", "guarded", b"{}", 0.0)), 0.0, [], 0
+    run, now, out, entries = (
+        app.begin(RunStart("s", "s", "", "0", "guarded", b"{}", 0.0)),
+        0.0,
+        [],
+        0,
+    )
     run.start(replaying=False)
     while run.ended is None:
-        out += [(c.at if c.kind is Kind.SLEEP else now + step_s, c.index, c) for c in run.calls]
+        out += [(c.at if c.kind is CallKind.SLEEP else now + step_s, c.index, c) for c in run.calls]
         run.calls.clear()
         out.sort()
         now, index, call = out.pop(0)
-        run.feed(Entry("0", index, call.fingerprint, Status.OK, b"null", now), replaying=False)
+        run.feed(
+            Entry("0", index, call.fingerprint, OutcomeStatus.OK, b"null", now), replaying=False
+        )
         entries += 1
     print(f"{steps} guarded steps: {entries} entries; a sleep for each timer needs {2 * steps}")
 

@@ -12,7 +12,7 @@ from stoker.ledger.interface import Ledger
 from stoker.net.interface import Endpoint
 from stoker.policy.interface import Policy, Setting
 from stoker.protocol.sharding import born_in
-from stoker.settings import Tenants, Vetting
+from stoker.settings import ChangeChecks, Tenants
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,7 +52,7 @@ class NodeContext:
         """The shards that this node's cell began with. Once a shard has a head, that decides."""
         return born_in(self.node.cell, self.founders, self.cluster.shards)
 
-    vetting: Vetting = field(default_factory=Vetting)
+    vetting: ChangeChecks = field(default_factory=ChangeChecks)
     tenants: Tenants = field(init=False)
     """As they are now. `cluster` has only the file's."""
 

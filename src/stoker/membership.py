@@ -14,9 +14,9 @@ from stoker.errors import ConfigError
 from stoker.ledger.interface import Guard, Items, Ledger, LedgerUnavailable, Put, Range, Write
 from stoker.ledger.replica import Replica
 from stoker.protocol import stored
-from stoker.protocol.cells import Entry
+from stoker.protocol.cells import TableEntry
 from stoker.protocol.signals import Instance
-from stoker.settings import PLACEMENT, SERVER, AddedServer, Placement, decoded
+from stoker.settings import PLACEMENT, SERVER, AddedServer, InstancePlacement, decoded
 
 POLL_S = 0.5
 TOLD_S = 1.5
@@ -33,7 +33,7 @@ LINEAGE = b"cluster/lineage"
 """A token that each restore draws. A cluster that was never restored has none."""
 
 
-class Member(Struct, frozen=True):
+class EnrolledNode(Struct, frozen=True):
     stored_format: ClassVar[int] = 4
     name: str
     role: Role
@@ -45,15 +45,17 @@ class Member(Struct, frozen=True):
     serial: int = 0
     """Above that of every node that had enrolled before this one started."""
     added: tuple[str, ...] = ()
-    """The instances that it carries for a `Placement`, and not for its file."""
+    """The instances that it carries for a `InstancePlacement`, and not for its file."""
     grace_s: float = 0.0
     """How long its sandboxes' lease may last on hosts' promises. See `protocol.grace`."""
 
 
-def _current(entries: Iterable[Member], placed: Mapping[str, Placement]) -> dict[str, Member]:
+def _current(
+    entries: Iterable[EnrolledNode], placed: Mapping[str, InstancePlacement]
+) -> dict[str, EnrolledNode]:
     """Entries outlive their nodes, so an address or an instance belongs to its latest claimant,
     unless it has been placed on another."""
-    members: dict[str, Member] = {}
+    members: dict[str, EnrolledNode] = {}
     addresses: set[str] = set()
     instances: set[str] = set()
     for entry in sorted(entries, key=lambda entry: (entry.serial, entry.name), reverse=True):
@@ -82,18 +84,18 @@ class Membership:
         self.version: bytes | None = None
         self._told_s = -inf
         self._outdated = asyncio.Event()
-        self._entries: dict[str, Member] = {}
-        self.members: dict[str, Member] = {}
+        self._entries: dict[str, EnrolledNode] = {}
+        self.members: dict[str, EnrolledNode] = {}
         self.draining: frozenset[str] = frozenset()
         """Names of nodes and of instances."""
         self.drained_by_hand: frozenset[str] = frozenset()
         """The others are added instances that have lost their placements."""
         self.servers: dict[str, AddedServer] = {}
-        self.placements: dict[str, Placement] = {}
+        self.placements: dict[str, InstancePlacement] = {}
         self.settings = Replica(ledger, SETTINGS, self._new_version)
         """Those of the whole cluster that change while it runs. Hosts pass them between cells."""
 
-    async def keep(self, describe: Callable[[], Member]) -> None:
+    async def keep(self, describe: Callable[[], EnrolledNode]) -> None:
         """Stay enrolled and up to date until cancelled. The entry is compared on each poll, since
         an earlier incarnation's write of it may land late. Raises if a later one has enrolled."""
         serial = 0
@@ -131,7 +133,7 @@ class Membership:
         lately = asyncio.get_running_loop().time() - self._told_s < TOLD_S
         return lately and not self._outdated.is_set()
 
-    async def enrol(self, member: Member) -> None:
+    async def enrol(self, member: EnrolledNode) -> None:
         await self._change([], Put(MEMBERS + member.name.encode(), stored.encode(member)))
 
     async def set_draining(self, name: str, draining: bool) -> None:
@@ -163,7 +165,9 @@ class Membership:
         """They supersede those last read. Under a hundred land together."""
         known = self.settings.entries
         at_us = max([int(at * 1e6), *(known[name].at_us + 1 for name in values if name in known)])
-        await self.settings.merge({name: Entry(at_us, it or b"") for name, it in values.items()})
+        await self.settings.merge(
+            {name: TableEntry(at_us, it or b"") for name, it in values.items()}
+        )
         await self.refresh()
 
     async def _change(self, guards: list[Guard], *writes: Write) -> bool:
@@ -187,13 +191,13 @@ class Membership:
         if self.version != known:  # another refresh overtook this one, and may be the older
             await self.refresh()
             return
-        entries = (stored.decode(value, Member) for _, value in members)
+        entries = (stored.decode(value, EnrolledNode) for _, value in members)
         self._entries = {member.name: member for member in entries}
         self._settings_stamp = stamp
         if settings:
             self.settings.on_read(settings[0])
         self.servers = decoded(self.settings, SERVER, AddedServer)
-        self.placements = placed = decoded(self.settings, PLACEMENT, Placement)
+        self.placements = placed = decoded(self.settings, PLACEMENT, InstancePlacement)
         self.members = _current(self._entries.values(), placed)
         self.drained_by_hand = frozenset(stored.decode(value, str) for _, value in drains)
         carried = {name for member in self.members.values() for name in member.added}

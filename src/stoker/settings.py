@@ -17,7 +17,7 @@ TENANT = "tenant/"
 """Then `NAME/FIELD`. Each field is an entry, so no change can undo another that it races with.
 A tenant that was added with no setting has one with no field."""
 SERVER, PLACEMENT = "server/", "placement/"
-"""Then the name of an `AddedServer`, or that of an instance with a `Placement`."""
+"""Then the name of an `AddedServer`, or that of an instance with a `InstancePlacement`."""
 
 DNS_SCHEME = "dns+"
 
@@ -30,7 +30,7 @@ class AddedServer(Struct, frozen=True):
     removing: bool = False
 
 
-class Placement(Struct, frozen=True):
+class InstancePlacement(Struct, frozen=True):
     """The node that carries the controller of one instance of an added server."""
 
     cell: int
@@ -73,7 +73,7 @@ class Tenants(dict[str, TenantConfig]):
         self.by_digest |= {it.token_sha256.lower(): n for n, it in self.items() if it.token_sha256}
 
 
-class Vetting:
+class ChangeChecks:
     """The checks of a change that need a real machine. Each raises `ConfigError`."""
 
     async def second_tenant(self) -> None:

@@ -35,7 +35,7 @@ REQUEST_S = 0.00005
 T = TypeVar("T")
 
 
-class Turn(asyncio.Future[None]):
+class TimeSlice(asyncio.Future[None]):
     """A handler that waits for one waits in its tenant's queue. See `TimeShare.wake`."""
 
 
@@ -43,7 +43,7 @@ class Turn(asyncio.Future[None]):
 class _Account:
     credit_s: float
     mean_stretch_s: float = REQUEST_S
-    queue: deque[Turn] = field(default_factory=deque)
+    queue: deque[TimeSlice] = field(default_factory=deque)
 
     def release(self) -> None:
         """Wake about as many handlers as the credit will pay for."""
@@ -80,7 +80,7 @@ class TimeShare:
         extra_s = REQUEST_S
         try:
             while True:
-                had_turn = type(awaited) is Turn and error is None
+                had_turn = type(awaited) is TimeSlice and error is None
                 try:
                     while account.credit_s <= 0 or (account.queue and not had_turn):
                         yield from self._queue(account, first=had_turn)
@@ -110,11 +110,11 @@ class TimeShare:
             self._call(account, work)
         return may
 
-    def call_later(self, tenant: str, work: Callable[[], None]) -> Turn:
+    def call_later(self, tenant: str, work: Callable[[], None]) -> TimeSlice:
         """Cancelling the turn withdraws the work, at no cost to the tenant."""
-        turn, account = Turn(), self._accounts[tenant]
+        turn, account = TimeSlice(), self._accounts[tenant]
 
-        def call(turn: Turn) -> None:
+        def call(turn: TimeSlice) -> None:
             if not turn.cancelled():
                 self._call(account, work)
 
@@ -130,14 +130,14 @@ class TimeShare:
         work()
         self._charge(account, self._clock() - began_s)
 
-    def wake(self, tenant: str, turns: Iterable[Turn]) -> None:
+    def wake(self, tenant: str, turns: Iterable[TimeSlice]) -> None:
         """Resolve these a few at a time, since even waking thousands at once makes a turn long."""
         account = self._accounts[tenant]
         account.queue.extend(turns)
         self._keep_ticking(account)
 
-    def _queue(self, account: _Account, first: bool) -> Turn:
-        turn = Turn()
+    def _queue(self, account: _Account, first: bool) -> TimeSlice:
+        turn = TimeSlice()
         if first:
             account.queue.appendleft(turn)
         else:

@@ -21,7 +21,7 @@ from stoker.ledger.memory import MemoryLedger
 from stoker.net.tcp import TcpEndpoint
 from stoker.policy.registry import load_policy
 from stoker.sandbox.node import inline_sandboxes
-from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.server import FleetSpec, Served, serving
 from tests.api.app import app
 
 TOKENS = {"ops": "token-of-the-operator", "ann": "token-of-ann", "bob": "token-of-bob"}
@@ -65,7 +65,7 @@ class Rig:
 
 @asynccontextmanager
 async def running():
-    async with serving(Fleet([Served("writer-0")])) as urls:
+    async with serving(FleetSpec([Served("writer-0")])) as urls:
         model = InstanceConfig(
             name="writer-0",
             pool="writer",

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from stoker.api.connections import Connection
+from stoker.api.connections import PacedConnection
 from stoker.timeshare import TimeShare
 
 CROWD = 2000
@@ -35,7 +35,7 @@ class Host:
 
     def send(self, name, known=False):
         peer = Peer(self, name, known)
-        connection = Connection(
+        connection = PacedConnection(
             lambda: peer, self.timeshare, memoryview(name.encode()), bytes.decode
         )
         connection.connection_made(peer)

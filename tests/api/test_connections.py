@@ -13,7 +13,7 @@ from aiohttp import web
 
 from stoker.api import accepting
 from stoker.api.accepting import Acceptor
-from stoker.api.connections import HEAD_BYTES_MAX, READ_BYTES, Census, Connection, Requests
+from stoker.api.connections import HEAD_BYTES_MAX, READ_BYTES, Census, PacedConnection, Requests
 from stoker.cluster.configuration.layout import free_port
 from stoker.cluster.nodes import hugepages
 from stoker.timeshare import TimeShare
@@ -100,7 +100,7 @@ async def test_a_closed_connection_and_its_transport_need_no_collector():
         """Like that of TLS, it keeps its protocol."""
 
     transport, buffer = Transport(), memoryview(bytearray(READ_BYTES))
-    transport.protocol = Connection(Quiet, TimeShare(lambda: 0.0), buffer, lambda _: "")
+    transport.protocol = PacedConnection(Quiet, TimeShare(lambda: 0.0), buffer, lambda _: "")
     gc.disable()
     try:
         transport.protocol.connection_made(transport)

@@ -8,7 +8,7 @@ from playwright.async_api import async_playwright, expect
 
 from stoker.client import AsyncClient
 from stoker.protocol import requests
-from stoker.protocol.outcomes import Status, Timing
+from stoker.protocol.outcomes import OutcomeStatus, Timing
 from stoker.protocol.signals import Load
 from tests.api.rig import TENANTS, TOKENS, Meddling
 from tests.needs import cannot_run
@@ -112,7 +112,9 @@ async def test_a_long_timeline_marks_moves_and_retries_and_zooms(rig, page):
     async def meddle(request, ask):
         timeline = await ask(request)
         timeline.spans = [
-            requests.Span("0", n, "tool", "grep", (n - 1,), n, n + 0.9, n + 1, Status.OK, timing)
+            requests.Span(
+                "0", n, "tool", "grep", (n - 1,), n, n + 0.9, n + 1, OutcomeStatus.OK, timing
+            )
             for n in range(10_000)
             for timing in [Timing("box", 0.2, 0.7, 0.1, moves=int(n == 7), attempts=1 + (n == 9))]
         ]

@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from stoker.api import checks
 from stoker.api.bodies import Emitted, ErrorBody
 from stoker.api.routes import ROUTES
-from stoker.api.streams import FrameDecoder, encode_frames
+from stoker.api.streams import EventStreamDecoder, encode_frames
 from stoker.client import Client, Provisional
 from stoker.errors import TooLarge
 from tests.api.rig import running_aside
@@ -50,7 +50,7 @@ def test_frames_survive_any_chunking(emitted, text, size):
     items = [Emitted(seq, 0.0, raw) for seq, raw in enumerate(raws, 1)]
     batches = items, [], [Provisional("0.1", 0, text)]
     data = b"".join(encode_frames(batch, "5be1c0a7d3") for batch in batches)
-    decoder = FrameDecoder()
+    decoder = EventStreamDecoder()
     *events, tokens = [
         item for at in range(0, len(data), size) for item in decoder.feed(data[at : at + size])
     ]

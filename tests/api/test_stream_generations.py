@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from stoker.api import routes
-from stoker.api.budget import FREE_BYTES, Room
+from stoker.api.budget import FREE_BYTES, Reservation
 from stoker.host.serving.forwarding import _told
 from stoker.protocol import requests as rq
 from tests.api.rig import Meddling
@@ -91,11 +91,13 @@ async def test_a_change_that_is_repeated_for_lack_of_room_keeps_its_session(
 
     front = Meddling(rig.host, delete_meanwhile)
     url = await rig.front(front)
-    monkeypatch.setattr(Room, "try_reserve", lambda _, size: size < FREE_BYTES or front.seen[1:])
+    monkeypatch.setattr(
+        Reservation, "try_reserve", lambda _, size: size < FREE_BYTES or front.seen[1:]
+    )
     async with aiohttp.ClientSession() as plain:
         assert (await plain.put(url + PATH, json=opening)).status == 410
     assert (await http.get(PATH)).status == 404
 
 
 def _oversize(request, reply):
-    return msgspec.msgpack.decode(_told(rq.Ask(1, request), reply).reply, type=rq.Oversize)
+    return msgspec.msgpack.decode(_told(rq.Forwarded(1, request), reply).reply, type=rq.Oversize)

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import pytest
 
-from stoker.timeshare import SLICE_MAX_S, SLICE_S, TimeShare, Turn
+from stoker.timeshare import SLICE_MAX_S, SLICE_S, TimeShare, TimeSlice
 
 
 class Loop:
@@ -101,7 +101,7 @@ async def test_results_errors_and_cancellations_reach_a_handler_that_queues(loop
 
 
 async def test_thousands_are_woken_a_few_at_a_time(loop):
-    woken, turns = Counter(), [Turn() for _ in range(5000)]
+    woken, turns = Counter(), [TimeSlice() for _ in range(5000)]
     for turn in turns:
         turn.add_done_callback(lambda _: woken.update([loop.turn]))
     loop.share.wake("one", turns)

@@ -6,7 +6,7 @@ import pytest
 from stoker.bench.analysis.evidence import row_type
 from stoker.bench.analysis.summary import passed
 from stoker.bench.harness import run_job
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import read_scenario
 from stoker.bench.records import WORK
 from stoker.bench.remote.run_spec import write_run_spec
@@ -64,7 +64,7 @@ def test_a_missing_coefficient_is_named(tmp_path):
 
 
 def test_the_floor_is_a_request_alone_with_its_prefix_warm(tmp_path):
-    _, turns = Plan(read_scenario(write_batched(tmp_path))).session(0)
+    _, turns = WorkPlan(read_scenario(write_batched(tmp_path))).session(0)
     opening = next(turns).agents[0].steps[0]
     # The brief is positions 500 to 1,500, in two steps. Then 49 steps feed 1,501 to 1,549 tokens.
     expected_ms = 2 * 10 + 1 * (100 + 40 * 1) + 49 * (10 + 1 + 2 * 1.525)
@@ -72,7 +72,7 @@ def test_the_floor_is_a_request_alone_with_its_prefix_warm(tmp_path):
 
 
 def test_a_kind_can_have_a_tenant_of_its_own():
-    plan = Plan(read_scenario("noisy-tenant", scale=0.01))
+    plan = WorkPlan(read_scenario("noisy-tenant", scale=0.01))
     tenants = {"coding": set(), "batch": set()}
     for session, _ in map(plan.session, range(500)):
         tenants[session.kind].add(session.tenant)

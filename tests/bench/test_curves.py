@@ -4,7 +4,7 @@ from click.testing import CliRunner
 from stoker.bench.curves.capacity import loads_between, search_capacity, shortfalls
 from stoker.bench.curves.contest import at_their_best, contests
 from stoker.bench.curves.points import Contender, Grid, read_contender
-from stoker.bench.curves.rows import Point, Row, append_rows, read_rows
+from stoker.bench.curves.rows import Point, RunRow, append_rows, read_rows
 from stoker.bench.curves.tables import tabulate
 from stoker.cli.main import main
 from tests.bench.tiny import write_tiny
@@ -16,7 +16,7 @@ def row(policy="aware", p99=1.0, seed=1, cap=None, sets=(), mode="sim", **figure
     usual |= {"slowdown_p50": 1, "slowdown_p99": p99, "slowdown_p999": p99, "short_p99": 1}
     usual |= {"short_p99_warm": 1, "turns_per_hour": 1000, "p99_by_kind": {"a": p99}}
     point = Point(policy=policy, cap=cap, seed=seed, sets=sets, **where)
-    return Row(point=point, **usual | figures)
+    return RunRow(point=point, **usual | figures)
 
 
 @pytest.mark.parametrize(

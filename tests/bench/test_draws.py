@@ -12,7 +12,7 @@ from stoker.bench.curves.rows import read_rows
 from stoker.bench.draws import drawing
 from stoker.bench.draws.dice import Dice
 from stoker.bench.planning.layout import lay_out
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import Scenario, read_scenario
 from stoker.bench.runs import make_job
 from stoker.cli.main import main
@@ -48,7 +48,7 @@ def test_every_shape_is_valid_and_its_longest_chat_fits_a_server():
             for tool in kind.tools.values():
                 tool.result_tokens = tool.result_tokens.max
             kind.depends_share = 1
-            turns = list(Plan(structs.replace(scenario, kinds=[kind])).session(0)[1])
+            turns = list(WorkPlan(structs.replace(scenario, kinds=[kind])).session(0)[1])
             last = (step for agent in turns[-1].agents for step in agent.steps)
             longest = max(step.prompt_tokens + step.tokens for step in last)
             assert longest <= scenario.models.cache_tokens, document["name"]
@@ -78,7 +78,7 @@ def test_a_draw_is_a_file_within_the_budget_at_the_load_that_it_names(tmp_path, 
     drawn = draw(seed)
     job = make_job(str(drawn.write(tmp_path)), sim=True)
     scenario = job.scenario
-    lay_out(job, Plan(scenario), 1)
+    lay_out(job, WorkPlan(scenario), 1)
     assert scenario == msgspec.convert(drawn.document, Scenario)
     assert scenario.models.instances >= drawing.SERVERS_LEAST
     assert 0.5 <= drawn.load <= 2

@@ -6,7 +6,7 @@ from pytest import approx
 
 from stoker.bench.analysis.report import write_report
 from stoker.bench.analysis.summary import passed, summarise
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.records import WHOLE, Seen, step_id
 from stoker.bench.runs import UNREAD, Sample, Struck
 from tests.bench.tiny import Story
@@ -85,7 +85,7 @@ def test_each_kind_has_figures_of_its_own(tmp_path):
     story = Story(tmp_path)
     kinds = story.course.job.scenario.kinds
     kinds.append(structs.replace(kinds[0], name="other"))
-    plan = Plan(story.course.job.scenario)
+    plan = WorkPlan(story.course.job.scenario)
     sessions = {plan.session(number)[0].kind: number for number in range(20)}
     story.turn(sessions["small"], 10)
     story.turn(sessions["other"], 10, gap_s=0.7)

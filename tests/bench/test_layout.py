@@ -6,17 +6,17 @@ from click.testing import CliRunner
 
 from stoker.bench.analysis.evidence import read_evidence
 from stoker.bench.planning.layout import lay_out
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.records import Recorder, step_id
 from stoker.bench.remote.checking import Wanted, new_rows
 from stoker.bench.remote.run_spec import read_run_spec
-from stoker.bench.runs import Course, Reading, make_job
+from stoker.bench.runs import ClockOffset, Course, make_job
 from stoker.cli.main import main
 
 
 def layout_of(name, *sets, **options):
     job = make_job(name, sets, **options)
-    return lay_out(job, Plan(job.scenario), 32)
+    return lay_out(job, WorkPlan(job.scenario), 32)
 
 
 def test_every_instance_and_seat_has_one_process():
@@ -83,7 +83,7 @@ def test_other_machines_records_are_put_on_our_clock_and_end_with_the_run(tmp_pa
     recorder = Recorder(tmp_path / "far")
     for step, at in enumerate([1005.0, 1056.0, 1107.0]):
         recorder.starts.add(step, 0, 0, at)
-    clocks = {"far": [Reading(1005, 5, 0.001), Reading(1107, 7, 0.001)]}
+    clocks = {"far": [ClockOffset(1005, 5, 0.001), ClockOffset(1107, 7, 0.001)]}
     course = Course(job=make_job("smoke"), ended_at=1090, clocks=clocks, skew_s=0.002)
     assert read_evidence(course, tmp_path).starts["at"].tolist() == [1000, 1050]
 

@@ -4,7 +4,7 @@ from stoker import sim
 from stoker.bench.analysis.evidence import read_evidence
 from stoker.bench.kit import Kit
 from stoker.bench.planning.layout import setup_for
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.records import Seen
 from stoker.bench.runs import Course, make_job
 from stoker.bench.users.load import Crowd, Users
@@ -48,7 +48,7 @@ def play(folder, door, crowd, for_s, *sets):
     job = make_job(write_tiny(folder), sets)
 
     async def main():
-        plan = Plan(job.scenario)
+        plan = WorkPlan(job.scenario)
         kit = Kit(setup_for(plan, 1, str(folder)), lambda: EPOCH + now())
         users = Users(plan, kit, door, crowd)
         await users.prepare()

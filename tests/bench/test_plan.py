@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 from pytest import approx
 
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import read_scenario
 from stoker.bench.records import step_id
 from stoker.bench.workload.reference import Reference
@@ -14,7 +14,7 @@ from tests.bench.tiny import write_tiny
 
 @pytest.fixture
 def plan(tmp_path):
-    return lambda *sets: Plan(read_scenario(write_tiny(tmp_path), sets))
+    return lambda *sets: WorkPlan(read_scenario(write_tiny(tmp_path), sets))
 
 
 def turns_of(plan, number=0):
@@ -23,7 +23,7 @@ def turns_of(plan, number=0):
 
 def test_work_depends_on_the_seed_and_on_nothing_that_is_run():
     def work(*sets, seed=1):
-        return turns_of(Plan(read_scenario("peak", sets, seed=seed)), 5)
+        return turns_of(WorkPlan(read_scenario("peak", sets, seed=seed)), 5)
 
     assert work() == work("models.instances=3", "load.sessions=9") != work(seed=2)
 
@@ -103,7 +103,7 @@ def steps_of(turn):
 
 
 def test_the_text_has_the_planned_sizes():
-    session, turns = Plan(read_scenario("smoke")).session(2)
+    session, turns = WorkPlan(read_scenario("smoke")).session(2)
     sizes, turn = {}, next(turns)
     Watched(session, sizes).answer(turn)
     planned = {n: step.prompt_tokens for n, step in steps_of(turn).items() if step.name == "model"}

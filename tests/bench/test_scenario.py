@@ -5,7 +5,7 @@ from statistics import mean, median
 import pytest
 from pytest import approx
 
-from stoker.bench.planning.distributions import Table, counter, sampler
+from stoker.bench.planning.distributions import DistributionSpec, counter, sampler
 from stoker.bench.planning.scenario import read_scenario
 from stoker.bench.runs import make_job
 from stoker.errors import ConfigError
@@ -76,13 +76,16 @@ def draws(draw):
 
 
 def test_each_form_of_distribution():
-    assert set(draws(counter(Table(min=3, max=5), 1))) == {3, 4, 5}
-    assert mean(draws(counter(Table(min=3, max=5), 1))) == approx(4, abs=0.02)
-    assert len(set(draws(sampler(Table(min=3, max=5))))) == 20_000
-    assert mean(draws(sampler(Table(mean=10)))) == approx(10, 0.03)
-    clipped = draws(sampler(Table(median=150, sigma=1.1, min=8, max=800)))
+    assert set(draws(counter(DistributionSpec(min=3, max=5), 1))) == {3, 4, 5}
+    assert mean(draws(counter(DistributionSpec(min=3, max=5), 1))) == approx(4, abs=0.02)
+    assert len(set(draws(sampler(DistributionSpec(min=3, max=5))))) == 20_000
+    assert mean(draws(sampler(DistributionSpec(mean=10)))) == approx(10, 0.03)
+    clipped = draws(sampler(DistributionSpec(median=150, sigma=1.1, min=8, max=800)))
     assert (min(clipped), median(clipped), max(clipped)) == (8, approx(150, 0.03), 800)
-    pareto = draws(sampler(Table(alpha=2, min=90, max=600)))
+    pareto = draws(sampler(DistributionSpec(alpha=2, min=90, max=600)))
     assert (min(pareto), median(pareto), max(pareto)) == approx((90, 90 * 2**0.5, 600), 0.02)
-    mixture = [Table(share=0.9, min=1, max=1), Table(share=0.1, min=101, max=101)]
+    mixture = [
+        DistributionSpec(share=0.9, min=1, max=1),
+        DistributionSpec(share=0.1, min=101, max=101),
+    ]
     assert mean(draws(sampler(mixture))) == approx(11, 0.05)

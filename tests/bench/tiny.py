@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from stoker.bench.analysis.evidence import Evidence, row_type
+from stoker.bench.analysis.evidence import SessionRecords, row_type
 from stoker.bench.analysis.figures import figures
 from stoker.bench.analysis.findings import examine
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.records import (
     AGENT_SHIFT,
     DELIVERIES,
@@ -107,7 +107,7 @@ class Story:
         self.work.append((step, instance, prefilled, loaded, *times))
 
     def answer(self, session, turn):
-        planned, turns = Plan(self.course.job.scenario).session(session)
+        planned, turns = WorkPlan(self.course.job.scenario).session(session)
         reference = Reference(planned, 4)
         return [digest(reference.answer(each)) for each in turns][turn]
 
@@ -140,7 +140,7 @@ class Story:
         )
         arrays = [np.array(rows, row_type(layout)) for rows, layout in tables]
         course = self.course
-        return examine(course, Evidence(*arrays, course.skew_s, course.records_lost_at))
+        return examine(course, SessionRecords(*arrays, course.skew_s, course.records_lost_at))
 
     def report(self):
         return figures(self.course, self.findings())

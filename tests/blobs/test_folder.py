@@ -9,7 +9,7 @@ import pytest
 from stoker.blobs.files import DiskFiles
 from stoker.blobs.interface import BlobMissing
 from stoker.blobs.local import FolderBlobs
-from stoker.blobs.messages import Get, List, Put
+from stoker.blobs.messages import Get, List, PutBlob
 from stoker.blobs.names import name_blob
 from stoker.blobs.server import BlobServer
 from stoker.blobs.store import Store
@@ -39,8 +39,8 @@ async def test_a_folder_keeps_its_blobs_private_and_gives_back_only_whole_ones(t
         Get([NAME.replace("a.1", "../../a")]),
         Get([NAME.replace("-4-", "-100000000-")] * 2),
         List(["../"]),
-        Put(blobs={NAME.replace("3/", "../"): b"text"}),
-        Put(blobs={NAME: b"test"}),
+        PutBlob(blobs={NAME.replace("3/", "../"): b"text"}),
+        PutBlob(blobs={NAME: b"test"}),
     ],
 )
 async def test_a_bad_request_is_refused(tmp_path, request_):

@@ -9,7 +9,7 @@ import pytest
 from stoker import sim
 from stoker.blobs import quorum
 from stoker.blobs.interface import KEEP_S, BlobMissing, BlobsFull, BlobsUnavailable
-from stoker.blobs.messages import Answer, Delete, Describe
+from stoker.blobs.messages import BlobAnswer, Delete, DescribeBlobs
 from stoker.blobs.server import COMPARE_EVERY_S, SCRUB_EVERY_S
 from stoker.blobs.store import Store
 from stoker.sim.disk import SimDisk
@@ -72,7 +72,7 @@ async def test_a_deletion_that_a_member_missed_is_listed_again_and_not_copied_ba
 @simulated
 async def test_a_deletion_that_was_prepared_before_a_restart_is_refused():
     _, blobs = await stored(rig := Rig(), 100)
-    state = (await (member := rig.members[0]).server.answer(Describe())).state
+    state = (await (member := rig.members[0]).server.answer(DescribeBlobs())).state
     with member.stopped():
         pass
     assert "restarted" in (await member.server.answer(Delete([*blobs], state.incarnation))).error
@@ -110,7 +110,7 @@ async def test_bytes_that_are_spoiled_on_the_way_are_no_answer():
     store, blobs = await stored(rig := Rig(), 100)
 
     async def spoiled(request):
-        return Answer(blobs=dict.fromkeys(blobs, bytes(100)))
+        return BlobAnswer(blobs=dict.fromkeys(blobs, bytes(100)))
 
     for member in rig.members[:2]:
         member.server.answer = spoiled

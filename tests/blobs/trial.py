@@ -17,7 +17,7 @@ from stoker.blobs.interface import BlobMissing, BlobsUnavailable
 from stoker.blobs.names import name_blob
 from stoker.sim.ledger import LedgerClient, SimLedger
 from stoker.sim.loop import Process
-from stoker.sim.network import Network
+from stoker.sim.network import SimNetwork
 from tests.sim.disks import DiskStorm
 
 STORM_S = 90.0
@@ -26,7 +26,7 @@ STORM_S = 90.0
 class Rig:
     def __init__(self, seed=0, members=3, **weather):
         self.rng = Random(seed)
-        self.network = Network(sim.Weather(member_disks=True, **weather), self.rng)
+        self.network = SimNetwork(sim.Weather(member_disks=True, **weather), self.rng)
         self.ledger = SimLedger(self.network, self.rng, members)
         self.members = self.ledger.disks.members
         self._serials = count()

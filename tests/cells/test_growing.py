@@ -17,14 +17,14 @@ from stoker.cli.main import main
 from stoker.cluster.configuration.configfile import read_config
 from stoker.cluster.data import backup
 from stoker.cluster.data.joining import start_afresh
-from stoker.cluster.growth import Growth
+from stoker.cluster.growth import CellAdmin
 from stoker.config import InstanceConfig, TenantConfig
 from stoker.errors import ConfigError, NotFound, Unavailable
 from stoker.gateway import orders
 from stoker.gateway.agent import app as gateway_app
 from stoker.host.moving import turns
 from stoker.host.moving.plan import rebalance, shares
-from stoker.host.moving.transfer import Transfer, sweep
+from stoker.host.moving.transfer import ShardTransfer, sweep
 from stoker.host.moving.turns import hold_moves
 from stoker.host.node import Host
 from stoker.host.storage.records import Head, Piece, head_key, log_key
@@ -40,7 +40,7 @@ def cluster(shards=16, cells=2, **fields):
     config, runs = sim.layout("rig", instances, cells=cells, shards=shards, **fields), Counter()
     c = sim.SimCluster(config, make_app(runs), Parrot, founders=1)
     c.runs, c.stores, c.said = runs, [ledger.store for ledger in c.ledgers], []
-    c.growth = Growth(config, dict(enumerate(c.stores)))
+    c.growth = CellAdmin(config, dict(enumerate(c.stores)))
     return c
 
 
@@ -210,7 +210,7 @@ async def test_a_late_sweep_spares_the_blobs_of_a_shard_that_has_come_back():
     async def late(names, check):
         async def overtaken():
             await check()
-            await Transfer(there, 1, here, 0).finish([0])
+            await ShardTransfer(there, 1, here, 0).finish([0])
 
         await delete(names, overtaken)
 

@@ -8,7 +8,7 @@ import pytest
 from stoker.client import AsyncClient
 from stoker.cluster.configuration.layout import free_port
 from stoker.errors import BadRequest, Conflict, Gone, Refused, Unauthorized, Unavailable
-from stoker.host.serving.door import Door
+from stoker.host.serving.door import AdmissionControl
 from stoker.host.shards import tombstones
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import shard_of
@@ -95,7 +95,7 @@ async def test_one_pause_at_the_door_outlasts_the_memory_of_deletions(rig, monke
 
     async def refuse_and_make_room(request):
         with monkeypatch.context() as patch, pytest.raises(Refused) as refusal:
-            patch.setattr(Door, "admit", full)
+            patch.setattr(AdmissionControl, "admit", full)
             await rig.host.ask(request)
         for id in ["s"] * ran + [neighbour] * 6:
             await (await rig.client.open("same", id=id)).delete()

@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from stoker.client import AsyncClient
-from stoker.cluster.machine.processes import Child
+from stoker.cluster.machine.processes import ChildProcess
 
 APP = """
 import stoker
@@ -39,7 +39,7 @@ def stoker(tmp_path, monkeypatch):
 
     def start(*args, env=None):
         log = tmp_path / f"{len(children)}.log"
-        children.append(Child([sys.executable, "-m", "stoker", *args], log, env))
+        children.append(ChildProcess([sys.executable, "-m", "stoker", *args], log, env))
         return children[-1]
 
     yield start

@@ -13,7 +13,7 @@ from stoker.ledger.checksums import seal
 from stoker.ledger.interface import TXN_BYTES_MAX, Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.vetting import IDENTITY_KEY
-from stoker.membership import LINEAGE, VERSION, Member, Membership
+from stoker.membership import LINEAGE, VERSION, EnrolledNode, Membership
 from stoker.protocol import stored
 from stoker.system.durable import durable_file
 
@@ -45,7 +45,7 @@ async def test_a_restore_gives_the_same_keys_and_never_overwrites(saved):
     items, path = saved
     await restore(target := fresh(), EIGHT, path)
     assert data_of(target) == items
-    await Membership(target[0], "a").enrol(Member("host", "host", "127.0.0.1:1", "a"))
+    await Membership(target[0], "a").enrol(EnrolledNode("host", "host", "127.0.0.1:1", "a"))
     with pytest.raises(ConfigError, match="never overwrites"):
         await restore(target, EIGHT, path)
     with pytest.raises(ConfigError, match="the backup has 8 shards in the cells"):

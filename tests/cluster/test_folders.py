@@ -20,7 +20,7 @@ from stoker.config import ClusterConfig, InstanceConfig
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Range
 from stoker.ledger.vetting import IDENTITY_KEY
-from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.server import FleetSpec, Served, serving
 
 SMALL = {"dev": (), "up": ("--hosts", "1", "--sandboxes", "1")}
 SHOP = """
@@ -54,7 +54,7 @@ def run(stoker, request):
 @pytest.fixture
 async def model():
     """The option for a server that Stoker takes for a real one, since its engine is `openai`."""
-    async with serving(Fleet([Served("real")])) as urls:
+    async with serving(FleetSpec([Served("real")])) as urls:
         yield "--model", f"coder={urls['real']}"
 
 

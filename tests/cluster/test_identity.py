@@ -17,7 +17,7 @@ from stoker.errors import ConfigError
 from stoker.host.storage.records import Head
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
-from stoker.membership import LINEAGE, Member, Membership
+from stoker.membership import LINEAGE, EnrolledNode, Membership
 from stoker.net import tcp
 from stoker.net.tcp import TcpEndpoint
 from stoker.protocol import stored
@@ -51,7 +51,9 @@ def file(tmp_path):
 
 
 async def enrol(ledgers, node):
-    await Membership(ledgers[node.cell], "i").enrol(Member(node.name, node.role, node.address, "i"))
+    await Membership(ledgers[node.cell], "i").enrol(
+        EnrolledNode(node.name, node.role, node.address, "i")
+    )
 
 
 async def start(config, ledgers, index=0):

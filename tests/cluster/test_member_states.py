@@ -7,7 +7,7 @@ import pytest
 from stoker.blobs.interface import MemberState
 from stoker.cluster.members import _state
 from stoker.config import LedgerConfig, LedgerMember
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.shell import Supervisor
 
@@ -42,7 +42,7 @@ async def test_a_member_that_is_stopped_for_its_data_has_no_proof_to_resume_on(
     tmp_path, monkeypatch, wrong, stopped, kept
 ):
     supervisor, log = supervisor_in(tmp_path), SimpleNamespace(member_id=1, index=9)
-    monkeypatch.setattr(Folder, "read_log", lambda _: log)
+    monkeypatch.setattr(MemberFolder, "read_log", lambda _: log)
     ending = {"checked": False, "proven": True, "wrong": wrong, "stopped": stopped}
     await supervisor._keep_proof(SimpleNamespace(log=log, digest="whole", **ending))
     assert bool(supervisor._proof) == kept

@@ -6,7 +6,7 @@ import pytest
 
 from stoker.cluster import members
 from stoker.errors import ConfigError
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.folder import MemberFolder
 from tests.ledger import conftest as ledger_fixtures
 
 make_members, trio = ledger_fixtures.make_members, ledger_fixtures.trio
@@ -16,7 +16,7 @@ async def test_it_starts_only_once_the_members_that_it_names_are_down(trio, make
     await trio.write(5)
     await until(trio.stamped)
     await trio.stop()
-    logs = {each: Folder(trio.data / each).read_log() for each in trio.members}
+    logs = {each: MemberFolder(trio.data / each).read_log() for each in trio.members}
     name = max(logs, key=lambda each: (logs[each].term, logs[each].index))
     copy = make_members()
     shutil.copytree(trio.data / name, copy.data / name)

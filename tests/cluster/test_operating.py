@@ -13,7 +13,7 @@ from playwright.async_api import expect
 from stoker import Forbidden, OverBudget, Unauthorized
 from stoker.cli.main import main
 from stoker.client import AsyncClient
-from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.server import FleetSpec, Served, serving
 from tests.api.test_page import page  # noqa: F401
 
 APP = """
@@ -91,7 +91,10 @@ async def test_shipping_a_change(stoker, ready, ended, etcd, page, tmp_path):  #
 
 
 async def test_tenants_usage_and_servers(stoker, ready, ended, page, tmp_path):  # noqa: F811
-    async with serving(Fleet([Served("a"), Served("b")])) as urls, aiohttp.ClientSession() as http:
+    async with (
+        serving(FleetSpec([Served("a"), Served("b")])) as urls,
+        aiohttp.ClientSession() as http,
+    ):
         shell, run = Shell(), ("dev", "app.py", "--port", "0", "--model", f"coder={urls['a']}")
         (tmp_path / "app.py").write_text(APP)
 

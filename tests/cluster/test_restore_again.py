@@ -11,7 +11,7 @@ from stoker.config import ClusterConfig, LedgerConfig
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
-from stoker.membership import Member, Membership
+from stoker.membership import EnrolledNode, Membership
 
 CONFIG = ClusterConfig(app="", shards=8)
 TWO = ClusterConfig(app="", shards=8, ledgers=[LedgerConfig(cell=n, members=[]) for n in (0, 1)])
@@ -51,7 +51,7 @@ async def test_a_restore_that_is_killed_after_any_write_succeeds_when_repeated(t
 
 
 async def enrol(ledger):
-    await Membership(ledger, "first").enrol(Member("host", "host", "127.0.0.1:1", "first"))
+    await Membership(ledger, "first").enrol(EnrolledNode("host", "host", "127.0.0.1:1", "first"))
 
 
 @pytest.mark.parametrize("use", [enrol, lambda ledger: start_afresh(CONFIG, ledger)])

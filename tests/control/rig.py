@@ -3,14 +3,14 @@
 from collections import Counter
 from random import Random
 
-from stoker.control.effects import Abort, Send, Start
+from stoker.control.effects import AbortJob, SendMessage, StartJob
 from stoker.control.switchboard import Switchboard
-from stoker.membership import Member
+from stoker.membership import EnrolledNode
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import Setting
-from stoker.protocol.outcomes import Result, Status, Timing
+from stoker.protocol.outcomes import OutcomeStatus, Result, Timing
 from stoker.protocol.signals import Hint, Instance
-from stoker.protocol.steps import Drop, Holding, Invoke, Prompt, Report, Run, Sync, Target
+from stoker.protocol.steps import ChatDelta, Drop, Holding, Invoke, Report, Run, Sync, Target
 from stoker.protocol.transcript import Transcript
 
 HOST = "host"
@@ -55,7 +55,7 @@ class Puppet(BaseScheduler):
 
 
 def ok(value=b"1"):
-    return Result(Status.OK, value, Timing())
+    return Result(OutcomeStatus.OK, value, Timing())
 
 
 def tool(fence=None):
@@ -64,7 +64,7 @@ def tool(fence=None):
 
 
 def prompt(base, *messages, chat="chat", **fields):
-    return Prompt(chat, len(base), Transcript(base).digests[-1], list(messages), **fields)
+    return ChatDelta(chat, len(base), Transcript(base).digests[-1], list(messages), **fields)
 
 
 class Rig:
@@ -92,7 +92,7 @@ class Rig:
         self.tick()
 
     def membership(self, draining=()):
-        members = [Member(n, "instances", n, "", (Instance(n, "pool", 1),)) for n in NAMES]
+        members = [EnrolledNode(n, "instances", n, "", (Instance(n, "pool", 1),)) for n in NAMES]
         for board in self.boards.values():
             board.on_membership(members, draining)
 
@@ -113,12 +113,12 @@ class Rig:
             board.check_invariants()
             while board.outbox:
                 effect = board.outbox.popleft()
-                if isinstance(effect, Send):
+                if isinstance(effect, SendMessage):
                     self.wire.append((name, effect.address, effect.message))
                 else:
-                    if isinstance(effect, Start):  # as it is when an engine reads it
+                    if isinstance(effect, StartJob):  # as it is when an engine reads it
                         effect.messages = effect.messages[:]
-                    kinds = {Start: self.starts, Abort: self.aborts}
+                    kinds = {StartJob: self.starts, AbortJob: self.aborts}
                     kinds.get(type(effect), self.others).append(effect)
 
     def deliver(self, letter):

@@ -10,7 +10,7 @@ import pytest
 import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
-from stoker.protocol.outcomes import Result, Retry, Status, Suspicion, Timing, failed
+from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, Suspicion, Timing, failed
 from stoker.protocol.signals import Instance
 
 app = stoker.App("fragile")
@@ -50,7 +50,7 @@ class Fragile:
             await asyncio.wait_for(self.fallen.wait(), float(seconds))
         except TimeoutError:
             if poison == "False":
-                return Result(Status.OK, b'{"role":"assistant","content":"ok"}', Timing())
+                return Result(OutcomeStatus.OK, b'{"role":"assistant","content":"ok"}', Timing())
             self.fall(20)
         down.suspicion = Suspicion(crashes=1)
         return down
@@ -127,7 +127,7 @@ def test_a_request_that_also_ends_the_controllers_node_fails(poisons, down_s, mo
 
         async def die_silently(self, completion):
             result = await complete(self, completion)
-            return result if result.status is Status.OK else await asyncio.Future()
+            return result if result.status is OutcomeStatus.OK else await asyncio.Future()
 
         async def end_node(cluster):
             while len(restarts) < 10 * poisons:

@@ -3,7 +3,7 @@ import json
 import pytest
 
 from stoker.control.chats import Chats
-from stoker.control.effects import Retain, StartWarm, WakeAt
+from stoker.control.effects import Retain, SetAlarm, StartWarm
 from stoker.limits import MIB
 from stoker.policy.interface import Evict, Rank, Warm
 from stoker.protocol.outcomes import Retry, failed
@@ -156,7 +156,7 @@ def test_an_alarm_is_set_only_when_it_comes_sooner(rig):
     for wake_s in (5.0, 7.0, 3.0):
         rig.schedulers["a"].wake_s = wake_s
         rig.tick()
-    assert rig.others == [WakeAt("a", 5.0), WakeAt("a", 3.0)]
+    assert rig.others == [SetAlarm("a", 5.0), SetAlarm("a", 3.0)]
 
 
 def test_a_chat_continues_from_the_reply_that_the_controller_kept(rig):

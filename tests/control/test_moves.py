@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from stoker.control.mover import ANSWER_WAIT_S, SHUN_S
 from stoker.control.owners import IN_TOUCH_S
 from stoker.control.peers import PEERS, peers_of
-from stoker.protocol.moves import Answer, Offer
+from stoker.protocol.moves import Offer, OfferAnswer
 from stoker.protocol.signals import Instance
 from stoker.protocol.steps import Done, Moved, Returned, Sync
 from tests.control.rig import HOST, NAMES, Rig, prompt, tool
@@ -28,7 +28,7 @@ def offer(rig, source="a", target="b", key="step"):
 
 def answer_to(rig, letter):
     rig.deliver(letter)
-    return rig.take(Answer)
+    return rig.take(OfferAnswer)
 
 
 def unblock(rig):

@@ -10,14 +10,14 @@ from stoker.config import InstanceConfig
 from stoker.context import NodeContext
 from stoker.control.global_controller import GlobalNode
 from stoker.control.node import InstanceNode
-from stoker.membership import Member, Membership
+from stoker.membership import EnrolledNode, Membership
 from stoker.policy.baselines import BLIND
 from stoker.protocol.outcomes import Retry, failed
 from stoker.protocol.signals import Hint, Instance, Summary
 from stoker.protocol.steps import Done, Drop, Publish, Report, Returned, Run, Summarise
 from stoker.sim.ledger import LEDGER, LedgerClient, SimLedger
 from stoker.sim.loop import Process, running_loop
-from stoker.sim.network import Network, SimEndpoint
+from stoker.sim.network import SimEndpoint, SimNetwork
 from tests.control.rig import ok, prompt
 
 
@@ -40,7 +40,7 @@ class FakeEngine:
 
 class World:
     def __init__(self):
-        self.network = Network(sim.Weather(copying=True), Random(0))
+        self.network = SimNetwork(sim.Weather(copying=True), Random(0))
         self.ledger = SimLedger(self.network, Random(0))
         self.config = sim.layout("app", [[InstanceConfig(name="m", pool="pool")]], 0, 2)
         self.heard, self.processes, self.nodes = [], {}, {}
@@ -50,7 +50,7 @@ class World:
 
     async def open(self):
         await self.endpoint.listen(lambda _, message: self.heard.append(message))
-        await self.membership.enrol(Member("host", "host", "host", "h"))
+        await self.membership.enrol(EnrolledNode("host", "host", "host", "h"))
         for node in self.config.nodes:
             self.start(node)
         self.beat = asyncio.create_task(self.summarise())

@@ -11,7 +11,7 @@ import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.engines.backoff import Backoff
-from stoker.protocol.outcomes import Result, Retry, Status, Timing, failed
+from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, Timing, failed
 from stoker.protocol.signals import Instance
 
 app = stoker.App("stalls")
@@ -78,7 +78,7 @@ class Server:
         finally:
             self.running -= 1
         value = msgspec.json.encode({"role": "assistant", "content": "ok"})
-        return Result(Status.OK, value, Timing(), finish_reason="stop")
+        return Result(OutcomeStatus.OK, value, Timing(), finish_reason="stop")
 
     async def generate(self, seconds, on_progress=None):
         while on_progress and 1 < seconds < inf:

@@ -11,7 +11,7 @@ from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines import open_engine
 from stoker.engines.live import coalesce
-from stoker.protocol.outcomes import Status
+from stoker.protocol.outcomes import OutcomeStatus
 
 HELLO = {"role": "user", "content": "hello"}
 DONE = b"data: [DONE]\n\n"
@@ -133,5 +133,5 @@ def joined(deltas):
 
 
 def failure(result):
-    assert result.status is Status.FAILED
+    assert result.status is OutcomeStatus.FAILED
     return json.loads(result.value)["kind"], result.retry

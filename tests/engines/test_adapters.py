@@ -10,7 +10,7 @@ from stoker.engines import open_engine
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.deltas import Reasoning, ToolDelta
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import (
     DONE,
     HELLO,
@@ -59,7 +59,7 @@ async def test_a_release_that_drops_the_salt_gets_no_private_prompt(kind, versio
     pages = {page: {"version": version} for page in ("/server_info", "/version")}
     async with engine_on(kind=kind, pages=pages) as (engine, mock):
         result = await ask(engine, cache_salt="ab")
-    assert (result.status is Status.OK, bool(mock.chats)) == (private, private)
+    assert (result.status is OutcomeStatus.OK, bool(mock.chats)) == (private, private)
 
 
 @pytest.mark.parametrize(
@@ -81,7 +81,7 @@ async def test_an_optional_salt_on_a_shared_cache_is_served_and_says_if_it_held(
     pages = {page: {"version": version} for page in ("/server_info", "/version")}
     async with engine_on(shared_cache=True, kind=kind, pages=pages) as (engine, mock):
         result = await ask(engine, cache_salt="ab", salt_optional=True)
-    assert result.status is Status.OK
+    assert result.status is OutcomeStatus.OK
     assert ("cache_salt" in mock.chats[0], result.cache_shared) == (sent, shared)
 
 
@@ -133,7 +133,9 @@ async def test_messages_are_joined_for_a_template_that_needs_roles_to_alternate(
     async with engine_on(refusal, said(), refusal, said(), refusal) as (engine, mock):
         messages = [json.dumps(each).encode() for each in chat]
         for _ in range(2):  # The second is accepted as it is.
-            assert (await engine.complete(Completion("chat", messages, b"{}"))).status is Status.OK
+            assert (
+                await engine.complete(Completion("chat", messages, b"{}"))
+            ).status is OutcomeStatus.OK
         verbatim = await engine.complete(Completion("chat", messages, b"{}", verbatim=True))
     assert failure(verbatim) == ("BadRequest", Retry.NEVER)
     mixed = [{"type": "text", "text": "hello"}, image]
@@ -144,7 +146,7 @@ async def test_messages_are_joined_for_a_template_that_needs_roles_to_alternate(
 async def test_a_server_that_will_not_stream_is_still_heard():
     async with engine_on() as (engine, _):
         heard = []
-        assert (await ask(engine, on_text=heard.append)).status is Status.OK
+        assert (await ask(engine, on_text=heard.append)).status is OutcomeStatus.OK
     assert heard == ["hello"]
 
 

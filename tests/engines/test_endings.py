@@ -6,7 +6,7 @@ import json
 import pytest
 from aiohttp import web
 
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import DONE, ask, delta, engine_on, failure, said, streamed
 
 CALLS = [{"id": n, "function": {"name": n, "arguments": "{}"}} for n in ("debit", "credit")]
@@ -195,4 +195,4 @@ async def test_a_server_that_nothing_names_gets_no_call_with_tools():
         assert failure(result) == ("UnknownEngine", Retry.NEVER) and not mock.chats
         assert b"Set `engine`" in result.value
         mock.answers = [said()]
-        assert (await ask(engine)).status is Status.OK
+        assert (await ask(engine)).status is OutcomeStatus.OK

@@ -10,7 +10,7 @@ from yarl import URL
 
 from stoker.cluster.configuration.credentials import issue_certificates, tls_files
 from stoker.engines import http
-from stoker.engines.http import HttpClient, Response
+from stoker.engines.http import HttpClient, HttpResponse
 
 OK = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
 CLOSE = None
@@ -54,7 +54,7 @@ async def talking(*script, keepalive_s=60, tls=None):
 )
 async def test_each_framing_is_read_and_connections_are_reused(script, connections):
     async with talking(*script) as (client, heads, writers):
-        whole = Response(200, b"ok", framed=CLOSE not in script)
+        whole = HttpResponse(200, b"ok", framed=CLOSE not in script)
         assert [await client.request(b"x") for _ in range(2)] == [whole] * 2
     assert heads[0].startswith(b"GET /a%20b/x HTTP/1.1\r\n")
     assert len(writers) == connections
@@ -76,7 +76,7 @@ async def test_a_connection_is_not_reused_once_stale_or_spoken_on(until):
         await client.request(b"x")
         writers[0].write(b"HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n")
         await until(writers[0].is_closing)
-        assert await client.request(b"x") == Response(200, b"ok")
+        assert await client.request(b"x") == HttpResponse(200, b"ok")
 
 
 async def test_the_kernel_watches_for_a_server_that_vanishes():
@@ -95,4 +95,4 @@ async def test_https_checks_the_certificate(tmp_path, monkeypatch):
         with pytest.raises(ssl.SSLCertVerificationError):
             await client.request(b"x")
         monkeypatch.setattr(http, "_trust", lambda: ssl.create_default_context(cafile=files.ca))
-        assert await client.request(b"x") == Response(200, b"ok")
+        assert await client.request(b"x") == HttpResponse(200, b"ok")

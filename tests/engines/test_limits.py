@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 
 from stoker.engines import backoff, calls
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines import test_endings as endings
 from tests.engines import test_repairs as repairs
 from tests.engines.mock import (
@@ -54,7 +54,7 @@ def every_other(answer, status, headers):
 @pytest.mark.parametrize(("status", "headers"), [(429, {"retry-after-ms": "20"}), (503, {})])
 async def test_a_later_request_waits_and_loses_nothing(answer, call, status, headers):
     async with engine_on(every_other(answer, status, headers), kind="vllm") as (engine, _):
-        assert (await call(engine)).status is Status.OK
+        assert (await call(engine)).status is OutcomeStatus.OK
 
 
 async def test_the_wait_is_kept_and_takes_none_of_the_timeout():

@@ -3,7 +3,7 @@
 import pytest
 from aiohttp import web
 
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import ask, engine_on, failure, said
 
 
@@ -27,7 +27,7 @@ def by_name(*known):
 )
 async def test_another_model_at_the_address_is_noticed_with_no_probe(kind, first, named):
     async with engine_on(kind=kind * named, pages=listing(kind, first)) as (engine, mock):
-        assert (await ask(engine)).status is Status.OK
+        assert (await ask(engine)).status is OutcomeStatus.OK
         mock.pages |= listing(kind, "tiny")
         assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
         asked = len(mock.chats)
@@ -37,7 +37,7 @@ async def test_another_model_at_the_address_is_noticed_with_no_probe(kind, first
         assert len(mock.chats) == asked
         mock.pages |= listing(kind, first)
         assert await engine.describe()
-        assert (await ask(engine)).status is Status.OK
+        assert (await ask(engine)).status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ import time
 
 from aiohttp import web
 
-from stoker.protocol.outcomes import Status
+from stoker.protocol.outcomes import OutcomeStatus
 from tests.engines.mock import ask, engine_on, said
 
 
@@ -16,4 +16,4 @@ async def test_a_reply_that_came_during_a_pause_is_in_time():
         return web.json_response(said("in time"))
 
     async with engine_on(answer_and_pause) as (engine, _):
-        assert (await ask(engine, timeout_s=0.5)).status is Status.OK
+        assert (await ask(engine, timeout_s=0.5)).status is OutcomeStatus.OK

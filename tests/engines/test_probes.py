@@ -9,7 +9,7 @@ from stoker.config import InstanceConfig
 from stoker.engines import open_engine
 from stoker.engines.backoff import Backoff
 from stoker.engines.failures import from_error
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import ask, engine_on, failure, mocked, never, said
 
 VERSION_PAGES = {"vllm": "/version", "sglang": "/server_info"}
@@ -42,7 +42,7 @@ async def test_a_server_whose_list_of_models_is_busy_or_missing_is_up(status, at
     pages = {"/v1/models": (status, "no")}
     async with engine_on(pages=pages if at_first else {}) as (engine, mock):
         mock.pages |= pages
-        assert await engine.describe() and (await ask(engine)).status is Status.OK
+        assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize("kind", ["openai", "vllm", "sglang", "llamacpp"])
@@ -51,7 +51,7 @@ async def test_a_proxys_answer_for_pages_that_it_does_not_route_is_no_death(kind
     pages = dict.fromkeys(("/health", "/version", "/props", "/server_info"), (status, "no route"))
     async with engine_on((500, "oops"), said(), kind=kind, pages=pages) as (engine, _):
         assert failure(await ask(engine)) == ("EngineError", Retry.COUNTED)
-        assert await engine.describe() and (await ask(engine)).status is Status.OK
+        assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize("refusal", [(500, "oops"), (400, "Background loop has errored already")])
@@ -86,7 +86,7 @@ async def test_an_api_is_found_under_any_path(given, api):
         engine = open_engine(InstanceConfig(name="m", pool="p", url=mock.url + given))
         engine.aclose = engine.close
         async with aclosing(engine):
-            assert await engine.describe() and (await ask(engine)).status is Status.OK
+            assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
 
 
 async def test_a_server_with_no_such_api_fails_calls_with_its_words():
@@ -119,7 +119,7 @@ async def test_requests_that_are_always_refused_hold_back_no_other():
         for chat in "abcde" * 6:
             assert failure(await ask(engine, chat=chat)) == ("Overloaded", Retry.FREE)
         mock.answers = [said()]
-        assert (await ask(engine, chat="another")).status is Status.OK
+        assert (await ask(engine, chat="another")).status is OutcomeStatus.OK
 
 
 def test_others_come_first_after_a_wait_that_one_request_keeps_causing():
@@ -179,7 +179,7 @@ async def test_a_server_that_its_proxy_has_lost_is_down_until_it_is_back(kind, s
         assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
         assert await engine.describe() is None
         bring_back()
-        assert await engine.describe() and (await ask(engine)).status is Status.OK
+        assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize("kind", VERSION_PAGES)
@@ -195,7 +195,7 @@ async def test_a_list_of_models_that_has_gone_for_good_keeps_no_server_down():
     async with engine_on((404, "no"), said()) as (engine, mock):
         mock.pages = {}
         await ask(engine)
-        assert await engine.describe() and (await ask(engine)).status is Status.OK
+        assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize("status", [404, 503, 504])
@@ -216,7 +216,7 @@ async def test_a_limit_on_pages_outside_the_api_holds_no_call(kind):
 
     pages = dict.fromkeys(("/health", "/version", "/props", "/server_info", "/metrics"), limited)
     async with engine_on(kind=kind, pages=pages) as (engine, _):
-        assert (await ask(engine)).status is Status.OK
+        assert (await ask(engine)).status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize("status", [200, 401, 403, 503])
@@ -232,7 +232,7 @@ async def test_the_api_is_found_whatever_a_proxy_says_of_other_paths(status, lis
             await engine.describe()
             assert (await ask(engine)).retry is not Retry.COUNTED
             mock.pages[f"{root}/v1/models"] = {"data": []}
-            assert await engine.describe() and (await ask(engine)).status is Status.OK
+            assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
 
 
 OTHER_PAGES = ("/health", "/version", "/props", "/server_info", "/get_server_info", "/metrics")
@@ -277,5 +277,5 @@ async def test_a_reply_settles_where_an_api_with_no_list_of_models_is(status, ap
         engine.aclose = engine.close
         async with aclosing(engine):
             for _ in range(4):
-                assert await engine.describe() and (await ask(engine)).status is Status.OK
+                assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
     assert len(missed) <= 2

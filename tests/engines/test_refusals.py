@@ -10,7 +10,7 @@ from aiohttp import web
 from stoker.engines import generic
 from stoker.engines.backoff import WAIT_MAX_S, Backoff, retry_after_s
 from stoker.engines.failures import from_status
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import DONE, ask, engine_on, failure, never, said, streamed
 
 
@@ -96,7 +96,7 @@ async def test_a_server_that_asks_for_time_gets_no_request_until_then(status):
         assert engine.shunned(now + 600) and not engine.shunned(now + 901)
         assert "slow down" in engine.trouble(now)
         engine.backoff.until_s = now
-        assert (await ask(engine, chat="another")).status is Status.OK
+        assert (await ask(engine, chat="another")).status is OutcomeStatus.OK
         assert not (engine.trouble(now) or engine.shunned(now))
 
 
@@ -132,7 +132,7 @@ async def test_a_spent_quota_shows_the_servers_words_until_it_has_credit():
     async with engine_on((429, error("top up", type="insufficient_quota")), said()) as (engine, _):
         result = await ask(engine)
         assert failure(result) == ("QuotaSpent", Retry.COUNTED) and b"top up" in result.value
-        assert (await ask(engine)).status is Status.OK
+        assert (await ask(engine)).status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize("kind", ["vllm", "openai"])

@@ -6,7 +6,7 @@ import pytest
 from aiohttp import web
 
 from stoker.control.executors import Completion
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import HELLO, engine_on, failure, refusing, said
 
 
@@ -38,7 +38,7 @@ async def test_a_name_or_a_field_that_the_server_refuses_is_repaired():
     name, field = (400, "function.name does not match"), (400, "property 'seal' is unsupported")
     chat = after(call("{}", "a.b<|c|>") | {"seal": 1}, seal=1, kept=2)
     async with engine_on(name, field, said(), field, name) as (engine, mock):
-        assert (await ask(engine, chat)).status is Status.OK
+        assert (await ask(engine, chat)).status is OutcomeStatus.OK
     assert mock.chats[-3]["messages"] == after(call("{}", "a_b__c__"), kept=2)
 
 
@@ -55,7 +55,7 @@ async def test_an_empty_reply_does_not_fail_the_later_calls_of_its_chat():
     answer = refusing(lambda chat: not chat[1]["content"], 400, "the message must not be empty")
     async with engine_on(answer) as (engine, _):
         result = await ask(engine, [HELLO, {"role": "assistant", "content": ""}, HELLO])
-    assert result.status is Status.OK
+    assert result.status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize(("arguments", "requests"), [("{}", 1), ("{", 2)])
@@ -78,14 +78,16 @@ async def test_a_passing_fault_never_changes_the_chat_that_is_answered(words, st
     chat = [*after(call("ls -l"), reasoning="hm"), HELLO]
     async with engine_on(*[(status, words)] * failures, echo) as (engine, _):
         results = [await ask(engine, chat) for _ in range(failures + 1)]
-    answered = [json.loads(each.value)["content"] for each in results if each.status is Status.OK]
+    answered = [
+        json.loads(each.value)["content"] for each in results if each.status is OutcomeStatus.OK
+    ]
     assert answered and set(answered) == {json.dumps(chat)}
 
 
 async def test_a_passing_fault_does_not_keep_a_refused_chat_from_its_repair():
     chat = after(call("{"))
     async with engine_on((500, "bad JSON"), refusing(chat.__eq__, 400, "bad JSON")) as (engine, _):
-        assert (await ask(engine, chat)).status is Status.OK
+        assert (await ask(engine, chat)).status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize("status", [400, 500])

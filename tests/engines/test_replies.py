@@ -5,7 +5,7 @@ import json
 import pytest
 
 from stoker.protocol.deltas import deltas_of
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import DONE, ask, delta, engine_on, failure, joined, said, streamed
 
 
@@ -66,7 +66,7 @@ async def test_each_providers_word_becomes_the_standard_one(word, reason, stream
     ],
 )
 async def test_a_good_reason_does_not_hide_a_bad_end(answer):
-    assert (await outcome(answer)).status is Status.FAILED
+    assert (await outcome(answer)).status is OutcomeStatus.FAILED
 
 
 async def test_a_stop_string_is_not_taken_for_a_reason():

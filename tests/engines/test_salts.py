@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from aiohttp import web
 
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import HELLO, ask, engine_on, failure, said
 
 DEFAULT = {"cache_salt": "a", "salt_optional": True}
@@ -18,7 +18,7 @@ def versioned(version):
 @pytest.mark.parametrize(("salt", "reads"), [({}, True), (DEFAULT, False)])
 async def test_llamacpp_reads_no_cache_for_a_tenant_among_others(salt, reads):
     async with engine_on(kind="llamacpp") as (engine, mock):
-        assert (await ask(engine, **salt)).status is Status.OK
+        assert (await ask(engine, **salt)).status is OutcomeStatus.OK
         await ask(engine, warming=True, **salt)
     assert [chat["cache_prompt"] for chat in mock.chats] == [reads] * (1 + reads)
     assert mock.chats[0]["messages"] == [HELLO]
@@ -44,7 +44,7 @@ async def test_a_server_that_refuses_salts_serves_only_tenants_that_may_share(ve
     async with engine_on(answer, kind="vllm", pages=pages, shared_cache=True) as (engine, mock):
         for _ in range(2):
             result = await ask(engine, **DEFAULT)
-            assert result.status is Status.OK and result.cache_shared
+            assert result.status is OutcomeStatus.OK and result.cache_shared
         assert len(mock.chats) == 3
         assert failure(await ask(engine, cache_salt="c")) == ("NoPrivateCache", Retry.NEVER)
 
@@ -60,11 +60,11 @@ async def test_a_refusal_that_quotes_the_request_is_not_about_its_salt():
 @pytest.mark.parametrize("kind", ["vllm", "sglang"])
 async def test_a_change_of_release_that_no_probe_sees_is_noticed(kind):
     async with engine_on(kind=kind, pages=versioned("1.0.1")) as (engine, mock):
-        assert (await ask(engine, cache_salt="c")).status is Status.OK
+        assert (await ask(engine, cache_salt="c")).status is OutcomeStatus.OK
         mock.pages |= versioned("0.4.9")
         assert failure(await ask(engine, cache_salt="c")) == ("NoPrivateCache", Retry.NEVER)
         mock.pages |= versioned("1.0.1")
-        assert (await ask(engine, cache_salt="c")).status is Status.OK
+        assert (await ask(engine, cache_salt="c")).status is OutcomeStatus.OK
     assert len(mock.chats) == 2
 
 
@@ -75,7 +75,7 @@ async def test_a_slow_version_page_takes_none_of_the_timeout():
 
     async with engine_on(kind="sglang", pages=versioned("1.0.1")) as (engine, mock):
         mock.pages["/server_info"] = slow
-        assert (await ask(engine, cache_salt="c", timeout_s=1)).status is Status.OK
+        assert (await ask(engine, cache_salt="c", timeout_s=1)).status is OutcomeStatus.OK
 
 
 def owned_by(owner):
@@ -110,7 +110,7 @@ async def test_the_default_adapter_drops_a_salt_that_an_old_vllm_refuses():
 
     async with engine_on(answer, pages=owned_by("vllm"), shared_cache=True) as (engine, mock):
         for _ in range(2):
-            assert (await ask(engine, **DEFAULT)).status is Status.OK
+            assert (await ask(engine, **DEFAULT)).status is OutcomeStatus.OK
     assert ["cache_salt" in chat for chat in mock.chats] == [True, False, False]
 
 
@@ -137,7 +137,7 @@ async def test_tenants_share_a_cache_only_if_the_operator_says_so(kind, pages, p
     async with engine_on(kind=kind, pages=pages, shared_cache=shared) as (engine, mock):
         result = await ask(engine, **DEFAULT)
     if parts or shared:
-        assert result.status is Status.OK
+        assert result.status is OutcomeStatus.OK
         assert shared or "cache_salt" in mock.chats[0] or not mock.chats[0]["cache_prompt"]
     else:
         assert failure(result) == ("NoPrivateCache", Retry.NEVER) and not mock.chats

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from stoker.config import InstanceConfig
 from stoker.engines import generic, open_engine
 from stoker.protocol.deltas import ToolDelta, deltas_of
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import DONE, ask, delta, either, engine_on, failure, joined, said, streamed
 
 OPTIONS = json.dumps(
@@ -117,13 +117,13 @@ async def test_a_stream_that_is_cut_split_or_repeated_commits_its_reply_or_nothi
             mock.answers, mock.chats = [either(stream, said(finish_reason=reason, **message))], []
             result = await ask(engine, OPTIONS, on_text=shown.append, on_reset=shown.clear)
             ends.add((result.status, len(mock.chats)))
-            if result.status is Status.OK:
+            if result.status is OutcomeStatus.OK:
                 assert (json.loads(result.value), result.finish_reason) == (message, reason), seed
                 assert_begins(shown, message)
             else:
                 assert "cut" in faults and result.retry is Retry.FREE, seed
             assert len(mock.chats) == 1 or set(faults) - {"reset", "summary"}, seed
-    assert ends == {(Status.OK, 1), (Status.OK, 2), (Status.FAILED, 1)}
+    assert ends == {(OutcomeStatus.OK, 1), (OutcomeStatus.OK, 2), (OutcomeStatus.FAILED, 1)}
 
 
 def event(chunk):
@@ -182,12 +182,14 @@ async def test_a_stream_that_is_not_labelled_as_one_is_asked_for_again_unstreame
     heard = []
     async with engine_on(either(stream, said("hello"))) as (engine, mock):
         for _ in range(5):
-            assert (await ask(engine, on_text=heard.append)).status is Status.OK
+            assert (await ask(engine, on_text=heard.append)).status is OutcomeStatus.OK
     assert heard == ["hello"] * 5
     assert [chat["stream"] for chat in mock.chats] == [True, False] * 3 + [False] * 2
 
 
-@pytest.mark.parametrize(("options", "status"), [(b"{}", Status.FAILED), (b'{"n":2}', Status.OK)])
+@pytest.mark.parametrize(
+    ("options", "status"), [(b"{}", OutcomeStatus.FAILED), (b'{"n":2}', OutcomeStatus.OK)]
+)
 async def test_a_second_choice_is_dropped_only_if_it_was_asked_for(options, status):
     choices = [said()["choices"][0] | {"index": index} for index in range(2)]
     async with engine_on({"choices": choices}) as (engine, _):
@@ -201,7 +203,7 @@ async def test_a_server_that_refuses_stream_options_gets_none():
         return await streamed(delta("stop", content="hello"), DONE)(request)
 
     async with engine_on(strict) as (engine, mock):
-        assert {(await ask(engine, on_text=len)).status for _ in range(2)} == {Status.OK}
+        assert {(await ask(engine, on_text=len)).status for _ in range(2)} == {OutcomeStatus.OK}
     assert len(mock.chats) == 3
 
 
@@ -239,7 +241,7 @@ async def test_neighbouring_parts_of_one_type_stay_apart(parts, cuts):
 async def test_a_deeply_nested_field_ends_its_call_alone(depth):
     chunk = event(delta("stop", content="a", deep="X")).replace(b'"X"', b"[" * depth + b"]" * depth)
     async with engine_on(either(streamed(chunk, DONE), said())) as (engine, _):
-        assert (await ask(engine, on_text=len)).status is Status.OK
+        assert (await ask(engine, on_text=len)).status is OutcomeStatus.OK
 
 
 async def test_the_unstreamed_request_has_the_whole_timeout():
@@ -252,7 +254,7 @@ async def test_the_unstreamed_request_has_the_whole_timeout():
 
     async with engine_on(slowly) as (engine, _):
         call = ask(engine, on_text=len, timeout_s=100)
-        assert (await call).status is Status.OK
+        assert (await call).status is OutcomeStatus.OK
     assert due_s[1] - due_s[0] > 0.05
 
 

@@ -9,8 +9,8 @@ import msgspec
 
 from stoker.host.execution.executor import open_executor
 from stoker.host.execution.interface import AgentParked, AgentTask, FeedAgent, StartAgent, StopAgent
-from stoker.protocol.outcomes import Entry, Status
-from stoker.workflow.calls import LOOP_RULES, Start
+from stoker.protocol.outcomes import Entry, OutcomeStatus
+from stoker.workflow.calls import LOOP_RULES, RunStart
 
 
 class Core:
@@ -37,13 +37,13 @@ class Core:
 
     def start(self, name, journal=(), tenant="a", uid=None, rules=LOOP_RULES, **args):
         uid = uid or f"u{next(self._numbers)}"
-        start = Start(uid, uid, tenant, "0", name, msgspec.json.encode(args), 1000.0, 0, rules)
+        start = RunStart(uid, uid, tenant, "0", name, msgspec.json.encode(args), 1000.0, 0, rules)
         task = AgentTask(start, self.version)
         self._due[task] = 1 + len(journal)
         self.executor.start(StartAgent(task, list(journal), bool(journal)))
         return task
 
-    def answer(self, task, call, value=None, status=Status.OK, **fields):
+    def answer(self, task, call, value=None, status=OutcomeStatus.OK, **fields):
         data = msgspec.json.encode(value)
         entry = Entry("0", call.index, call.fingerprint, status, data, 1001.0, **fields)
         self.feed(task, entry)

@@ -7,7 +7,7 @@ import pytest
 from stoker.cluster.configuration.configfile import parse_config
 from stoker.errors import BadRequest, ConfigError
 from stoker.host.execution import executor, incidents, pool
-from stoker.host.execution.wire import Place
+from stoker.host.execution.wire import WorkerKind
 from stoker.workflow.calls import Blocking
 from tests.execution import agents
 from tests.execution.rig import running
@@ -47,7 +47,10 @@ async def test_runs_leave_a_stalled_worker_and_its_long_step_goes_on(core, tmp_p
         await core.play(task)
     await core.executor.check_args("b", "1", "gated", b"{}")
     assert len({stalled.pid, *map(core.result, others)}) == 3
-    assert [worker_of(core, task).place for task in others] == [Place.DOUBTFUL, Place.ORDINARY]
+    assert [worker_of(core, task).place for task in others] == [
+        WorkerKind.DOUBTFUL,
+        WorkerKind.ORDINARY,
+    ]
     process, cores = psutil.Process(stalled.pid), psutil.Process().cpu_affinity()
     await eventually(lambda: len(process.cpu_affinity()) < max(len(cores), 2))
     gate.touch()

@@ -44,11 +44,11 @@ def fork(fork=os.fork):
         if due("no thread"):
             threading.Thread.start = no_thread
         if due("worker raises"):
-            Worker.serve = fail
+            AgentWorker.serve = fail
         if due("worker killed when up"):
-            Worker._obey = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+            AgentWorker._obey = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
         if due("worker exits when up"):
-            Worker._obey = lambda *_: os._exit(1)
+            AgentWorker._obey = lambda *_: os._exit(1)
     return pid
 
 def no_thread(thread):
@@ -60,7 +60,7 @@ async def fail(worker):
     time.sleep(0.1)
     raise RuntimeError
 
-from stoker.host.execution.worker import Worker
+from stoker.host.execution.worker import AgentWorker
 os.fork = fork
 if due("forker killed"):
     os.kill(os.getpid(), signal.SIGKILL)
@@ -260,7 +260,7 @@ async def test_a_look_at_a_busy_worker_outlasts_a_shortage_of_files(monkeypatch)
     def no_files(pid):
         raise OSError(errno.EMFILE, "Too many open files")
 
-    worker = process.WorkerProcess(None, wire.Place.ORDINARY, count(1), list, list)
+    worker = process.WorkerProcess(None, wire.WorkerKind.ORDINARY, count(1), list, list)
     worker._slot, worker._orders = mmap.mmap(-1, wire.SLOT.size), 1
     wire.SLOT.pack_into(worker._slot, 0, 0, 0, 1, 0, os.getpid())
     monkeypatch.setattr(psutil, "Process", no_files)

@@ -10,7 +10,7 @@ from stoker.errors import BadRequest, NotFound
 from stoker.host.core.excerpts import Excerpt
 from stoker.host.execution.interface import AgentParked
 from stoker.host.execution.playback import CALLS_A_PIECE
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, OutcomeStatus
 from stoker.sim.loop import run
 from tests.execution.rig import running
 
@@ -143,7 +143,7 @@ async def test_a_run_can_be_stopped_from_inside_one_of_its_events(core):
 @simulated
 async def test_a_cancel_after_the_end_still_gets_its_event(core):
     task = core.start("steps", count=0)
-    core.feed(task, cancel := Entry("0", CANCEL_INDEX, 0, Status.CANCELLED, b"", 0.0))
+    core.feed(task, cancel := Entry("0", CANCEL_INDEX, 0, OutcomeStatus.CANCELLED, b"", 0.0))
     assert (await core.settled(task)).entry is cancel
     assert core.result(task) == []
 

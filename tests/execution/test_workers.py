@@ -18,10 +18,10 @@ from stoker.errors import BadRequest, StokerError
 from stoker.host.execution import budget, incidents, pool
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.execution.interface import AgentParked, AgentTask, StartAgent
-from stoker.host.execution.wire import Place
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, Status
+from stoker.host.execution.wire import WorkerKind
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, OutcomeStatus
 from stoker.protocol.transcript import Transcript
-from stoker.workflow.calls import Blocking, Kind, Start, Unconfirmed
+from stoker.workflow.calls import Blocking, CallKind, RunStart, Unconfirmed
 from stoker.workflow.replay import watchdog
 from tests.execution import agents
 from tests.execution.rig import running
@@ -78,7 +78,7 @@ async def place_after(core, name, **args):
 @pytest.mark.parametrize("asleep", [False, True])
 async def test_a_run_of_many_slow_steps_moves_and_repeats_no_call(core, asleep):
     journal = await core.play(task := core.start("thinker", step_s=0.008, steps=60, asleep=asleep))
-    assert worker_of(core, task).place is Place.HEAVY
+    assert worker_of(core, task).place is WorkerKind.HEAVY
     assert [event.entry for event in core.of[task]] == [None, *journal]
     assert [call.index for event in core.of[task] for call in event.calls] == list(range(60))
 
@@ -88,13 +88,13 @@ def test_steps_that_only_waited_for_a_core_move_nothing(monkeypatch, preempted):
     ticks, events, parks = itertools.count(), [], []
     monkeypatch.setattr(budget, "perf_counter", lambda: next(ticks) * 0.02)
     monkeypatch.setattr(budget, "_preemptions", lambda: next(ticks) * preempted)
-    start = Start("s", "u", "a", "0", "thinker", b'{"step_s":0,"steps":60}', 0.0)
+    start = RunStart("s", "u", "a", "0", "thinker", b'{"step_s":0,"steps":60}', 0.0)
     order = StartAgent(AgentTask(start, "1"), [], False)
     run = budget.MeteredPlayback(order, agents.app, None, events.append, parks.append)
     run.advance()
     while not (parks or events[-1].ended):
         (call,) = events[-1].calls
-        run.journal.append(Entry("0", call.index, call.fingerprint, Status.OK, b"0", 0.0))
+        run.journal.append(Entry("0", call.index, call.fingerprint, OutcomeStatus.OK, b"0", 0.0))
         run.advance()
     run.close()
     assert [type(each.reason) for each in parks] == ([] if preempted else [budget.TooHeavy])
@@ -104,16 +104,17 @@ async def test_an_agent_is_not_taken_for_heavy_after_a_slow_import(tmp_path, mon
     (tmp_path / "slow_module.py").write_text(f"import {agents.__name__} as a\na.burn(0.4)")
     monkeypatch.syspath_prepend(tmp_path)
     async with running(agents.app, SPEC) as core:
-        assert await place_after(core, "importer", module="slow_module") is not Place.HEAVY
+        assert await place_after(core, "importer", module="slow_module") is not WorkerKind.HEAVY
         assert (
-            await place_after(core, "thinker", tenant="b", step_s=0, steps=2000) is Place.ORDINARY
+            await place_after(core, "thinker", tenant="b", step_s=0, steps=2000)
+            is WorkerKind.ORDINARY
         )
 
 
 async def test_runs_that_only_seemed_heavy_do_not_wait_behind_heavy_ones(core, monkeypatch):
     monkeypatch.setattr(incidents, "AGENT_SUSPECT_S", 1e9)
     core.executor.incidents.add("a", "gated")
-    assert {await place_after(core, "gated") for _ in range(4)} == {Place.DOUBTFUL}
+    assert {await place_after(core, "gated") for _ in range(4)} == {WorkerKind.DOUBTFUL}
 
 
 async def test_a_table_that_is_filled_on_first_use_is_not_left_half_full(core):
@@ -124,7 +125,7 @@ async def test_a_run_known_to_be_heavy_goes_straight_to_a_heavy_worker(core):
     await core.play(first := core.start("thinker", uid="u", step_s=0.008, steps=30))
     core.stop(first)
     again = core.start("thinker", uid="u", step_s=0.008, steps=30)
-    assert worker_of(core, again).place is Place.HEAVY
+    assert worker_of(core, again).place is WorkerKind.HEAVY
 
 
 @pytest.mark.parametrize("value", [ROWS, "x" * 3_000_000], ids=["many parts", "large"])
@@ -167,7 +168,7 @@ async def test_a_slow_validator_does_not_hold_the_loop(core, short_limit, text, 
 async def test_what_the_loop_reports_reaches_the_core(core):
     task = core.start("forgetful", rules=3)
     calls = {call.index: call for call in (await core.settled(task)).calls}
-    core.answer(task, calls[1], Failure("Broken", "no"), Status.FAILED)
+    core.answer(task, calls[1], Failure("Broken", "no"), OutcomeStatus.FAILED)
     core.answer(task, calls[0], "a message")
     await core.settled(task)
     assert [(each.unhandled, each.plain, each.unread) for each in core.of[task]] == [
@@ -175,7 +176,7 @@ async def test_what_the_loop_reports_reaches_the_core(core):
         ([Failure("Broken", "echo failed: no")], False, 0),
         (None, False, 1),
     ]
-    core.feed(task, Entry("0", CANCEL_INDEX, 0, Status.CANCELLED, b"", 1001.0))
+    core.feed(task, Entry("0", CANCEL_INDEX, 0, OutcomeStatus.CANCELLED, b"", 1001.0))
     core.answer(task, calls[2], 1)
     assert isinstance((await core.settled(task)).reason, Unconfirmed)
 
@@ -220,14 +221,14 @@ async def converse(core, seed, name, move_at=None, kill_at=None):
         assert all(look(call) == before for call, before in unsettled.values())
         call, _ = unsettled.pop(rng.choice(list(unsettled)))
         if len(seen) >= (move_at or 1e9):
-            core.executor._runs[task]._move(Place.HEAVY)
+            core.executor._runs[task]._move(WorkerKind.HEAVY)
             move_at = None
         elif len(seen) >= (kill_at or 1e9):
             os.kill(worker_of(core, task).pid, signal.SIGKILL)
             kill_at = None
         if rng.random() < 0.15:
-            core.answer(task, call, Failure("Broken", "no"), Status.FAILED)
-        elif call.kind is Kind.MODEL:
+            core.answer(task, call, Failure("Broken", "no"), OutcomeStatus.FAILED)
+        elif call.kind is CallKind.MODEL:
             transcript = call.chat.transcript
             replies[call.index] = call.chat, len(transcript), transcript.digests[-1]
             core.answer(task, call, {"role": "assistant", "content": f"reply {call.index}"})
@@ -300,7 +301,7 @@ async def test_a_worker_that_wakes_just_before_it_would_be_killed_is_not_taken_f
 async def test_an_agent_that_blocks_for_good_or_kills_workers_parks_alone(
     short_limit, core, all_heavy, monkeypatch, how
 ):
-    monkeypatch.setitem(pool.WORKERS_A_TENANT, Place.HEAVY, 1)
+    monkeypatch.setitem(pool.WORKERS_A_TENANT, WorkerKind.HEAVY, 1)
     neighbour = core.start("fan", count=2)
     await core.settled(neighbour)
     task = core.start("blocker", how=how)
@@ -314,7 +315,7 @@ async def test_one_long_call_into_c_does_not_delay_another_tenants_heavy_agents(
     core, all_heavy, monkeypatch
 ):
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 1e9)
-    monkeypatch.setitem(pool.WORKERS_A_TENANT, Place.HEAVY, 1)
+    monkeypatch.setitem(pool.WORKERS_A_TENANT, WorkerKind.HEAVY, 1)
     stuck = core.start("blocker", how="ignore_signals")
     core.answer(stuck, (await core.settled(stuck)).calls[0])
     await eventually(lambda: worker_of(core, stuck).stalled)

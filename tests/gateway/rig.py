@@ -8,8 +8,8 @@ from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.gateway import agent
 from stoker.gateway.bodies import read_request
-from stoker.gateway.ids import Identity
-from stoker.gateway.relay import Relay
+from stoker.gateway.ids import ClientIdentity
+from stoker.gateway.relay import RequestRelay
 from tests.host.rig import Parrot
 
 _IDS = count()
@@ -21,12 +21,12 @@ def cluster(engine=Parrot, slots=8):
 
 
 def asker(running, relay=None):
-    relay = relay or Relay(running.sessions()[0], 1.0, running.config.shards)
+    relay = relay or RequestRelay(running.sessions()[0], 1.0, running.config.shards)
 
     async def ask(body, key="", session="s", patience_s=None):
         """None: the client gave up."""
         chat = read_request(json.dumps({"model": "model"} | body).encode(), keyed=bool(key))
-        who = Identity("default", session, "", key)
+        who = ClientIdentity("default", session, "", key)
         try:
             async with asyncio.timeout(patience_s):
                 return (await relay.call(who, f"new-{next(_IDS)}", chat, None, chat.shed)).notice

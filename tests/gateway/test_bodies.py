@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from stoker.api.checks import check_name
 from stoker.errors import StokerError
 from stoker.gateway.bodies import read_request
-from stoker.gateway.ids import Identity, session_id
+from stoker.gateway.ids import ClientIdentity, session_id
 
 VALUES = st.recursive(
     st.none() | st.booleans() | st.integers() | st.floats() | st.text(st.characters()),
@@ -48,5 +48,7 @@ NAMES = st.text("ab:/ é", min_size=1, max_size=4) | st.just("a" * 200)
 
 @given(st.lists(st.tuples(st.sampled_from(["a", "a:b", "a b", "a/b"]), NAMES, st.booleans())))
 def test_no_two_callers_share_a_session(callers):
-    identities = {Identity(t, "" if key else n, "", n if key else "") for t, n, key in callers}
+    identities = {
+        ClientIdentity(t, "" if key else n, "", n if key else "") for t, n, key in callers
+    }
     assert len({check_name("session", session_id(who)) for who in identities}) == len(identities)

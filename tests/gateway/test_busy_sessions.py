@@ -10,7 +10,7 @@ import pytest
 from stoker import sim
 from stoker.errors import Conflict
 from stoker.gateway import agent, intake
-from stoker.gateway.relay import Relay
+from stoker.gateway.relay import RequestRelay
 from stoker.limits import VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
 from tests.gateway.rig import asker, cluster
@@ -58,7 +58,7 @@ def run(scenario):
         async with cluster(Model, slots=64) as running, asyncio.timeout(3000):
 
             def relay(delayed=None):
-                return Relay(delayed or running.sessions()[0], 1.0, 2)
+                return RequestRelay(delayed or running.sessions()[0], 1.0, 2)
 
             async def answer(text, ask=asker(running), **options):  # noqa: B008
                 return (await ask(say(text), patience_s=30, **options)).message["content"]

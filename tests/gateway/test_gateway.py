@@ -15,7 +15,7 @@ from stoker.gateway.apis.chat import Completions
 from stoker.gateway.orders import Failed
 from stoker.host.core import proposals as host_session
 from stoker.protocol import requests as rq
-from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.server import FleetSpec, Served, serving
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import Conversation, text
 from tests.engines.mock import delta, mocked, never, said, streamed
@@ -50,7 +50,7 @@ def stored(cluster):
 @pytest.fixture
 async def standin():
     spec = ModelSpec(block_tokens=16, time_factor=0.01)
-    async with serving(Fleet([Served("m", spec=spec)])) as urls:
+    async with serving(FleetSpec([Served("m", spec=spec)])) as urls:
         yield urls["m"]
 
 

@@ -7,11 +7,11 @@ import pytest
 import stoker
 from stoker.control.chats import Chats
 from stoker.gateway.bodies import read_request
-from stoker.gateway.ids import Identity, session_id, spare_ids
+from stoker.gateway.ids import ClientIdentity, session_id, spare_ids
 from stoker.gateway.orders import AGENT
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import shard_of
-from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.server import FleetSpec, Served, serving
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import text
 from tests.engines.mock import mocked, said
@@ -19,11 +19,11 @@ from tests.gateway.conftest import tenants_named
 from tests.gateway.test_gateway import create, user
 
 CALLERS = [
-    Identity("ann", "ticket", "", ""),
-    Identity("ann", "bob:ticket", "", ""),
-    Identity("ann", "with spaces", "", ""),
-    Identity("ann", "", "", "key"),
-    Identity("bob:x", "ticket", "", ""),
+    ClientIdentity("ann", "ticket", "", ""),
+    ClientIdentity("ann", "bob:ticket", "", ""),
+    ClientIdentity("ann", "with spaces", "", ""),
+    ClientIdentity("ann", "", "", "key"),
+    ClientIdentity("bob:x", "ticket", "", ""),
 ]
 
 
@@ -106,7 +106,7 @@ async def test_a_tenant_cannot_write_to_the_gateways_agent_itself(gateway):
     ],
 )
 async def test_cached_tokens_tell_nothing_of_another_tenant(gateway, keyed, engine, names, hits):
-    fleet, seen = Fleet([Served("m", spec=ModelSpec(block_tokens=16, time_factor=0.01))]), []
+    fleet, seen = FleetSpec([Served("m", spec=ModelSpec(block_tokens=16, time_factor=0.01))]), []
     async with (
         serving(fleet) as urls,
         gateway(urls["m"], tenants=tenants_named(*names), engine=engine, keyed=keyed) as cluster,

@@ -14,7 +14,7 @@ import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.ledger.interface import Range
-from stoker.protocol.outcomes import Result, Status, Timing
+from stoker.protocol.outcomes import OutcomeStatus, Result, Timing
 from stoker.protocol.signals import Instance
 
 
@@ -32,7 +32,7 @@ class Parrot:
         last = msgspec.json.decode(completion.messages[-1])["content"]
         reply = {"role": "assistant", "content": f"{len(completion.messages)}:{last[:20]}"}
         timing = Timing(prompt_tokens=sum(map(len, completion.messages)) // 4, output_tokens=5)
-        return Result(Status.OK, msgspec.json.encode(reply), timing, finish_reason="stop")
+        return Result(OutcomeStatus.OK, msgspec.json.encode(reply), timing, finish_reason="stop")
 
     def order(self, orders):
         pass

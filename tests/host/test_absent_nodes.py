@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from stoker.config import InstanceConfig
 from stoker.errors import ConfigError
 from stoker.ledger.memory import MemoryLedger
-from stoker.membership import Member, Membership
+from stoker.membership import EnrolledNode, Membership
 from tests.host.rig import crash_hosts, make_app, reach, simulated, turn
 from tests.host.test_deploys import drain
 
@@ -98,7 +98,7 @@ async def test_a_node_whose_name_has_been_started_again_stops(until):
     ledger = MemoryLedger()
 
     def start(incarnation):
-        member = Member("node", "host", f"{incarnation}:1", incarnation)
+        member = EnrolledNode("node", "host", f"{incarnation}:1", incarnation)
         membership = Membership(ledger, incarnation)
         return membership, asyncio.create_task(membership.keep(lambda: member))
 

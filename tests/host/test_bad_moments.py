@@ -8,7 +8,7 @@ import pytest
 import stoker
 from stoker.config import SANDBOX_POOL
 from stoker.host.execution.interface import FeedAgent, StartAgent, StopAgent
-from stoker.host.serving.service import Service
+from stoker.host.serving.service import SessionService
 from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.space import SpaceMonitor
 from stoker.host.storage.committer import Committer
@@ -93,14 +93,14 @@ async def test_a_session_that_is_evicted_and_read_again_meanwhile_is_still_delet
     session = await c.user.open("once", {})
     await session.result()
     (host,) = c.hosts.values()
-    delete = Service._delete
+    delete = SessionService._delete
 
     async def late(service, manager, ended):
         await reach(lambda: ended.id in manager.shard.rows, within_s=300)
         await manager.load(ended.id)
         await delete(service, manager, ended)
 
-    monkeypatch.setattr(Service, "_delete", late)
+    monkeypatch.setattr(SessionService, "_delete", late)
     await host.ask(rq.Close(session.id, None, delete=True))
     assert not stored(c, b"row/")
 

@@ -9,14 +9,14 @@ from hypothesis import strategies as st
 from stoker.config import TenantConfig
 from stoker.host.core.lifecycle import MOVES, InvalidMove, move
 from stoker.host.core.salts import Salts
-from stoker.host.core.state import NEW, OVER, SENT, SETTLED, Phase
+from stoker.host.core.state import NEW, OVER, SENT, SETTLED, StepPhase
 from stoker.host.core.timers import Timers
 from tests.host.rig import Parrot, reach, simulated, turn
 
 
 def test_every_phase_is_reached_and_can_end():
-    assert set(MOVES) == set(Phase) == {NEW}.union(*MOVES.values())
-    assert all(OVER in MOVES[phase] for phase in Phase if phase is not OVER)
+    assert set(MOVES) == set(StepPhase) == {NEW}.union(*MOVES.values())
+    assert all(OVER in MOVES[phase] for phase in StepPhase if phase is not OVER)
 
 
 def test_an_impossible_move_tells_the_steps_story():

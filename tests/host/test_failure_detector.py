@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from stoker.host.core.failure_detector import REMEMBERED_S, FailureDetector, Strain
+from stoker.host.core.failure_detector import REMEMBERED_S, FailureDetector, OverloadDetector
 from tests.host.rig import reach, simulated
 
 
@@ -33,7 +33,7 @@ def test_silences_well_within_the_wait_do_not_raise_it():
 
 def test_a_process_is_strained_if_it_is_late_often_or_busy_and_not_if_it_was_away():
     def after(*gaps, cpu_s=0.0):
-        strain = Strain()
+        strain = OverloadDetector()
         for gap_s in gaps:
             strain.on_work(gap_s, cpu_s)
             strain.on_beat(gap_s)

@@ -42,7 +42,7 @@ class Pair:
 
     def receive(self, sent):
         match message := msgspec.msgpack.decode(msgspec.msgpack.encode(sent), type=Message):
-            case rq.Ask():
+            case rq.Forwarded():
                 answering = self.owner.answer("asker", message, self.serve)
                 self.tasks.append(asyncio.create_task(answering))
             case rq.Chase():
@@ -132,7 +132,7 @@ async def test_the_owner_gives_up_a_poll_whose_client_has_left_and_nothing_else(
 async def test_one_tenants_flood_does_not_come_before_anothers_request(pair):
     pair.reply.set_result(status())
     for id in range(2000):
-        pair.receive(rq.Ask(id, rq.Describe("s", "ann")))
-    pair.receive(rq.Ask(2000, rq.Describe("s", "bob")))
+        pair.receive(rq.Forwarded(id, rq.Describe("s", "ann")))
+    pair.receive(rq.Forwarded(2000, rq.Describe("s", "bob")))
     await asyncio.gather(*pair.tasks)
     assert [told.id for told in pair.wire].index(2000) < 1000

@@ -7,9 +7,9 @@ import pytest
 from stoker.errors import GenerationRequired, Gone, NotFound, Refused, Unavailable
 from stoker.host.core import invariants
 from stoker.host.core.machine import HostCore
-from stoker.host.core.sessions import Sessions
-from stoker.host.serving.door import Door
-from stoker.host.serving.service import Service, ShardMoved
+from stoker.host.core.sessions import SessionHandler
+from stoker.host.serving.door import AdmissionControl
+from stoker.host.serving.service import SessionService, ShardMoved
 from stoker.host.shards import tombstones
 from stoker.host.storage import chunks
 from stoker.protocol import requests as rq
@@ -34,7 +34,7 @@ async def reuse(c, agent="mirror"):
 
 def lose_the_answer(monkeypatch, wanted, meanwhile):
     """The first such request is served, and then routed again, as when its shard has moved."""
-    serve, lost = Service.serve, []
+    serve, lost = SessionService.serve, []
 
     async def losing(self, manager, request):
         if lost or not wanted(request):
@@ -44,7 +44,7 @@ def lose_the_answer(monkeypatch, wanted, meanwhile):
         await meanwhile()
         raise ShardMoved("the answer was lost")
 
-    monkeypatch.setattr(Service, "serve", losing)
+    monkeypatch.setattr(SessionService, "serve", losing)
 
 
 @pytest.mark.parametrize("kind", [rq.Describe, rq.ReadEvents])
@@ -134,7 +134,7 @@ async def test_an_alarm_that_has_rung_leaves_the_next_session_alone(c):
 @simulated(**ONE)
 async def test_a_session_that_breaks_an_invariant_is_parked_alone(c, monkeypatch, method):
     broken, other = [await c.user.open("mirror", {}, id=id) for id in ("broken", "other")]
-    sound = getattr(Sessions, method)
+    sound = getattr(SessionHandler, method)
     monkeypatch.setattr(HostCore, "check_invariants", lambda core: invariants.check(core.state))
 
     def breaking(self, session, *args, **kwargs):
@@ -142,7 +142,7 @@ async def test_a_session_that_breaks_an_invariant_is_parked_alone(c, monkeypatch
         sound(self, session, *args, **kwargs)
 
     with monkeypatch.context() as patch:
-        patch.setattr(Sessions, method, breaking)
+        patch.setattr(SessionHandler, method, breaking)
         await broken.send("kept")
         assert await turn(other, "before") == "before"
         await crash_hosts(c)  # Its next owner meets the same bug.
@@ -168,11 +168,11 @@ async def test_a_sleeper_that_cannot_be_read_does_not_end_its_host(c, monkeypatc
 @simulated()
 async def test_an_open_waits_in_line_through_a_takeover_and_many_deletions(c, monkeypatch, crash):
     def refuse_once(*_, **__):
-        monkeypatch.setattr(Door, "admit", lambda *_, **__: 0.0)
+        monkeypatch.setattr(AdmissionControl, "admit", lambda *_, **__: 0.0)
         raise Refused("full", 60)
 
     monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 2)
-    monkeypatch.setattr(Door, "admit", refuse_once)
+    monkeypatch.setattr(AdmissionControl, "admit", refuse_once)
     opening = asyncio.create_task(c.user.open("once", id="s"))
     await asyncio.sleep(1)
     shards = c.config.shards

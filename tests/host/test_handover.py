@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 
-from stoker.host.core.sessions import Sessions
+from stoker.host.core.sessions import SessionHandler
 from stoker.host.shards.owned import UNLOAD_SESSIONS
 from tests.host.rig import reach, simulated
 
@@ -12,13 +12,13 @@ from tests.host.rig import reach, simulated
 async def test_a_deposed_host_unloads_its_sessions_in_slices(c, monkeypatch):
     sessions = [await c.user.open("once", {"label": f"s{n}", "seconds": 600}) for n in range(40)]
     assert not any(name.startswith("ended") for name in c.runs), "all must still be working"
-    unloaded, unload = Counter(), Sessions.forget
+    unloaded, unload = Counter(), SessionHandler.forget
 
     def counting(self, session):
         unloaded[asyncio.get_running_loop().time()] += not session.shard.owned
         unload(self, session)
 
-    monkeypatch.setattr(Sessions, "forget", counting)
+    monkeypatch.setattr(SessionHandler, "forget", counting)
     for name in c.hosts:
         await c.fault("pause", "host", [name], 5)
     await reach(lambda: unloaded.total() >= len(sessions))

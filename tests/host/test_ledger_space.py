@@ -10,7 +10,7 @@ import pytest
 import stoker
 from stoker.config import TenantConfig
 from stoker.host.storage.quotas import HEADROOM, Quotas, Space
-from stoker.host.storage.usage import NOTHING, Usage, UsageMeter
+from stoker.host.storage.usage import NOTHING, BytesByTenant, UsageMeter
 from stoker.ledger.interface import Health, LedgerUnavailable
 from stoker.limits import MIB
 from stoker.protocol import requests as rq
@@ -239,7 +239,7 @@ async def test_a_ledger_that_is_out_of_space_is_not_said_to_have_lost_its_majori
 def judged(held, used=None, ledger=None):
     quotas, ledger = Quotas("abc"), ledger or Space(1000)
     ledger.used_bytes = used or sum(held.values())
-    ledger.update(0, Usage(held, {}))
+    ledger.update(0, BytesByTenant(held, {}))
     quotas.review([ledger])
     return sorted(quotas.refused.keys() - quotas.paused.keys()), sorted(quotas.paused)
 
@@ -267,7 +267,7 @@ def test_who_is_held_back(held, used, refused, paused):
 def test_the_upper_bounds_of_format_1_pause_nobody():
     """Of 100 bytes, 81 are chunks and 4 are log."""
     quotas, ledger = Quotas([]), Space(100, 85)
-    ledger.update(0, Usage(chunks={"default": 160}, log={"default": 4}))
+    ledger.update(0, BytesByTenant(chunks={"default": 160}, log={"default": 4}))
     quotas.review([ledger])
     assert not quotas.paused
 
@@ -283,7 +283,7 @@ def test_running_totals_equal_the_sum_of_all_shards():
     for _ in range(500):
         held = {tenant: rng.randrange(4) for tenant in rng.sample("abcdef", rng.randrange(7))}
         shards[shard := rng.randrange(4)] = Counter(held)
-        ledger.update(shard, Usage(held, {}))
+        ledger.update(shard, BytesByTenant(held, {}))
         expected = sum(shards.values(), Counter())
         assert (ledger.chunks.by_tenant, ledger.chunks.total) == (dict(expected), expected.total())
 
@@ -304,7 +304,9 @@ async def test_a_host_that_starts_during_a_pause_agrees_with_the_others(c, monke
         return sum(bool(host._space.quotas.paused) for host in c.hosts.values())
 
     held = {"noisy": QUOTA // 2 // c.config.shards}
-    monkeypatch.setattr(UsageMeter, "read", lambda *_: NOTHING._replace(ledger=Usage(held, {})))
+    monkeypatch.setattr(
+        UsageMeter, "read", lambda *_: NOTHING._replace(ledger=BytesByTenant(held, {}))
+    )
     monkeypatch.setattr(UsageMeter, "take_change", lambda _: True)
     monkeypatch.setattr(c.ledgers[0], "health", with_overhead)
     assert [await hosts_that_pause(share) for share in (0.825, 0.85, 0.825)] == [0, 3, 3]

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from stoker.host.core.fleet import Fleet
+from stoker.host.core.fleet import FleetHealth
 from stoker.limits import SILENCE_S
 from tests.host.rig import simulated
 
@@ -34,14 +34,14 @@ async def test_a_host_that_returns_takes_only_its_share_though_it_missed_a_loss(
 
 
 def alter_reports(monkeypatch, refusing, unheard=lambda fleet, name: False):
-    on_report = Fleet.on_report
+    on_report = FleetHealth.on_report
 
     def altered(fleet, address, report, now):
         heard = (load for load in report.loads if not unheard(fleet, load.instance))
         loads = [replace(load, refusing=load.instance in refusing) for load in heard]
         on_report(fleet, address, replace(report, loads=loads), now)
 
-    monkeypatch.setattr(Fleet, "on_report", altered)
+    monkeypatch.setattr(FleetHealth, "on_report", altered)
 
 
 @simulated(hosts=2, shards=SHARDS)

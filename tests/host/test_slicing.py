@@ -10,14 +10,14 @@ from stoker.host.storage import chunks, packing
 from stoker.host.storage.history import History
 from stoker.host.storage.records import (
     Delivered,
-    Emitted,
+    EventEmitted,
     Finished,
     Opened,
     Posted,
     Restarted,
     Row,
 )
-from stoker.protocol.outcomes import Entry, Status, Timing
+from stoker.protocol.outcomes import Entry, OutcomeStatus, Timing
 from tests.host.rig import crash_hosts, noise, reach, simulated, stored, turn
 
 OPENED = Opened("s~1", "t", "agent", b"{}", "1", 1, 0.0)
@@ -28,16 +28,18 @@ def random_records(rng, count):
         agent, value = f"0.{rng.randrange(5)}", rng.randbytes(rng.choice((0, 9, 300, 3000)))
         match rng.randrange(40):
             case 0:
-                yield Entry("0", rng.randrange(5), n, Status.OK, value, n)  # a child ends
+                yield Entry("0", rng.randrange(5), n, OutcomeStatus.OK, value, n)  # a child ends
             case 1:
                 yield Restarted(agent, value, n, n)
             case kind if kind < 8:
                 yield Posted(f"m{rng.random()}", value)
                 yield from [Delivered("0", n, n, n)] * (kind % 2)
             case kind if kind < 16:
-                yield Emitted(agent, n, n, n, value)
+                yield EventEmitted(agent, n, n, n, value)
             case _:
-                yield Entry(agent, n, n, Status.OK, value, n, Timing(), rng.choice((None, value)))
+                yield Entry(
+                    agent, n, n, OutcomeStatus.OK, value, n, Timing(), rng.choice((None, value))
+                )
 
 
 def run(work):
@@ -79,7 +81,7 @@ def test_a_history_that_changes_while_it_is_packed_comes_back_whole(monkeypatch,
 def test_slices_of_any_length_join_into_one_plain_value(monkeypatch, count):
     monkeypatch.setattr(packing, "SLICE_BYTES", 100)
     history = History.begin(OPENED)
-    history.apply(Emitted("0", 0, 0, 0.0, b"1"))
+    history.apply(EventEmitted("0", 0, 0, 0.0, b"1"))
     history.inbox = [b""] * count
     parts = [part for _, made in chunks.pack(history) for part in made]
     data, _ = run(packing.expanding(parts))

@@ -3,7 +3,7 @@
 from datetime import date
 
 from stoker.host.operations.totals import Adder, read_totals
-from stoker.host.storage.bills import BILLS, Tally, bill_key
+from stoker.host.storage.bills import BILLS, UsageCounts, bill_key
 from stoker.ledger.interface import Range
 from stoker.ledger.memory import MemoryLedger
 from stoker.protocol.outcomes import Timing
@@ -12,7 +12,7 @@ DAY = date(2027, 1, 15)
 
 
 def bill():
-    (tally := Tally()).count("tenant", "pool", Timing())
+    (tally := UsageCounts()).count("tenant", "pool", Timing())
     return tally.take()
 
 

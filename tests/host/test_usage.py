@@ -10,7 +10,7 @@ import pytest
 import stoker
 from stoker import sim
 from stoker.host.operations.totals import Adder, DirectBiller, read_totals
-from stoker.host.storage.bills import BILLS, Tally, bill_key
+from stoker.host.storage.bills import BILLS, UsageCounts, bill_key
 from stoker.ledger.interface import LedgerUnavailable, Range
 from stoker.ledger.memory import MemoryLedger
 from stoker.protocol.outcomes import Timing
@@ -128,8 +128,8 @@ def test_rival_hosts_and_late_transactions_add_each_bill_once(seed):
             await asyncio.gather(work(), return_exceptions=True)
 
     async def play():
-        ledger.items.update({bill_key(n, 1): use(Tally()).take() for n in range(250)})
-        direct = DirectBiller(ledger, "host", "host.1", unbilled := Tally())
+        ledger.items.update({bill_key(n, 1): use(UsageCounts()).take() for n in range(250)})
+        direct = DirectBiller(ledger, "host", "host.1", unbilled := UsageCounts())
         adders = [Adder(ledger, 0, lambda: rng.choice(days)) for _ in range(3)]
         await asyncio.gather(
             keep_trying(direct.flush, lambda: use(unbilled), 30),

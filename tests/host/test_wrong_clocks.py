@@ -8,8 +8,8 @@ from math import nan
 
 import pytest
 
-from stoker.host.cluster.clocks import ClusterClock, Reading
-from stoker.host.core.state import Session, ShardState, Tree
+from stoker.host.cluster.clocks import ClockReading, ClusterClock
+from stoker.host.core.state import AgentTree, SessionState, ShardState
 from stoker.host.shards.expiry import is_idle
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Opened, Posted, Row
@@ -105,7 +105,7 @@ def test_a_session_with_an_unread_message_or_anything_newer_than_its_row_is_not_
         history = History.begin(Opened("s~1", "t", "agent", b"{}", "1", 1, 0.0))
         for record in records:
             history.apply(record)
-        return replace(Session("s", "s~1", "t", ShardState(0, 1), history, row, 0.0), **fields)
+        return replace(SessionState("s", "s~1", "t", ShardState(0, 1), history, row, 0.0), **fields)
 
     message = Posted("m", b"1")
     assert is_idle(loaded(), row)
@@ -114,7 +114,7 @@ def test_a_session_with_an_unread_message_or_anything_newer_than_its_row_is_not_
         {"unsettled": 1},
         {"uncompacted": [message]},
         {"row": copy(row)},
-        {"tree": Tree()},
+        {"tree": AgentTree()},
     ):
         assert not is_idle(loaded(**fields), row)
 
@@ -185,10 +185,10 @@ async def test_hosts_that_start_on_other_time_than_the_members_ring_timers_on_ti
 
 def test_old_or_slow_readings_are_not_taken_for_skew():
     clock = ClusterClock("a", now=0, wall=1000)
-    dead = {name: Reading(5, is_host=False) for name in "xyz"}
+    dead = {name: ClockReading(5, is_host=False) for name in "xyz"}
     for now in (0, 0.2, 0.4):
         clock.observe(dead, now, now, 1000 + now)
-    late = {name: Reading(1001, is_host=False) for name in "xyz"}
+    late = {name: ClockReading(1001, is_host=False) for name in "xyz"}
     clock.observe(late, 0.6, 30, 1030)
     assert not clock.warning and clock.time(30, 1030) == 1030
 

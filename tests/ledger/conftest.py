@@ -10,7 +10,7 @@ import pytest
 
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
-from stoker.cluster.machine.processes import Child
+from stoker.cluster.machine.processes import ChildProcess
 from stoker.cluster.members import find_member
 from stoker.config import ClusterConfig
 from stoker.ledger.binary import etcd_version, find_etcd
@@ -41,7 +41,7 @@ class Members(LocalCluster):
         for name in names:
             version, data = etcd_version(find_etcd()), self.data / name / "etcd"
             command = etcd_command(version, *find_member(self.config, name), data, None, 64)
-            self.children[name] = Child(command, self.data / "bare.log", etcd_environment())
+            self.children[name] = ChildProcess(command, self.data / "bare.log", etcd_environment())
 
     async def write(self, count, size=10):
         for _ in range(count):

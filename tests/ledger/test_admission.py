@@ -11,10 +11,10 @@ from stoker.ledger.supervisor.admission import (
     UNREADABLE,
     Barrier,
     Log,
-    Report,
+    NotYet,
     Seat,
-    Start,
-    Wait,
+    StartMode,
+    SupervisorReport,
     after_barrier,
     by_override,
     without_majority,
@@ -30,20 +30,20 @@ def log(index, term=2, cluster=CLUSTER, member=ME, commit=0):
 
 def starters(**reports):
     stopped = (name for name, report in reports.items() if report and not report.running)
-    return {name for name in stopped if isinstance(without_majority(name, reports), Start)}
+    return {name for name in stopped if isinstance(without_majority(name, reports), StartMode)}
 
 
 @pytest.mark.parametrize(
     ("me", "seat", "start"),
     [
-        (Report(log(50)), Seat(ME, False, taken=True), Start.RESUME),
-        (Report(log(49)), Seat(ME, False, taken=True), Start.REJOIN),
-        (Report(log(50), unfit=True), Seat(ME, False, taken=True), Start.REJOIN),
-        (Report(log(50)), Seat(ME + 1, False, taken=True), Start.REJOIN),
-        (Report(log(50)), None, Start.REJOIN),
-        (Report(None), Seat(ME, False, taken=True), Start.REJOIN),
-        (Report(None), Seat(ME, learner=True, taken=False), Start.TAKE_SEAT),
-        (Report(None), Seat(ME, learner=False, taken=False), Start.FOUND),
+        (SupervisorReport(log(50)), Seat(ME, False, taken=True), StartMode.RESUME),
+        (SupervisorReport(log(49)), Seat(ME, False, taken=True), StartMode.REJOIN),
+        (SupervisorReport(log(50), unfit=True), Seat(ME, False, taken=True), StartMode.REJOIN),
+        (SupervisorReport(log(50)), Seat(ME + 1, False, taken=True), StartMode.REJOIN),
+        (SupervisorReport(log(50)), None, StartMode.REJOIN),
+        (SupervisorReport(None), Seat(ME, False, taken=True), StartMode.REJOIN),
+        (SupervisorReport(None), Seat(ME, learner=True, taken=False), StartMode.TAKE_SEAT),
+        (SupervisorReport(None), Seat(ME, learner=False, taken=False), StartMode.FOUND),
     ],
 )
 def test_after_a_barrier_only_an_intact_disk_is_used(me, seat, start):
@@ -51,49 +51,54 @@ def test_after_a_barrier_only_an_intact_disk_is_used(me, seat, start):
 
 
 def test_another_clusters_disk_is_never_discarded_or_mixed_in():
-    stray = Report(log(99, cluster=8))
-    assert isinstance(after_barrier(stray, Barrier(CLUSTER, None, 0)), Wait)
-    assert not starters(a=stray, b=Report(log(5)), c=Report(log(5)))
+    stray = SupervisorReport(log(99, cluster=8))
+    assert isinstance(after_barrier(stray, Barrier(CLUSTER, None, 0)), NotYet)
+    assert not starters(a=stray, b=SupervisorReport(log(5)), c=SupervisorReport(log(5)))
 
 
 def test_a_new_cluster_needs_every_member_to_be_new():
-    new = Report(None)
-    assert starters(a=new, b=new, c=Report(log(3, term=1))) == {"a", "b", "c"}
+    new = SupervisorReport(None)
+    assert starters(a=new, b=new, c=SupervisorReport(log(3, term=1))) == {"a", "b", "c"}
     assert not starters(a=new, b=new, c=None)
-    assert not starters(a=new, b=new, c=Report(log(9)))
+    assert not starters(a=new, b=new, c=SupervisorReport(log(9)))
 
 
 def test_a_higher_term_beats_a_longer_log():
-    assert starters(a=Report(log(99)), b=Report(log(9, 3)), c=Report(log(8, 3))) == {"b", "c"}
+    assert starters(
+        a=SupervisorReport(log(99)), b=SupervisorReport(log(9, 3)), c=SupervisorReport(log(8, 3))
+    ) == {"b", "c"}
 
 
 def test_a_member_that_cannot_vote_may_still_veto():
-    voters = {"a": Report(log(10)), "b": Report(log(9))}
-    assert starters(**voters, c=Report(log(12, commit=10), unfit=True)) == {"a", "b"}
-    assert not starters(**voters, c=Report(log(12, commit=11), unfit=True))
+    voters = {"a": SupervisorReport(log(10)), "b": SupervisorReport(log(9))}
+    assert starters(**voters, c=SupervisorReport(log(12, commit=10), unfit=True)) == {"a", "b"}
+    assert not starters(**voters, c=SupervisorReport(log(12, commit=11), unfit=True))
 
 
 def test_a_deposed_leaders_long_tail_does_not_stand_in_for_a_later_terms_commits():
-    learner = Report(replace(log(12, term=3, commit=11), commit_term=3), unfit=True)
-    assert not starters(a=Report(log(99)), b=Report(log(9)), c=learner)
-    assert starters(a=Report(log(11, term=3)), b=Report(log(9)), c=learner) == {"a", "b"}
+    learner = SupervisorReport(replace(log(12, term=3, commit=11), commit_term=3), unfit=True)
+    assert not starters(a=SupervisorReport(log(99)), b=SupervisorReport(log(9)), c=learner)
+    assert starters(a=SupervisorReport(log(11, term=3)), b=SupervisorReport(log(9)), c=learner) == {
+        "a",
+        "b",
+    }
 
 
 def test_a_member_that_is_only_short_of_space_is_waited_for_if_its_log_is_the_newest():
-    full = Report(log(11, commit=10), unfit=True, delayed=True)
-    assert not starters(a=Report(log(10)), b=Report(log(4)), c=full)
-    assert starters(a=Report(log(11)), b=Report(log(4)), c=full) == {"a", "b"}
+    full = SupervisorReport(log(11, commit=10), unfit=True, delayed=True)
+    assert not starters(a=SupervisorReport(log(10)), b=SupervisorReport(log(4)), c=full)
+    assert starters(a=SupervisorReport(log(11)), b=SupervisorReport(log(4)), c=full) == {"a", "b"}
 
 
 def stamped(index, founding):
-    return Report(replace(log(index), founding=founding))
+    return SupervisorReport(replace(log(index), founding=founding))
 
 
 def test_an_unstamped_disk_is_not_taken_for_one_of_a_stamped_ledger():
     assert starters(a=stamped(99, ""), b=stamped(5, "new"), c=stamped(5, "new")) == {"b", "c"}
-    assert not starters(a=stamped(99, ""), b=stamped(5, "new"), c=Report(None))
+    assert not starters(a=stamped(99, ""), b=stamped(5, "new"), c=SupervisorReport(None))
     barrier = Barrier(CLUSTER, Seat(ME, False, taken=True), 5, "new")
-    assert after_barrier(stamped(99, ""), barrier) is Start.REJOIN
+    assert after_barrier(stamped(99, ""), barrier) is StartMode.REJOIN
 
 
 def test_the_first_disk_to_be_stamped_counts_beside_the_others():
@@ -101,17 +106,23 @@ def test_the_first_disk_to_be_stamped_counts_beside_the_others():
 
 
 def test_an_unreadable_log_is_neither_used_nor_taken_for_an_empty_disk():
-    assert starters(a=Report(UNREADABLE), b=Report(log(5)), c=Report(log(5))) == {"b", "c"}
-    assert not starters(a=Report(UNREADABLE), b=Report(None), c=Report(None))
+    assert starters(
+        a=SupervisorReport(UNREADABLE), b=SupervisorReport(log(5)), c=SupervisorReport(log(5))
+    ) == {"b", "c"}
+    assert not starters(
+        a=SupervisorReport(UNREADABLE), b=SupervisorReport(None), c=SupervisorReport(None)
+    )
 
 
 def test_an_operators_word_counts_only_where_the_ledger_cannot_do_without():
-    stopped, running = Report(log(5)), Report(log(5), running=True)
-    assert by_override(Start.ALONE, {"a": stopped, "b": None, "c": None}) is Start.ALONE
-    assert by_override(Start.RESUME, {"a": stopped, "b": running, "c": None}) is Start.RESUME
-    assert isinstance(by_override(Start.ALONE, {"a": stopped, "b": running, "c": None}), Wait)
+    stopped, running = SupervisorReport(log(5)), SupervisorReport(log(5), running=True)
+    assert by_override(StartMode.ALONE, {"a": stopped, "b": None, "c": None}) is StartMode.ALONE
+    assert (
+        by_override(StartMode.RESUME, {"a": stopped, "b": running, "c": None}) is StartMode.RESUME
+    )
+    assert isinstance(by_override(StartMode.ALONE, {"a": stopped, "b": running, "c": None}), NotYet)
     for others in (stopped, running):
-        assert by_override(Start.ALONE, {"a": stopped, "b": others, "c": others}) is None
+        assert by_override(StartMode.ALONE, {"a": stopped, "b": others, "c": others}) is None
 
 
 @given(st.data(), st.sampled_from([3, 5]))
@@ -122,7 +133,7 @@ def test_members_short_of_space_cost_time_and_never_an_entry(data, count):
     full, reports = data.draw(some()), {}
     for name in names:
         index = data.draw(st.integers(10, 12) if name in holders else st.integers(1, 9))
-        reports[name] = Report(log(index), unfit=name in full, delayed=name in full)
+        reports[name] = SupervisorReport(log(index), unfit=name in full, delayed=name in full)
     assert max((reports[name].log.index for name in starters(**reports)), default=10) >= 10
 
 
@@ -141,7 +152,11 @@ def test_no_election_can_lose_a_confirmed_entry(data, count):
         holds = name in holders and name not in damaged
         index = data.draw(st.integers(10, 12) if holds else st.integers(1, 9))
         wiped = name in damaged and data.draw(st.booleans())
-        reports[name] = Report(None) if wiped else Report(log(index), running=name in running)
+        reports[name] = (
+            SupervisorReport(None)
+            if wiped
+            else SupervisorReport(log(index), running=name in running)
+        )
 
     voting = starters(**reports) | {name for name in names if reports[name].running}
     assert len(voting) >= majority

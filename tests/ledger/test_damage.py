@@ -13,7 +13,7 @@ from stoker.ledger.checksums import Damaged, seal, unseal
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.ledger.sqlite import SqliteLedger
-from stoker.ledger.supervisor.comparison import Verdict, judge
+from stoker.ledger.supervisor.comparison import DataVerdict, judge
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.protocol import stored
 
@@ -167,13 +167,13 @@ async def test_a_member_whose_file_has_skipped_entries_copies_the_ledger(trio):
 @pytest.mark.parametrize(
     ("sizes", "damaged", "verdict"),
     [
-        ([1, 2], [False, False], Verdict.WRONG),
-        ([2, 1], [False, False], Verdict.SOUND),
-        ([1, 2], [False, True], Verdict.SOUND),
-        ([2, 1], [True, False], Verdict.WRONG),
-        ([1, 1], [False, True], Verdict.SOUND),
-        ([1, 1], [False, False], Verdict.DISPUTED),
-        ([2, 1], [True, True], Verdict.SOUND),
+        ([1, 2], [False, False], DataVerdict.WRONG),
+        ([2, 1], [False, False], DataVerdict.SOUND),
+        ([1, 2], [False, True], DataVerdict.SOUND),
+        ([2, 1], [True, False], DataVerdict.WRONG),
+        ([1, 1], [False, True], DataVerdict.SOUND),
+        ([1, 1], [False, False], DataVerdict.DISPUTED),
+        ([2, 1], [True, True], DataVerdict.SOUND),
     ],
 )
 def test_checksums_outweigh_a_majority(sizes, damaged, verdict):

@@ -16,7 +16,7 @@ from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.ledger.retry import patiently
 from stoker.ledger.supervisor import reports, wal
-from stoker.ledger.supervisor.folder import Folder, Stamp
+from stoker.ledger.supervisor.folder import DiskStamp, MemberFolder
 from stoker.protocol import stored
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
@@ -43,7 +43,7 @@ async def test_an_old_disk_put_back_during_a_wait_is_seen_to_be_old(trio, until)
 async def test_a_stray_disk_may_be_moved_away_while_its_supervisor_waits(trio, until):
     await trio.write(5)
     trio.crash(B)
-    Folder(trio.data / B).amend_stamp(founding="another ledger's")
+    MemberFolder(trio.data / B).amend_stamp(founding="another ledger's")
     trio.start(B)
     await until(partial(trio.waits, B, "another cluster"))
     (trio.data / B).rename(trio.data / "stray")
@@ -51,7 +51,7 @@ async def test_a_stray_disk_may_be_moved_away_while_its_supervisor_waits(trio, u
 
 
 def test_no_flipped_bit_changes_what_a_stamp_says(tmp_path):
-    (folder := Folder(tmp_path)).data.mkdir()
+    (folder := MemberFolder(tmp_path)).data.mkdir()
     good = folder.amend_stamp(founding="0123abcd", peer_url="http://a:1")
     data = (file := folder.data / "stamp").read_bytes()
     for bit in range(8 * len(data)):
@@ -59,7 +59,7 @@ def test_no_flipped_bit_changes_what_a_stamp_says(tmp_path):
         stamp = folder.read_stamp()
         assert (stamp.founding, stamp.peer_url) in (("", ""), (good.founding, good.peer_url))
     file.write_bytes(stored.encode({"etcd": [3, 5, 16], "founding": "of an earlier release"}))
-    assert folder.read_stamp() == Stamp((3, 5, 16), "of an earlier release")
+    assert folder.read_stamp() == DiskStamp((3, 5, 16), "of an earlier release")
 
 
 async def test_what_a_killed_member_left_half_done_is_cleared_away(make_members):

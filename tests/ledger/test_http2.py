@@ -10,7 +10,7 @@ from h2.settings import SettingCodes
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stoker.ledger.wire.http2 import Broken, Http2, encode_headers
+from stoker.ledger.wire.http2 import ConnectionBroken, Http2, encode_headers
 
 HEADERS = encode_headers({":method": "POST", ":scheme": "http", ":path": "/", ":authority": "x"})
 
@@ -108,7 +108,7 @@ def test_resets_pings_and_goodbyes():
     pair.pump()
     assert pair.saw(PingAckReceived) and pair.saw(StreamReset)[0].stream_id == cancelled
     pair.server.close_connection()
-    with pytest.raises(Broken):
+    with pytest.raises(ConnectionBroken):
         pair.pump()
 
 
@@ -125,5 +125,5 @@ frames = st.builds(
 def test_rubbish_breaks_the_connection_and_nothing_else(received):
     client = Http2()
     stream = client.request(HEADERS, bytes(70_000))
-    with contextlib.suppress(Broken):
+    with contextlib.suppress(ConnectionBroken):
         assert [each.stream for each in client.receive(b"".join(received))] in ([], [stream])

@@ -12,11 +12,11 @@ from stoker.cluster.machine.local import Launch
 from stoker.cluster.members import find_member
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import sockets
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.leadership import SLOW_S, Leadership, faster_disks
 from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.raft_membership import RaftMembership
-from stoker.ledger.supervisor.tending import Run, Setting
+from stoker.ledger.supervisor.tending import EtcdProcess, MemberSetting
 from stoker.ledger.wire import etcd_pb2 as pb
 
 
@@ -62,7 +62,12 @@ async def test_a_commit_that_times_out_counts_as_a_slow_one(trio, monkeypatch, u
     readings = asyncio.Queue()
     monkeypatch.setattr(Leadership, "step", lambda self, *reading: readings.put(reading))
     async with aclosing(RaftMembership(config, slow, None)) as membership:
-        run = Run(Setting(config, slow, Folder(trio.data / slow.name), None), membership, None, 10)
+        run = EtcdProcess(
+            MemberSetting(config, slow, MemberFolder(trio.data / slow.name), None),
+            membership,
+            None,
+            10,
+        )
         run._status = pb.StatusResponse(header=pb.Header(member_id=1), leader=1)
         trio.signal(slow.name, signal.SIGSTOP)
         timing = asyncio.create_task(run._time_commits())

@@ -13,29 +13,29 @@ from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.ledger.supervisor.admission import (
     Barrier,
     Log,
-    Report,
+    NotYet,
     Seat,
-    Start,
-    Wait,
+    StartMode,
+    SupervisorReport,
     after_barrier,
     starters,
 )
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.folder import MemberFolder
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
 
 
 def disk(founding, term=2, index=5, **more):
-    return Report(Log(7, 1, term, index, index, founding, **more))
+    return SupervisorReport(Log(7, 1, term, index, index, founding, **more))
 
 
 def test_disks_from_before_a_rescue_never_count_beside_it():
     old, rescued = disk("f", 9, 999), disk("f+1")
     assert "--alone" in starters({"a": old, "b": old, "c": rescued}).reason
     assert set(starters({"a": old, "b": rescued, "c": rescued})) == {"b", "c"}
-    assert isinstance(starters({"a": replace(old, running=True), "b": old, "c": rescued}), Wait)
-    assert isinstance(starters({"a": disk("", 9), "b": disk("", 9), "c": rescued}), Wait)
-    assert isinstance(starters({"a": disk("f+1+2"), "b": rescued, "c": rescued}), Wait)
+    assert isinstance(starters({"a": replace(old, running=True), "b": old, "c": rescued}), NotYet)
+    assert isinstance(starters({"a": disk("", 9), "b": disk("", 9), "c": rescued}), NotYet)
+    assert isinstance(starters({"a": disk("f+1+2"), "b": rescued, "c": rescued}), NotYet)
     assert "different" in starters({"a": old, "b": disk("f+2"), "c": rescued}).reason
 
 
@@ -43,14 +43,14 @@ def test_only_the_earlier_history_is_discarded_after_a_barrier():
     def verdict(mine, theirs):
         return after_barrier(disk(mine), Barrier(7, Seat(1, False, True), 0, theirs))
 
-    assert verdict("f", "f+1") is verdict("f+1", "f+1+2") is Start.REJOIN
-    assert isinstance(verdict("f+1", "f"), Wait) and isinstance(verdict("f+1", "f+2"), Wait)
+    assert verdict("f", "f+1") is verdict("f+1", "f+1+2") is StartMode.REJOIN
+    assert isinstance(verdict("f+1", "f"), NotYet) and isinstance(verdict("f+1", "f+2"), NotYet)
 
 
 def test_an_image_of_the_only_voter_does_not_start_beside_the_member_that_joined_it():
     image, joined = disk("f+1", alone=True), disk("f+1", index=6)
-    assert isinstance(starters({"a": image, "b": joined, "c": Report(None)}), Wait)
-    assert set(starters({"a": image, "b": disk("f+1"), "c": Report(None)})) == {"a", "b"}
+    assert isinstance(starters({"a": image, "b": joined, "c": SupervisorReport(None)}), NotYet)
+    assert set(starters({"a": image, "b": disk("f+1"), "c": SupervisorReport(None)})) == {"a", "b"}
 
 
 async def rescue(cluster, name):
@@ -111,7 +111,7 @@ async def test_a_rescued_disk_that_had_lost_its_stamp_is_marked_too(trio):
     trio.crash(A, B, C)
     (trio.data / A / "etcd/stamp").unlink()
     await rescue(trio, A)
-    rescued, old = (Folder(trio.data / name).read_stamp().founding for name in (A, B))
+    rescued, old = (MemberFolder(trio.data / name).read_stamp().founding for name in (A, B))
     assert rescued.startswith(old + "+")
 
 
@@ -140,7 +140,7 @@ async def test_the_member_that_joins_a_full_rescued_ledger_has_its_mark(
     await trio.bring_up(A, B)
     await trio.renew_client()
     await trio.copy_of(B)
-    marks = {Folder(trio.data / name).read_stamp().founding for name in (A, B)}
+    marks = {MemberFolder(trio.data / name).read_stamp().founding for name in (A, B)}
     assert len(marks) == 1 and "+" in marks.pop()
     await trio.write(5)
     trio.crash(B)

@@ -10,7 +10,7 @@ from stoker.cluster.configuration.layout import free_port
 from stoker.errors import ConfigError
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.retry import patiently
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.raft_membership import RaftMembership
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
@@ -38,7 +38,7 @@ def doomed(cluster, name, changes):
 async def rejoin_until_killed(cluster, name, changes):
     """Does what its supervisor would."""
     cluster.crash(name)
-    Folder(cluster.data / name).mark_learner(Folder(cluster.data / name).read_log())
+    MemberFolder(cluster.data / name).mark_learner(MemberFolder(cluster.data / name).read_log())
     async with doomed(cluster, name, changes) as membership:
         with suppress(Killed):
             await patiently(membership.reseat, 60)
@@ -163,7 +163,7 @@ async def test_a_voter_whose_learners_mark_outlasted_its_promotion_still_counts(
     await trio.write(5)
     await trio.copy_of(B)
     trio.crash(A, B, C)
-    Folder(trio.data / B).mark_learner(given_up)
+    MemberFolder(trio.data / B).mark_learner(given_up)
     trio.wipe(C)
     await trio.bring_up()
     assert await trio.read() == trio.confirmed

@@ -7,7 +7,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.folder import MemberFolder
 from tests.ledger.test_supervisor import assert_whole
 
 
@@ -34,7 +34,7 @@ def test_a_stamp_that_cannot_be_opened_is_not_taken_for_a_blank_one(tmp_path, mo
     def no_files(*_):
         raise OSError(errno.EMFILE, "Too many open files")
 
-    (folder := Folder(tmp_path)).data.mkdir()
+    (folder := MemberFolder(tmp_path)).data.mkdir()
     folder.amend_stamp(founding="first")
     with monkeypatch.context() as patch, pytest.raises(OSError, match="open files"):
         patch.setattr(Path, "read_bytes", no_files)

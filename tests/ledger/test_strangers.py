@@ -12,7 +12,7 @@ from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.ledger.retry import patiently
 from stoker.ledger.supervisor import reports
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.vetting import IDENTITY_KEY
 
 
@@ -75,7 +75,7 @@ async def test_copied_disks_do_not_start_at_other_addresses(trio, make_members, 
     copy = make_members()
     for name in trio.members:
         if not stamped:
-            Folder(trio.data / name).amend_stamp(peer_url="")
+            MemberFolder(trio.data / name).amend_stamp(peer_url="")
         shutil.copytree(trio.data / name, copy.data / name)
     await trio.bring_up()
     copy.start(*copy.members)

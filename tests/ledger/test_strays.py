@@ -16,7 +16,7 @@ from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.ledger.snapshot import snapshot
-from stoker.ledger.supervisor.comparison import Verdict, examine
+from stoker.ledger.supervisor.comparison import DataVerdict, examine
 from stoker.ledger.supervisor.raft_membership import RaftMembership
 from stoker.ledger.wire import etcd_pb2 as pb
 
@@ -76,7 +76,7 @@ class Hashers:
 @pytest.mark.parametrize("compacted", [7, None])
 async def test_a_peer_that_cannot_be_hashed_is_left_out_and_not_vouched_for(compacted):
     ledger = Hashers(odd := Hasher(1, compacted), whole := Hasher(2), Hasher(3))
-    assert await examine(ledger, whole) == (Verdict.SOUND, False)
+    assert await examine(ledger, whole) == (DataVerdict.SOUND, False)
     with pytest.raises(LedgerUnavailable):
         await examine(ledger, odd)
 

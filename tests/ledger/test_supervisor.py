@@ -151,7 +151,7 @@ async def test_a_crash_of_all_while_one_is_rejoining(trio):
     await trio.write(20)
     trio.crash(B)
     membership = members.RaftMembership(*members.find_member(trio.config, B), None)
-    members.Folder(trio.data / B).mark_learner(None)
+    members.MemberFolder(trio.data / B).mark_learner(None)
     await patiently(membership.reseat)
     await membership.aclose()
     trio.crash(A, C)

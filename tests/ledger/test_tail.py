@@ -8,10 +8,10 @@ import pytest
 
 from stoker.cluster.members import find_member
 from stoker.ledger.supervisor import wal
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.raft_membership import RaftMembership
 from stoker.ledger.supervisor.tail import Tail
-from stoker.ledger.supervisor.tending import Run, Setting
+from stoker.ledger.supervisor.tending import EtcdProcess, MemberSetting
 from stoker.ledger.wire import etcd_pb2 as pb
 
 A = "ledger-0-0"
@@ -24,12 +24,12 @@ async def stopped(make_members):
     await single.bring_up()
     await single.write(3)
     single.crash(A)
-    folder = Folder(single.data / A)
+    folder = MemberFolder(single.data / A)
     (segment,) = wal.segments(folder.data)
     data = segment.read_bytes()
     (folder.path / "records").write_bytes(data[: wal._whole_records(data)[-1][1]])
     segment.unlink()
-    return Setting(*find_member(single.config, A), folder, None)
+    return MemberSetting(*find_member(single.config, A), folder, None)
 
 
 async def writer(folder, then):
@@ -77,7 +77,7 @@ async def test_a_segment_that_is_begun_during_the_stop_is_followed(stopped, monk
         folder, f"trap '{cut}' TERM; echo; while read -t 0.05; (($? > 1)); do :; done"
     )
     async with aclosing(RaftMembership(stopped.ledger, stopped.member, None)) as membership:
-        run = Run(stopped, membership, None, 10)
+        run = EtcdProcess(stopped, membership, None, 10)
         run._status = pb.StatusResponse()
         with closing(run._open_log), closing(run._tail) as tail:
             stopping = asyncio.create_task(run._stop_watched(child))

@@ -9,11 +9,11 @@ from stoker.cluster.configuration.layout import plan
 from stoker.config import ClusterConfig
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
-from stoker.ledger.supervisor.admission import Log, Report, Start
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.admission import Log, StartMode, SupervisorReport
+from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.shell import Supervisor
-from stoker.ledger.supervisor.tending import Setting
-from stoker.ledger.supervisor.witnesses import Stop, Witnesses
+from stoker.ledger.supervisor.tending import MemberSetting
+from stoker.ledger.supervisor.witnesses import WitnessedStop, Witnesses
 
 
 @pytest.mark.parametrize(
@@ -42,10 +42,10 @@ async def test_a_removed_member_may_stay_silent_unless_the_disk_names_it(
         return None if names.index(witness.name) in silent else ""
 
     monkeypatch.setattr(reports, "take_token", take_token)
-    (folder := Folder(tmp_path)).data.mkdir()
+    (folder := MemberFolder(tmp_path)).data.mkdir()
     file = folder.data / "stop"
-    file.write_bytes(msgspec.json.encode(Stop("nonce", [names[n] for n in named])))
-    witnesses = Witnesses(Setting(ledger, ledger.members[0], folder, None))
+    file.write_bytes(msgspec.json.encode(WitnessedStop("nonce", [names[n] for n in named])))
+    witnesses = Witnesses(MemberSetting(ledger, ledger.members[0], folder, None))
     with nullcontext() if resumes else pytest.raises(LedgerUnavailable, match="does not answer"):
         await witnesses.dismiss(names[0], {names[n] for n in removed})
     assert file.exists() != resumes
@@ -64,7 +64,7 @@ async def test_no_majority_is_formed_without_a_member_that_has_just_left_a_new_t
         supervisor._log = Log(1, index, 2, index, index)
 
     async def gather(*_):
-        return {a.name: Report(Log(1, 7, 2, 7, 7), True), b.name: lagging._report()}
+        return {a.name: SupervisorReport(Log(1, 7, 2, 7, 7), True), b.name: lagging._report()}
 
     async def take_token(*_):
         lagging._proof = "digest" * stops_again
@@ -76,4 +76,4 @@ async def test_no_majority_is_formed_without_a_member_that_has_just_left_a_new_t
 
     for fake in gather, take_token, leave_token:
         monkeypatch.setattr(reports, fake.__name__, fake)
-    assert (await chosen._decide_without_majority(None) is Start.RESUME) != stops_again
+    assert (await chosen._decide_without_majority(None) is StartMode.RESUME) != stops_again

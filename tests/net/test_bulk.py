@@ -13,9 +13,17 @@ from stoker.net.frames import FrameDecoder, Outbox, encode
 from stoker.protocol.messages import Message
 from stoker.protocol.moves import Offer
 from stoker.protocol.outcomes import OK, Entry, Result, Timing
-from stoker.protocol.requests import Ask, Event, Events, Open, Send, SessionStatus, Told
+from stoker.protocol.requests import (
+    Events,
+    Forwarded,
+    Open,
+    Send,
+    SessionEvent,
+    SessionStatus,
+    Told,
+)
 from stoker.protocol.signals import Hint
-from stoker.protocol.steps import Done, Invoke, Prompt, Run, Target
+from stoker.protocol.steps import ChatDelta, Done, Invoke, Run, Target
 
 VALUE = Random(0).randbytes(8 * MIB)
 MESSAGES = [VALUE[n : n + MIB // 8] for n in range(64)]
@@ -33,15 +41,15 @@ CARRIERS = {
     "arguments": run(Invoke("t", VALUE, "1")),
     "state to restore": run(Invoke("t", b"{}", "1", Target("o", 1, 2, b"", "v", VALUE))),
     "object's arguments": run(Invoke("t", b"{}", "1", Target("o", 1, 2, VALUE, ""))),
-    "chat": run(Prompt("c", 0, 0, [b"{}", *MESSAGES, b""])),
+    "chat": run(ChatDelta("c", 0, 0, [b"{}", *MESSAGES, b""])),
     "offer": Offer("a", "b", 1, "c", run(Invoke("t", VALUE, "1")), 0, 0),
     "result": Done("i", "k", 1, 2, Result(OK, VALUE, Timing())),
     "state": Done("i", "k", 1, 2, Result(OK, b"0", Timing(), state=VALUE)),
-    "open": Ask(1, Open("s", None, "agent", VALUE, reply_bytes_max=5)),
-    "message": Ask(1, Send("s", None, "m", VALUE)),
+    "open": Forwarded(1, Open("s", None, "agent", VALUE, reply_bytes_max=5)),
+    "message": Forwarded(1, Send("s", None, "m", VALUE)),
     "reply": Told(1, VALUE),
     "final result": Told(1, b"", large=status(VALUE)),
-    "events": Told(1, b"", large=Events([Event(1, 0, each) for each in MESSAGES], status())),
+    "events": Told(1, b"", large=Events([SessionEvent(1, 0, each) for each in MESSAGES], status())),
 }
 
 

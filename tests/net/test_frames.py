@@ -26,7 +26,7 @@ from stoker.net.frames import (
 from stoker.net.link import Hello, read_hello
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import failed
-from stoker.protocol.requests import Ask, Open, Told
+from stoker.protocol.requests import Forwarded, Open, Told
 from stoker.protocol.signals import Directive, Hint
 from stoker.protocol.steps import Done, Holding, Invoke, Publish, Run, Target
 
@@ -36,7 +36,7 @@ SAMPLES = [
     Done("i", "k", 1, 2, failed("Kind", "naïve")),
     Holding(1, {"i": {3: ["k"]}}),
     Publish(1, 2, Directive()),
-    Ask(1, Open("s", None, "agent", b"{}")),
+    Forwarded(1, Open("s", None, "agent", b"{}")),
 ]
 sizes = st.integers(0, 300) | st.sampled_from(
     [PIECE_BYTES + n for n in (-20, -8, 0, 1, 300_000, COPIED_BYTES_MAX)]

@@ -6,8 +6,8 @@ from hypothesis import strategies as st
 from msgspec.structs import astuple
 
 from stoker.observe.account import account_for
-from stoker.protocol.outcomes import Status, Timing
-from stoker.protocol.requests import SessionStatus, Span, Timeline
+from stoker.protocol.outcomes import OutcomeStatus, Timing
+from stoker.protocol.requests import SessionStatus, Span, TimelineReply
 
 T0 = 1_000_000.0
 
@@ -19,14 +19,18 @@ def span(id, start, end, *after, kind="tool", commit_s=0.0, **timing):
     if timing:
         made.timing = Timing(**timing)
     if end is not None:
-        made.finished_at, made.committed_at, made.status = T0 + end - commit_s, T0 + end, Status.OK
+        made.finished_at, made.committed_at, made.status = (
+            T0 + end - commit_s,
+            T0 + end,
+            OutcomeStatus.OK,
+        )
     return made
 
 
 def account(*spans, now=None):
     state = "waiting" if now is None else "working"
     status = SessionStatus("s", "t", "root", "1", state, T0, T0, 1, 0, 0.0)
-    return account_for(Timeline(status, T0 + (now or 9999), list(spans)))
+    return account_for(TimelineReply(status, T0 + (now or 9999), list(spans)))
 
 
 def critical(turn):
@@ -86,7 +90,7 @@ def test_an_unfinished_step_is_held_or_under_way():
 
 def test_a_cancelled_step_is_not_said_to_have_waited():
     step = span("0.0", 0, 20)
-    step.status = Status.CANCELLED
+    step.status = OutcomeStatus.CANCELLED
     assert account(step).critical.waiting_s == 0
     assert "a-tool was cancelled after 20 s" in account(step).why
 

@@ -7,7 +7,7 @@ from stoker.policy.interface import (
     Setting,
 )
 from stoker.policy.registry import load_policy
-from stoker.protocol.outcomes import Result, Status, Timing
+from stoker.protocol.outcomes import OutcomeStatus, Result, Timing
 from stoker.protocol.signals import Hint
 from stoker.protocol.transcript import Transcript
 
@@ -29,7 +29,7 @@ def chat(*parts):
 
 
 def ok(service_s=0.0, instance="", **timing):
-    return Result(Status.OK, b"", Timing(instance, service_s=service_s, **timing))
+    return Result(OutcomeStatus.OK, b"", Timing(instance, service_s=service_s, **timing))
 
 
 def tool_job(expected_s, now=0.0, slack_s=0.0, movable=False, session="session", name="tool"):

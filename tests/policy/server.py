@@ -11,7 +11,7 @@ from stoker.protocol.outcomes import OK, Result, Timing
 from stoker.protocol.signals import Advice, Directive, Hint, Instance, PoolPlan
 from stoker.protocol.transcript import Transcript
 from stoker.standins.batched import BatchedServer
-from stoker.standins.core import FINISHED, Request
+from stoker.standins.core import FINISHED, EngineRequest
 from stoker.standins.lane import LaneServer
 from stoker.standins.spec import ModelSpec
 
@@ -111,7 +111,7 @@ class Server:
         for end in range(2048, len(whole) + 1, 2048):
             names.append(xxh3_64_intdigest(whole[end - 2048 : end], names[-1]))
         sizes = len(text) // 4, reply_tokens
-        request = Request(names[1:], *sizes, owner.engine_priority, owner.chat)
+        request = EngineRequest(names[1:], *sizes, owner.engine_priority, owner.chat)
         self.running[request] = owner
         self.engine.submit(request, self.now)
 

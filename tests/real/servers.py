@@ -12,7 +12,7 @@ import aiohttp
 from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.cluster.configuration.layout import free_port
-from stoker.cluster.machine.processes import Child
+from stoker.cluster.machine.processes import ChildProcess
 from stoker.config import InstanceConfig
 
 FOLDER = Path(os.environ.get("STOKER_REAL", "")).resolve()
@@ -39,7 +39,7 @@ class Server:
             self.url = f"http://127.0.0.1:{self.port}"
             address = ["--host", "127.0.0.1", "--port", str(self.port), "--api-key", KEY]
             command = [*map(str, self.program()), *self.flags.split(), *address]
-            self.child = Child(command, self.log, self.env)
+            self.child = ChildProcess(command, self.log, self.env)
 
     def kill(self):
         self.child.kill()

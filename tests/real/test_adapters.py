@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from stoker.control.executors import Completion
 from stoker.engines import generic, open_engine
-from stoker.engines.replies import Reply
+from stoker.engines.replies import ReplyReader
 from stoker.policy.interface import Evict
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import failure
 from tests.real.servers import CACHE_TOKENS, SLOTS
 
@@ -134,16 +134,16 @@ async def test_a_stream_is_proved_whole_unless_any_piece_is_dropped(engine, monk
                 return ""
         return read(reply, event)
 
-    read, dropped, pieces, resets = Reply._read, 0, [], []
-    monkeypatch.setattr(Reply, "_read", proxy)
+    read, dropped, pieces, resets = ReplyReader._read, 0, [], []
+    monkeypatch.setattr(ReplyReader, "_read", proxy)
     monkeypatch.setattr(generic, "UNSTREAMED_S", 0.0)
     streamed = partial(ask, engine, text, {"max_tokens": 12}, on_text=len)
     result = await streamed(on_reset=lambda: resets.append(dropped))
-    assert result.status is Status.OK and len(pieces) > 1 and not resets
+    assert result.status is OutcomeStatus.OK and len(pieces) > 1 and not resets
     for dropped in range(1, len(pieces) + 1):
         pieces.clear()
         result = await streamed(on_reset=partial(resets.append, dropped))
-        committed = result.status is Status.OK and dropped not in resets
+        committed = result.status is OutcomeStatus.OK and dropped not in resets
         assert not committed or len(pieces) < dropped
 
 
@@ -159,7 +159,7 @@ async def test_a_server_that_takes_any_name_gets_no_work_for_another_model(serve
 async def test_a_salt_that_is_needed_is_never_dropped(server, engine):
     result = await ask(engine, "Hello.", cache_salt="c3")
     if server.adapter in ("sglang", "vllm"):
-        assert result.status is Status.OK
+        assert result.status is OutcomeStatus.OK
     else:
         assert failure(result) == ("NoPrivateCache", Retry.NEVER)
 
@@ -173,7 +173,7 @@ async def test_the_lowest_priority_starts_first(gpu_engine, server, engine, unti
         calls[-1].add_done_callback(lambda _, priority=priority: ended.append(priority))
         await holding(server, SLOTS + len(calls), until)
     blockers.pop().cancel()
-    assert {result.status for result in await asyncio.gather(*calls)} == {Status.OK}
+    assert {result.status for result in await asyncio.gather(*calls)} == {OutcomeStatus.OK}
     for blocker in blockers:
         blocker.cancel()
     assert ended == [1, 2, 3]

@@ -17,7 +17,7 @@ from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.memory import MemoryLedger
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key, revocation_key
-from stoker.protocol.outcomes import Failure, Status
+from stoker.protocol.outcomes import Failure, OutcomeStatus
 from stoker.protocol.signals import Hint
 from stoker.protocol.steps import Invoke, Run, Target
 from stoker.sandbox.node import open_sandboxes
@@ -54,12 +54,12 @@ def on(order, after=None, *, fence=1, send_state=False, object_id="o"):
 
 
 def value(result):
-    assert result.status is Status.OK, result.value
+    assert result.status is OutcomeStatus.OK, result.value
     return msgspec.json.decode(result.value)
 
 
 def failure(result):
-    assert result.status is Status.FAILED, result.value
+    assert result.status is OutcomeStatus.FAILED, result.value
     return msgspec.json.decode(result.value, type=Failure)
 
 

@@ -89,7 +89,7 @@ class Knot:
 def collector(monkeypatch):
     thresholds = gc.get_threshold()
     monkeypatch.setattr(cycles.sys, "getallocatedblocks", lambda: 1000)
-    yield cycles.Collector()
+    yield cycles.CycleCollector()
     gc.unfreeze()
     gc.set_threshold(*thresholds)
 

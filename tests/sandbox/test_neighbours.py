@@ -117,4 +117,4 @@ def test_a_look_at_memory_outlasts_a_shortage_of_files(monkeypatch):
         raise OSError(errno.EMFILE, "Too many open files")
 
     monkeypatch.setattr(psutil, "virtual_memory", no_files)
-    assert not room.Room().tight(0)
+    assert not room.Headroom().tight(0)

@@ -8,7 +8,7 @@ import pytest
 
 from stoker.limits import LEASE_S, LEASE_WAIT_S
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import Result, Status, Timing
+from stoker.protocol.outcomes import OutcomeStatus, Result, Timing
 from stoker.protocol.steps import Discard, Release, Target
 from stoker.sandbox.jobs import Refusal
 from stoker.sandbox.state import Freed, SandboxState
@@ -38,7 +38,7 @@ class Sandbox:
     def stop(self, job):
         def end():
             if self.running.pop(job, None) is not None:
-                self.state.ended(job, Result(Status.OK, b"1", Timing()))
+                self.state.ended(job, Result(OutcomeStatus.OK, b"1", Timing()))
 
         self.world.later.append(end)
 

@@ -11,7 +11,7 @@ import pytest
 
 from stoker.errors import ConfigError
 from stoker.limits import MIB, VALUE_BYTES_MAX
-from stoker.protocol.outcomes import Retry, Status
+from stoker.protocol.outcomes import OutcomeStatus, Retry
 from stoker.sandbox.node import PAUSED_S, open_sandboxes
 from stoker.sandbox.pool import crew
 from stoker.sandbox.pool import shared as sharing
@@ -143,7 +143,7 @@ async def test_a_short_stall_of_the_node_uses_none_of_a_timeout(tmp_path, starte
         time.sleep(2 + PAUSED_S / 10)  # noqa: ASYNC251
         await pids_in(started)
         (tmp_path / "go").touch()
-        assert (await answer).status is Status.OK
+        assert (await answer).status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize("how", ["exit", "segfault"])
@@ -166,7 +166,7 @@ async def test_a_crash_with_no_known_cause_is_traced_by_running_suspects_alone(t
         culprit = await until_settled(rig, step("shared_crash", {"how": "thread"}))
         (tmp_path / "go").touch()
         assert (failure(culprit).kind, culprit.retry) == ("Crashed", Retry.COUNTED)
-        assert (await innocent).status is Status.OK
+        assert (await innocent).status is OutcomeStatus.OK
 
 
 async def test_a_crash_in_a_thread_is_not_blamed_on_the_call_that_has_the_loop(started):
@@ -178,7 +178,7 @@ async def test_a_crash_in_a_thread_is_not_blamed_on_the_call_that_has_the_loop(s
         innocent = rig.call("shared_doze", {"started": started + "b"})
         assert (await culprit).retry is Retry.FREE
         Path(started + "b.go").touch()  # noqa: ASYNC240
-        assert (await innocent).status is Status.OK
+        assert (await innocent).status is OutcomeStatus.OK
 
 
 async def test_a_worker_killed_from_outside_costs_its_call_no_retry(started):
@@ -350,7 +350,7 @@ async def test_calls_that_wedge_a_worker_run_again_here_and_alone(started, monke
         assert not any(each.done() for each in blockers)
         assert len(set(await pids_in(started, 3))) == 3
         Path(started + ".go").touch()  # noqa: ASYNC240
-        assert [(await each).status for each in blockers] == [Status.OK] * 2
+        assert [(await each).status for each in blockers] == [OutcomeStatus.OK] * 2
         assert not rig.boxes._due
 
 

@@ -10,7 +10,7 @@ import msgspec
 
 import stoker
 from stoker import sim
-from stoker.protocol.outcomes import Retry, Status, failed
+from stoker.protocol.outcomes import OutcomeStatus, Retry, failed
 from stoker.standins.engine import StandinEngine
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import Conversation, instruction, text
@@ -48,7 +48,7 @@ class Sampler(StandinEngine):
         result = None if self.outages else await super().complete(completion)
         if self.outages or result is None:
             return failed("EngineDown", "connection refused", Retry.FREE)
-        if result.status is Status.OK:
+        if result.status is OutcomeStatus.OK:
             reply = msgspec.json.decode(result.value)
             reply["content"] += f"~{self.evidence.serial()}"
             result.value = msgspec.json.encode(reply)

@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter
 from copy import deepcopy
 
-from stoker.blobs.messages import Describe
+from stoker.blobs.messages import DescribeBlobs
 from stoker.blobs.names import is_whole
 
 CATCH_UP_WITHIN_S = 120.0
@@ -133,5 +133,5 @@ def _deleted(member, name):
 
 
 async def _says_caught_up(member):
-    process, state = member.process, (await member.server.answer(Describe())).state
+    process, state = member.process, (await member.server.answer(DescribeBlobs())).state
     return not process.dead and state.caught_up

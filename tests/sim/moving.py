@@ -5,7 +5,7 @@ from contextlib import ExitStack, suppress
 from unittest.mock import patch
 
 from stoker.errors import Unavailable
-from stoker.host.moving.plan import PLAN_SETTING, Plan
+from stoker.host.moving.plan import PLAN_SETTING, CellPlan
 from stoker.membership import Membership
 from stoker.protocol import stored
 from tests.sim.crossings import Crossings
@@ -23,7 +23,7 @@ KNOBS = {
 async def set_plan(cluster, cells, cell=0):
     """As a command does that reaches one ledger. The hosts pass it on."""
     membership = Membership(cluster.ledgers[cell].store, str(cluster.wall()))
-    await membership.change_setting(PLAN_SETTING, stored.encode(Plan(cells)), cluster.wall())
+    await membership.change_setting(PLAN_SETTING, stored.encode(CellPlan(cells)), cluster.wall())
 
 
 class MovingTrial(Trial):

@@ -10,7 +10,7 @@ from tests.sim.trial import run_trial
 BATCHES, SEEDS_PER_BATCH, FIRST_SEED = 2, 40, 10_000
 KNOBS = {
     "stoker.host.core.agents.LAUNCHES_MAX": 1,
-    "stoker.host.core.calls.Calls._room": lambda self, tree, pool: 2 - tree.in_flight[pool],
+    "stoker.host.core.calls.CallHandler._room": lambda self, tree, pool: 2 - tree.in_flight[pool],
     "stoker.host.core.calls.STEPS_BEYOND_SLOTS": 0,
     "stoker.host.core.proposals.UNSETTLED_BYTES_MAX": 1,
     "stoker.host.core.sessions.CALLS_AT_ONCE": 1,

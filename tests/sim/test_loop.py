@@ -8,7 +8,7 @@ from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.protocol.steps import Sync
 from stoker.sim.ledger import LedgerClient, SimLedger
 from stoker.sim.loop import Process, running_loop
-from stoker.sim.network import Network, SimEndpoint
+from stoker.sim.network import SimEndpoint, SimNetwork
 
 
 def spawn(process, coroutine):
@@ -113,7 +113,7 @@ def test_nothing_escapes_a_killed_process():
         escaped.append("task")
 
     async def main():
-        network = Network(sim.Weather(), Random(0))
+        network = SimNetwork(sim.Weather(), Random(0))
         ledger, process = SimLedger(network, Random(0)), Process("p")
         await SimEndpoint(network, "q", "q", Process("q")).listen(lambda *m: escaped.append(m))
 
@@ -140,7 +140,7 @@ def rounds_received(weather, seed=0):
     received = []
 
     async def main():
-        network = Network(weather, Random(seed))
+        network = SimNetwork(weather, Random(seed))
         sender = SimEndpoint(network, "a", "a", Process("a"))
         receiver = SimEndpoint(network, "b", "b", Process("b"))
         await receiver.listen(lambda _, message: received.append(message.round))
@@ -166,7 +166,7 @@ def test_foul_weather_loses_repeats_and_reorders_the_same_way_for_a_seed():
 
 def test_a_cut_can_be_one_way():
     async def main():
-        network = Network(sim.Weather(), Random(0))
+        network = SimNetwork(sim.Weather(), Random(0))
         with network.cut(["a", "b"], None):
             assert network.reaches("a", "b") and network.reaches("c", "a")
             assert not network.reaches("a", "c")
@@ -177,7 +177,7 @@ def test_a_cut_can_be_one_way():
 
 def test_a_commit_that_timed_out_may_land_later():
     async def main():
-        network = Network(sim.Weather(ledger_timeouts=1.0), Random(0))
+        network = SimNetwork(sim.Weather(ledger_timeouts=1.0), Random(0))
         ledger = SimLedger(network, Random(0))
         client, absent_at_timeout = LedgerClient(ledger, "a", Process("a")), []
         for key in (bytes([n]) for n in range(30)):
@@ -193,7 +193,7 @@ def test_a_commit_that_timed_out_may_land_later():
 
 def test_the_ledger_stalls_for_an_election_and_stops_without_a_majority():
     async def main():
-        ledger = SimLedger(Network(sim.Weather(), Random(0)), Random(0))
+        ledger = SimLedger(SimNetwork(sim.Weather(), Random(0)), Random(0))
         client = LedgerClient(ledger, "a", Process("a"))
         with ledger.without([ledger.leader]):
             assert not ledger.available

@@ -48,12 +48,12 @@ def write_unguarded(patch):
 
 
 def copy_no_blob_after_the_seal(patch):
-    copy = transfer.Transfer._copy_blobs
+    copy = transfer.ShardTransfer._copy_blobs
 
     async def early_only(self, items, bytes_per_s):
         await copy(self, items if bytes_per_s < float("inf") else [], bytes_per_s)
 
-    patch.setattr(transfer.Transfer, "_copy_blobs", early_only)
+    patch.setattr(transfer.ShardTransfer, "_copy_blobs", early_only)
 
 
 MUTATIONS = {

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 
-from stoker.host.core.sessions import Sessions
+from stoker.host.core.sessions import SessionHandler
 from stoker.host.shards.compaction import Compactor
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.committer import Committer
@@ -76,10 +76,10 @@ def keep_a_cancelled_calls_state(patch):
 
 
 def forget_message_ids(patch):
-    post = Sessions.post
+    post = SessionHandler.post
     serial = iter(range(1 << 30))
     patch.setattr(
-        Sessions,
+        SessionHandler,
         "post",
         lambda self, session, _, *body: post(self, session, f"m{next(serial)}", *body),
     )

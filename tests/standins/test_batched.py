@@ -7,10 +7,10 @@ from hypothesis import strategies as st
 from pytest import approx
 
 from stoker.standins.batched import BatchedServer
-from stoker.standins.core import Phase, Request
+from stoker.standins.core import EngineRequest, RequestPhase
 from stoker.standins.lane import LaneServer
 from stoker.standins.spec import ModelSpec
-from stoker.standins.tiers import HostTier, Pool
+from stoker.standins.tiers import HostTier, PooledTier
 from tests.standins.stepwise import Job, Stepwise
 
 BLOCK = 4
@@ -35,7 +35,7 @@ def names(path):
 
 def request(prompt, reply="", priority=0):
     """The prompt has one token more than its whole blocks, and the reply as many as its own."""
-    return Request(
+    return EngineRequest(
         names(prompt + reply), len(prompt) * BLOCK + 1, max(1, len(reply) * BLOCK), priority
     )
 
@@ -58,7 +58,7 @@ def test_a_step_takes_what_the_formula_says():
         prefill_ms_per_k_per_k=0.5,
         step_tokens=8000,
     )
-    alone = serve(BatchedServer(costs), Request(list(range(19)), 10_000, 3))
+    alone = serve(BatchedServer(costs), EngineRequest(list(range(19)), 10_000, 3))
     chunks_ms = 8 * (10 + 0.5 * 4) + 2 * (10 + 0.5 * 9)
     decodes_ms = 2 * 0.1 + 0.02 * (10.001 + 10.002)
     assert alone.busy_s == approx((chunks_ms + decodes_ms) / 1000)
@@ -138,9 +138,9 @@ def test_the_last_in_queue_order_is_preempted_and_recomputes(priority):
     assert victim.prefilled_tokens > 5 and victim.ended_s > winner.ended_s
     assert victim.service_s <= winner.service_s == 12, "recomputing is not service"
     assert [phase for phase, each in model.changes if each is victim] == [
-        Phase.PREFILLING,
-        Phase.DECODING,
-        Phase.FINISHED,
+        RequestPhase.PREFILLING,
+        RequestPhase.DECODING,
+        RequestPhase.FINISHED,
     ]
 
 
@@ -173,7 +173,7 @@ def test_an_aborted_load_makes_way_for_the_next():
     model.submit(short, 100)
     model.abort(long, 102)
     model.advance(inf)
-    assert (long.phase, long.loaded_tokens, model.cache.in_use) == (Phase.ABORTED, 0, 0)
+    assert (long.phase, long.loaded_tokens, model.cache.in_use) == (RequestPhase.ABORTED, 0, 0)
     assert short.ended_s == 102 + 4 + 1
 
 
@@ -184,7 +184,7 @@ def test_the_host_tier_drops_tails_first():
     assert serve(model, request("abcd"), at=50).cached_tokens == 2 * BLOCK
 
 
-@pytest.mark.parametrize(("shared", "cached"), [(None, 0), (HostTier(9), 8), (Pool(), 8)])
+@pytest.mark.parametrize(("shared", "cached"), [(None, 0), (HostTier(9), 8), (PooledTier(), 8)])
 def test_dropping_the_cache_clears_only_the_servers_own_tier(shared, cached):
     model = BatchedServer(spec(host_blocks=9), shared)
     serve(model, request("ab"))
@@ -195,23 +195,23 @@ def test_dropping_the_cache_clears_only_the_servers_own_tier(shared, cached):
 
 @pytest.mark.parametrize("kind", [LaneServer, BatchedServer])
 def test_pooled_servers_prefill_no_block_twice_and_load_nothing(kind):
-    pool, requests = Pool(), [request("abcdefgh") for _ in range(3)]
+    pool, requests = PooledTier(), [request("abcdefgh") for _ in range(3)]
     servers = [kind(spec(step_tokens=8), pool) for _ in requests]
     for now in range(20):
         for model, each in zip(servers, requests, strict=True):
             model.advance(now) if now else model.submit(each, now)
-    assert all(each.phase is Phase.FINISHED and not each.loaded_tokens for each in requests)
+    assert all(each.phase is RequestPhase.FINISHED and not each.loaded_tokens for each in requests)
     assert sum(each.prefilled_tokens for each in requests) == 8 * BLOCK + len(requests)
 
 
 def test_pooled_requests_still_need_blocks():
-    first, second = serve(BatchedServer(spec(5), Pool()), request("abc"), request("xyz"))
+    first, second = serve(BatchedServer(spec(5), PooledTier()), request("abc"), request("xyz"))
     assert second.started_s == first.ended_s
 
 
 def test_a_long_reply_is_a_few_events():
     model, wakes = BatchedServer(ModelSpec(engine="batched")), 0
-    model.submit(Request(list(range(20)), 100, 10_200), 0)
+    model.submit(EngineRequest(list(range(20)), 100, 10_200), 0)
     while model.wake_s is not None:
         model.advance(model.wake_s)
         wakes += 1
@@ -252,7 +252,7 @@ def test_runs_of_steps_agree_with_single_steps(seed, blocks, host_blocks, slots,
     jobs, model = drawn_jobs(rng, blocks, 25), BatchedServer(chosen)
     Stepwise(chosen).play(jobs)
 
-    requests = {job: Request(job.names, job.prompt, job.reply, job.order[0]) for job in jobs}
+    requests = {job: EngineRequest(job.names, job.prompt, job.reply, job.order[0]) for job in jobs}
     calls = [(job.arrives_s, model.submit, job) for job in jobs]
     calls += [(job.leaves_s, model.abort, job) for job in jobs if job.leaves_s < inf]
     for at, call, job in sorted(calls, key=lambda call: call[0]):
@@ -263,7 +263,7 @@ def test_runs_of_steps_agree_with_single_steps(seed, blocks, host_blocks, slots,
 
     assert (model.running, model.waiting, model.cache.in_use) == (0, 0, 0)
     for job, got in requests.items():
-        assert (got.phase is Phase.FINISHED) == (job.ended_s is not None)
+        assert (got.phase is RequestPhase.FINISHED) == (job.ended_s is not None)
         assert (got.cached_tokens, got.preemptions) == (job.cached or 0, job.preemptions)
         assert (got.prefilled_tokens, got.loaded_tokens) == (job.prefilled, job.loaded)
         if job.ended_s is not None:

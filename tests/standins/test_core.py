@@ -2,7 +2,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stoker.standins.core import Phase, Request
+from stoker.standins.core import EngineRequest, RequestPhase
 from stoker.standins.lane import LaneServer
 from stoker.standins.spec import ModelSpec
 
@@ -17,7 +17,7 @@ def server(blocks=100, **spec):
 def request(path, reply=0, **rest):
     """Each letter of `path` is a block."""
     names = [int.from_bytes(path[: n + 1].encode()) for n in range(len(path))]
-    return Request(names, len(path) * BLOCK - reply, reply, **rest)
+    return EngineRequest(names, len(path) * BLOCK - reply, reply, **rest)
 
 
 def serve(model, path, **rest):
@@ -71,7 +71,7 @@ def test_batches_and_slow_servers_stretch_time():
 
 def test_a_reply_is_cached_but_a_partial_block_is_not():
     model = server()
-    model.submit(Request(request("ab").names, 15, 10), 0)
+    model.submit(EngineRequest(request("ab").names, 15, 10), 0)
     assert model.cache.in_use == 3
     model.advance(100)
     assert (serve(model, "abc"), model.cache.in_use) == (2, 0)
@@ -164,7 +164,7 @@ def test_blocks_are_conserved_whatever_happens(actions):
         model.cache.check_invariants()
     model.advance(1e9)
     model.drop_cache()
-    assert all(each.phase in (Phase.FINISHED, Phase.ABORTED) for each in asked)
+    assert all(each.phase in (RequestPhase.FINISHED, RequestPhase.ABORTED) for each in asked)
     assert (model.running, model.waiting, model.cache.in_use, model.cache.size) == (0, 0, 0, 0)
 
 

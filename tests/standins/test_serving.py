@@ -24,7 +24,7 @@ from stoker.policy.interface import Evict, Rank
 from stoker.standins import generation
 from stoker.standins.engine import IdleChats, StandinEngine
 from stoker.standins.samples import sample_json
-from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.server import FleetSpec, Served, serving
 from stoker.standins.sharing import sharing
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import Conversation, instruction, text
@@ -37,7 +37,7 @@ BATCHED = replace(SPEC, engine="batched", step_tokens=100)
 @asynccontextmanager
 async def opened(face, spec=SPEC):
     records = []
-    async with serving(Fleet([Served("m", spec=spec)]), records.append) as urls:
+    async with serving(FleetSpec([Served("m", spec=spec)]), records.append) as urls:
         adapter = "standin" if spec.engine == "lane" else "vllm"
         config = InstanceConfig(name="m", pool="p", engine=adapter, url=urls["m"])
         if face == "http":
@@ -317,7 +317,7 @@ def test_answers_and_streams_hold_under_preemption(host_tokens):
 
 async def test_processes_share_a_tier_that_outlives_them():
     async def cached_tokens(address):
-        async with serving(Fleet([Served("m", spec=BATCHED)], tier=address)) as urls:
+        async with serving(FleetSpec([Served("m", spec=BATCHED)], tier=address)) as urls:
             engine = open_engine(InstanceConfig(name="m", pool="p", engine="vllm", url=urls["m"]))
             result, right = await Chat(engine, "a").ask(text(1, 64))
             await engine.close()
@@ -357,7 +357,7 @@ def test_a_sample_fits_its_schema(kind):
     ],
 )
 async def test_the_server_answers_and_hangs_up_as_http_asks(sent, statuses):
-    async with serving(Fleet([Served("m")])) as urls:
+    async with serving(FleetSpec([Served("m")])) as urls:
         reader, writer = await asyncio.open_connection("127.0.0.1", urls["m"].rpartition(":")[2])
         writer.write(sent)
         assert re.findall(rb"HTTP/1.1 (\d+)", await reader.read()) == statuses

@@ -11,7 +11,7 @@ import msgspec
 import pydantic
 
 import stoker
-from stoker.protocol.outcomes import Entry, Status
+from stoker.protocol.outcomes import Entry, OutcomeStatus
 from stoker.protocol.outputs import split_output
 from stoker.workflow.encoding.clients import read_output, write_arguments, write_message
 from stoker.workflow.encoding.signatures import Signature
@@ -27,12 +27,12 @@ def tool_of(takes=Any, gives=Any):
 
 
 def answer(d, index, data):
-    d.feed(Entry("0", index, d.out[index].fingerprint, Status.OK, data, d.now))
+    d.feed(Entry("0", index, d.out[index].fingerprint, OutcomeStatus.OK, data, d.now))
 
 
 def going(d):
     """Raises what the agent was refused."""
-    if d.run.ended is not None and d.run.ended.status is Status.FAILED:
+    if d.run.ended is not None and d.run.ended.status is OutcomeStatus.FAILED:
         failure = d.failure
         assert failure.kind == "BadRequest", failure
         raise stoker.BadRequest(failure.message)

@@ -5,9 +5,9 @@ import weakref
 import msgspec
 
 import stoker
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, Status
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, OutcomeStatus
 from stoker.protocol.outputs import split_output
-from stoker.workflow.calls import LOOP_RULES, Start
+from stoker.workflow.calls import LOOP_RULES, RunStart
 
 app = stoker.App("test")
 model = app.model("m")
@@ -48,7 +48,7 @@ class Driver:
         self.app.routines, self.app.pools = app.routines, app.pools
         self.app.prompts.update(prompts)
         self.app.agent(name="main")(function)
-        start = Start("s", "s~1", "t", path, "main", args, 100.0, first_index, rules, **more)
+        start = RunStart("s", "s~1", "t", path, "main", args, 100.0, first_index, rules, **more)
         self.run = self.app.begin(start)
         self.out, self.cancels, self.journal, self.handed = {}, [], [], []
         self.now = 100.0
@@ -70,7 +70,7 @@ class Driver:
         self.run.feed(entry, replaying)
         self._drain()
 
-    def answer(self, index, value=None, status=Status.OK, **fields):
+    def answer(self, index, value=None, status=OutcomeStatus.OK, **fields):
         data = msgspec.json.encode(value)
         self.feed(Entry("0", index, self.out[index].fingerprint, status, data, self.now, **fields))
 
@@ -78,14 +78,14 @@ class Driver:
         self.answer(index, {"role": "assistant", "content": text}, **fields)
 
     def fail(self, index, kind="Boom"):
-        self.answer(index, Failure(kind, "it broke"), Status.FAILED)
+        self.answer(index, Failure(kind, "it broke"), OutcomeStatus.FAILED)
 
     def confirm_cancels(self):
         while waiting := [index for index in self.cancels if index in self.out]:
-            self.answer(waiting[0], status=Status.CANCELLED)
+            self.answer(waiting[0], status=OutcomeStatus.CANCELLED)
 
     def stop(self):
-        self.feed(Entry("0", CANCEL_INDEX, 0, Status.CANCELLED, b"null", self.now))
+        self.feed(Entry("0", CANCEL_INDEX, 0, OutcomeStatus.CANCELLED, b"null", self.now))
 
     def args(self, index):
         return msgspec.json.decode(split_output(self.out[index].args)[0])
@@ -99,10 +99,10 @@ class Driver:
 
     @property
     def result(self):
-        assert self.run.ended.status is Status.OK, self.run.ended
+        assert self.run.ended.status is OutcomeStatus.OK, self.run.ended
         return msgspec.json.decode(split_output(self.run.ended.value)[0])
 
     @property
     def failure(self):
-        assert self.run.ended.status is Status.FAILED, self.run.ended
+        assert self.run.ended.status is OutcomeStatus.FAILED, self.run.ended
         return msgspec.json.decode(self.run.ended.value, type=Failure)

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import UNREAD, Kind
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.workflow.calls import UNREAD, CallKind
 
 
 def waiting(d, kind):
@@ -12,7 +12,7 @@ def waiting(d, kind):
 
 def out(d):
     """What the tool calls that are out, and still wanted, were given."""
-    return {d.args(index)["value"]: index for index in waiting(d, Kind.TOOL)}
+    return {d.args(index)["value"]: index for index in waiting(d, CallKind.TOOL)}
 
 
 def finish(d):
@@ -31,18 +31,18 @@ def finish(d):
 def send(d, *messages):
     for message in messages:
         d.confirm_cancels()
-        d.answer(waiting(d, Kind.RECEIVE)[0], message)
+        d.answer(waiting(d, CallKind.RECEIVE)[0], message)
 
 
 def ring(d):
     d.now += 100
-    d.answer(waiting(d, Kind.SLEEP)[0])
+    d.answer(waiting(d, CallKind.SLEEP)[0])
 
 
 def handed_on(d):
     """The messages that its restart gives to the next run."""
     d.confirm_cancels()
-    assert d.run.ended.status is Status.RESTARTED, d.run.ended
+    assert d.run.ended.status is OutcomeStatus.RESTARTED, d.run.ended
     return msgspec.json.decode(d.run.ended.value).get(UNREAD, [])
 
 

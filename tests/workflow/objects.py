@@ -1,6 +1,6 @@
 """Saves and loads objects in the test's own process."""
 
-from stoker.workflow.objects.lifecycle import Held, Lifecycle, forget_classes
+from stoker.workflow.objects.lifecycle import Lifecycle, LiveObject, forget_classes
 
 
 def finish(coroutine):
@@ -14,7 +14,7 @@ def finish(coroutine):
 
 def save(instance):
     forget_classes()
-    return finish(Lifecycle(type(instance)).snapshot(Held(instance)))
+    return finish(Lifecycle(type(instance)).snapshot(LiveObject(instance)))
 
 
 def load(cls, state):

@@ -7,8 +7,8 @@ from random import Random
 from xxhash import xxh3_64_hexdigest
 
 import stoker
-from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import Kind
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.workflow.calls import CallKind
 from tests.workflow.driver import Box, Driver, echo, model
 
 LEAVES = ["tool", "use", "ask", "add", "fork", "method", "emit", "receive", "sleep", "drop", "dice"]
@@ -115,10 +115,10 @@ def answer_one(d, chance):
     if roll > 0.97 and len(d.journal) < 100:
         d.stop()
     elif index in d.cancels and roll < 0.6:
-        d.answer(index, status=Status.CANCELLED)
-    elif 0.5 < roll < 0.7 and kind in (Kind.TOOL, Kind.MODEL, Kind.METHOD):
+        d.answer(index, status=OutcomeStatus.CANCELLED)
+    elif 0.5 < roll < 0.7 and kind in (CallKind.TOOL, CallKind.MODEL, CallKind.METHOD):
         d.fail(index)
-    elif kind is Kind.MODEL:
+    elif kind is CallKind.MODEL:
         d.say(index, f"reply {index}")
     else:
         d.answer(index, index)
@@ -133,7 +133,7 @@ def draw_plan(chance, depth=0):
 
 def frontier(d):
     """A digest of what the journal does not hold: the calls that are out, and the run's end."""
-    waits = Kind.RECEIVE, Kind.SLEEP
+    waits = CallKind.RECEIVE, CallKind.SLEEP
     calls = sorted(
         (n, c.fingerprint, n in d.cancels) for n, c in d.out.items() if c.kind not in waits
     )

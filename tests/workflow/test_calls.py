@@ -5,8 +5,8 @@ import pytest
 
 import stoker
 from stoker import limits
-from stoker.protocol.outcomes import Entry, Status, Timing
-from stoker.workflow.calls import Kind
+from stoker.protocol.outcomes import Entry, OutcomeStatus, Timing
+from stoker.workflow.calls import CallKind
 from tests.workflow.doors import tool_of
 from tests.workflow.driver import Box, Driver, echo, model, other
 
@@ -135,7 +135,7 @@ def test_a_cancelled_agent_can_clean_up():
     d.stop()
     d.confirm_cancels()
     d.answer(1)
-    assert d.run.ended.status is Status.CANCELLED
+    assert d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def test_cancelling_an_agent_that_has_returned_cancels_what_it_left():
@@ -145,7 +145,7 @@ def test_cancelling_an_agent_that_has_returned_cancels_what_it_left():
     d = Driver(main)
     d.stop()
     d.confirm_cancels()
-    assert d.cancels == [0] and d.run.ended.status is Status.CANCELLED
+    assert d.cancels == [0] and d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def test_calls_on_an_object_go_one_at_a_time_and_only_accepted_state_counts():
@@ -196,9 +196,9 @@ def test_events_keep_their_order_and_do_not_wait_for_each_other():
         await stoker.receive()
 
     d = Driver(main)
-    assert [c.kind for c in d.out.values()] == [Kind.TOOL, Kind.RECEIVE]
+    assert [c.kind for c in d.out.values()] == [CallKind.TOOL, CallKind.RECEIVE]
     d.answer(0, "first")
-    assert [d.args(i) for i, c in d.out.items() if c.kind is Kind.EMIT] == ["first", "second"]
+    assert [d.args(i) for i, c in d.out.items() if c.kind is CallKind.EMIT] == ["first", "second"]
 
 
 def test_an_event_that_cannot_be_made_fails_the_agent():
@@ -225,7 +225,7 @@ def test_an_event_that_fails_at_once_fails_the_agent_unless_it_is_awaited(awaite
 
     d = Driver(main, replaying=replaying)
     failure = b'{"kind":"Boom","message":"it broke"}'
-    d.feed(Entry("0", 0, d.out[0].fingerprint, Status.FAILED, failure, d.now), replaying)
+    d.feed(Entry("0", 0, d.out[0].fingerprint, OutcomeStatus.FAILED, failure, d.now), replaying)
     assert d.result == "handled" if awaited else d.failure.kind == "Boom"
 
 
@@ -251,7 +251,7 @@ def test_such_a_message_survives_a_restart():
     d.answer(1)
     d.answer(0, "hello")
     status, args, next_index = d.run.ended[:3]
-    assert (status, next_index) == (Status.RESTARTED, 2)
+    assert (status, next_index) == (OutcomeStatus.RESTARTED, 2)
     assert Driver(impatient, args, first_index=next_index).result == "in time"
 
 
@@ -261,7 +261,7 @@ def test_restart_waits_for_futures():
 
     d = Driver(main, first_index=5)
     d.answer(5, 3)
-    assert d.run.ended[:3] == (Status.RESTARTED, b'{"n":3}', 6)
+    assert d.run.ended[:3] == (OutcomeStatus.RESTARTED, b'{"n":3}', 6)
 
 
 def test_a_cancelled_agent_cannot_restart():
@@ -274,7 +274,7 @@ def test_a_cancelled_agent_cannot_restart():
     d = Driver(main)
     d.stop()
     d.confirm_cancels()
-    assert d.run.ended.status is Status.CANCELLED
+    assert d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def test_a_message_is_checked_against_the_receive():

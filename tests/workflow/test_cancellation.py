@@ -7,8 +7,8 @@ from random import Random
 import pytest
 
 import stoker
-from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import KNOWN_LOOP_RULES, Kind
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.workflow.calls import KNOWN_LOOP_RULES, CallKind
 from tests.workflow.driver import Box, Driver, echo
 from tests.workflow.hosting import finish, out
 
@@ -144,7 +144,7 @@ def test_a_cancellation_does_not_cut_clean_up_short(main):
     if "main tidies" in out(d):
         d.answer(out(d)["main tidies"])
     assert finish(d) == ["tidy 1", "tidy 2"]
-    assert d.run.ended.status is Status.CANCELLED
+    assert d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def test_a_restarting_agent_s_clean_up_still_has_its_tasks():
@@ -169,7 +169,7 @@ def test_shielded_work_goes_on_while_clean_up_waits_for_it(start):
 
     d = Driver(main)
     d.stop()
-    assert finish(d)[-1] == "deploy" and d.run.ended.status is Status.CANCELLED
+    assert finish(d)[-1] == "deploy" and d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def test_an_agent_that_catches_a_cancellation_goes_on_with_its_old_tasks():
@@ -200,7 +200,7 @@ def test_a_task_that_has_called_uncancel_is_a_leftover_again():
 
     d = Driver(main)
     d.stop()
-    assert finish(d) == ["tidy 1", "tidy 2"] and d.run.ended.status is Status.CANCELLED
+    assert finish(d) == ["tidy 1", "tidy 2"] and d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def test_a_task_that_clean_up_leaves_behind_is_cancelled_in_its_turn():
@@ -212,7 +212,7 @@ def test_a_task_that_clean_up_leaves_behind_is_cancelled_in_its_turn():
 
     d = Driver(main)
     d.stop()
-    assert finish(d) == ["tidy 1", "tidy 2"] and d.run.ended.status is Status.CANCELLED
+    assert finish(d) == ["tidy 1", "tidy 2"] and d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 class Tree:
@@ -271,9 +271,13 @@ def test_every_clean_up_in_a_random_tree_of_tasks_runs_to_its_end(how):
         d.stop() if how == "cancel" else d.fail(out(d)["fuse"])
         while d.out:
             index = chance.choice([n for n in d.out if n in d.cancels or n in out(d).values()])
-            d.answer(index, status=Status.CANCELLED if index in d.cancels else Status.OK)
+            d.answer(
+                index, status=OutcomeStatus.CANCELLED if index in d.cancels else OutcomeStatus.OK
+            )
         assert sorted(tree.cleaned) == sorted(tree.begun), seed
-        assert d.run.ended.status is (Status.CANCELLED if how == "cancel" else Status.FAILED)
+        assert d.run.ended.status is (
+            OutcomeStatus.CANCELLED if how == "cancel" else OutcomeStatus.FAILED
+        )
 
 
 @pytest.mark.parametrize("how", ["passed", "awaited", "a task"])
@@ -296,7 +300,7 @@ def test_what_clean_up_turns_to_first_is_not_cancelled(how):
     assert sorted(out(d)) == ["create 1"] * (how == "a task") + ["create 2"]
     for index in out(d).values():
         d.answer(index, "destroy")
-    assert finish(d) == ["destroy"] and d.run.ended.status is Status.CANCELLED
+    assert finish(d) == ["destroy"] and d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def end(how, background):
@@ -316,7 +320,7 @@ def end(how, background):
 
 
 def emitted(d):
-    return sum(kind is Kind.EMIT for _, kind, *_ in d.handed)
+    return sum(kind is CallKind.EMIT for _, kind, *_ in d.handed)
 
 
 ENDS = pytest.mark.parametrize("how", ["cancel", "raise", "return", "restart"])
@@ -412,7 +416,7 @@ def test_clean_up_keeps_what_it_waits_for_however_it_waits(what, wait):
     assert list(out(d)) == ["create"]
     d.answer(out(d)["create"], "destroy")
     assert finish(d) == ["destroy"] * (what == "a dependency")
-    assert d.run.ended.status is Status.CANCELLED
+    assert d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def test_unfinished_generators_are_closed_oldest_first():
@@ -436,7 +440,7 @@ def test_unfinished_generators_are_closed_oldest_first():
     d = Driver(main)
     assert list(out(d)) == ["flush"]
     assert finish(d) == ["flush", "release"]
-    assert d.run.ended.status is Status.OK
+    assert d.run.ended.status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize("shielded", [False, True])
@@ -451,7 +455,7 @@ def test_a_clean_up_can_await_a_method_that_has_others_before_it(shielded):
 
     d, done = Driver(main), []
     d.stop()
-    while methods := [n for n, call in d.out.items() if call.kind is not Kind.SLEEP]:
+    while methods := [n for n, call in d.out.items() if call.kind is not CallKind.SLEEP]:
         assert methods[0] not in d.cancels
         done.append(d.args(methods[0])["value"])
         d.answer(methods[0])
@@ -494,7 +498,7 @@ def test_a_generator_s_clean_up_keeps_its_dependency():
     d = Driver(main)
     d.stop()
     d.answer(out(d)["make"], "destroy")
-    assert finish(d) == ["destroy"] and d.run.ended.status is Status.CANCELLED
+    assert finish(d) == ["destroy"] and d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def test_a_timer_does_not_ring_after_a_return():
@@ -504,7 +508,7 @@ def test_a_timer_does_not_ring_after_a_return():
 
     d = Driver(main)
     d.now += 3
-    assert finish(d) == ["audit"] and d.run.ended.status is Status.OK
+    assert finish(d) == ["audit"] and d.run.ended.status is OutcomeStatus.OK
 
 
 @pytest.mark.parametrize("grouped", [False, True])
@@ -523,7 +527,7 @@ def test_background_work_goes_on_during_a_clean_up_unless_it_is_in_a_task_group(
     d.stop()
     background = [] if grouped else ["a bare call", "build", "deploy"]
     assert sorted(finish(d)) == [*background, "tidy 1", "tidy 2"]
-    assert d.run.ended.status is Status.CANCELLED
+    assert d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 @ENDS
@@ -620,7 +624,7 @@ def test_a_clean_up_may_poll_for_a_task_s_work_by_making_calls():
 
     d = Driver(main)
     d.stop()
-    assert "deploy" in finish(d) and d.run.ended.status is Status.CANCELLED
+    assert "deploy" in finish(d) and d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def test_a_clean_up_that_outlasts_the_function_gets_the_lock_of_an_idle_leftover():
@@ -641,4 +645,4 @@ def test_a_clean_up_that_outlasts_the_function_gets_the_lock_of_an_idle_leftover
 
     d = Driver(main)
     d.stop()
-    assert finish(d) == ["last"] and d.run.ended.status is Status.CANCELLED
+    assert finish(d) == ["last"] and d.run.ended.status is OutcomeStatus.CANCELLED

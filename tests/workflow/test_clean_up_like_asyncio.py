@@ -12,8 +12,8 @@ from random import Random
 
 import pytest
 
-from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import Kind
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.workflow.calls import CallKind
 from tests.workflow.driver import Driver, echo
 from tests.workflow.test_like_asyncio import START, VirtualTime
 
@@ -202,7 +202,7 @@ class Program:
             due = {}
             for index, call in d.out.items():
                 due[index] = call.at
-                if call.kind is Kind.TOOL:
+                if call.kind is CallKind.TOOL:
                     begun[index] = name = d.args(index)["value"]
                     record.add((round(call.at, 5), "begins", name))
                     due[index] += self.length(name)
@@ -216,7 +216,9 @@ class Program:
             if index in begun:
                 record.add((round(d.now, 5), "ends", begun[index]))
             d.answer(index)
-        assert d.run.ended.status is (Status.FAILED if self.fails else Status.CANCELLED)
+        assert d.run.ended.status is (
+            OutcomeStatus.FAILED if self.fails else OutcomeStatus.CANCELLED
+        )
         again = Driver(main, replaying=True)
         for entry in d.journal:
             again.feed(entry, replaying=True)

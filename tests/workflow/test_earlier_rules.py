@@ -10,9 +10,9 @@ import msgspec
 import pytest
 
 import stoker
-from stoker.protocol.outcomes import Entry, Status
+from stoker.protocol.outcomes import Entry, OutcomeStatus
 from stoker.workflow import rules
-from stoker.workflow.calls import Kind, Parked, Unconfirmed
+from stoker.workflow.calls import CallKind, Parked, Unconfirmed
 from tests.workflow.driver import Driver, echo
 from tests.workflow.hosting import finish, out, waiting
 from tests.workflow.random_agents import draw_plan, frontier, start
@@ -62,7 +62,7 @@ def test_which_runs_are_plain(body, plain):
 def test_a_cancelled_entry_for_a_call_that_is_still_wanted_parks():
     d = Driver(agent("with calm: await echo()\nawait echo('falls back')")[0], rules=3)
     with pytest.raises(Parked, match="tool echo, was cancelled"):
-        d.answer(0, status=Status.CANCELLED)
+        d.answer(0, status=OutcomeStatus.CANCELLED)
 
 
 CLEAN_UP = """
@@ -103,9 +103,9 @@ def test_a_call_that_rules_3_held_back_in_a_clean_up_waits_to_be_confirmed(backg
 def test_a_call_that_rules_3_cancelled_during_a_clean_up_stays_cancelled(background, confirmed):
     d = Driver(agent(CLEAN_UP.format(background))[0], rules=3, confirmed=confirmed)
     d.stop()
-    d.answer(out(d)["build"], status=Status.CANCELLED)
+    d.answer(out(d)["build"], status=OutcomeStatus.CANCELLED)
     assert finish(d) == ["child tidies", "tidy", "last"]
-    assert d.run.ended.status is Status.CANCELLED
+    assert d.run.ended.status is OutcomeStatus.CANCELLED
 
 
 def test_a_task_whose_call_rules_3_cancelled_finishes_its_own_clean_up():
@@ -117,7 +117,7 @@ async def job():
 create_task(job())"""
     d = Driver(agent(CLEAN_UP.format(background))[0], rules=3)
     d.stop()
-    d.answer(out(d)["build"], status=Status.CANCELLED)
+    d.answer(out(d)["build"], status=OutcomeStatus.CANCELLED)
     assert set(finish(d)) == {"child tidies", "tidy", "last", *"abcde"}
 
 
@@ -127,7 +127,7 @@ def test_any_other_cancel_that_the_code_did_not_make_parks(began_under, is_cance
     if is_cancelled:
         d.stop()
     with pytest.raises(Parked, match="the code now wants it"):
-        d.answer(out(d)["build"], status=Status.CANCELLED)
+        d.answer(out(d)["build"], status=OutcomeStatus.CANCELLED)
 
 
 def test_a_clean_up_s_own_tasks_need_no_confirming():
@@ -162,7 +162,7 @@ def test_a_message_that_is_newly_refused_goes_back_to_its_sender():
 
     d = Driver(main, rules=3)
     with pytest.raises(stoker.BadRequest, match="no longer allowed"):
-        d.run.check_message(*waiting(d, Kind.RECEIVE), b"{}")
+        d.run.check_message(*waiting(d, CallKind.RECEIVE), b"{}")
 
 
 async def leaves_a_generator_with_a_lock():

@@ -10,7 +10,7 @@ import pytest
 from pydantic import AfterValidator, BaseModel, Field
 
 import stoker
-from stoker.workflow.encoding.reading import Reader
+from stoker.workflow.encoding.reading import JsonReader
 from tests.workflow.doors import answer, going, structure, tool_of
 from tests.workflow.driver import Driver, model
 from tests.workflow.test_ordinary_values import PARIS, Patch, counted
@@ -88,8 +88,8 @@ def test_so_do_those_whose_argument_takes_another_type():
 
 
 def test_so_do_those_that_give_a_dict_for_a_model(monkeypatch):
-    reads, read = [], Reader.read
-    monkeypatch.setattr(Reader, "read", lambda *args: reads.append(args[1]) or read(*args))
+    reads, read = [], JsonReader.read
+    monkeypatch.setattr(JsonReader, "read", lambda *args: reads.append(args[1]) or read(*args))
     got = taken(Search, list[int], [7], lambda docs, n: {"docs": docs, "limit": f"{n + 1}"}, 50)
     assert got == [Search(docs=[7], limit=n + 1) for n in range(50)]
     assert sum(b"[7]" in data for data in reads) < len(got) + 10

@@ -16,8 +16,8 @@ import msgspec
 import pytest
 
 import stoker
-from stoker.workflow.calls import Blocking, Kind, Parked
-from stoker.workflow.replay.run import Run
+from stoker.workflow.calls import Blocking, CallKind, Parked
+from stoker.workflow.replay.run import WorkflowRun
 from tests.workflow.driver import Box, Driver, echo, model, other
 
 
@@ -28,7 +28,7 @@ def test_sleep_takes_its_time_from_the_journal():
         return stoker.now().timestamp()
 
     d = Driver(main)
-    assert [(c.kind, c.at) for c in d.out.values()] == [(Kind.SLEEP, 130.0)]
+    assert [(c.kind, c.at) for c in d.out.values()] == [(CallKind.SLEEP, 130.0)]
     d.now = 129.0  # A host whose clock is behind.
     d.answer(0)
     assert d.result == 130.0
@@ -43,13 +43,13 @@ def test_a_timeout_around_each_step_does_not_cost_an_entry_each_time():
     d = Driver(main)
     for _ in range(100):
         d.now += 1
-        due = [i for i, c in d.out.items() if c.kind is Kind.SLEEP and c.at <= d.now]
+        due = [i for i, c in d.out.items() if c.kind is CallKind.SLEEP and c.at <= d.now]
         for index in due:
             d.answer(index)
-        d.answer(next(i for i, c in d.out.items() if c.kind is Kind.TOOL))
+        d.answer(next(i for i, c in d.out.items() if c.kind is CallKind.TOOL))
     assert len(d.journal) <= 112
     while d.run.ended is None:
-        d.answer(next(i for i, c in d.out.items() if c.kind is Kind.SLEEP))
+        d.answer(next(i for i, c in d.out.items() if c.kind is CallKind.SLEEP))
         d.confirm_cancels()
     assert d.failure.kind == "TimeoutError"
 
@@ -347,7 +347,7 @@ async def simple():
 )
 def test_a_run_leaves_nothing_for_the_garbage_collector(main, ending):
     def alive():
-        return sum(isinstance(thing, Run | stoker.Future) for thing in gc.get_objects())
+        return sum(isinstance(thing, WorkflowRun | stoker.Future) for thing in gc.get_objects())
 
     gc.collect()
     gc.disable()

@@ -6,8 +6,8 @@ import msgspec
 import pytest
 
 import stoker
-from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import Kind, Parked
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.workflow.calls import CallKind, Parked
 from tests.workflow.driver import Driver, echo, model
 
 
@@ -126,7 +126,7 @@ def test_a_chat_that_is_passed_on_holds_names_and_not_words():
         await chat.ask("next")
 
     old, new = (begin(parent, worded(suffix)).out[0] for suffix in ".!")
-    assert (old.kind, old.fingerprint) == (Kind.AGENT, new.fingerprint)
+    assert (old.kind, old.fingerprint) == (CallKind.AGENT, new.fingerprint)
     assert begin(body, worded("?"), args=old.args).prompt(0) == ["1.5?", "next"]
     with pytest.raises(Parked, match="the prompt 'form', but 'form' is not defined"):
         begin(body, {}, args=old.args)
@@ -210,4 +210,7 @@ def test_a_restart_fits_a_version_that_would_lose_none_of_its_arguments(old, val
     stoker.App("test", "3", [driver.app], upgrade_at_restart=False).agent(name="main")(main)
     stoker.App("test", "4", [driver.app])
     driver.answer(0)
-    assert (driver.run.ended.status, driver.run.ended.fits) == (Status.RESTARTED, ("2",) * fits)
+    assert (driver.run.ended.status, driver.run.ended.fits) == (
+        OutcomeStatus.RESTARTED,
+        ("2",) * fits,
+    )

@@ -9,8 +9,8 @@ from random import Random
 
 import pytest
 
-from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import Kind, Parked
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.workflow.calls import CallKind, Parked
 from tests.workflow.driver import Driver
 from tests.workflow.hosting import handed_on, replay
 from tests.workflow.test_receives import agent
@@ -69,12 +69,12 @@ def play(seed, tidy, crash):
         while not d.run.ended:
             index = chance.choice([n for n, c in d.out.items() if c.at < 1e5 or n in d.cancels])
             if index in d.cancels and chance.random() < 0.8:
-                d.answer(index, status=Status.CANCELLED)
-            elif (kind := d.out[index].kind) is Kind.RECEIVE:
+                d.answer(index, status=OutcomeStatus.CANCELLED)
+            elif (kind := d.out[index].kind) is CallKind.RECEIVE:
                 sent.append(len(sent) + 1)
                 d.now += chance.choice([0, 0, 4])
                 d.answer(index, sent[-1])
-            elif kind is Kind.TOOL and chance.random() < 0.4:
+            elif kind is CallKind.TOOL and chance.random() < 0.4:
                 d.fail(index)
             else:
                 d.now += chance.choice([0, 0, 4])

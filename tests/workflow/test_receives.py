@@ -8,9 +8,9 @@ import textwrap
 import pytest
 
 import stoker
-from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import Kind, Parked
-from stoker.workflow.replay.run import Run
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.workflow.calls import CallKind, Parked
+from stoker.workflow.replay.run import WorkflowRun
 from tests.workflow.driver import Driver, echo, other
 from tests.workflow.hosting import finish, handed_on, out, replay, ring, send, waiting
 
@@ -35,9 +35,13 @@ def agent(body):
 def play(d, prompt):
     """Messages are 1, 2 and so on. They come before anything else can if `prompt`, or else last."""
     while d.confirm_cancels() or not d.run.ended:
-        order = [Kind.RECEIVE] * prompt + [Kind.TOOL, Kind.SLEEP, Kind.RECEIVE]
+        order = [CallKind.RECEIVE] * prompt + [CallKind.TOOL, CallKind.SLEEP, CallKind.RECEIVE]
         call = min(d.out.values(), key=lambda each: (order.index(each.kind), each.at))
-        alike = [e for e in d.journal if (e.fingerprint, e.status) == (call.fingerprint, Status.OK)]
+        alike = [
+            e
+            for e in d.journal
+            if (e.fingerprint, e.status) == (call.fingerprint, OutcomeStatus.OK)
+        ]
         d.fail(call.index) if call.name == "other" else d.answer(call.index, len(alike) + 1)
     return d
 
@@ -138,7 +142,7 @@ return (await gather(listen(), queue.get(), queue.get(), queue.get()))[1:]
 
 def test_a_message_that_crosses_a_timeout_goes_to_the_next_receive():
     d = Driver(agent("with calm: await wait_for(receive(), 1)\nreturn await receive()")[0])
-    (crossed,) = waiting(d, Kind.RECEIVE)
+    (crossed,) = waiting(d, CallKind.RECEIVE)
     ring(d)
     assert crossed in d.cancels
     d.answer(crossed, "on its way")
@@ -152,17 +156,17 @@ def test_a_call_that_is_cancelled_before_it_leaves_has_not_read_its_message():
     d.now += 5
     send(d, "with the timeout due")
     d.confirm_cancels()
-    assert d.result == "with the timeout due" and Kind.TOOL not in [k for _, k, *_ in d.handed]
+    assert d.result == "with the timeout due" and CallKind.TOOL not in [k for _, k, *_ in d.handed]
 
 
 def test_a_message_is_checked_against_the_open_receive():
     d = Driver(agent("with calm: await wait_for(receive(int), 1)\nawait receive(str)")[0])
     for fits, misfits in (b"1", b'"text"'), (b'"text"', b"1"):
-        (index,) = waiting(d, Kind.RECEIVE)
+        (index,) = waiting(d, CallKind.RECEIVE)
         d.run.check_message(index, fits)
         with pytest.raises(stoker.BadRequest):
             d.run.check_message(index, misfits)
-        if waiting(d, Kind.SLEEP):
+        if waiting(d, CallKind.SLEEP):
             ring(d)
             d.confirm_cancels()
 
@@ -204,7 +208,7 @@ def test_no_receive_is_served_after_a_restart():
     main, got = agent(
         "create_task(use()); await sleep(1)\ntry: restart()\nfinally: await echo('a')"
     )
-    (crossed,) = waiting(d := Driver(main), Kind.RECEIVE)
+    (crossed,) = waiting(d := Driver(main), CallKind.RECEIVE)
     ring(d)
     d.answer(crossed, 1)
     assert finish(d) == ["a"] and handed_on(d) == [1] and not got
@@ -238,7 +242,7 @@ def test_a_run_counts_the_messages_that_it_has_not_read():
 @pytest.mark.parametrize("prompt", [False, True])
 def test_receives_leave_no_run_for_the_garbage_collector(prompt):
     def alive():
-        return sum(type(thing) is Run for thing in gc.get_objects())
+        return sum(type(thing) is WorkflowRun for thing in gc.get_objects())
 
     gc.collect()
     gc.disable()

@@ -6,8 +6,8 @@ from random import Random
 import pytest
 from xxhash import xxh3_64_hexdigest
 
-from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import LOOP_RULES, Kind, Parked
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.workflow.calls import LOOP_RULES, CallKind, Parked
 from tests.workflow.hosting import replay
 from tests.workflow.random_agents import answer_one, draw_plan, start
 
@@ -17,7 +17,7 @@ def check_order(d):
     lanes = [
         id(call.chat or call.object or call.kind)
         for call in d.out.values()
-        if call.kind in (Kind.MODEL, Kind.METHOD, Kind.RECEIVE)
+        if call.kind in (CallKind.MODEL, CallKind.METHOD, CallKind.RECEIVE)
     ]
     assert len(lanes) == len(set(lanes))
     assert not {index for call in d.out.values() for index in call.after} & d.out.keys()
@@ -44,7 +44,7 @@ def play(seed, crash):
     except Parked as reason:
         assert "was still open" in str(reason)
         return None, handed, cancels, str(reason)
-    if d.run.ended.status is Status.FAILED:
+    if d.run.ended.status is OutcomeStatus.FAILED:
         assert (
             d.failure.kind in ("CancelledError", "Boom", "Cancelled")
             or "no receive is served" in d.failure.message
@@ -59,7 +59,13 @@ def test_a_run_does_the_same_with_and_without_crashes(first):
         ended, *_ = outcome = play(seed, crash=False)
         assert play(seed, crash=True) == outcome, seed
         endings[ended and ended.status] += 1
-    assert min(endings[each] for each in (Status.OK, Status.FAILED, Status.CANCELLED, None)) > 10
+    assert (
+        min(
+            endings[each]
+            for each in (OutcomeStatus.OK, OutcomeStatus.FAILED, OutcomeStatus.CANCELLED, None)
+        )
+        > 10
+    )
 
 
 def test_the_loop_s_rules_have_not_changed():

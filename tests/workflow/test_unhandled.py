@@ -10,8 +10,8 @@ import msgspec
 import pytest
 
 import stoker
-from stoker.protocol.outcomes import Entry, Failure, Status
-from stoker.workflow.calls import Kind
+from stoker.protocol.outcomes import Entry, Failure, OutcomeStatus
+from stoker.workflow.calls import CallKind
 from stoker.workflow.replay.unhandled import LISTED_MAX
 from tests.workflow import careless
 from tests.workflow.driver import Box, Driver, echo, model
@@ -25,7 +25,7 @@ def bad():
 
 def settle(d, pick=min):
     """Answer every call but those that wait for a message."""
-    while ready := [index for index, call in d.out.items() if call.kind is not Kind.RECEIVE]:
+    while ready := [index for index, call in d.out.items() if call.kind is not CallKind.RECEIVE]:
         d.confirm_cancels()
         if (index := pick(ready)) not in d.out:
             continue
@@ -350,7 +350,7 @@ def test_such_a_call_can_be_an_argument_of_a_restart(passed):
     d = Driver(watched(waits, "note", passed))
     d.answer(0, "itself")
     d.answer(1, "dependent")
-    assert d.run.ended.status is Status.RESTARTED
+    assert d.run.ended.status is OutcomeStatus.RESTARTED
     assert json.loads(d.run.ended.value) == {"last": passed}
 
 
@@ -381,7 +381,7 @@ def test_a_cancelled_agent_is_cancelled_whatever_it_held():
         await held
 
     (d := settle(Driver(main))).stop()
-    assert settle(d).run.ended.status is Status.CANCELLED
+    assert settle(d).run.ended.status is OutcomeStatus.CANCELLED
 
 
 @pytest.mark.parametrize("agent", careless.AGENTS)

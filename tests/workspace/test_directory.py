@@ -21,7 +21,7 @@ from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
 from stoker.workspace import layers, scanning, watching
 from stoker.workspace.copying import Packer
 from stoker.workspace.directory import DurableDirectory, on_the_spot
-from stoker.workspace.folders import Folder, path_for, sweep
+from stoker.workspace.folders import OwnedFolder, path_for, sweep
 from tests.workspace.trees import describe, edit
 
 
@@ -268,9 +268,9 @@ async def test_modes_that_keep_the_owner_out_are_no_obstacle():
 
 
 def test_a_sweep_removes_only_the_folders_that_nobody_holds(tmp_path):
-    paused = Folder(path := path_for(str(tmp_path), "object"))
+    paused = OwnedFolder(path := path_for(str(tmp_path), "object"))
     Path(path, "old").touch()
-    heir, crashed = Folder(path), Folder(path_for(str(tmp_path)))
+    heir, crashed = OwnedFolder(path), OwnedFolder(path_for(str(tmp_path)))
     Path(path, "new").touch(), Path(crashed.path, "file").touch()
     os.close(crashed.descriptor)
     (tmp_path / "stoker-data").mkdir()

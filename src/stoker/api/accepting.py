@@ -17,7 +17,7 @@ from stoker.api import budget
 from stoker.api.connections import NARROW_WINDOW_BYTES
 from stoker.api.exchange import PIECE_BYTES
 from stoker.config import is_loopback
-from stoker.timeshare import TimeShare, Turn
+from stoker.timeshare import TimeShare, TimeSlice
 
 BACKLOG = 4096
 ACCEPTS_A_TURN = 64
@@ -49,7 +49,7 @@ class Acceptor:
         self._tenant_named_in = tenant_named_in
         self._room = room
         self._listeners: list[socket.socket] = []
-        self._waiting: dict[socket.socket, Turn] = {}
+        self._waiting: dict[socket.socket, TimeSlice] = {}
         self._building: dict[asyncio.Task[None], float] = {}
         """Since when, oldest first."""
         self._paused: asyncio.TimerHandle | None = None

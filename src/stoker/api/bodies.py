@@ -18,7 +18,7 @@ from stoker.protocol import requests
 from stoker.protocol.operations import OperationReply
 from stoker.protocol.outcomes import Failure
 from stoker.protocol.outputs import NOTES_MARK, split_output
-from stoker.protocol.requests import ClusterStats, Drained, Generation, Provisional, State
+from stoker.protocol.requests import ClusterStats, Drained, Provisional, SessionGeneration, State
 
 _HOLE = b"\0"
 """JSON never holds this byte."""
@@ -122,7 +122,7 @@ Body = (
     | EventPage
     | SessionPage
     | Timeline
-    | Generation
+    | SessionGeneration
     | ClusterStats
     | Drained
     | OperationReply
@@ -150,7 +150,7 @@ def read_opening(body: bytes) -> tuple[str, bytes, str]:
 
 def encode_timeline(packed: bytes) -> bytes:
     """From a host's reply as MessagePack to what a client sees, for a worker process to call."""
-    return msgspec.json.encode(present(msgspec.msgpack.decode(packed, type=requests.Timeline)))
+    return msgspec.json.encode(present(msgspec.msgpack.decode(packed, type=requests.TimelineReply)))
 
 
 def detach_values(reply: requests.Reply) -> list[bytes]:
@@ -218,7 +218,7 @@ def present(reply: requests.Reply) -> Body:
             sessions = [present_status(each) for each in reply.sessions]
             unreadable = reply.unreadable if reply.complete else []
             return SessionPage(sessions, reply.complete and not unreadable, unreadable)
-        case requests.Timeline():
+        case requests.TimelineReply():
             more = reply.first_turn, reply.args, reply.restarts
             return Timeline(present_status(reply.status), account_for(reply), *more)
         case _:

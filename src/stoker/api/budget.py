@@ -33,9 +33,9 @@ class CrowdedOut(TimeoutError):
 
 
 @dataclass(slots=True)
-class _Tenant:
+class _TenantBudget:
     used: int = 0
-    waiting: list[tuple[float, int, int, "Room", asyncio.Future[None]]] = field(
+    waiting: list[tuple[float, int, int, "Reservation", asyncio.Future[None]]] = field(
         default_factory=list
     )
     """A heap of rank, arrival, size, who waits, and what wakes it."""
@@ -48,18 +48,18 @@ class Budget:
     def __init__(self, warnings: dict[str, str]) -> None:
         self._warnings = warnings
         self.used = 0
-        self._tenants = defaultdict[str, _Tenant](_Tenant)
-        self._crowded: dict[str, _Tenant] = {}
+        self._tenants = defaultdict[str, _TenantBudget](_TenantBudget)
+        self._crowded: dict[str, _TenantBudget] = {}
         self._arrivals = count()
 
-    def room(self, tenant: str) -> "Room":
-        return Room(self, tenant)
+    def room(self, tenant: str) -> "Reservation":
+        return Reservation(self, tenant)
 
-    def _fits(self, tenant: _Tenant, size: int) -> bool:
+    def _fits(self, tenant: _TenantBudget, size: int) -> bool:
         """A margin of its own size keeps some room for the tenant's smaller requests."""
         return not tenant.used or tenant.used + 2 * size <= BUDGET_BYTES - self.used - size
 
-    def _resize(self, room: "Room", size: int) -> None:
+    def _resize(self, room: "Reservation", size: int) -> None:
         change, room.size = size - room.size, size
         self._tenants[room.tenant].used += change
         self.used += change
@@ -83,7 +83,7 @@ class Budget:
         else:
             self._warnings.pop("crowded", None)
 
-    async def _wait(self, room: "Room", size: int) -> None:
+    async def _wait(self, room: "Reservation", size: int) -> None:
         loop, tenant = asyncio.get_running_loop(), self._tenants[room.tenant]
         rank, admitted = loop.time() + size / _OVERTAKING_BYTES_PER_S, loop.create_future()
         if not tenant.waiting:
@@ -97,7 +97,7 @@ class Budget:
         await admitted
 
 
-class Room:
+class Reservation:
     """What one request holds of the budget."""
 
     __slots__ = ("_budget", "size", "tenant")

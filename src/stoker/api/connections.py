@@ -13,7 +13,7 @@ from typing import Any, cast
 
 from aiohttp import StreamReader, web
 
-from stoker.timeshare import TimeShare, Turn
+from stoker.timeshare import TimeShare, TimeSlice
 
 HEAD_BYTES_MAX = 32 << 10
 """Of a request's line and headers."""
@@ -156,7 +156,7 @@ class Requests(web.RequestHandler):
         super().connection_lost(exc)
 
 
-class Connection(asyncio.BufferedProtocol):
+class PacedConnection(asyncio.BufferedProtocol):
     """Reads in small pieces. When thousands of connections send or close at once, it passes them
     on a few in each turn of the loop."""
 
@@ -173,7 +173,7 @@ class Connection(asyncio.BufferedProtocol):
         self._requests = make_requests()
         self._timeshare = timeshare
         self._held = b""
-        self._turn: Turn | None = None
+        self._turn: TimeSlice | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)

@@ -14,7 +14,7 @@ from aiohttp import web
 
 from stoker.api import budget
 from stoker.api.bodies import ErrorBody, Problem
-from stoker.api.budget import FREE_BYTES, Room
+from stoker.api.budget import FREE_BYTES, Reservation
 from stoker.api.checks import decode_body as decode_body
 from stoker.api.checks import is_quick_to_parse, too_large
 from stoker.api.connections import Requests
@@ -25,7 +25,7 @@ from stoker.limits import VALUE_BYTES_MAX
 
 BODY_BYTES_MAX = VALUE_BYTES_MAX + 4096
 PIECE_BYTES = 256 << 10
-"""A client must send or take this much within the time that `Room.transferring` allows."""
+"""A client must send or take this much within the time that `Reservation.transferring` allows."""
 LINGER_S = 10.0
 _CLOSED_SHARE = 0.1
 """Of the connections that get a 503, so that a client behind a load balancer finds another host.
@@ -39,7 +39,7 @@ ErrorShape = Callable[[int, str, str], object]
 
 ERROR_SHAPES: web.AppKey[dict[str, ErrorShape]] = web.AppKey("error_shapes")
 """By path, for the routes that follow another's API."""
-ROOM = web.RequestKey("room", Room)
+ROOM = web.RequestKey("room", Reservation)
 PARSERS = web.AppKey("parsers", Parsers)
 
 T = TypeVar("T")

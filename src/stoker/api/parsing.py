@@ -35,7 +35,7 @@ _PIECE_BYTES = 1 << 18
 T = TypeVar("T")
 
 
-class _Job(msgspec.Struct, array_like=True):
+class _ParseJob(msgspec.Struct, array_like=True):
     """Its first argument follows as a frame of its own, which spares a copy."""
 
     function: str
@@ -60,7 +60,7 @@ async def joined(pieces: list[bytes]) -> bytes:
     return await asyncio.to_thread(b"".join, pieces)
 
 
-class _Worker:
+class _ParserProcess:
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._socket, theirs = socket.socketpair()
@@ -70,7 +70,7 @@ class _Worker:
         self._socket.setblocking(False)
         self.expiry: asyncio.TimerHandle | None = None
 
-    async def call(self, job: _Job, data: bytes) -> _Outcome:
+    async def call(self, job: _ParseJob, data: bytes) -> _Outcome:
         head = msgspec.msgpack.encode(job)
         for part in (_LENGTH.pack(len(head)) + head + _LENGTH.pack(len(data)), data):
             await self._loop.sock_sendall(self._socket, part)
@@ -101,7 +101,7 @@ class _Worker:
 
 class Parsers:
     def __init__(self) -> None:
-        self._idle: list[_Worker] = []
+        self._idle: list[_ParserProcess] = []
         self._slots = asyncio.Semaphore(WORKERS_MAX)
         self._tenants = defaultdict[str, asyncio.Lock](asyncio.Lock)
 
@@ -111,7 +111,7 @@ class Parsers:
         """`function(data, *args)` in a worker. It must be importable and fully annotated, since
         its arguments and result cross as MessagePack. A `StokerError` from it is raised here."""
         encoded = [msgspec.Raw(msgspec.msgpack.encode(arg)) for arg in args]
-        job = _Job(f"{function.__module__}:{function.__qualname__}", encoded)
+        job = _ParseJob(f"{function.__module__}:{function.__qualname__}", encoded)
         async with self._tenants[tenant], self._slots:
             try:
                 outcome = await self._run(job, data)
@@ -122,8 +122,8 @@ class Parsers:
         result: T = msgspec.convert(outcome.result, _types_of(function)["return"])
         return result
 
-    async def _run(self, job: _Job, data: bytes) -> _Outcome:
-        worker = self._idle.pop() if self._idle else _Worker()
+    async def _run(self, job: _ParseJob, data: bytes) -> _Outcome:
+        worker = self._idle.pop() if self._idle else _ParserProcess()
         if worker.expiry:
             worker.expiry.cancel()
         try:
@@ -135,7 +135,7 @@ class Parsers:
         self._idle.append(worker)
         return outcome
 
-    def _retire(self, worker: _Worker) -> None:
+    def _retire(self, worker: _ParserProcess) -> None:
         self._idle.remove(worker)
         worker.stop()
 
@@ -144,7 +144,7 @@ class Parsers:
             self._retire(self._idle[-1])
 
 
-def _perform(job: _Job, data: bytes) -> list[bytes]:
+def _perform(job: _ParseJob, data: bytes) -> list[bytes]:
     """The frames of the answer."""
     frames: list[bytes] = []
 
@@ -176,7 +176,7 @@ def _serve() -> None:
             return reader.read(_LENGTH.unpack(reader.read(_LENGTH.size))[0])
 
         while reader.peek(1):
-            job = msgspec.msgpack.decode(frame(), type=_Job)
+            job = msgspec.msgpack.decode(frame(), type=_ParseJob)
             for answer in _perform(job, frame()):
                 host.sendall(_LENGTH.pack(len(answer)) + answer)
             gc.collect(0)

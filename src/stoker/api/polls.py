@@ -11,14 +11,14 @@ from msgspec.structs import replace
 from stoker.api.budget import FREE_BYTES
 from stoker.protocol import requests as rq
 from stoker.protocol.pinning import Poll, is_news
-from stoker.timeshare import TimeShare, Turn
+from stoker.timeshare import TimeShare, TimeSlice
 
 
 @dataclass(slots=True)
-class _Group:
+class _SharedPoll:
     """One member polls. If it leaves with no news, another takes its place."""
 
-    waiting: OrderedDict[Turn, None] = field(default_factory=OrderedDict)
+    waiting: OrderedDict[TimeSlice, None] = field(default_factory=OrderedDict)
     polling: bool = False
     over: bool = False
     reply: rq.Reply | None = None
@@ -28,14 +28,14 @@ class _Group:
 class SharedPolls:
     def __init__(self, timeshare: TimeShare) -> None:
         self._timeshare = timeshare
-        self._groups: dict[Hashable, _Group] = {}
+        self._groups: dict[Hashable, _SharedPoll] = {}
 
     async def ask(self, sessions: rq.Sessions, tenant: str, poll: Poll, stream: bool) -> rq.Reply:
         """A `stream` takes the reply to another's poll. Any other request must not be answered
         with a state from before it came, so it asks for itself once there is news."""
         cursors = (poll.after, poll.tokens_after) if isinstance(poll, rq.ReadEvents) else None
         key = tenant, poll.session, poll.tenant, poll.generation, cursors, stream
-        group = self._groups.setdefault(key, _Group())
+        group = self._groups.setdefault(key, _SharedPoll())
         try:
             if group.polling:
                 poll = await self._wait(group, poll)
@@ -58,14 +58,14 @@ class SharedPolls:
                 elif self._groups.get(key) is group:
                     del self._groups[key]
 
-    async def _wait(self, group: _Group, poll: Poll) -> Poll:
+    async def _wait(self, group: _SharedPoll, poll: Poll) -> Poll:
         """Until there is news, nobody polls, or time is up. Returns what is left of `poll`."""
         now = asyncio.get_running_loop().time
         deadline_s = now() + poll.wait_s
         with suppress(TimeoutError):
             async with asyncio.timeout_at(deadline_s):
                 while group.polling and not group.over:
-                    group.waiting[turn := Turn()] = None
+                    group.waiting[turn := TimeSlice()] = None
                     try:
                         await turn
                     finally:

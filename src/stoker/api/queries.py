@@ -75,7 +75,7 @@ class Following(OfSession):
     tokens: Annotated[bool, Meta(description="Also send provisional model output.")] = False
 
 
-class Listing(Scoped):
+class ListQuery(Scoped):
     state: State | None = None
     order: Literal["id", "slowest"] = "id"
     after: Annotated[str, Meta(description="The last id of the page before.")] = ""

@@ -34,7 +34,7 @@ from stoker.api.streams import (
 )
 from stoker.errors import NotFound, StokerError
 from stoker.observe.overview import Overview
-from stoker.observe.watch import Watch
+from stoker.observe.watch import OverviewCache
 from stoker.protocol import requests
 from stoker.protocol.pinning import Poll, generation_in, poll_one_session
 from stoker.protocol.sharding import OWNED_HEADER, OWNER_HEADER, encode_owned, shard_of
@@ -51,7 +51,7 @@ SURVEYS = web.AppKey[dict[tuple[str, bool], asyncio.Semaphore]]("surveys")
 SESSIONS = web.AppKey[requests.Sessions]("sessions")
 SHARDS = web.AppKey[tuple[Container[int], int]]("shards")
 """Those that this host owns, and how many the cluster has."""
-WATCH = web.AppKey("watch", Watch)
+WATCH = web.AppKey("watch", OverviewCache)
 
 Handler = Callable[[web.Request, Any], Awaitable[web.StreamResponse]]
 H = TypeVar("H", bound=Handler)
@@ -164,7 +164,7 @@ async def _survey(request: web.Request, question: requests.Request) -> web.Strea
 
 
 async def _encode(request: web.Request, answer: requests.Reply) -> bytes:
-    if isinstance(answer, requests.Timeline) and len(answer.spans) > QUICK_SPANS_MAX:
+    if isinstance(answer, requests.TimelineReply) and len(answer.spans) > QUICK_SPANS_MAX:
         packed = msgspec.msgpack.encode(answer)
         return await request.app[PARSERS].call(request[ROOM].tenant, bodies.encode_timeline, packed)
     return msgspec.json.encode(bodies.present(answer))
@@ -187,7 +187,7 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
     return await _answer(request, _pinned(request, question, query))
 
 
-@_route("GET /v1/sessions/{id}/generation", queries.OfGeneration, requests.Generation)
+@_route("GET /v1/sessions/{id}/generation", queries.OfGeneration, requests.SessionGeneration)
 async def get_generation(request: web.Request, query: queries.OfGeneration) -> web.StreamResponse:
     """Get the name of this life of the id. A request that carries it reaches no later session of
     that id, and opens at most one, however late a copy of it arrives."""
@@ -344,8 +344,8 @@ async def delete_session(request: web.Request, query: queries.OfSession) -> web.
     return await _ask_once(request, _pinned(request, question, query))
 
 
-@_route("GET /v1/sessions", queries.Listing, bodies.SessionPage)
-async def list_sessions(request: web.Request, query: queries.Listing) -> web.StreamResponse:
+@_route("GET /v1/sessions", queries.ListQuery, bodies.SessionPage)
+async def list_sessions(request: web.Request, query: queries.ListQuery) -> web.StreamResponse:
     """List sessions by id, a page at a time, or the slowest first."""
     tenant = request[CALLER].scope(query.tenant)
     question = requests.ListSessions(tenant, query.state, query.order, query.after, query.limit)

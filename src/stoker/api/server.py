@@ -22,7 +22,7 @@ from stoker.api import openapi
 from stoker.api.accepting import Acceptor
 from stoker.api.access import CALLER, Access
 from stoker.api.budget import Budget
-from stoker.api.connections import READ_BYTES, Census, Connection, Requests
+from stoker.api.connections import READ_BYTES, Census, PacedConnection, Requests
 from stoker.api.exchange import (
     ERROR_SHAPES,
     PARSERS,
@@ -41,9 +41,9 @@ from stoker.config import TlsConfig, is_loopback, split_address
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, ConfigError, NotFound, StokerError, Unavailable
 from stoker.observe import metrics
-from stoker.observe.watch import Watch
+from stoker.observe.watch import OverviewCache
 from stoker.protocol.operations import ReadUsage, UsageReport
-from stoker.protocol.requests import CALLER_WAITS, Sessions, Timeline
+from stoker.protocol.requests import CALLER_WAITS, Sessions, TimelineReply
 from stoker.timeshare import SLICE_MAX_S, SLICE_S, TimeShare
 
 if TYPE_CHECKING:
@@ -240,7 +240,7 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
     app[SESSIONS] = sessions
     app[POLLS] = SharedPolls(app[_TIMESHARE])
     app[SURVEYS] = {}
-    app[WATCH] = Watch(sessions)
+    app[WATCH] = OverviewCache(sessions)
     for route in ROUTES:
         app.router.add_route(route.method, route.path, route.handle)
     app.router.add_get("/metrics/cluster", _cluster_metrics)
@@ -268,7 +268,7 @@ async def _observing_turns(
 ) -> AsyncIterator[None]:
     traces = _open_traces(ctx) if sessions else None
 
-    def turn_ended(read_timeline: Callable[[], Timeline]) -> None:
+    def turn_ended(read_timeline: Callable[[], TimelineReply]) -> None:
         timeline = read_timeline()
         node_metrics.turn_seconds.observe(timeline.status.turn_s)
         if traces:
@@ -307,7 +307,7 @@ def _acceptor(ctx: NodeContext, runner: web.AppRunner) -> Acceptor:
         keepalive_timeout=IDLE_CONNECTION_S,
     )
     timeshare, buffer = runner.app[_TIMESHARE], memoryview(bytearray(READ_BYTES))
-    protocol = partial(Connection, make_requests, timeshare, buffer, access.tenant_named_in)
+    protocol = partial(PacedConnection, make_requests, timeshare, buffer, access.tenant_named_in)
     connect = asyncio.get_running_loop().connect_accepted_socket
     build = partial(connect, protocol, ssl=_https(ctx.cluster.tls))
     return Acceptor(build, timeshare, access.tenant_named_in, census.room)

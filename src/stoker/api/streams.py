@@ -70,7 +70,7 @@ def encode_frames(items: Iterable[StreamItem], generation: str) -> bytes:
     return b"".join(frames) or HEARTBEAT
 
 
-class FrameDecoder:
+class EventStreamDecoder:
     """Reads what `encode_frames` wrote, however it was cut into chunks."""
 
     def __init__(self) -> None:

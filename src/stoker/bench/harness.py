@@ -14,9 +14,9 @@ from stoker.bench.analysis.losses import read_losses
 from stoker.bench.analysis.report import write_report
 from stoker.bench.analysis.summary import passed
 from stoker.bench.kit import collecting_seldom
-from stoker.bench.planning.layout import Layout, lay_out, usable_cores
-from stoker.bench.planning.plan import Plan
-from stoker.bench.runs import POOLED, Course, Job
+from stoker.bench.planning.layout import ProcessLayout, lay_out, usable_cores
+from stoker.bench.planning.plan import WorkPlan
+from stoker.bench.runs import POOLED, Course, RunRequest
 from stoker.bench.staging.conductor import Say
 from stoker.cluster.nodes.runtime import raise_file_limit
 from stoker.errors import ConfigError
@@ -26,11 +26,11 @@ SIM_CORES = 32
 """A simulation has the processes of a machine of this size, whichever machine it runs on."""
 
 
-def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
+def run_job(job: RunRequest, out: Path, say: Say, keep: bool = False) -> Figures:
     """Writes the report and the logs to `out`. The cluster's data and the records are removed,
     but for `keep`, and the records of a run that failed."""
     _check(job)
-    plan = Plan(job.scenario)
+    plan = WorkPlan(job.scenario)
     layout = lay_out(job, plan, SIM_CORES if job.sim else usable_cores())
     try:
         out.mkdir(parents=True, exist_ok=True)
@@ -58,7 +58,7 @@ def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
             _tidy(folder, kept)
 
 
-def _check(job: Job) -> None:
+def _check(job: RunRequest) -> None:
     if job.rig and any(fault.do != "drop-cache" for fault in job.scenario.faults):
         raise ConfigError("the rig's only fault is `drop-cache`: use --sim, or --set 'faults=[]'")
     if job.rig and (job.speed != 1 or job.peer):
@@ -78,7 +78,7 @@ def _check(job: Job) -> None:
         raise ConfigError("a peer is a real router: it runs without --sim, and without faults")
 
 
-def _play(job: Job, plan: Plan, layout: Layout, folder: Path, say: Say) -> Course:
+def _play(job: RunRequest, plan: WorkPlan, layout: ProcessLayout, folder: Path, say: Say) -> Course:
     models, sandboxes = job.scenario.models, job.scenario.sandboxes
     say(
         f"{job.scenario.name}: {job.scenario.load.sessions:,} sessions, {models.instances} model "

@@ -30,23 +30,23 @@ def step_id(session: int, turn: int, agent: int = 0, position: int = 0) -> int:
     return session << SESSION_SHIFT | turn << TURN_SHIFT | agent << AGENT_SHIFT | position
 
 
-class Place(NamedTuple):
+class StepAddress(NamedTuple):
     session: int
     turn: int
     agent: int
     position: int
 
 
-def place_of(step: int) -> Place:
+def place_of(step: int) -> StepAddress:
     turn, agent = (step >> TURN_SHIFT) % TURNS_MAX, (step >> AGENT_SHIFT) % AGENTS_MAX
-    return Place(step >> SESSION_SHIFT, turn, agent, step & WHOLE)
+    return StepAddress(step >> SESSION_SHIFT, turn, agent, step & WHOLE)
 
 
 def digest(value: str, stamp: int = 0) -> int:
     return xxh3_64_intdigest(value.encode(), stamp) >> 1
 
 
-class Layout(NamedTuple):
+class RowLayout(NamedTuple):
     """A kind of row: its fields, each with its `struct` code."""
 
     name: str
@@ -61,15 +61,15 @@ class Layout(NamedTuple):
         return struct.Struct("<" + "".join(self.fields.values()))
 
 
-DELIVERIES = Layout(
+DELIVERIES = RowLayout(
     "deliveries", {"step": "q", "value": "q", "incarnation": "q", "waited_s": "f", "at": "d"}
 )
 """An agent was given a value. `waited_s`: the step's time at the gate and in local queues."""
 
-STARTS = Layout("starts", {"step": "q", "instance": "i", "holder": "i", "at": "d"})
+STARTS = RowLayout("starts", {"step": "q", "instance": "i", "holder": "i", "at": "d"})
 """A step's body began. `holder` is 0 for a stateless step, and else its fence plus 1."""
 
-ENDS = Layout(
+ENDS = RowLayout(
     "ends",
     {
         "step": "q",
@@ -87,7 +87,7 @@ ENDS = Layout(
 )
 """A step's body finished, or was aborted. `waited_s`: its time at a model server, less service."""
 
-WORK = Layout(
+WORK = RowLayout(
     "work",
     {
         "step": "q",
@@ -103,7 +103,7 @@ WORK = Layout(
 """What a request that started cost its model server, as in the stand-ins' `Record`. `step` is 0
 for one that only warmed a cache. `slot_s` runs from its start to its end."""
 
-VISITS = Layout("visits", {"step": "q", "value": "q", "event": "i", "at": "d"})
+VISITS = RowLayout("visits", {"step": "q", "value": "q", "event": "i", "at": "d"})
 """What a client saw. `step` names a turn's opening call."""
 
 LAYOUTS = DELIVERIES, STARTS, ENDS, WORK, VISITS
@@ -128,10 +128,10 @@ class Seen(IntEnum):
     """`--cap` let the turn through."""
 
 
-class Table:
+class RowWriter:
     """One process's rows of one kind. A file is begun whenever a row needs one."""
 
-    def __init__(self, folder: Path, layout: Layout) -> None:
+    def __init__(self, folder: Path, layout: RowLayout) -> None:
         row = layout.row
         self._folder, self._suffix = folder, layout.suffix
         self._pack, self._row_bytes = row.pack_into, row.size
@@ -157,8 +157,8 @@ class Recorder:
     """Not for use from two threads."""
 
     def __init__(self, folder: str | Path) -> None:
-        self.deliveries = Table(Path(folder), DELIVERIES)
-        self.starts = Table(Path(folder), STARTS)
-        self.ends = Table(Path(folder), ENDS)
-        self.work = Table(Path(folder), WORK)
-        self.visits = Table(Path(folder), VISITS)
+        self.deliveries = RowWriter(Path(folder), DELIVERIES)
+        self.starts = RowWriter(Path(folder), STARTS)
+        self.ends = RowWriter(Path(folder), ENDS)
+        self.work = RowWriter(Path(folder), WORK)
+        self.visits = RowWriter(Path(folder), VISITS)

@@ -15,7 +15,7 @@ UNREAD = "the open sessions could not all be read again"
 """An error that leaves answers unchecked, so the run shows nothing."""
 
 
-class Job(Struct, kw_only=True):
+class RunRequest(Struct, kw_only=True):
     """`scenario` and `cap` are already scaled."""
 
     scenario: Scenario
@@ -50,13 +50,13 @@ def make_job(
     cap: int | None = None,
     sim: bool = False,
     rig: bool = False,
-) -> Job:
+) -> RunRequest:
     """From the command's options."""
     if not (scale > 0 and speed > 0):
         raise ConfigError("--scale and --speed must be above 0")
     whole = read_scenario(scenario, sets, seed=seed)
     others = [each for each in sets if not each.startswith("load.sessions")]
-    return Job(
+    return RunRequest(
         scenario=scale_scenario(whole, scale),
         scale=scale,
         speed=speed,
@@ -92,7 +92,7 @@ class Sample(Struct):
     """Resident memory less that of mapped files, such as the ledger's database."""
 
 
-class Reading(Struct, array_like=True):
+class ClockOffset(Struct, array_like=True):
     """When another machine's clock showed `at`, it was `ahead_s` ahead, give or take `error_s`."""
 
     at: float
@@ -103,14 +103,14 @@ class Reading(Struct, array_like=True):
 class Course(Struct, kw_only=True):
     """`epoch_at` is the wall time of the scenario's second 0."""
 
-    job: Job
+    job: RunRequest
     epoch_at: float = 0.0
     ended_at: float = 0.0
     live_sessions: int = 0
     admitted_sessions: int = 0
     generator_lag_s: float = 0.0
     """The 99th percentile of how late the slowest load generator woke, in real seconds."""
-    clocks: dict[str, list[Reading]] = {}
+    clocks: dict[str, list[ClockOffset]] = {}
     """By machine, which is the name of its folder of records."""
     skew_s: float = 0.0
     """The most that two machines' times may differ by, once `clocks` has corrected them."""

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from stoker.blobs.interface import BlobsFull, BlobsUnavailable, Names
-from stoker.blobs.messages import Answer, Get, Member, Request
+from stoker.blobs.messages import BlobAnswer, BlobServerLink, Get, Request
 from stoker.blobs.names import is_whole, parse_name
 
 BATCH_BYTES = 4 << 20
@@ -52,7 +52,7 @@ def bytes_moved(request: Request) -> int:
     return sum(parse_name(name).size for name in names)
 
 
-async def ask(member: Member, request: Request) -> Answer:
+async def ask(member: BlobServerLink, request: Request) -> BlobAnswer:
     """The answer holds only whole blobs. Raises `BlobsUnavailable`."""
     work_s = bytes_moved(request) / _SLOWEST_BYTES_PER_S + len(request.blobs) * _SLOWEST_SYNC_S
     try:

@@ -8,23 +8,23 @@ from stoker.blobs.index import BUCKETS
 from stoker.blobs.interface import MemberState
 
 
-class Message(Struct, tag=True, kw_only=True, omit_defaults=True):
+class BlobMessage(Struct, tag=True, kw_only=True, omit_defaults=True):
     blobs: dict[str, bytes] = {}
 
 
-class Put(Message):
+class PutBlob(BlobMessage, tag="Put"):
     pass
 
 
-class Get(Message):
+class Get(BlobMessage):
     names: list[str]
 
 
-class List(Message):
+class List(BlobMessage):
     prefixes: list[str]
 
 
-class Delete(Message):
+class Delete(BlobMessage):
     names: list[str]
     incarnation: str
     """Of the server, as it was before the sender made sure that the deletion is safe there."""
@@ -32,24 +32,24 @@ class Delete(Message):
     """Its count of writes at that time. If given, the shards written to since then are spared."""
 
 
-class Pin(Message):
+class Pin(BlobMessage):
     pass
 
 
-class Describe(Message):
+class DescribeBlobs(BlobMessage, tag="Describe"):
     hurry: bool = False
     """Also compare with the other members soon."""
 
 
-class Compare(Message):
+class CompareBlobs(BlobMessage, tag="Compare"):
     digests: Annotated[list[int], Meta(min_length=BUCKETS, max_length=BUCKETS)]
     start: Annotated[int, Meta(ge=0)]
 
 
-Request = Put | Get | List | Delete | Pin | Describe | Compare
+Request = PutBlob | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs
 
 
-class Answer(Message):
+class BlobAnswer(BlobMessage, tag="Answer"):
     names: list[str] = []
     next_bucket: int = BUCKETS
     state: MemberState | None = None
@@ -57,11 +57,11 @@ class Answer(Message):
     full: bool = False
 
 
-class Member(Protocol):
+class BlobServerLink(Protocol):
     """The way to one server."""
 
     @property
     def name(self) -> str: ...
 
-    async def call(self, request: Request) -> Answer:
+    async def call(self, request: Request) -> BlobAnswer:
         """Raises `BlobsUnavailable`, or may never return."""

@@ -23,7 +23,16 @@ from stoker.blobs.interface import (
     MemberState,
     Names,
 )
-from stoker.blobs.messages import Answer, Delete, Describe, Get, List, Member, Pin, Put
+from stoker.blobs.messages import (
+    BlobAnswer,
+    BlobServerLink,
+    Delete,
+    DescribeBlobs,
+    Get,
+    List,
+    Pin,
+    PutBlob,
+)
 from stoker.blobs.names import shard_of_prefix
 from stoker.errors import Unavailable
 
@@ -37,8 +46,8 @@ _HEDGE_BYTES_PER_S = 50e6
 _GRACE_S = 0.25
 """How long a survey waits for the rest, once a majority has answered."""
 
-_Call = Callable[[Member], Awaitable[Answer]]
-_Attempt = asyncio.Task[Answer | Unavailable]
+_Call = Callable[[BlobServerLink], Awaitable[BlobAnswer]]
+_Attempt = asyncio.Task[BlobAnswer | Unavailable]
 
 
 class QuorumBlobs:
@@ -46,7 +55,7 @@ class QuorumBlobs:
     seen, and raises `Unavailable` otherwise. Reads start with the first of `members`."""
 
     def __init__(
-        self, members: Sequence[Member], settle: Callable[[str], Awaitable[object]]
+        self, members: Sequence[BlobServerLink], settle: Callable[[str], Awaitable[object]]
     ) -> None:
         self._members = list(members)
         self._majority = len(members) // 2 + 1
@@ -56,7 +65,7 @@ class QuorumBlobs:
 
     async def put(self, blobs: Mapping[str, bytes]) -> None:
         async def write(names: Names) -> None:
-            request = Put(blobs={name: blobs[name] for name in names})
+            request = PutBlob(blobs={name: blobs[name] for name in names})
             await self._from_majority(partial(ask, request=request), bytes_moved(request))
 
         await in_batches(blobs, write)
@@ -69,7 +78,7 @@ class QuorumBlobs:
     async def _read(self, found: dict[str, bytes], wanted: Names) -> None:
         """The next member is asked as soon as one fails, lacks a blob or is late."""
         unasked, failures = self._members[::-1], []
-        asked: dict[_Attempt, Member] = {}
+        asked: dict[_Attempt, BlobServerLink] = {}
         try:
             while unasked or asked:
                 request = Get(wanted)
@@ -95,8 +104,8 @@ class QuorumBlobs:
         raise BlobMissing(f"no member of the ledger has a whole copy of the blob {wanted[0]}")
 
     async def delete(self, names: Sequence[str], check: Check | None = None) -> None:
-        async def delete_at(some: Names, member: Member) -> Answer:
-            state = (await ask(member, Describe())).state
+        async def delete_at(some: Names, member: BlobServerLink) -> BlobAnswer:
+            state = (await ask(member, DescribeBlobs())).state
             assert state is not None
             await self._settle(member.name)
             request = Delete(some, state.incarnation)
@@ -114,14 +123,14 @@ class QuorumBlobs:
         await self._from_majority(partial(ask, request=Pin()))
 
     async def space(self) -> BlobSpace:
-        answers = await self._from_majority(partial(ask, request=Describe()), grace_s=_GRACE_S)
+        answers = await self._from_majority(partial(ask, request=DescribeBlobs()), grace_s=_GRACE_S)
         states = [answer.state for answer in answers if answer.state]
         rooms = sorted((state.quota_bytes - state.used_bytes for state in states), reverse=True)
         used_bytes = sorted(state.used_bytes for state in states)[len(states) // 2]
         return BlobSpace(used_bytes, used_bytes + max(0, rooms[self._majority - 1]))
 
     async def members(self, hurry: bool = False) -> dict[str, MemberState | None]:
-        attempts = self._attempt_all(partial(ask, request=Describe(hurry)))
+        attempts = self._attempt_all(partial(ask, request=DescribeBlobs(hurry)))
         await asyncio.wait(attempts, timeout=4 * _GRACE_S)
         states: dict[str, MemberState | None] = dict.fromkeys(sorted(attempts.values()))
         for attempt, name in attempts.items():
@@ -155,7 +164,7 @@ class QuorumBlobs:
 
     async def _from_majority(
         self, call: _Call, size: int = 0, grace_s: float = 0.0
-    ) -> Sequence[Answer]:
+    ) -> Sequence[BlobAnswer]:
         attempts = self._attempt_all(call)
         try:
             while (answered := len(_answers(attempts))) < self._majority:
@@ -181,8 +190,8 @@ class QuorumBlobs:
     def _attempt_all(self, call: _Call) -> dict[_Attempt, str]:
         return {self._attempt(call, member): member.name for member in self._members}
 
-    def _attempt(self, call: _Call, member: Member) -> _Attempt:
-        async def outcome() -> Answer | Unavailable:
+    def _attempt(self, call: _Call, member: BlobServerLink) -> _Attempt:
+        async def outcome() -> BlobAnswer | Unavailable:
             try:
                 return await call(member)
             except Unavailable as error:
@@ -209,9 +218,9 @@ class QuorumBlobs:
         return sorted({name for answer in answers for name in answer.names})
 
 
-def _answers(attempts: Iterable[_Attempt]) -> list[Answer]:
+def _answers(attempts: Iterable[_Attempt]) -> list[BlobAnswer]:
     outcomes = (each.result() for each in attempts if each.done())
-    return [each for each in outcomes if isinstance(each, Answer)]
+    return [each for each in outcomes if isinstance(each, BlobAnswer)]
 
 
 def _no_majority(attempts: Iterable[_Attempt]) -> BlobsUnavailable:

@@ -14,15 +14,15 @@ from stoker.blobs.calls import ask, batches, bytes_moved, in_batches
 from stoker.blobs.index import BUCKETS
 from stoker.blobs.interface import KEEP_S, BlobsUnavailable, MemberState
 from stoker.blobs.messages import (
-    Answer,
-    Compare,
+    BlobAnswer,
+    BlobServerLink,
+    CompareBlobs,
     Delete,
-    Describe,
+    DescribeBlobs,
     Get,
     List,
-    Member,
     Pin,
-    Put,
+    PutBlob,
     Request,
 )
 from stoker.blobs.names import BLOB_BYTES_MAX
@@ -54,7 +54,7 @@ class BlobServer:
     def __init__(
         self,
         store: Store,
-        peers: Sequence[Member],
+        peers: Sequence[BlobServerLink],
         incarnation: str,
         offload: Offload = asyncio.to_thread,
         quota_bytes: int = 0,
@@ -80,41 +80,43 @@ class BlobServer:
             for job in (self._keep_catching_up, self._keep_scrubbing, self._keep_erasing):
                 tasks.create_task(job())
 
-    async def answer(self, request: Request) -> Answer:
+    async def answer(self, request: Request) -> BlobAnswer:
         try:
             return await self._answer(request)
         except ValueError as error:
-            return Answer(error=str(error))
+            return BlobAnswer(error=str(error))
         except OSError as error:
             if isinstance(error, FileNotFoundError):  # A folder has been removed.
                 self._scrub_soon.set()
-            return Answer(error=error.strerror or repr(error), full=error.errno in NO_ROOM)
+            return BlobAnswer(error=error.strerror or repr(error), full=error.errno in NO_ROOM)
 
-    async def _answer(self, request: Request) -> Answer:
+    async def _answer(self, request: Request) -> BlobAnswer:
         store, offload = self._store, self._offload
         match request:
-            case Put():
+            case PutBlob():
                 await offload(partial(store.write, request.blobs))
             case Get():
                 if bytes_moved(request) > BLOB_BYTES_MAX:
                     raise ValueError(f"a read is limited to {BLOB_BYTES_MAX} bytes")
-                return Answer(blobs=await self._read(request.names))
+                return BlobAnswer(blobs=await self._read(request.names))
             case List():
-                return Answer(names=await offload(partial(store.starting_with, request.prefixes)))
+                return BlobAnswer(
+                    names=await offload(partial(store.starting_with, request.prefixes))
+                )
             case Delete():
                 if request.incarnation != self._incarnation:
                     raise ValueError("it has restarted since the deletion was prepared")
                 await offload(partial(store.delete, request.names, self._clock(), request.writes))
             case Pin():
                 self._pinned_until = self._clock() + KEEP_S
-            case Describe():
+            case DescribeBlobs():
                 if request.hurry:
                     self._compare_soon.set()
-                return Answer(state=await offload(self._state))
-            case Compare():
+                return BlobAnswer(state=await offload(self._state))
+            case CompareBlobs():
                 compare = partial(store.differences, request.digests, request.start)
-                return Answer(*await offload(compare))
-        return Answer()
+                return BlobAnswer(*await offload(compare))
+        return BlobAnswer()
 
     def _state(self) -> MemberState:
         used_bytes, room_bytes = self._store.space()
@@ -173,10 +175,10 @@ class BlobServer:
         self._unheard = unheard
         self._rounds += 1
 
-    async def _compare(self, peer: Member) -> list[str]:
+    async def _compare(self, peer: BlobServerLink) -> list[str]:
         wanted, bucket, began = [], 0, self._clock()
         while bucket < BUCKETS:
-            answer = await ask(peer, Compare(self._store.digests(), bucket))
+            answer = await ask(peer, CompareBlobs(self._store.digests(), bucket))
             bucket = answer.next_bucket
             if answer.names:
                 wanted += await self._offload(partial(self._store.lacking, answer.names))
@@ -184,7 +186,7 @@ class BlobServer:
                 self._listing_s = max(self._listing_s, self._clock() - began)
         return wanted
 
-    async def _copy(self, peer: Member, wanted: list[str]) -> None:
+    async def _copy(self, peer: BlobServerLink, wanted: list[str]) -> None:
         async def copy(batch: list[str]) -> None:
             found = (await ask(peer, Get(self._store.lacking(batch)))).blobs
             await self._offload(partial(self._store.write, found))

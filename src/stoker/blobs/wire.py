@@ -18,11 +18,11 @@ from msgspec.structs import replace
 
 from stoker.blobs.calls import bytes_moved
 from stoker.blobs.interface import BlobsUnavailable
-from stoker.blobs.messages import Answer, Message, Put, Request
+from stoker.blobs.messages import BlobAnswer, BlobMessage, PutBlob, Request
 from stoker.blobs.names import BLOB_BYTES_MAX, parse_name
 from stoker.config import split_address
 
-M = TypeVar("M", bound=Message)
+M = TypeVar("M", bound=BlobMessage)
 
 MARK = b"\xb1"
 """Neither TLS nor HTTP begins with it."""
@@ -33,10 +33,10 @@ _LARGE_BYTES = 1 << 20
 _SMALL_CALLS_AT_ONCE, _LARGE_CALLS_AT_ONCE = 16, 4
 _BROKEN = (OSError, EOFError, ValueError, msgspec.DecodeError)
 _REQUEST: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
-_ANSWER = msgspec.msgpack.Decoder(Answer)
+_ANSWER = msgspec.msgpack.Decoder(BlobAnswer)
 
 
-class _Connection:
+class _BlobConnection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
 
@@ -49,7 +49,7 @@ class _Connection:
             raise ConnectionResetError("the connection was closed")
         self._writer.write(data)
 
-    async def send(self, message: Message) -> None:
+    async def send(self, message: BlobMessage) -> None:
         self.send_header(replace(message, blobs=dict.fromkeys(message.blobs, b"")))
         for data in message.blobs.values():
             for start in range(0, len(data), _PIECE_BYTES):
@@ -87,7 +87,7 @@ async def serve_connection(
     accepted: socket.socket,
     tls: ssl.SSLContext | None,
     greeting: Sequence[str],
-    answer: Callable[[Request], Awaitable[Answer]],
+    answer: Callable[[Request], Awaitable[BlobAnswer]],
 ) -> None:
     """Until the client leaves or sends nonsense. `MARK` has been read."""
     loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(_PIECE_BYTES)
@@ -95,7 +95,9 @@ async def serve_connection(
         accepted.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         protocol = asyncio.StreamReaderProtocol(reader)
         transport, _ = await loop.connect_accepted_socket(lambda: protocol, accepted, ssl=tls)
-        connection = _Connection(reader, asyncio.StreamWriter(transport, protocol, reader, loop))
+        connection = _BlobConnection(
+            reader, asyncio.StreamWriter(transport, protocol, reader, loop)
+        )
         try:
             connection.send_header(greeting)
             while True:
@@ -121,15 +123,15 @@ class RemoteMember:
         self._address = address
         self._tls = tls
         self._belongs = belongs
-        self._idle: list[_Connection] = []
+        self._idle: list[_BlobConnection] = []
         self._slots = {
             (writes, large): asyncio.Semaphore(at_once)
             for writes in (False, True)
             for large, at_once in ((False, _SMALL_CALLS_AT_ONCE), (True, _LARGE_CALLS_AT_ONCE))
         }
 
-    async def call(self, request: Request) -> Answer:
-        async with self._slots[isinstance(request, Put), bytes_moved(request) > _LARGE_BYTES]:
+    async def call(self, request: Request) -> BlobAnswer:
+        async with self._slots[isinstance(request, PutBlob), bytes_moved(request) > _LARGE_BYTES]:
             if self._idle:
                 with suppress(*_BROKEN):  # The server may have restarted since.
                     return await self._exchange(self._idle.pop(), request)
@@ -140,7 +142,7 @@ class RemoteMember:
                 cause = "its blob server is not running" if isinstance(error, EOFError) else error
                 raise BlobsUnavailable(f"{self.name} at {self._address}: {cause}") from None
 
-    async def _exchange(self, connection: _Connection, request: Request) -> Answer:
+    async def _exchange(self, connection: _BlobConnection, request: Request) -> BlobAnswer:
         try:
             await connection.send(request)
             answer = await connection.receive(_ANSWER)
@@ -150,10 +152,10 @@ class RemoteMember:
         self._idle.append(connection)
         return answer
 
-    async def _connect(self) -> _Connection:
+    async def _connect(self) -> _BlobConnection:
         host, port = split_address(self._address)
         reader, writer = await asyncio.open_connection(host, port, limit=_PIECE_BYTES)
-        connection = _Connection(reader, writer)
+        connection = _BlobConnection(reader, writer)
         try:
             writer.write(MARK)
             if self._tls:

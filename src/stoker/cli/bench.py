@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import click
 
 if TYPE_CHECKING:
-    from stoker.bench.curves.rows import Row
-    from stoker.bench.runs import Job
+    from stoker.bench.curves.rows import RunRow
+    from stoker.bench.runs import RunRequest
 
 Command = Callable[..., None]
 
@@ -89,7 +89,7 @@ def _conclude(report: Mapping[str, Any], out: Path) -> NoReturn:
     raise SystemExit(0 if passed(report) else 1)
 
 
-def _job(**options: Any) -> Job:
+def _job(**options: Any) -> RunRequest:
     from stoker.bench.runs import make_job
 
     if options["policy"] and options.get("peer"):
@@ -143,7 +143,7 @@ def bench(out: Path | None, keep: bool, number: int | None, dry_run: bool, **opt
     _conclude(run_job(job, out, _say, keep), out)
 
 
-def _draw(rows: Sequence[Row], path: Path, only: str | None = None, best: bool = False) -> None:
+def _draw(rows: Sequence[RunRow], path: Path, only: str | None = None, best: bool = False) -> None:
     _need_extra("matplotlib")
     from stoker.bench.curves.chart import draw
 
@@ -295,7 +295,7 @@ def draws(
     raise SystemExit(int(runner.failed))
 
 
-def _table(rows: Sequence[Row], notes: Mapping[str, str] | None = None) -> str:
+def _table(rows: Sequence[RunRow], notes: Mapping[str, str] | None = None) -> str:
     from stoker.bench.curves.contest import contests
     from stoker.bench.curves.tables import tabulate
 

@@ -14,23 +14,23 @@ from stoker.cli.text import echo_table
 from stoker.config import InstanceConfig
 
 if TYPE_CHECKING:
-    from stoker.cluster.growth import Growth
+    from stoker.cluster.growth import CellAdmin
 
 _number = click.argument("number", type=click.IntRange(0))
 _wait = click.option("--wait/--no-wait", default=True, help="Until the shards have moved.")
 
 
 def _growing(command: Callable[..., Coroutine[None, None, None]]) -> Callable[..., None]:
-    """Runs it with the cluster's `Growth` in place of CONFIG."""
+    """Runs it with the cluster's `CellAdmin` in place of CONFIG."""
 
     @config_argument
     @wraps(command)
     def run(config: Path, **rest: Any) -> None:
         from stoker.cluster.configuration.configfile import read_config
-        from stoker.cluster.growth import Growth
+        from stoker.cluster.growth import CellAdmin
 
         async def main() -> None:
-            async with Growth.of(read_config(config)) as growth:
+            async with CellAdmin.of(read_config(config)) as growth:
                 await command(growth, **rest)
 
         asyncio.run(main())
@@ -51,7 +51,7 @@ def _change(text: str) -> tuple[int, float | None]:
     return int(number), _capacity(capacity)
 
 
-async def _show(growth: "Growth", wait: bool = False) -> None:
+async def _show(growth: "CellAdmin", wait: bool = False) -> None:
     cells, silent, retired, plan = await (growth.wait(click.echo) if wait else growth.survey())
     rows = {number: ["retired", "", "", ""] for number in retired}
     rows |= {number: ["no answer", "", "", ""] for number in silent}
@@ -87,7 +87,7 @@ def init(config: Path, machines: tuple[str, ...], models: list[InstanceConfig]) 
 @_number
 @click.option("--capacity", default="auto", type=_capacity, help="Default: its model servers.")
 @_wait
-async def add(growth: "Growth", number: int, capacity: float | None, wait: bool) -> None:
+async def add(growth: "CellAdmin", number: int, capacity: float | None, wait: bool) -> None:
     """Make cell NUMBER of CONFIG part of the cluster, and move its share of the sessions to it.
 
     Start its ledger's members and its nodes first. No other node needs a restart.
@@ -99,7 +99,7 @@ async def add(growth: "Growth", number: int, capacity: float | None, wait: bool)
 @cell.command()
 @_growing
 @_number
-async def retire(growth: "Growth", number: int) -> None:
+async def retire(growth: "CellAdmin", number: int) -> None:
     """Move every session out of cell NUMBER, and take it out of the cluster.
 
     If it is interrupted, the sessions go on moving. Run it again to finish, or `add` to undo it.
@@ -113,7 +113,7 @@ async def retire(growth: "Growth", number: int) -> None:
 @click.argument("changes", nargs=-1, type=_change, metavar="[CELL=CAPACITY]...")
 @_wait
 async def balance(
-    growth: "Growth", changes: tuple[tuple[int, float | None], ...], wait: bool
+    growth: "CellAdmin", changes: tuple[tuple[int, float | None], ...], wait: bool
 ) -> None:
     """Share the sessions out by the cells' capacities, after those have changed.
 
@@ -126,6 +126,6 @@ async def balance(
 
 @cell.command("list")
 @_growing
-async def list_cells(growth: "Growth") -> None:
+async def list_cells(growth: "CellAdmin") -> None:
     """Show how many shards each cell has and should have, and what holds a move up."""
     await _show(growth)

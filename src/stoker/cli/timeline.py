@@ -16,7 +16,7 @@ from stoker.protocol.replies import text_of
 
 if TYPE_CHECKING:
     from stoker.api.bodies import Timeline
-    from stoker.observe.account import Future
+    from stoker.observe.account import FutureTiming
     from stoker.protocol.requests import ChatMessage
 
 ROWS_MAX = 25
@@ -80,7 +80,7 @@ def _moment(at: float) -> str:
     return f"{datetime.fromtimestamp(at, UTC):%Y-%m-%d %H:%M:%S} UTC"
 
 
-def _row(future: Future, length_s: float) -> list[str]:
+def _row(future: FutureTiming, length_s: float) -> list[str]:
     notes: list[str] = [future.outcome] if future.outcome != "ok" else []
     if future.moves:
         notes.append(counted(future.moves, "move"))
@@ -103,7 +103,7 @@ def _row(future: Future, length_s: float) -> list[str]:
     ]
 
 
-def _bar(future: Future, length_s: float) -> str:
+def _bar(future: FutureTiming, length_s: float) -> str:
     def column(at_s: float) -> int:
         return round(_BAR_COLUMNS * at_s / length_s) if length_s else 0
 

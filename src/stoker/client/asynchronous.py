@@ -18,7 +18,7 @@ from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Tim
 from stoker.api.checks import PAGE_SESSIONS_MAX, check_name, check_question, check_session_key
 from stoker.client.errors import ClientClosed, InDoubt, PartialListing, SessionFailed, why_stopped
 from stoker.client.failover import Doubt, Failover
-from stoker.client.links import DirectLink, HttpLink, Link, session_of
+from stoker.client.links import DirectLink, HostLink, HttpLink, session_of
 from stoker.client.operations import OperatorMethods
 from stoker.errors import (
     ConfigError,
@@ -233,7 +233,7 @@ class AsyncClient(OperatorMethods):
     async def _ask(self, request: requests.Request, kind: type[B], doubt: Doubt | None = None) -> B:
         wait_s = request.wait_s if isinstance(request, _Poll) else 0.0
 
-        async def once(link: Link) -> B:
+        async def once(link: HostLink) -> B:
             nonlocal request
             sent = request
             if isinstance(request, _Poll):
@@ -418,7 +418,7 @@ class AsyncSession:
 
     async def _read_generation(self, opening: bool = False) -> str:
         request = requests.ReadGeneration(self.id, self.tenant, opening)
-        return (await self._client._ask(request, requests.Generation)).generation
+        return (await self._client._ask(request, requests.SessionGeneration)).generation
 
     async def _read_rivals_generation(self) -> str:
         """Of the session that opened first. That may be the work of a copy of our own request."""

@@ -16,8 +16,15 @@ from msgspec.structs import replace
 from stoker.api.bodies import Emitted, Status, StreamItem
 from stoker.api.streams import HEARTBEAT_S
 from stoker.client.errors import ClientClosed, Unreachable
-from stoker.client.hosts import SHUN_TICKS, SILENT_TICKS, SILENT_TICKS_ALONE, TICK_S, Attempt, Host
-from stoker.client.links import Link
+from stoker.client.hosts import (
+    SHUN_TICKS,
+    SILENT_TICKS,
+    SILENT_TICKS_ALONE,
+    TICK_S,
+    Attempt,
+    KnownHost,
+)
+from stoker.client.links import HostLink
 from stoker.errors import ConfigError, Unavailable
 from stoker.protocol.requests import ReadEvents
 
@@ -91,7 +98,7 @@ class _Outage:
         until_s = self.deadline_s if self.said else min(self.deadline_s, self._connect_deadline_s)
         return until_s - asyncio.get_running_loop().time()
 
-    def note(self, host: Host, error: Unavailable) -> Unavailable:
+    def note(self, host: KnownHost, error: Unavailable) -> Unavailable:
         """Returns the error to raise if this was the last try."""
         self.failures += 1
         cause = f"{host.link.name}: {error}"
@@ -112,13 +119,13 @@ class _Outage:
 class Failover:
     def __init__(
         self,
-        links: Sequence[Link],
+        links: Sequence[HostLink],
         timeout_s: float | None,
         rng: Random,
         connect_timeout_s: float = math.inf,
     ) -> None:
         self._connect_timeout_s = connect_timeout_s
-        self._hosts = [Host(link) for link in links]
+        self._hosts = [KnownHost(link) for link in links]
         self._timeout_s = math.inf if timeout_s is None else timeout_s
         self._rng = rng
         self._retries = _Retries()
@@ -137,7 +144,7 @@ class Failover:
 
     async def call(
         self,
-        request: Callable[[Link], Awaitable[T]],
+        request: Callable[[HostLink], Awaitable[T]],
         wait_s: float = 0.0,
         session: str = "",
         doubt: Doubt | None = None,
@@ -185,7 +192,7 @@ class Failover:
             except Unavailable as error:
                 outage = await self._back_off(outage, attempt, error)
 
-    def _attempt(self, host: Host, wait_s: float, outage: _Outage | None) -> Attempt:
+    def _attempt(self, host: KnownHost, wait_s: float, outage: _Outage | None) -> Attempt:
         """A first try that a live host is working on has not failed, so only silence cuts it."""
         if outage is None:
             return Attempt(host, wait_s, math.inf, min(self._timeout_s, self._connect_timeout_s))
@@ -209,7 +216,7 @@ class Failover:
         await outage.wait_turn()
         return outage
 
-    def _choose(self, session: str, instead_of: Host | None) -> Host:
+    def _choose(self, session: str, instead_of: KnownHost | None) -> KnownHost:
         """Any other host than the session's owner would only pass the request on."""
         self._watch()
         others = [host for host in self._hosts if host is not instead_of]
@@ -234,7 +241,7 @@ class Failover:
                 "for each loop, or share a Client"
             )
         self._loop, self._pid = loop, os.getpid()
-        self._hosts = [Host(host.link) for host in self._hosts]
+        self._hosts = [KnownHost(host.link) for host in self._hosts]
         self._retries, self._watcher = _Retries(), None
         for closing in [host.link.close() for host in self._hosts]:
             await closing

@@ -10,8 +10,8 @@ from contextlib import suppress
 from typing import TypeVar
 
 from stoker.client.errors import Unreachable
-from stoker.client.links import Link
-from stoker.client.transfers import TRANSFER, Transfer
+from stoker.client.links import HostLink
+from stoker.client.transfers import TRANSFER, TransferProgress
 from stoker.errors import StokerError
 
 # Silence is counted in ticks, so that a stall of this process is not blamed on the hosts.
@@ -33,11 +33,13 @@ class Attempt:
     """One try at a host. It is cut at `deadline_s` unless its bytes are flowing, and after
     `silence_s` without a sign of life."""
 
-    def __init__(self, host: "Host", wait_s: float, deadline_s: float, silence_s: float) -> None:
+    def __init__(
+        self, host: "KnownHost", wait_s: float, deadline_s: float, silence_s: float
+    ) -> None:
         self.host = host
         self.wait_s = wait_s
         self.silence_s = silence_s
-        self.transfer = Transfer(lambda: host.long.setdefault(self))
+        self.transfer = TransferProgress(lambda: host.long.setdefault(self))
         self.moved_at = host.ticks
         self.moving_ticks = 0
         self.timeout = asyncio.timeout_at(min(deadline_s, _now() + wait_s + ATTEMPT_S))
@@ -58,8 +60,8 @@ class Attempt:
             self.timeout.reschedule(when_s)
 
 
-class Host:
-    def __init__(self, link: Link) -> None:
+class KnownHost:
+    def __init__(self, link: HostLink) -> None:
         self.link = link
         self.usable = True
         """Whether new requests should come here. A probe that finds it ready restores this."""

@@ -22,7 +22,7 @@ from stoker.client.forks import FORKABLES
 from stoker.client.transfers import current_transfer
 from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_for
 from stoker.observe.overview import Overview
-from stoker.observe.watch import Watch
+from stoker.observe.watch import OverviewCache
 from stoker.protocol import operations as op
 from stoker.protocol import requests
 from stoker.protocol.outputs import ENVELOPE_OPENING
@@ -46,7 +46,7 @@ _TRY_AGAIN = (408, 429, 502, 503, 504)
 """What a proxy in front of the hosts says when another try may pass."""
 
 
-class Link(Protocol):
+class HostLink(Protocol):
     """Whatever another try might get past is raised as `Unavailable`."""
 
     name: str
@@ -90,7 +90,7 @@ class DirectLink:
         return streams.follow(self._sessions, request)
 
     async def overview(self) -> Overview:
-        return await Watch(self._sessions).overview()
+        return await OverviewCache(self._sessions).overview()
 
     def owns(self, session: str) -> bool:
         return False
@@ -104,7 +104,7 @@ class DirectLink:
         pass
 
 
-class _Call(NamedTuple):
+class _HttpCall(NamedTuple):
     method: str
     path: str
     reply: type[Body]
@@ -124,71 +124,77 @@ def _notes_flag(body: bytes) -> int | None:
     return 1 if ENVELOPE_OPENING in body else None
 
 
-def _call_for_operation(request: op.Operation) -> _Call:
+def _call_for_operation(request: op.Operation) -> _HttpCall:
     match request:
         case op.ReadUsage():
             query = msgspec.structs.asdict(request) | {"by_day": int(request.by_day)}
-            return _Call("GET", "usage", op.UsageReport, query)
+            return _HttpCall("GET", "usage", op.UsageReport, query)
         case op.ReadTenants():
-            return _Call("GET", "tenants", op.TenantList, {})
+            return _HttpCall("GET", "tenants", op.TenantList, {})
         case op.SetTenant(name, change):
-            return _Call("PATCH", f"tenants/{name}", op.TenantList, {}, msgspec.json.encode(change))
+            return _HttpCall(
+                "PATCH", f"tenants/{name}", op.TenantList, {}, msgspec.json.encode(change)
+            )
         case op.RemoveTenant(name):
-            return _Call("DELETE", f"tenants/{name}", op.TenantList, {})
+            return _HttpCall("DELETE", f"tenants/{name}", op.TenantList, {})
         case op.ReadServers():
-            return _Call("GET", "servers", op.ServerList, {})
+            return _HttpCall("GET", "servers", op.ServerList, {})
         case op.AddServer(config):
-            return _Call("POST", "servers", op.ServerList, {}, msgspec.json.encode(config))
+            return _HttpCall("POST", "servers", op.ServerList, {}, msgspec.json.encode(config))
         case op.RemoveServer(name):
-            return _Call("DELETE", f"servers/{name}", op.ServerList, {})
+            return _HttpCall("DELETE", f"servers/{name}", op.ServerList, {})
 
 
-def _call_for(request: Request) -> _Call:
+def _call_for(request: Request) -> _HttpCall:
     assert not isinstance(request, op.CatchUp)
     if isinstance(request, op.Operation):
         return _call_for_operation(request)
     match request:
         case requests.ListSessions():
-            return _Call("GET", "sessions", bodies.SessionPage, msgspec.structs.asdict(request))
+            return _HttpCall("GET", "sessions", bodies.SessionPage, msgspec.structs.asdict(request))
         case requests.ReadStats():
-            return _Call("GET", "stats", requests.ClusterStats, {})
+            return _HttpCall("GET", "stats", requests.ClusterStats, {})
         case requests.Forget(name=name):
-            return _Call("DELETE", f"nodes/{quote(name, safe='')}", requests.Drained, {})
+            return _HttpCall("DELETE", f"nodes/{quote(name, safe='')}", requests.Drained, {})
         case requests.Drain(name=name, undo=undo):
             path = f"drains/{quote(name, safe='')}"
-            return _Call("DELETE" if undo else "PUT", path, requests.Drained, {})
+            return _HttpCall("DELETE" if undo else "PUT", path, requests.Drained, {})
     path, query = f"sessions/{request.session}", dict[str, Any](tenant=request.tenant)
     query["generation"] = request.generation or None
     match request:
         case requests.ReadGeneration(opening=opening):
             query["opening"] = int(opening)
-            return _Call("GET", f"{path}/generation", requests.Generation, query)
+            return _HttpCall("GET", f"{path}/generation", requests.SessionGeneration, query)
         case requests.Open(agent=agent, args=args, ticket=ticket, stream=stream):
             body = msgspec.json.encode(bodies.Opening(agent, msgspec.Raw(args), ticket))
             query["notes"] = _notes_flag(args)
-            return _Call("PUT", path, bodies.Status, query | {"stream": int(stream)}, body)
+            return _HttpCall("PUT", path, bodies.Status, query | {"stream": int(stream)}, body)
         case requests.Send(message_id=message_id, value=value, stream=stream, question=seq):
             path += f"/answers/{seq}" if seq else f"/messages/{message_id}"
             query |= {"stream": int(stream), "notes": _notes_flag(value)}
-            return _Call("PUT", path, bodies.Status, query, value)
+            return _HttpCall("PUT", path, bodies.Status, query, value)
         case requests.Describe(wait_s=wait_s):
-            return _Call("GET", path, bodies.Status, query | {"wait_s": wait_s})
+            return _HttpCall("GET", path, bodies.Status, query | {"wait_s": wait_s})
         case requests.ReadEvents(after=after, wait_s=wait_s):
             query |= {"after": after, "wait_s": wait_s}
-            return _Call("GET", f"{path}/events", bodies.EventPage, query)
+            return _HttpCall("GET", f"{path}/events", bodies.EventPage, query)
         case requests.Close(delete=True):
-            return _Call("DELETE", path, bodies.Status, query)
+            return _HttpCall("DELETE", path, bodies.Status, query)
         case requests.ReadMessages(after=after):
-            return _Call("GET", f"{path}/messages", bodies.EventPage, query | {"after": after})
+            return _HttpCall("GET", f"{path}/messages", bodies.EventPage, query | {"after": after})
         case requests.ReadQuestions(after=after):
-            return _Call("GET", f"{path}/questions", bodies.EventPage, query | {"after": after})
+            return _HttpCall("GET", f"{path}/questions", bodies.EventPage, query | {"after": after})
         case requests.DropEvents(through=through):
-            return _Call("DELETE", f"{path}/events", bodies.Status, query | {"through": through})
+            return _HttpCall(
+                "DELETE", f"{path}/events", bodies.Status, query | {"through": through}
+            )
         case requests.ReadTimeline(turn=turn):
-            return _Call("GET", f"{path}/timeline", bodies.Timeline, query | {"turn": turn or None})
+            return _HttpCall(
+                "GET", f"{path}/timeline", bodies.Timeline, query | {"turn": turn or None}
+            )
         case requests.ReadChats(after=after):
-            return _Call("GET", f"{path}/chats", bodies.EventPage, query | {"after": after})
-    return _Call("POST", f"{path}/{_VERBS[type(request)]}", bodies.Status, query)
+            return _HttpCall("GET", f"{path}/chats", bodies.EventPage, query | {"after": after})
+    return _HttpCall("POST", f"{path}/{_VERBS[type(request)]}", bodies.Status, query)
 
 
 def _error_from(status: int, body: bytes) -> StokerError:
@@ -342,7 +348,7 @@ class HttpLink:
                     raise _error_from(response.status, await response.read())
                 if response.content_type != streams.STREAM_HEADERS["Content-Type"]:
                     raise msgspec.DecodeError(f"it sent {response.content_type} for a stream")
-                decoder = streams.FrameDecoder()
+                decoder = streams.EventStreamDecoder()
                 while chunk := await response.content.readany():
                     yield decoder.feed(chunk)
 

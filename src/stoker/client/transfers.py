@@ -11,7 +11,7 @@ _TCP_INFO = struct.Struct("=2xB21xI124xI36xI")
 """Of Linux's `tcp_info`: `retransmits`, `unacked`, `data_segs_in` and `delivered`."""
 
 
-class Transfer:
+class TransferProgress:
     """The link fills this in. `on_long` is told if the request or its reply takes many packets."""
 
     __slots__ = ("_on_long", "_packets", "_transport", "copies")
@@ -44,10 +44,10 @@ class Transfer:
         return self._packets != before or bool(in_flight and not timeouts)
 
 
-TRANSFER = ContextVar[Transfer]("transfer")
+TRANSFER = ContextVar[TransferProgress]("transfer")
 """Of the try that this task is making."""
 
 
-def current_transfer() -> Transfer:
+def current_transfer() -> TransferProgress:
     """Nobody watches the transfer of a probe."""
-    return TRANSFER.get(None) or Transfer()
+    return TRANSFER.get(None) or TransferProgress()

@@ -17,7 +17,7 @@ from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.config import SANDBOX_POOL, ClusterConfig
 from stoker.errors import ConfigError, Conflict, Unavailable
 from stoker.host.cluster.atlas import Atlas
-from stoker.host.moving.plan import PLAN_SETTING, Plan, rebalance
+from stoker.host.moving.plan import PLAN_SETTING, CellPlan, rebalance
 from stoker.host.moving.target import TROUBLES
 from stoker.host.operations.totals import USED, Adder
 from stoker.host.storage.records import HEADS, Head
@@ -25,7 +25,7 @@ from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.membership import Membership
 from stoker.protocol import stored
-from stoker.protocol.cells import Entry
+from stoker.protocol.cells import TableEntry
 from stoker.protocol.sharding import born_in
 
 POLL_S, ANSWER_S = 1.0, 5.0
@@ -40,7 +40,7 @@ class Cell(NamedTuple):
     shards: set[int]
     leaving: dict[int, int]
     """The cell that each of its sealed shards is going to."""
-    plan: Entry
+    plan: TableEntry
     retired: set[int]
     troubles: set[str]
 
@@ -50,7 +50,7 @@ class Survey(NamedTuple):
     """Those that are part of the cluster, and have answered."""
     silent: list[int]
     retired: set[int]
-    plan: Plan | None
+    plan: CellPlan | None
 
     def misplaced(self) -> int:
         """Shards that have yet to move, or whose old cell has yet to let go of them."""
@@ -72,14 +72,14 @@ async def _hand_over_usage(ledger: Ledger, heir: Ledger) -> None:
         await ledger.txn([], [Range.key(key)])
 
 
-class Growth:
+class CellAdmin:
     def __init__(self, config: ClusterConfig, ledgers: Mapping[int, Ledger]) -> None:
         self._config = config
         self._ledgers = ledgers
 
     @classmethod
     @asynccontextmanager
-    async def of(cls, config: ClusterConfig) -> AsyncIterator["Growth"]:
+    async def of(cls, config: ClusterConfig) -> AsyncIterator["CellAdmin"]:
         if not config.ledgers:
             raise ConfigError("`stoker dev` runs one cell only")
         async with open_ledgers(config) as ledgers:
@@ -104,8 +104,8 @@ class Growth:
         places = {n: number for number, cell in survey.cells.items() for n in cell.shards}
         before = survey.plan.cells if survey.plan else ()
         now = [places[n] if n in places else before[n] for n in range(self._config.shards)]
-        plan = stored.encode(Plan(rebalance(now, capacities), given))
-        entry = Entry(1 + max(cell.plan.at_us for cell in survey.cells.values()), plan)
+        plan = stored.encode(CellPlan(rebalance(now, capacities), given))
+        entry = TableEntry(1 + max(cell.plan.at_us for cell in survey.cells.values()), plan)
         for cell in survey.cells:
             settings = Membership(self._ledgers[cell], secrets.token_hex(6)).settings
             await patiently(partial(settings.merge, {PLAN_SETTING: entry}))
@@ -150,8 +150,8 @@ class Growth:
         retired = set[int]().union(*(cell.retired - {n} for n, cell in cells.items()))
         cells = {number: cell for number, cell in cells.items() if number not in retired}
         silent = [n for n, it in found.items() if isinstance(it, Unavailable) and n not in retired]
-        newest = max((cell.plan for cell in cells.values()), default=Entry(0, b"")).value
-        return Survey(cells, silent, retired, stored.decode(newest, Plan) if newest else None)
+        newest = max((cell.plan for cell in cells.values()), default=TableEntry(0, b"")).value
+        return Survey(cells, silent, retired, stored.decode(newest, CellPlan) if newest else None)
 
     async def _look(self, cell: int) -> Cell | Unavailable | None:
         """None if it has not been added."""
@@ -175,7 +175,7 @@ class Growth:
         return Cell(
             {shard for shard, head in heads.items() if head.state == "open"},
             {shard: head.cell or 0 for shard, head in heads.items() if head.state == "sealed"},
-            membership.settings.entries.get(PLAN_SETTING, Entry(0, b"")),
+            membership.settings.entries.get(PLAN_SETTING, TableEntry(0, b"")),
             atlas.removed,
             {said[head.owner] for head in heads.values() if said.get(head.owner)},
         )

@@ -11,8 +11,8 @@ from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.retry import patiently
 from stoker.ledger.supervisor import reports
-from stoker.ledger.supervisor.admission import Report, Start
-from stoker.ledger.supervisor.folder import OVERRIDE_S, Folder
+from stoker.ledger.supervisor.admission import StartMode, SupervisorReport
+from stoker.ledger.supervisor.folder import OVERRIDE_S, MemberFolder
 from stoker.ledger.supervisor.member import url
 from stoker.ledger.supervisor.raft_membership import RaftMembership
 
@@ -41,7 +41,7 @@ async def describe(config: ClusterConfig) -> str:
     return "\n".join(lines)
 
 
-def _state(report: Report | None, blobs: MemberState | None) -> str:
+def _state(report: SupervisorReport | None, blobs: MemberState | None) -> str:
     if report is None:
         return "its supervisor does not answer"
     log = f"log at term {report.log.term}, index {report.log.index}" if report.log else "no log"
@@ -71,7 +71,7 @@ async def replace(config: ClusterConfig, name: str) -> str:
     return f"{done} Once {name} is started, it catches up and then votes."
 
 
-def _check_no_original(folder: Folder, alone: bool) -> None:
+def _check_no_original(folder: MemberFolder, alone: bool) -> None:
     """As it replays its log, even an etcd that is to stand alone calls the members it names."""
     moved = f"{folder.data} served at another address"
     if not alone:
@@ -89,12 +89,12 @@ def _check_no_original(folder: Folder, alone: bool) -> None:
 
 def force_start(config: ClusterConfig, name: str, alone: bool) -> str:
     _, member = find_member(config, name)
-    folder = Folder(Path(config.data) / name)
+    folder = MemberFolder(Path(config.data) / name)
     if folder.read_log() is None:
         raise ConfigError(f"{folder.data} holds no log. Run this on the machine that has {name}")
     if folder.moved_from_elsewhere(url(member.peer, config.tls)):
         _check_no_original(folder, alone)
-    folder.leave_override(Start.ALONE if alone else Start.RESUME)
+    folder.leave_override(StartMode.ALONE if alone else StartMode.RESUME)
     return (
         f"If {name} is waiting, it starts now; if not, start it within {OVERRIDE_S // 60} minutes."
     )

@@ -26,13 +26,13 @@ class Finding(Struct):
     reason: str
 
 
-class Findings(Struct):
+class UpgradeFindings(Struct):
     live: int
     """How many sessions were checked."""
     would_park: list[Finding]
 
 
-def check_cluster(file: Path, app: str) -> Findings:
+def check_cluster(file: Path, app: str) -> UpgradeFindings:
     """It reads the ledger and its blobs as of one moment, and puts no load on the hosts."""
     load_app(app)  # A mistake in it need not wait for the copy.
     with tempfile.TemporaryDirectory() as folder:
@@ -40,7 +40,7 @@ def check_cluster(file: Path, app: str) -> Findings:
         return check_backup(copy, app)
 
 
-def check_backup(path: Path, app: str) -> Findings:
+def check_backup(path: Path, app: str) -> UpgradeFindings:
     """Raises `ConfigError` for an app that hosts or sandboxes would refuse."""
     loaded = load_app(app)
     check_import(ClusterConfig(app=app, tenants=backup.summarise(path).usage.tenants or {}))
@@ -48,8 +48,8 @@ def check_backup(path: Path, app: str) -> Findings:
     return check_sessions(live_sessions(ledger, header.shards), loaded)
 
 
-def check_sessions(sessions: Iterable[LiveSession | Damage], app: App) -> Findings:
-    apps, findings = app.versions() | gateway_app.versions(), Findings(0, [])
+def check_sessions(sessions: Iterable[LiveSession | Damage], app: App) -> UpgradeFindings:
+    apps, findings = app.versions() | gateway_app.versions(), UpgradeFindings(0, [])
     for session in sessions:
         findings.live += 1
         if isinstance(session, Damage):

@@ -6,12 +6,12 @@ from typing import NamedTuple
 
 from stoker.config import InstanceConfig
 from stoker.context import NodeContext
-from stoker.control.executors import Engine
+from stoker.control.executors import ModelServer
 from stoker.control.switchboard import Switchboard
 from stoker.errors import ConfigError
 from stoker.membership import Membership
 
-OpenEngine = Callable[[InstanceConfig], Engine]
+OpenEngine = Callable[[InstanceConfig], ModelServer]
 
 
 class _Carried(NamedTuple):
@@ -26,7 +26,7 @@ class AddedEngines:
         membership: Membership,
         board: Switchboard,
         open_engine: OpenEngine,
-        drive: Callable[[str, Engine], Coroutine[None, None, None]],
+        drive: Callable[[str, ModelServer], Coroutine[None, None, None]],
     ) -> None:
         """`drive` serves an engine until it is cancelled."""
         self.carried: dict[str, _Carried] = {}

@@ -4,7 +4,7 @@ A session or a tenant that is over its bound starts no more tools here until som
 have committed. So it can pass the bound only by the results of the calls that were running.
 """
 
-from stoker.control.held import Held
+from stoker.control.held import HeldJob
 from stoker.limits import MIB
 from stoker.protocol.steps import Invoke
 
@@ -18,19 +18,19 @@ _Account = tuple[str, str]
 
 class Backpressure:
     def __init__(self) -> None:
-        self.blocked: dict[_Account, dict[Held, None]] = {}
+        self.blocked: dict[_Account, dict[HeldJob, None]] = {}
         """The accounts that are over their bounds, and the steps that wait for each."""
         self._kept_bytes: dict[_Account, int] = {}
 
-    def keep(self, step: Held) -> None:
+    def keep(self, step: HeldJob) -> None:
         for account, bound in _bounds(step):
             kept = self._kept_bytes[account] = self._kept_bytes.get(account, 0) + step.large_bytes
             if kept > bound:
                 self.blocked.setdefault(account, {})
 
-    def drop(self, step: Held) -> list[Held]:
+    def drop(self, step: HeldJob) -> list[HeldJob]:
         """Its result is no longer kept. Returns the steps that may be queued again."""
-        released: list[Held] = []
+        released: list[HeldJob] = []
         for account, bound in _bounds(step):
             if kept := self._kept_bytes.pop(account) - step.large_bytes:
                 self._kept_bytes[account] = kept
@@ -38,7 +38,7 @@ class Backpressure:
                 released += self.blocked.pop(account, ())
         return released
 
-    def block(self, step: Held) -> bool:
+    def block(self, step: HeldJob) -> bool:
         """Make it wait, if it must. A clean-up never does, since it may be what frees the space."""
         for account, _ in _bounds(step):
             if account in self.blocked and not step.run.clean_up:
@@ -46,12 +46,12 @@ class Backpressure:
                 return True
         return False
 
-    def withdraw(self, step: Held) -> None:
+    def withdraw(self, step: HeldJob) -> None:
         for account, _ in _bounds(step):
             self.blocked.get(account, {}).pop(step, None)
 
 
-def _bounds(step: Held) -> tuple[tuple[_Account, int], ...]:
+def _bounds(step: HeldJob) -> tuple[tuple[_Account, int], ...]:
     """A model's replies have none: they are small, and slow to make."""
     if type(work := step.run.work) is not Invoke:
         return ()

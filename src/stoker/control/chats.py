@@ -9,7 +9,7 @@ import msgspec
 from stoker.limits import MIB
 from stoker.policy.interface import Warm
 from stoker.protocol.signals import Instance
-from stoker.protocol.steps import Prompt
+from stoker.protocol.steps import ChatDelta
 from stoker.protocol.transcript import Transcript
 
 _BYTES_MIN = 8 * MIB
@@ -20,7 +20,7 @@ _REPLY_OPTIONS = ("max_completion_tokens", "min_tokens", "n", "prediction", "res
 
 
 @dataclass(slots=True, eq=False)
-class _Chat:
+class _RememberedChat:
     transcript: Transcript
     options: bytes = b"{}"
     """Those of its last step. Engines put `tools` into the prefix that they cache."""
@@ -55,7 +55,7 @@ class Chats:
     """
 
     def __init__(self, instance: Instance) -> None:
-        self._chats: OrderedDict[str, _Chat] = OrderedDict()
+        self._chats: OrderedDict[str, _RememberedChat] = OrderedDict()
         tokens = max(instance.cache_tokens, instance.host_cache_tokens)
         self._bytes_max = max(_BYTES_MIN, _BYTES_PER_CACHE_TOKEN * tokens)
         self.bytes = 0
@@ -64,7 +64,7 @@ class Chats:
         chat = self._chats.get(name)
         return None if chat is None else chat.transcript
 
-    def extend(self, prompt: Prompt, lend: bool, warmable: bool = True) -> Transcript | None:
+    def extend(self, prompt: ChatDelta, lend: bool, warmable: bool = True) -> Transcript | None:
         """The whole prompt, or None if its base is not here."""
         chat = self._chats.get(prompt.chat)
         if prompt.base_count == 0:
@@ -78,7 +78,7 @@ class Chats:
         for message in prompt.messages:
             transcript.append(message)
         if chat is None:
-            chat = self._chats[prompt.chat] = _Chat(transcript)
+            chat = self._chats[prompt.chat] = _RememberedChat(transcript)
         chat.transcript, chat.lent = transcript, lend
         chat.cache_salt, chat.salt_optional = prompt.cache_salt, prompt.salt_optional
         if lend:
@@ -102,7 +102,7 @@ class Chats:
         if chat is not None and not chat.lent:
             self.forget(name)
 
-    def warming_prompt(self, order: Warm) -> Prompt | None:
+    def warming_prompt(self, order: Warm) -> ChatDelta | None:
         """The request that fills the cache as the chat's next step will read it, before any cut.
 
         None if the chat is forgotten: without its salt, a private prefix would be cached for all.
@@ -116,12 +116,12 @@ class Chats:
         for option in _REPLY_OPTIONS:
             options.pop(option, None)
         options["max_tokens"] = 1
-        return Prompt(
+        return ChatDelta(
             order.chat, 0, 0, messages, msgspec.json.encode(options), chat.cache_salt,
             salt_optional=chat.salt_optional,
         )  # fmt: skip
 
-    def _charge(self, name: str, chat: _Chat) -> None:
+    def _charge(self, name: str, chat: _RememberedChat) -> None:
         size = chat.transcript.sizes[-1] + len(chat.options) + _ENTRY_BYTES
         self.bytes += size - chat.charged_bytes
         chat.charged_bytes = size

@@ -7,25 +7,33 @@ from typing import cast
 from stoker.control.backpressure import Backpressure
 from stoker.control.blame import SUSPECT_CRASHES
 from stoker.control.chats import Chats
-from stoker.control.effects import Abort, Outbox, Retain, Send, Start, StartWarm, WakeAt
-from stoker.control.held import BLOCKED, FINISHED, OFFERED, QUEUED, RUNNING, Held, fence_of
+from stoker.control.effects import (
+    AbortJob,
+    Outbox,
+    Retain,
+    SendMessage,
+    SetAlarm,
+    StartJob,
+    StartWarm,
+)
+from stoker.control.held import BLOCKED, FINISHED, OFFERED, QUEUED, RUNNING, HeldJob, fence_of
 from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.policy.interface import CacheOrder, Evict, Job, Scheduler, Warm
 from stoker.protocol.deltas import Delta
 from stoker.protocol.messages import Message
-from stoker.protocol.moves import COPY_ATTEMPT, Answer, Offer
+from stoker.protocol.moves import COPY_ATTEMPT, Offer, OfferAnswer
 from stoker.protocol.outcomes import OK, Result, Suspicion
 from stoker.protocol.signals import Directive, Instance, Load
 from stoker.protocol.steps import (
     Advise,
+    ChatDelta,
     Done,
     Drop,
     Fetch,
     Kept,
     Moved,
     Need,
-    Prompt,
     Returned,
     Run,
     Tokens,
@@ -71,10 +79,10 @@ class Controller:
         self._outbox = outbox
         self._counters = counters
         self._chats = Chats(instance)
-        self._steps: dict[str, Held] = {}
-        self._finished: dict[Held, None] = {}
+        self._steps: dict[str, HeldJob] = {}
+        self._finished: dict[HeldJob, None] = {}
         self._backpressure = Backpressure()
-        self._slotless: set[Held] = set()
+        self._slotless: set[HeldJob] = set()
         """Running steps that the scheduler takes for ended."""
         self._alarm_s: float | None = None
 
@@ -233,7 +241,7 @@ class Controller:
             return None
         peer = min(peers, key=lambda name: (loads[name].queued + loads[name].running, name))
         offer = self.mover.copy(step, peer, self._owners)
-        self._outbox.append(Send(self.mover.addresses[peer], offer))
+        self._outbox.append(SendMessage(self.mover.addresses[peer], offer))
         return peer
 
     def free_slot(self, run: Run, now: float) -> None:
@@ -261,13 +269,13 @@ class Controller:
                 self.on_run(run, now)
             return
         accepted = current and able and self._take(offer, now)
-        answer = Answer(offer.source, offer.incarnation, offer.move, accepted)
-        self._outbox.append(Send(sender, answer))
+        answer = OfferAnswer(offer.source, offer.incarnation, offer.move, accepted)
+        self._outbox.append(SendMessage(sender, answer))
         if accepted:
             self._tell(run, Moved(self.name, run.key, run.shard, run.attempt, offer.move))
             self._advance(now)
 
-    def on_answer(self, answer: Answer, now: float) -> None:
+    def on_answer(self, answer: OfferAnswer, now: float) -> None:
         offer = self.mover.close(answer)
         if offer is None:
             self._counters["answers_stale"] += 1
@@ -321,7 +329,7 @@ class Controller:
     def _takes_work(self) -> bool:
         return self.serving and not (self.draining or self.refusing)
 
-    def _absorbs(self, held: Held, run: Run, now: float) -> bool:
+    def _absorbs(self, held: HeldJob, run: Run, now: float) -> bool:
         """Whether the step that is held already answers `run`. If not, it is withdrawn."""
         if run.attempt <= held.attempt:
             return True
@@ -336,18 +344,18 @@ class Controller:
             self._send_result(held, now)
         return True
 
-    def _receive(self, run: Run, now: float) -> Held | None:
+    def _receive(self, run: Run, now: float) -> HeldJob | None:
         stays = run.stays or run.tries > MOVABLE_TRIES or run.attempt == COPY_ATTEMPT
         work, movable = run.work, not (stays or fence_of(run))
-        if isinstance(work, Prompt):
+        if isinstance(work, ChatDelta):
             # A prompt that crashes engines would do so while it is warmed, and escape the blame.
             transcript = self._chats.extend(work, lend=True, warmable=run.tries <= SUSPECT_CRASHES)
             if transcript is None:
                 return None
-            step = Held(run.key, run.session, self.instance.pool, run.hint, now, movable)
+            step = HeldJob(run.key, run.session, self.instance.pool, run.hint, now, movable)
             step.chat, step.transcript = work.chat, transcript
         else:
-            step = Held(run.key, run.session, work.name, run.hint, now, movable)
+            step = HeldJob(run.key, run.session, work.name, run.hint, now, movable)
         step.streamed_chars = 0
         step.run, step.attempt, step.phase, step.warmed_s = run, run.attempt, QUEUED, 0.0
         return step
@@ -371,13 +379,13 @@ class Controller:
         self._scheduler.enqueue(step, now)
         return True
 
-    def _requeue(self, step: Held, peer: str, now: float) -> None:
+    def _requeue(self, step: HeldJob, peer: str, now: float) -> None:
         self._counters["moves_declined"] += 1
         self.mover.loads.pop(peer, None)  # or the same offer would be made again at once
         step.phase = QUEUED
         self._scheduler.enqueue(step, now)
 
-    def _withdraw(self, step: Held, now: float) -> None:
+    def _withdraw(self, step: HeldJob, now: float) -> None:
         del self._steps[step.key]
         if step.phase is FINISHED:
             del self._finished[step]
@@ -393,35 +401,35 @@ class Controller:
         elif step.phase is OFFERED:
             del self.mover.open[step.move]
         else:
-            self._outbox.append(Abort(step.run))
+            self._outbox.append(AbortJob(step.run))
             self._ended(step, None, now)
 
-    def _ended(self, step: Held, result: Result | None, now: float) -> None:
+    def _ended(self, step: HeldJob, result: Result | None, now: float) -> None:
         if step in self._slotless:
             self._slotless.remove(step)
         else:
             self._scheduler.finished(step, result, now)
 
-    def _return(self, step: Held, now: float) -> None:
+    def _return(self, step: HeldJob, now: float) -> None:
         self._withdraw(step, now)
         self._counters["returned"] += 1
         self._tell(step.run, Returned(self.name, step.key, step.run.shard, step.attempt))
 
-    def _give_back(self, step: Held) -> None:
+    def _give_back(self, step: HeldJob) -> None:
         if step.chat is not None and step.transcript is not None:
             self._chats.give_back(step.chat, step.transcript)
 
-    def _running(self, run: Run) -> Held | None:
+    def _running(self, run: Run) -> HeldJob | None:
         step = self._steps.get(run.key)
         return step if step is not None and step.run is run and step.phase is RUNNING else None
 
-    def steps(self) -> Iterator[Held]:
+    def steps(self) -> Iterator[HeldJob]:
         return iter(self._steps.values())
 
     def _tell(self, run: Run, message: Message) -> None:
-        self._outbox.append(Send(self._owners.addresses[run.shard], message))
+        self._outbox.append(SendMessage(self._owners.addresses[run.shard], message))
 
-    def _send_result(self, step: Held, now: float) -> None:
+    def _send_result(self, step: HeldJob, now: float) -> None:
         run = step.run
         step.since_s, step.told_epoch = now, self._owners.epochs[run.shard]
         fence, call = fence_of(run), run.fingerprint
@@ -435,9 +443,9 @@ class Controller:
         if not (self.serving or self.stateless_only):
             return
         scheduler, outbox = self._scheduler, self._outbox
-        unleased: tuple[Held, ...] = ()
+        unleased: tuple[HeldJob, ...] = ()
         while (job := scheduler.next_job(now)) is not None:
-            step: Held = job  # type: ignore[assignment]
+            step: HeldJob = job  # type: ignore[assignment]
             assert step.phase is QUEUED
             if self.stateless_only and fence_of(step.run):  # It must not wait in a slot.
                 scheduler.finished(step, None, now)
@@ -450,7 +458,7 @@ class Controller:
                 continue
             step.phase, step.since_s = RUNNING, now
             messages = _NO_MESSAGES if step.transcript is None else step.transcript.messages
-            outbox.append(Start(step.run, messages, step.engine_priority))
+            outbox.append(StartJob(step.run, messages, step.engine_priority))
         for step in unleased:
             scheduler.enqueue(step, now)
         if orders := scheduler.orders(now):
@@ -460,16 +468,16 @@ class Controller:
         wake_s = scheduler.wake_s
         if wake_s is not None and (self._alarm_s is None or wake_s < self._alarm_s):
             self._alarm_s = wake_s
-            outbox.append(WakeAt(self.name, wake_s))
+            outbox.append(SetAlarm(self.name, wake_s))
 
     def _offer(self, offers: Sequence[tuple[Job, str]], now: float) -> None:
         """The offer of a step that may not move is declined on the spot."""
         for job, peer in offers:
-            step = cast(Held, job)
+            step = cast(HeldJob, job)
             assert step.phase is QUEUED
             if step.movable:
                 offer = self.mover.offer(step, peer, self._owners, now)
-                self._outbox.append(Send(self.mover.addresses[peer], offer))
+                self._outbox.append(SendMessage(self.mover.addresses[peer], offer))
             else:
                 self._requeue(step, peer, now)
         if not all(job.movable for job, _ in offers):

@@ -25,9 +25,9 @@ from stoker.control.blame import (
 )
 from stoker.control.chats import cut_text
 from stoker.control.controller import Controller
-from stoker.control.effects import Start, StartWarm
-from stoker.control.executors import Completion, Engine, RemoteEngine, TokenEngine
-from stoker.control.request import Request
+from stoker.control.effects import StartJob, StartWarm
+from stoker.control.executors import Completion, ModelServer, RemoteEngine, TokenEngine
+from stoker.control.request import SentRequest
 from stoker.control.soundness import Soundness
 from stoker.control.stalls import HUNG_S, OVERDUE_S, STUCK_S, Silence, StallDetector
 from stoker.control.switchboard import Switchboard
@@ -35,7 +35,7 @@ from stoker.policy.interface import Warm
 from stoker.protocol.deltas import Delta
 from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
-from stoker.protocol.steps import Prompt, Run
+from stoker.protocol.steps import ChatDelta, Run
 
 log = logging.getLogger(__name__)
 
@@ -70,7 +70,7 @@ class EngineDriver:
     def __init__(
         self,
         name: str,
-        engine: Engine,
+        engine: ModelServer,
         board: Switchboard,
         tasks: asyncio.TaskGroup,
         flush: Callable[[], None],
@@ -88,9 +88,9 @@ class EngineDriver:
         self._rng, self._tick_s = ctx.rng, ctx.tick_s
         self._warnings, self._topic = ctx.warnings, f"engine {name}"
         self._now = asyncio.get_running_loop().time
-        self._requests: dict[str, Request] = {}
+        self._requests: dict[str, SentRequest] = {}
         """Oldest first."""
-        self._watched: dict[str, Request] = {}
+        self._watched: dict[str, SentRequest] = {}
         """Those that have a suspicion. Each tick takes out the ones that have ended."""
         self._trials = Trials()
         self._tried_s = -inf
@@ -115,9 +115,9 @@ class EngineDriver:
 
     # Requests
 
-    def start(self, start: Start) -> None:
+    def start(self, start: StartJob) -> None:
         run, prompt = start.run, start.run.work
-        assert isinstance(prompt, Prompt)
+        assert isinstance(prompt, ChatDelta)
         on_text = partial(self._on_text, run) if prompt.stream else None
         completion = Completion(
             prompt.chat, start.messages, prompt.options, start.priority, prompt.cache_salt,
@@ -140,7 +140,7 @@ class EngineDriver:
         if not isinstance(reply, asyncio.Future):
             reply = asyncio.ensure_future(reply)
         reply.add_done_callback(partial(self._on_reply, run))
-        request = Request(run, completion, reply, suspicion, now, sent_s, Silence(sent_s))
+        request = SentRequest(run, completion, reply, suspicion, now, sent_s, Silence(sent_s))
         self._requests[run.key] = request
         if prompt.suspicion is not None:
             self._watched[run.key] = request
@@ -182,7 +182,7 @@ class EngineDriver:
             self._tell_if_lost(request, now)
         self._flush()
 
-    def _tell_if_lost(self, request: Request, now: float) -> None:
+    def _tell_if_lost(self, request: SentRequest, now: float) -> None:
         """A suspect that waits during another's trial is neither blamed nor cleared."""
         if_lost = request.suspicion
         if request.sent_s <= now:
@@ -217,7 +217,7 @@ class EngineDriver:
         except Exception as error:
             self._tasks.create_task(_fail_node(error))
 
-    def _waits_for_check(self, request: Request, result: Result) -> bool:
+    def _waits_for_check(self, request: SentRequest, result: Result) -> bool:
         """A failure gives up its slot meanwhile, so that bad requests hold up no others."""
         if result.status is OK or request.checked or not (soundness := self._soundness):
             return False
@@ -230,7 +230,7 @@ class EngineDriver:
         self._flush()
         return True
 
-    def _finish(self, request: Request, result: Result) -> None:
+    def _finish(self, request: SentRequest, result: Result) -> None:
         now, controller = self._now(), self._board.controllers[self._name]
         if result.status is OK:
             self._stalls.on_output(request.silence, bool(self._requests), now)
@@ -245,7 +245,7 @@ class EngineDriver:
         self._flush()
 
     def _on_failure(
-        self, request: Request, result: Result, controller: Controller, now: float
+        self, request: SentRequest, result: Result, controller: Controller, now: float
     ) -> Result:
         kind = msgspec.json.decode(result.value, type=Failure).kind
         if kind != "Timeout" and not self._requests:
@@ -260,7 +260,7 @@ class EngineDriver:
                 return aborted(result, request.suspicion)
         return result
 
-    def _judge(self, request: Request, result: Result, now: float) -> Result:
+    def _judge(self, request: SentRequest, result: Result, now: float) -> Result:
         if request.sent_s <= now:
             if request.waited_s:
                 self._tried_s = now
@@ -379,7 +379,7 @@ class EngineDriver:
         for request in sorted(self._requests.values(), key=lambda request: request.sent_s):
             self._end(request, self._down())
 
-    def _end(self, request: Request, failure: Result) -> None:
+    def _end(self, request: SentRequest, failure: Result) -> None:
         if self._requests.get(key := request.run.key) is request:
             self._requests.pop(key).cancel()
             self._stalls.on_withdrawn(key, request.silence, self._now())
@@ -417,7 +417,7 @@ class EngineDriver:
 
     def _look_for_stalls(
         self, remote: RemoteEngine, controller: Controller, now: float
-    ) -> list[Request]:
+    ) -> list[SentRequest]:
         """Returns the requests that are overdue."""
         stalls, requests = self._stalls, self._requests
         if stalls.wants_sign(bool(requests), now) and self._sign is None:
@@ -477,7 +477,7 @@ class EngineDriver:
         self._stalls.on_count(all_held, self._now())
         self._count = None
 
-    def _copy(self, request: Request, controller: Controller, now: float) -> None:
+    def _copy(self, request: SentRequest, controller: Controller, now: float) -> None:
         """To each peer once, since the server may be to blame, and then to this server."""
         silence = request.silence
         if peer := controller.copy(request.run, request.peers):
@@ -495,7 +495,7 @@ class EngineDriver:
         silence.copies, silence.copied_s = silence.copies + 1, now
         self._board.counters["requests_copied"] += 1
 
-    def _warn(self, remote: RemoteEngine, overdue: list[Request], now: float) -> None:
+    def _warn(self, remote: RemoteEngine, overdue: list[SentRequest], now: float) -> None:
         trouble = "" if self._up and remote.unresponsive else remote.trouble(now)
         unsound = self._soundness.trouble if self._soundness else ""
         if trouble := trouble or unsound or self._stall_in_words(overdue, now):
@@ -506,7 +506,7 @@ class EngineDriver:
         else:
             self._warnings.pop(self._topic, None)
 
-    def _stall_in_words(self, overdue: list[Request], now: float) -> str:
+    def _stall_in_words(self, overdue: list[SentRequest], now: float) -> str:
         if self._stalls.stuck(now):
             left = not self._board.controllers[self._name].serving
             more = " Its work goes to other servers." if left else ""

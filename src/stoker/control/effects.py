@@ -6,22 +6,22 @@ from msgspec import Struct
 
 from stoker.policy.interface import Evict, Rank, Warm
 from stoker.protocol.messages import Message
-from stoker.protocol.steps import Prompt, Run
+from stoker.protocol.steps import ChatDelta, Run
 
 
-class Send(Struct, gc=False):
+class SendMessage(Struct, gc=False):
     address: str
     message: Message
 
 
-class Start(Struct, gc=False):
+class StartJob(Struct, gc=False):
     run: Run
     messages: list[bytes]
     """A model step's whole prompt. It changes once the step has finished or is aborted."""
     priority: int
 
 
-class Abort(Struct, gc=False):
+class AbortJob(Struct, gc=False):
     run: Run
 
 
@@ -33,16 +33,16 @@ class Retain(Struct, gc=False):
 class StartWarm(Struct, gc=False):
     instance: str
     order: Warm
-    prompt: Prompt | None
+    prompt: ChatDelta | None
     """None: report a failure without asking the engine."""
 
 
-class WakeAt(Struct, gc=False):
+class SetAlarm(Struct, gc=False):
     """Replaces this instance's last alarm."""
 
     instance: str
     at_s: float
 
 
-Effect = Send | Start | Abort | Retain | StartWarm | WakeAt
+Effect = SendMessage | StartJob | AbortJob | Retain | StartWarm | SetAlarm
 Outbox = deque[Effect]

@@ -35,7 +35,7 @@ class Completion(Struct, frozen=True):
     """This is its first attempt, and its pool has other servers."""
 
 
-class Engine(Protocol):
+class ModelServer(Protocol):
     """One model server."""
 
     async def describe(self) -> Instance | None:
@@ -60,7 +60,7 @@ class TokenEngine(Protocol):
 
 
 @runtime_checkable
-class RemoteEngine(Engine, Protocol):
+class RemoteEngine(ModelServer, Protocol):
     """What an engine in another process adds, since it can hang or turn requests away."""
 
     unresponsive: bool
@@ -97,7 +97,7 @@ class SandboxListener(Protocol):
     def released(self, instance: str, session: str, shard: int, fence: int) -> None: ...
 
 
-class Sandboxes(Protocol):
+class NodeSandboxes(Protocol):
     """All the sandboxes of one node, with their bindings and their lease."""
 
     @property

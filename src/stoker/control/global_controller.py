@@ -8,7 +8,7 @@ from stoker.context import NodeContext
 from stoker.control.election import BEAT_S, TERM_KEY, Candidate, Term, supersedes
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
-from stoker.membership import Member, Membership
+from stoker.membership import EnrolledNode, Membership
 from stoker.policy.interface import Planner
 from stoker.protocol import stored
 from stoker.protocol.messages import Message
@@ -18,7 +18,7 @@ from stoker.protocol.steps import Publish, Report, Summarise
 log = logging.getLogger(__name__)
 
 
-class Overview:
+class LatestSignals:
     """The newest word from each host and node. Standbys keep it too, to act at once."""
 
     def __init__(self) -> None:
@@ -35,7 +35,7 @@ class Overview:
         elif isinstance(message, Publish) and supersedes(message, self.published):
             self.published = message
 
-    def on_membership(self, members: Iterable[Member], draining: Collection[str]) -> None:
+    def on_membership(self, members: Iterable[EnrolledNode], draining: Collection[str]) -> None:
         self._instances = {
             instance.name: instance
             for member in members
@@ -66,7 +66,7 @@ class GlobalNode:
 
     def __init__(self, ctx: NodeContext) -> None:
         self._ctx = ctx
-        self._overview = Overview()
+        self._overview = LatestSignals()
         self._candidate = Candidate(ctx.node.name, ctx.incarnation)
         self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
 
@@ -81,7 +81,7 @@ class GlobalNode:
         await ctx.endpoint.listen(
             lambda _, message: self._overview.on_message(message, self._now())
         )
-        member = Member(ctx.node.name, "global", ctx.endpoint.address, ctx.incarnation)
+        member = EnrolledNode(ctx.node.name, "global", ctx.endpoint.address, ctx.incarnation)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._membership.keep(lambda: member))
             tasks.create_task(self._stand())

@@ -22,7 +22,7 @@ RUNNING: Final = "running"
 FINISHED: Final = "finished"
 
 
-class Held(Job):
+class HeldJob(Job):
     """The scheduler's `Job`, with the controller's own fields in the same allocation."""
 
     __slots__ = (

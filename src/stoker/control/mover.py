@@ -4,11 +4,11 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from stoker.control.held import OFFERED, Held
+from stoker.control.held import OFFERED, HeldJob
 from stoker.control.owners import Owners
-from stoker.protocol.moves import COPY_ATTEMPT, Answer, Offer
+from stoker.protocol.moves import COPY_ATTEMPT, Offer, OfferAnswer
 from stoker.protocol.signals import Load
-from stoker.protocol.steps import Prompt
+from stoker.protocol.steps import ChatDelta
 
 ANSWER_WAIT_S = 0.5
 SHUN_S = 5.0
@@ -27,7 +27,7 @@ class Mover:
         self.addresses: Mapping[str, str] = {}
         self.loads: dict[str, Load] = {}
         """Of the peers that may be offered a step."""
-        self.open: dict[int, tuple[Held, str]] = {}
+        self.open: dict[int, tuple[HeldJob, str]] = {}
         """By move, oldest first: the step and the peer."""
 
     def set_peers(self, addresses: Mapping[str, str]) -> None:
@@ -42,22 +42,22 @@ class Mover:
         elif now >= self._shunned_until_s.get(load.instance, now):
             self.loads[load.instance] = load
 
-    def offer(self, step: Held, peer: str, owners: Owners, now: float) -> Offer:
+    def offer(self, step: HeldJob, peer: str, owners: Owners, now: float) -> Offer:
         offer = self._write(step, peer, owners, now - step.arrived_s)
         step.phase, step.move, step.since_s = OFFERED, offer.move, now
         self.open[step.move] = (step, peer)
         return offer
 
-    def copy(self, step: Held, peer: str, owners: Owners) -> Offer:
+    def copy(self, step: HeldJob, peer: str, owners: Owners) -> Offer:
         offer = self._write(step, peer, owners, 0.0)
-        assert isinstance(offer.run.work, Prompt)
+        assert isinstance(offer.run.work, ChatDelta)
         offer.run.attempt, offer.run.work.stream = COPY_ATTEMPT, False
         return offer
 
-    def _write(self, step: Held, peer: str, owners: Owners, queued_s: float) -> Offer:
+    def _write(self, step: HeldJob, peer: str, owners: Owners, queued_s: float) -> Offer:
         self._clock += 1
         run, work = step.run, step.run.work
-        if isinstance(work, Prompt):
+        if isinstance(work, ChatDelta):
             assert step.transcript is not None
             seed, messages = step.transcript.digests[0], step.transcript.messages[:]
             work = replace(work, base_count=0, base_digest=seed, messages=messages)
@@ -79,11 +79,11 @@ class Mover:
         self._clock = max(self._clock, offer.move)
         return True
 
-    def close(self, answer: Answer) -> tuple[Held, str] | None:
+    def close(self, answer: OfferAnswer) -> tuple[HeldJob, str] | None:
         """The offer that this answers, if it is still open."""
         return self.open.pop(answer.move, None) if answer.incarnation == self._incarnation else None
 
-    def expire(self, now: float) -> list[Held]:
+    def expire(self, now: float) -> list[HeldJob]:
         """Give up on offers with no answer."""
         if not self.open:
             return []

@@ -8,10 +8,10 @@ from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.control.added import AddedEngines, OpenEngine
 from stoker.control.driver import EngineDriver
-from stoker.control.effects import Abort, Retain, Send, Start, StartWarm, WakeAt
-from stoker.control.executors import Engine, Sandboxes
+from stoker.control.effects import AbortJob, Retain, SendMessage, SetAlarm, StartJob, StartWarm
+from stoker.control.executors import ModelServer, NodeSandboxes
 from stoker.control.switchboard import Switchboard
-from stoker.membership import Member, Membership
+from stoker.membership import EnrolledNode, Membership
 from stoker.net.frames import PIECE_BYTES
 from stoker.protocol.grace import Contact
 from stoker.protocol.messages import Message
@@ -34,8 +34,8 @@ class InstanceNode:
     def __init__(
         self,
         ctx: NodeContext,
-        engines: Mapping[str, Engine],
-        sandboxes: Sandboxes | None,
+        engines: Mapping[str, ModelServer],
+        sandboxes: NodeSandboxes | None,
         open_engine: OpenEngine | None = None,
     ) -> None:
         self._ctx = ctx
@@ -91,13 +91,13 @@ class InstanceNode:
         await self._ctx.endpoint.listen(self._receive)
         tasks.create_task(self._membership.keep(self._member))
 
-    def _add_driver(self, name: str, engine: Engine, tasks: asyncio.TaskGroup) -> EngineDriver:
+    def _add_driver(self, name: str, engine: ModelServer, tasks: asyncio.TaskGroup) -> EngineDriver:
         self._drivers[name] = EngineDriver(
             name, engine, self.board, tasks, self._flush, self._on_health, self._ctx
         )
         return self._drivers[name]
 
-    async def _drive_added(self, name: str, engine: Engine) -> None:
+    async def _drive_added(self, name: str, engine: ModelServer) -> None:
         async with asyncio.TaskGroup() as tasks:
             try:
                 await self._add_driver(name, engine, tasks).watch()
@@ -109,14 +109,14 @@ class InstanceNode:
                     alarm.cancel()
                 self._on_membership()
 
-    def _member(self) -> Member:
+    def _member(self) -> EnrolledNode:
         ctx = self._ctx
         instances = tuple(controller.instance for controller in self.board.controllers.values())
         versions = () if self._sandboxes is None else self._sandboxes.versions
         grace_s = 0.0 if self._sandboxes is None else ctx.cluster.lease_grace_s
         place = ctx.endpoint.address, ctx.incarnation
         added = tuple(self._added.carried) if self._added else ()
-        return Member(
+        return EnrolledNode(
             ctx.node.name, "instances", *place, instances, versions, grace_s=grace_s, added=added
         )
 
@@ -188,18 +188,18 @@ class InstanceNode:
         outbox, endpoint = self.board.outbox, self._ctx.endpoint
         while outbox and not self._stopped:
             effect = outbox.popleft()
-            if type(effect) is Send:
+            if type(effect) is SendMessage:
                 if effect.address == endpoint.address:
                     self.board.on_message(effect.address, effect.message, self._loop.time())
                 elif not self._is_on_its_way(effect):
                     endpoint.send(effect.address, effect.message)
-            elif type(effect) is Start:
+            elif type(effect) is StartJob:
                 if driver := self._drivers.get(effect.run.instance):
                     driver.start(effect)
                 else:
                     assert self._sandboxes is not None
                     self._sandboxes.start(effect.run)
-            elif type(effect) is Abort:
+            elif type(effect) is AbortJob:
                 executor = self._drivers.get(effect.run.instance) or self._sandboxes
                 assert executor is not None
                 executor.abort(effect.run)
@@ -207,10 +207,10 @@ class InstanceNode:
                 self._drivers[effect.instance].engine.order(effect.orders)
             elif type(effect) is StartWarm:
                 self._drivers[effect.instance].warm(effect)
-            elif type(effect) is WakeAt:
+            elif type(effect) is SetAlarm:
                 self._set_alarm(effect)
 
-    def _is_on_its_way(self, send: Send) -> bool:
+    def _is_on_its_way(self, send: SendMessage) -> bool:
         """Repeats of a large result would fill a slow link, and hold up the results behind them."""
         done = send.message
         return (
@@ -222,7 +222,7 @@ class InstanceNode:
             )
         )
 
-    def _set_alarm(self, wake: WakeAt) -> None:
+    def _set_alarm(self, wake: SetAlarm) -> None:
         if alarm := self._alarms.get(wake.instance):
             alarm.cancel()
         at_s = max(wake.at_s, self._loop.time() + _TIMER_S)

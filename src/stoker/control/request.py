@@ -12,7 +12,7 @@ from stoker.protocol.outcomes import Result, Suspicion
 from stoker.protocol.steps import Run
 
 
-class Request(Struct, gc=False):
+class SentRequest(Struct, gc=False):
     run: Run
     completion: Completion
     reply: asyncio.Future[Result]

@@ -6,16 +6,16 @@ from math import inf
 
 from stoker.config import SANDBOX_POOL
 from stoker.control.controller import Controller
-from stoker.control.effects import Outbox, Send
+from stoker.control.effects import Outbox, SendMessage
 from stoker.control.election import supersedes
 from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.control.peers import peers_of
 from stoker.limits import SILENCE_S
-from stoker.membership import Member
+from stoker.membership import EnrolledNode
 from stoker.policy.interface import Scheduler
 from stoker.protocol.messages import Message
-from stoker.protocol.moves import Answer, Offer
+from stoker.protocol.moves import Offer, OfferAnswer
 from stoker.protocol.signals import Instance, Load
 from stoker.protocol.steps import (
     Advise,
@@ -96,7 +96,7 @@ class Switchboard:
                 controller.on_run(message, now)
             else:
                 returned = Returned(message.instance, message.key, message.shard, message.attempt)
-                self.outbox.append(Send(sender, returned))
+                self.outbox.append(SendMessage(sender, returned))
         elif type(message) is Drops:
             self._on_drops(sender, message.drops, now)
         elif type(message) is Drop:
@@ -112,7 +112,7 @@ class Switchboard:
         elif type(message) is Offer:
             if controller := self.controllers.get(message.run.instance):
                 controller.on_offer(message, sender, now)
-        elif type(message) is Answer:
+        elif type(message) is OfferAnswer:
             if controller := self.controllers.get(message.source):
                 controller.on_answer(message, now)
         elif type(message) is Sync:
@@ -157,7 +157,7 @@ class Switchboard:
             if shards and (held := controller.on_sync(shards, now))
         }
         queued = [key for name in keys for key in self.controllers[name].queued(keys[name])]
-        self.outbox.append(Send(sender, Holding(sync.round, keys, sync.takeover, queued)))
+        self.outbox.append(SendMessage(sender, Holding(sync.round, keys, sync.takeover, queued)))
 
     def _on_publish(self, publish: Publish, now: float) -> None:
         if supersedes(publish, self._published):
@@ -165,7 +165,7 @@ class Switchboard:
             for controller in self.controllers.values():
                 controller.on_directive(publish.directive, now)
 
-    def on_membership(self, members: Iterable[Member], draining: Collection[str]) -> None:
+    def on_membership(self, members: Iterable[EnrolledNode], draining: Collection[str]) -> None:
         self._listeners = {}
         pools: defaultdict[_Kin, dict[str, str]] = defaultdict(dict)
         own: tuple[str, ...] = ()
@@ -213,10 +213,10 @@ class Switchboard:
         loads = self._loads
         report = Report(self._node, self._incarnation, [*loads.values()], [*warnings], runs_tools)
         for address in self._listeners:
-            self.outbox.append(Send(address, report))
+            self.outbox.append(SendMessage(address, report))
         for address, names in self._peer_nodes.items():
             wanted = [loads[name] for name in names if name in loads]
-            self.outbox.append(Send(address, Report(self._node, self._incarnation, wanted)))
+            self.outbox.append(SendMessage(address, Report(self._node, self._incarnation, wanted)))
 
     def _drop_orphans(self, now: float) -> None:
         for shard in self.owners.orphaned(now):

@@ -1,7 +1,7 @@
 """Adapters from a local controller to model servers."""
 
 from stoker.config import InstanceConfig
-from stoker.control.executors import Engine
+from stoker.control.executors import ModelServer
 from stoker.engines.generic import OpenAIEngine
 from stoker.engines.llamacpp import LlamaCppEngine
 from stoker.engines.ranked import RankedEngine
@@ -18,7 +18,7 @@ ENGINES: dict[str, type[OpenAIEngine]] = {
 }
 
 
-def open_engine(config: InstanceConfig) -> Engine:
+def open_engine(config: InstanceConfig) -> ModelServer:
     """Connects on first use. Raises `ConfigError`."""
     if (adapter := ENGINES.get(config.engine or "openai")) is None:
         known = ", ".join(ENGINES)

@@ -22,13 +22,13 @@ _UNASKED_S = 60.0
 """A server that did not say is left alone for this long, or replies would queue to ask it."""
 
 
-class _Choice(Struct):
+class _AbortedChoice(Struct):
     finish_reason: str
     token_ids: list[int]
 
 
 class _Forced(Struct):
-    choices: tuple[_Choice]
+    choices: tuple[_AbortedChoice]
 
 
 class Endings:

@@ -14,7 +14,7 @@ from stoker.control.executors import Completion
 from stoker.engines.aborts import TOKEN_IDS, Endings
 from stoker.engines.backoff import GUESS_S, Backoff, retry_after_s
 from stoker.engines.endings import LENGTH
-from stoker.engines.evidence import Evidence
+from stoker.engines.evidence import StreamEvidence
 from stoker.engines.failures import (
     BAD_GATEWAY,
     BAD_REPLY,
@@ -33,9 +33,9 @@ from stoker.engines.failures import (
     from_status,
     refuses_salt,
 )
-from stoker.engines.http import Exchange, ReplyTooLarge, Response
+from stoker.engines.http import Exchange, HttpResponse, ReplyTooLarge
 from stoker.engines.repairs import Repairs
-from stoker.engines.replies import Reply
+from stoker.engines.replies import ReplyReader
 from stoker.protocol.deltas import deltas_of
 from stoker.protocol.outcomes import Result, Retry, Suspicion, failed
 
@@ -65,7 +65,7 @@ class Adapter(Protocol):
     shares_cache: bool
 
     @property
-    def evidence(self) -> Evidence | None: ...
+    def evidence(self) -> StreamEvidence | None: ...
     @property
     def ignores_names(self) -> bool: ...
 
@@ -92,7 +92,7 @@ class Adapter(Protocol):
     async def has_died(self, status: int) -> bool: ...
 
 
-class Call(asyncio.Future[Result]):
+class ChatCall(asyncio.Future[Result]):
     """Cancelling it aborts the request. It may take several, and each has the whole timeout."""
 
     __slots__ = (
@@ -125,7 +125,7 @@ class Call(asyncio.Future[Result]):
         completion, adapter = self._completion, self._adapter
         self._reply = None
         if stream:
-            self._reply = Reply(completion, adapter.endings.unknown, adapter.evidence)
+            self._reply = ReplyReader(completion, adapter.endings.unknown, adapter.evidence)
         self._stop_timer()
         if completion.cache_salt and not (completion.salt_optional and adapter.takes_tenants()):
             self._wait_for(self._send_checked())
@@ -181,7 +181,7 @@ class Call(asyncio.Future[Result]):
             await asyncio.sleep(left_s)
         self._send(self._reply is not None, now())
 
-    def _on_outcome(self, outcome: Response | Exception) -> None:
+    def _on_outcome(self, outcome: HttpResponse | Exception) -> None:
         adapter, reply = self._adapter, self._reply
         streaming = isinstance(outcome, Exception) or outcome.body is None
         try:
@@ -191,7 +191,7 @@ class Call(asyncio.Future[Result]):
                 reply.end_events(reset=True)
             else:
                 # Made earlier, it would have left the CPU's cache.
-                reply = reply or Reply(self._completion)
+                reply = reply or ReplyReader(self._completion)
                 if outcome.body is None:
                     reply.end_events(reset=False)
                 elif outcome.status == 200:
@@ -212,7 +212,9 @@ class Call(asyncio.Future[Result]):
         else:
             self._on_reply(result, reply.in_doubt, streaming)
 
-    async def _check_stream(self, result: Result, reply: Reply, evidence: Evidence) -> None:
+    async def _check_stream(
+        self, result: Result, reply: ReplyReader, evidence: StreamEvidence
+    ) -> None:
         self._stop_timer()
         if await evidence.proves(reply.tally, result, self._completion.options, self._adapter.post):
             self._on_reply(result, reply.in_doubt, streamed=True)

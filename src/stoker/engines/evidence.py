@@ -24,7 +24,7 @@ from stoker.engines.options import (
     wants_several,
 )
 from stoker.engines.releases import LLAMACPP, SGLANG, VLLM, at_least
-from stoker.engines.tallies import Tally
+from stoker.engines.tallies import TokenTally
 from stoker.protocol.outcomes import Result
 from stoker.protocol.replies import plain_arguments
 
@@ -42,19 +42,19 @@ Post = Callable[[str, object], Awaitable[bytes]]
 T = TypeVar("T")
 
 
-class _Function(Struct):
+class _EvidenceFunction(Struct):
     name: str
     arguments: str
 
 
-class _ToolCall(Struct):
-    function: _Function
+class _EvidenceToolCall(Struct):
+    function: _EvidenceFunction
 
 
-class _Message(Struct):
+class _EvidenceMessage(Struct):
     content: str | None = None
     reasoning_content: str = ""
-    tool_calls: list[_ToolCall] = []
+    tool_calls: list[_EvidenceToolCall] = []
 
 
 class _ParsedCall(Struct):
@@ -67,7 +67,7 @@ class _Parsed(Struct):
     calls: list[_ParsedCall]
 
 
-class _Text(Struct):
+class _EvidenceText(Struct):
     text: str
 
 
@@ -80,7 +80,7 @@ class _Tokens(Struct):
     tokens: list[_Token]
 
 
-class Evidence(Struct, frozen=True):
+class StreamEvidence(Struct, frozen=True):
     """What any engine's counts show of a reply of plain text. An older vLLM has no more."""
 
     covers_parts: bool = False
@@ -95,25 +95,25 @@ class Evidence(Struct, frozen=True):
         """A parser of tool calls, or a stop string, holds back tokens that no piece then counts."""
         return not (wants_several(options) or offered_tools(options) or stop_strings(options))
 
-    def is_plain(self, tally: Tally) -> bool:
+    def is_plain(self, tally: TokenTally) -> bool:
         """Whether the stream proves itself, so that `proves` need not be awaited."""
         return 0 < tally.listed == tally.total
 
-    async def proves(self, tally: Tally, result: Result, options: bytes, post: Post) -> bool:
+    async def proves(self, tally: TokenTally, result: Result, options: bytes, post: Post) -> bool:
         return not tally.leaps and tally.reaches_end(result.finish_reason != LENGTH)
 
 
-class _Vllm(Evidence, frozen=True):
+class _Vllm(StreamEvidence, frozen=True):
     """Each piece lists its tokens."""
 
     def covers(self, options: bytes) -> bool:
         return not (wants_several(options) or hides_reasoning(options))
 
-    async def proves(self, tally: Tally, result: Result, options: bytes, post: Post) -> bool:
+    async def proves(self, tally: TokenTally, result: Result, options: bytes, post: Post) -> bool:
         return super().covers(options) and await super().proves(tally, result, options, post)
 
 
-class _SGLang(Evidence, frozen=True):
+class _SGLang(StreamEvidence, frozen=True):
     """It lists the reply's tokens at the end, and says what text and tool calls they make."""
 
     thinks: bool = False
@@ -130,15 +130,17 @@ class _SGLang(Evidence, frozen=True):
             return False
         return not wants_several(options)
 
-    async def proves(self, tally: Tally, result: Result, options: bytes, post: Post) -> bool:
+    async def proves(self, tally: TokenTally, result: Result, options: bytes, post: Post) -> bool:
         tokens = {"tokens": tally.output_ids}
-        if not (tally.output_ids and (made := await _ask(post, "detokenize", tokens, _Text))):
+        if not (
+            tally.output_ids and (made := await _ask(post, "detokenize", tokens, _EvidenceText))
+        ):
             return super().covers(options) and await super().proves(tally, result, options, post)
         text = made.text
         for stop in stop_strings(options):
             text = text.partition(stop)[0]
         try:
-            message = msgspec.json.decode(result.value, type=_Message)
+            message = msgspec.json.decode(result.value, type=_EvidenceMessage)
         except msgspec.ValidationError:
             return False
         thought, said = message.reasoning_content, message.content or ""
@@ -149,7 +151,9 @@ class _SGLang(Evidence, frozen=True):
             untagged.removeprefix(thought), message, options, post
         )
 
-    async def _parses_alike(self, text: str, message: _Message, options: bytes, post: Post) -> bool:
+    async def _parses_alike(
+        self, text: str, message: _EvidenceMessage, options: bytes, post: Post
+    ) -> bool:
         """Unstreamed, it trims the text around tool calls, and writes their arguments anew."""
         offered = offered_tools(options).items()
         tools = [{"function": {"name": name, "parameters": schema}} for name, schema in offered]
@@ -165,14 +169,14 @@ def _plain(name: str, arguments: str) -> tuple[str, str]:
     return name, plain_arguments(arguments)
 
 
-class _LlamaCpp(Evidence, frozen=True):
+class _LlamaCpp(StreamEvidence, frozen=True):
     """It sends each token with its number, but joins those that each hold part of a character."""
 
     fields: ClassVar[Fields] = {"timings_per_token": True}
     stream_options: ClassVar[Fields] = {}
     lists_tokens: ClassVar[bool] = False
 
-    async def proves(self, tally: Tally, result: Result, options: bytes, post: Post) -> bool:
+    async def proves(self, tally: TokenTally, result: Result, options: bytes, post: Post) -> bool:
         if not tally.reaches_end(result.finish_reason != LENGTH):
             return False
         if not (leaps := list(dict.fromkeys(tally.leaps))):
@@ -185,12 +189,12 @@ class _LlamaCpp(Evidence, frozen=True):
 
 def evidence_of(
     engine: str, version: str, reasoning_parser: str, tool_parser: str
-) -> Evidence | None:
+) -> StreamEvidence | None:
     """None: it has none. One that hides its release is asked, and its stream shows what it has."""
     if engine == VLLM and at_least(version, _VLLM_LISTS_ALL_SINCE):
         return _Vllm(covers_parts=True)
     if engine == VLLM and at_least(version, _VLLM_LISTS_TOKENS_SINCE) is not False:
-        return Evidence()
+        return StreamEvidence()
     if engine == SGLANG and at_least(version, _SGLANG_LISTS_TOKENS_SINCE) is not False:
         thinks = reasoning_parser in _THINK_TAG_PARSERS
         if tool_parser in _TOOL_TAG_PARSERS and (thinks or not reasoning_parser):

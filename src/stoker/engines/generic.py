@@ -17,10 +17,10 @@ from stoker.control.executors import Completion
 from stoker.engines.aborts import TOKEN_IDS, Endings
 from stoker.engines.addresses import locate, unlike_an_api
 from stoker.engines.backoff import Backoff, retry_after_s
-from stoker.engines.calls import NO_SALT, SHARE_CACHE, Call
+from stoker.engines.calls import NO_SALT, SHARE_CACHE, ChatCall
 from stoker.engines.deltas import Fields
 from stoker.engines.echo import remove_echo
-from stoker.engines.evidence import Evidence, evidence_of
+from stoker.engines.evidence import StreamEvidence, evidence_of
 from stoker.engines.failures import (
     BAD_GATEWAY,
     ENGINE_DOWN,
@@ -35,8 +35,8 @@ from stoker.engines.failures import (
     EngineError,
     from_status,
 )
-from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge, Response
-from stoker.engines.models import IGNORE_NAMES, Model, ModelCheck, WrongModel, listed_in
+from stoker.engines.http import Exchange, HttpClient, HttpResponse, ReplyTooLarge
+from stoker.engines.models import IGNORE_NAMES, ModelCheck, ServedModel, WrongModel, listed_in
 from stoker.engines.options import offered_tools, refuses_echo
 from stoker.engines.releases import LLAMACPP, OWNERS, SGLANG, VLLM, VLLM_SALTS_SINCE, at_least
 from stoker.errors import ConfigError
@@ -163,11 +163,11 @@ class OpenAIEngine:
         return self._engine in IGNORE_NAMES
 
     @property
-    def evidence(self) -> Evidence | None:
+    def evidence(self) -> StreamEvidence | None:
         """What its streams must show. None: nothing, or it is asked for none."""
         return None if self._trusts_streams else self._own_evidence()
 
-    def _own_evidence(self) -> Evidence | None:
+    def _own_evidence(self) -> StreamEvidence | None:
         return evidence_of(self._engine, self._version, self._reasoning_parser, self._tool_parser)
 
     async def describe(self) -> Instance | None:
@@ -192,7 +192,7 @@ class OpenAIEngine:
         )  # fmt: skip
 
     def complete(self, completion: Completion) -> asyncio.Future[Result]:
-        call = Call()
+        call = ChatCall()
         now = call.get_loop().time()
         if completion.warming and self._skips_cache(completion):
             call.set_result(failed("Uncached", "no request would read what this one caches"))
@@ -486,7 +486,7 @@ class OpenAIEngine:
             return error
         return None
 
-    async def _read(self, path: str) -> Response:
+    async def _read(self, path: str) -> HttpResponse:
         response = await self._http.request(path.encode())
         if response.status == 200:
             self._passed.add(path)
@@ -494,11 +494,11 @@ class OpenAIEngine:
             self._unread = True
         return response
 
-    async def _check(self, path: str) -> Response:
+    async def _check(self, path: str) -> HttpResponse:
         """Read a page. Raises `EngineError` if it shows that the server cannot serve."""
         return self._judge(path, await self._read(path))
 
-    def _judge(self, path: str, response: Response) -> Response:
+    def _judge(self, path: str, response: HttpResponse) -> HttpResponse:
         if response.status != 200 and self._shows_down(
             path, error := self._refusal(path, response)
         ):
@@ -515,7 +515,7 @@ class OpenAIEngine:
 
     async def _read_models(self) -> bool:
         """Whatever the adapter, the server may be a vLLM, which lists its context's length."""
-        pages: dict[str, Response] = {}
+        pages: dict[str, HttpResponse] = {}
         for root in self.roots:
             response = pages[root] = await self._http.request(b"%bmodels" % root.encode())
             if (models := listed_in(response)) is not None:
@@ -535,7 +535,7 @@ class OpenAIEngine:
             await self._check_key(self._refusal(path, response))
         return serves
 
-    def _note_models(self, models: list[Model]) -> None:
+    def _note_models(self, models: list[ServedModel]) -> None:
         owners = [model.owned_by for model in models]
         owner = next((name for name in OWNERS if name in owners), "")
         if owner != self._owner and not self.has_releases:
@@ -602,7 +602,7 @@ class OpenAIEngine:
             raise self._refusal(path, response)
         return response.body or b""
 
-    def _refusal(self, path: str, response: Response) -> EngineError:
+    def _refusal(self, path: str, response: HttpResponse) -> EngineError:
         """Only the API itself can ask for a wait. A proxy may limit other pages by other rules."""
         error = from_status(response.status, response.body or b"", retry_after_s(response.headers))
         of_api = path == f"{self._root}chat/completions" or (

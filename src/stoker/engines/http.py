@@ -42,7 +42,7 @@ class ReplyTooLarge(Exception):
         return f"the reply passed the limit of {self.args[0] // limits.MIB} MiB"
 
 
-class Response(Struct, gc=False):
+class HttpResponse(Struct, gc=False):
     status: int
     body: bytes | None
     """None: it was an event stream, and the listener has had it."""
@@ -56,11 +56,11 @@ class Exchange(Struct, eq=False):
     """A request under way. Unless it is aborted, `done` gets the response or what went wrong:
     an `OSError`, `ReplyTooLarge`, `EngineError`, or what the listener raised."""
 
-    done: Callable[[Response | Exception], None]
+    done: Callable[[HttpResponse | Exception], None]
     listener: Listener | None
     sent: bool = False
     connecting: asyncio.Task[None] | None = None
-    connection: "_Connection | None" = None
+    connection: "_HttpConnection | None" = None
 
     def abort(self) -> None:
         """Closes the connection, which is how engines are told. Does nothing after the end."""
@@ -70,12 +70,12 @@ class Exchange(Struct, eq=False):
             self.connection.end(reusable=False)
 
 
-class _Connection(asyncio.Protocol):
+class _HttpConnection(asyncio.Protocol):
     """The `on_` methods are the parser's callbacks."""
 
     transport: asyncio.Transport
 
-    def __init__(self, idle: deque["_Connection"]) -> None:
+    def __init__(self, idle: deque["_HttpConnection"]) -> None:
         self.idle_since_s = 0.0
         self._idle = idle
         self._now = asyncio.get_running_loop().time
@@ -123,7 +123,7 @@ class _Connection(asyncio.Protocol):
         if (exchange := self._exchange) is None:
             self.transport.abort()  # What follows could be taken for the next request's reply.
             return
-        outcome: Response | Exception | None
+        outcome: HttpResponse | Exception | None
         try:
             outcome = self._feed(data, exchange.listener)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
@@ -131,14 +131,14 @@ class _Connection(asyncio.Protocol):
         except Exception as error:
             outcome = error.with_traceback(None)  # which would refer to this frame, in a cycle
         if outcome is not None and self._exchange is exchange:
-            whole = type(outcome) is Response and not self.transport.get_write_buffer_size()
+            whole = type(outcome) is HttpResponse and not self.transport.get_write_buffer_size()
             self.end(reusable=whole and self._keep_alive)
             exchange.done(outcome)
 
     def connection_lost(self, error: Exception | None) -> None:
         del self._parser  # They refer to each other.
         if exchange := self._exchange:
-            outcome: Response | Exception
+            outcome: HttpResponse | Exception
             if self._status >= 200 and not self._framed and error is None:
                 outcome = self._response()
             else:
@@ -171,7 +171,7 @@ class _Connection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         self._complete = self._status >= 200
 
-    def _feed(self, data: bytes, listener: Listener | None) -> Response | None:
+    def _feed(self, data: bytes, listener: Listener | None) -> HttpResponse | None:
         known = len(self._pieces)
         self._parser.feed_data(data)
         self._received += len(data)
@@ -204,9 +204,9 @@ class _Connection(asyncio.Protocol):
             raise EngineError(BAD_REPLY, f"unreadable {name}: {error}", Retry.COUNTED) from None
         self._received += max(len(self._pieces[start]) - len(packed), 0)
 
-    def _response(self) -> Response:
+    def _response(self) -> HttpResponse:
         body = None if self._events else b"".join(self._pieces)
-        return Response(self._status, body, self._headers, self._framed)
+        return HttpResponse(self._status, body, self._headers, self._framed)
 
 
 class HttpClient:
@@ -224,7 +224,7 @@ class HttpClient:
             *([f"Authorization: Bearer {token}"] if token else []),
         ]
         self._headers = "\r\n".join(headers).encode()
-        self._idle: deque[_Connection] = deque()
+        self._idle: deque[_HttpConnection] = deque()
 
     def send(
         self, exchange: Exchange, path: bytes, body: Sequence[bytes], now: float, lines: bytes = b""
@@ -245,9 +245,9 @@ class HttpClient:
 
     async def request(
         self, path: bytes, body: Sequence[bytes] = (), lines: bytes = b""
-    ) -> Response:
+    ) -> HttpResponse:
         """Raises `OSError`, `ReplyTooLarge`, or `EngineError` for a body that it cannot inflate."""
-        outcomes: asyncio.Queue[Response | Exception] = asyncio.Queue(1)
+        outcomes: asyncio.Queue[HttpResponse | Exception] = asyncio.Queue(1)
         exchange = Exchange(outcomes.put_nowait, None)
         self.send(exchange, path, body, asyncio.get_running_loop().time(), lines)
         try:
@@ -268,7 +268,7 @@ class HttpClient:
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
                 transport, connection = await loop.create_connection(
-                    partial(_Connection, self._idle),
+                    partial(_HttpConnection, self._idle),
                     base.raw_host,
                     base.port,
                     ssl=_trust() if base.scheme == "https" else None,

@@ -10,7 +10,7 @@ import msgspec
 
 from stoker.config import InstanceConfig
 from stoker.engines.failures import ENGINE_DOWN, NOT_FOUND, EngineError
-from stoker.engines.http import Response
+from stoker.engines.http import HttpResponse
 from stoker.engines.releases import LLAMACPP, SGLANG
 from stoker.protocol.outcomes import Retry
 
@@ -20,7 +20,7 @@ _REFUSES_NAME = (400, 401, 403, NOT_FOUND, 422)
 _SHOWN_MAX = 3
 
 
-class Model(msgspec.Struct):
+class ServedModel(msgspec.Struct):
     id: str = ""
     owned_by: object = None
     max_model_len: int | None = None
@@ -38,7 +38,7 @@ class Model(msgspec.Struct):
 
 
 class _Models(msgspec.Struct):
-    data: list[Model]
+    data: list[ServedModel]
 
 
 class WrongModel(EngineError):
@@ -46,7 +46,7 @@ class WrongModel(EngineError):
         super().__init__(ENGINE_DOWN, why, Retry.FREE)
 
 
-def listed_in(response: Response) -> list[Model] | None:
+def listed_in(response: HttpResponse) -> list[ServedModel] | None:
     with suppress(msgspec.DecodeError):
         if response.status == 200:
             return msgspec.json.decode(response.body or b"", type=_Models).data
@@ -71,7 +71,7 @@ class ModelCheck:
         """The list with which it last proved to lack the model."""
         self._takes_any_name = False
 
-    def note(self, models: list[Model], engine: str) -> None:
+    def note(self, models: list[ServedModel], engine: str) -> None:
         if not (names := _names(models, engine)):
             return
         self._listed, self.name = frozenset(names), names.get(self._wanted, self._wanted)
@@ -119,7 +119,7 @@ class ModelCheck:
         return WrongModel(f"it does not list {self._wanted!r}: {error}")
 
 
-def _names(models: list[Model], engine: str) -> dict[str, str]:
+def _names(models: list[ServedModel], engine: str) -> dict[str, str]:
     """What to send for each name. To SGLang, an adapter's bare name means the base model."""
     names: dict[str, str] = {}
     for model in models:

@@ -14,7 +14,7 @@ Orders = dict[str, float | None]
 """The newest rank for each chat. None releases it."""
 
 
-class Outbox:
+class CacheOrderQueue:
     """Sends a batch at a time. Orders only save time, so those that fail or overflow are lost."""
 
     def __init__(self, send: Callable[[Orders], Awaitable[object]], linger_s: float) -> None:

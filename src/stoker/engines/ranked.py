@@ -10,7 +10,7 @@ from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
 from stoker.engines.generic import Cache
-from stoker.engines.outbox import Outbox
+from stoker.engines.outbox import CacheOrderQueue
 from stoker.engines.vllm import VllmEngine
 from stoker.policy.interface import Evict, Rank
 
@@ -22,7 +22,7 @@ class _Model(Struct):
     retention_hints: bool = False
 
 
-class _Models(Struct):
+class _RankedModels(Struct):
     data: list[_Model]
 
 
@@ -36,7 +36,7 @@ class RankedEngine(VllmEngine):
     def __init__(self, config: InstanceConfig) -> None:
         super().__init__(config)
         self._trusts_streams = True  # No proxy stands before a stand-in.
-        self._outbox = Outbox(partial(self._call, "ranks"), LINGER_S)
+        self._outbox = CacheOrderQueue(partial(self._call, "ranks"), LINGER_S)
 
     def order(self, orders: Sequence[Rank | Evict]) -> None:
         if self._cache and self._cache.hints:
@@ -51,7 +51,7 @@ class RankedEngine(VllmEngine):
         await super().close()
 
     async def _read_cache(self) -> Cache:
-        models = await self._ask("v1/models", _Models)
+        models = await self._ask("v1/models", _RankedModels)
         hints = bool(models and any(model.retention_hints for model in models.data))
         return (await super()._read_cache())._replace(hints=hints)
 

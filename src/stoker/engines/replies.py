@@ -22,7 +22,7 @@ from stoker.engines.endings import (
     check_ending,
     meaning_of,
 )
-from stoker.engines.evidence import Evidence
+from stoker.engines.evidence import StreamEvidence
 from stoker.engines.failures import (
     BAD_REPLY,
     BAD_REQUEST,
@@ -38,7 +38,7 @@ from stoker.engines.failures import (
 from stoker.engines.http import ReplyTooLarge
 from stoker.engines.live import Halves, coalesce
 from stoker.engines.options import offered_tools, stops_at, wants_several
-from stoker.engines.tallies import Tally
+from stoker.engines.tallies import TokenTally
 from stoker.engines.toolcalls import ToolCalls, stops_short
 from stoker.protocol.deltas import Delta, reasoning_of
 from stoker.protocol.outcomes import OK, Result, Retry, Timing
@@ -152,14 +152,14 @@ def _filtered(results: Any) -> bool:
     return any(isinstance(verdict, dict) and verdict.get("filtered") for verdict in verdicts)
 
 
-class Reply(Struct, eq=False):
+class ReplyReader(Struct, eq=False):
     """Fed a whole response, or a stream in any pieces. Each method may raise `EngineError`, or
     `RecursionError`."""
 
     _completion: Completion
     _wary: bool = False
     """A stream that may hold tool calls is given up as soon as it looks like a vLLM's."""
-    evidence: Evidence | None = None
+    evidence: StreamEvidence | None = None
     """What must show that its stream is whole. None: the operator vouches for that."""
     vllm: str | None = None
     """The release of the vLLM that made it, if it shows one. Empty: it does not say which."""
@@ -172,7 +172,7 @@ class Reply(Struct, eq=False):
     _stopped: bool = False
     """The server named the stop string or token that ended it."""
     _stop: str = ""
-    tally: Tally = msgspec.field(default_factory=Tally)
+    tally: TokenTally = msgspec.field(default_factory=TokenTally)
     _rest: bytes = b""
     _done: bool = False
     _failing: bool = False

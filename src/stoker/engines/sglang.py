@@ -9,7 +9,7 @@ from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
 from stoker.engines.generic import Activity, Cache
-from stoker.engines.outbox import Orders, Outbox
+from stoker.engines.outbox import CacheOrderQueue, Orders
 from stoker.engines.token_ids import TokenIdEngine
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.outcomes import Result
@@ -58,7 +58,7 @@ class SGLangEngine(TokenIdEngine):
     def __init__(self, config: InstanceConfig) -> None:
         super().__init__(config)
         self._info = _ServerInfo()
-        self._outbox = Outbox(self._close_sessions, linger_s=0.0)
+        self._outbox = CacheOrderQueue(self._close_sessions, linger_s=0.0)
 
     def complete(self, completion: Completion) -> asyncio.Future[Result]:
         call = super().complete(completion)

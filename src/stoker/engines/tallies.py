@@ -8,7 +8,7 @@ from msgspec import Struct
 from stoker.engines.failures import IrregularStream
 
 
-class Tally(Struct, gc=False):
+class TokenTally(Struct, gc=False):
     """Its methods raise `IrregularStream` if the counts contradict each other."""
 
     listed: int = 0

@@ -27,11 +27,11 @@ _RENDERED = (
 """The options of a chat request that change its prompt."""
 
 
-class _Part(Struct):
+class _PromptPart(Struct):
     type: str = ""
 
 
-class _Message(Struct):
+class _PromptMessage(Struct):
     content: Raw = Raw(b"null")
 
 
@@ -40,17 +40,17 @@ class _Tokenized(Struct):
     tokens: Raw
 
 
-class _Details(Struct):
+class _PromptDetails(Struct):
     cached_tokens: int | None = None
 
 
-class _Usage(Struct):
+class _PromptUsage(Struct):
     prompt_tokens: int
-    prompt_tokens_details: _Details | None = None
+    prompt_tokens_details: _PromptDetails | None = None
 
 
 class _Completed(Struct):
-    usage: _Usage
+    usage: _PromptUsage
 
 
 class TokenIds:
@@ -75,9 +75,9 @@ class TokenIds:
 def is_text(messages: Sequence[bytes]) -> bool:
     """Ids alone would stand for an image without its data."""
     for message in messages:
-        content = msgspec.json.decode(message, type=_Message).content
+        content = msgspec.json.decode(message, type=_PromptMessage).content
         if memoryview(content)[0] == ord("[") and any(
-            part.type != "text" for part in msgspec.json.decode(content, type=list[_Part])
+            part.type != "text" for part in msgspec.json.decode(content, type=list[_PromptPart])
         ):
             return False
     return True
@@ -91,7 +91,7 @@ def tokenize_request(messages: Sequence[bytes], options: bytes) -> dict[str, Any
 
 def counts_of(completed: bytes) -> Result:
     usage = msgspec.json.decode(completed, type=_Completed).usage
-    cached = (usage.prompt_tokens_details or _Details()).cached_tokens
+    cached = (usage.prompt_tokens_details or _PromptDetails()).cached_tokens
     timing = Timing(prompt_tokens=usage.prompt_tokens, output_tokens=1)
     timing.cached_tokens = -1 if cached is None else cached
     return Result(OK, b"", timing)

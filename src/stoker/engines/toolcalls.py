@@ -23,7 +23,7 @@ _STRING = re.compile(r'"(?:[^"\\]|\\.?)*+"?', re.DOTALL)
 _ABOUT_A_SCHEMA = ("type", "title", "description", "$schema")
 
 
-class _Function(Struct, gc=False):
+class _FunctionDelta(Struct, gc=False):
     name: str | None = None
     arguments: Any = None
     """Some builds of llama.cpp send an object."""
@@ -34,10 +34,10 @@ class _Piece(Struct, gc=False):
 
     index: int | None = None
     id: str | None = None
-    function: _Function | None = None
+    function: _FunctionDelta | None = None
 
 
-class _Call(Struct):
+class _PartialCall(Struct):
     id: str
     name: str
     arguments: list[str] = []
@@ -70,8 +70,8 @@ class ToolCalls:
     """
 
     def __init__(self, streamed: bool, options: bytes) -> None:
-        self._calls: list[_Call] = []
-        self._by_index: dict[int | None, _Call] = {}
+        self._calls: list[_PartialCall] = []
+        self._by_index: dict[int | None, _PartialCall] = {}
         self._ids: set[str] = set()
         self._streamed = streamed
         self._options = options
@@ -84,13 +84,13 @@ class ToolCalls:
             piece = msgspec.convert(fields, _Piece)
         except (msgspec.ValidationError, UnicodeError) as error:
             raise EngineError(BAD_REPLY, f"unreadable tool call: {error}", Retry.COUNTED) from None
-        function = piece.function or _Function()
+        function = piece.function or _FunctionDelta()
         id, name, arguments = piece.id or "", function.name or "", function.arguments
         if not isinstance(arguments, str):
             arguments = "" if arguments is None else json.dumps(arguments, ensure_ascii=False)
         call = self._by_index.get(piece.index)
         if not self._streamed or (name and self._begins_call(piece.index, id)):
-            self._calls.append(call := _Call(id, name))
+            self._calls.append(call := _PartialCall(id, name))
             self._by_index[piece.index] = call
             self._ids.add(id)
         elif name or call is None or id not in ("", call.id):
@@ -145,7 +145,9 @@ class ToolCalls:
             text = call.text
             arguments = "{}" if whole and not text.strip() else text
             function = {"name": call.name, "arguments": arguments}
-            function |= _others([piece.get("function") or {} for piece in call.pieces], _Function)
+            function |= _others(
+                [piece.get("function") or {} for piece in call.pieces], _FunctionDelta
+            )
             finished[id] = {"id": id, "type": "function", "function": function}
             finished[id] |= _others(call.pieces, _Piece)
         return list(finished.values())

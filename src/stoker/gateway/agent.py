@@ -9,7 +9,7 @@ from xxhash import xxh3_64_intdigest
 
 from stoker.errors import StokerError
 from stoker.gateway import echoes, orders
-from stoker.gateway.calls import Calls, Memory, remember
+from stoker.gateway.calls import Memory, OpenCalls, remember
 from stoker.gateway.intake import OVERDUE, Intake
 from stoker.gateway.orders import (
     Abort,
@@ -43,7 +43,7 @@ NOTICES_AT_ONCE = 1000
 app = App("gateway", version=orders.VERSION)
 
 
-class _Text:
+class _RequestLines:
     """A request's lines, split as its parts arrive so that the last part costs no more."""
 
     def __init__(self) -> None:
@@ -70,9 +70,9 @@ class _Desk:
         self.intake = Intake(pause_s)
         self._holds_back = current_rules() >= 3
         """Under earlier rules an overdue agent reads no messages, and its intake stays open."""
-        self._held: OrderedDict[str, tuple[Request, _Text]] = OrderedDict()
+        self._held: OrderedDict[str, tuple[Request, _RequestLines]] = OrderedDict()
         self._earlier_bytes = memory.event_bytes
-        self.calls = Calls(memory, self._tell)
+        self.calls = OpenCalls(memory, self._tell)
         self.taken = 0
         self.full: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         """Fails if a notice cannot be stored. The agent then ends, so that no client waits on."""
@@ -82,7 +82,7 @@ class _Desk:
         began alike there, which its timeline would show."""
         self._old_threads = Threads(seed=0)
         self._options: dict[str, dict[str, Any]] = {}
-        self._texts = defaultdict[str, _Text](_Text)
+        self._texts = defaultdict[str, _RequestLines](_RequestLines)
         """Of the requests whose last part is still to come."""
 
     @property
@@ -146,7 +146,7 @@ class _Desk:
                 self._taken_bytes += len(msgspec.json.encode(order))
                 self._take_old_request(order)
 
-    def _take_request(self, request: Request, text: _Text) -> None:
+    def _take_request(self, request: Request, text: _RequestLines) -> None:
         if text.part_count != request.part_count + 1:
             self._tell(Missing(request.id, base=False, options=False))
             return

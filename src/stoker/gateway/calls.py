@@ -39,7 +39,7 @@ class Memory(Struct):
 
 
 @dataclass(slots=True, eq=False)
-class _Call:
+class _OpenCall:
     first: Request | Ask
     thread: Thread
     future: Future[Reply]
@@ -65,15 +65,15 @@ def _is_same(stored: str, new: str) -> bool:
     return stored in (new, new.rpartition(":")[2])
 
 
-class Calls:
+class OpenCalls:
     def __init__(self, memory: Memory, tell: Callable[[Notice], int]) -> None:
         self.futures: dict[str, Future[Reply]] = {}
         """By the id of the request that began each."""
         self._memory = memory
         self._tell = tell
         self._loop = asyncio.get_running_loop()
-        self._by_key: dict[str, _Call] = {}
-        self._by_waiter: dict[str, _Call] = {}
+        self._by_key: dict[str, _OpenCall] = {}
+        self._by_waiter: dict[str, _OpenCall] = {}
         self._hosts: dict[str, str] = {}
         """Of those that wait, by request."""
         self._given_up: dict[str, int] = {}
@@ -97,7 +97,7 @@ class Calls:
         return True
 
     def begin(self, request: Request | Ask, thread: Thread, future: Future[Reply]) -> None:
-        call = _Call(request, thread, future, self._loop.time())
+        call = _OpenCall(request, thread, future, self._loop.time())
         self.futures[request.id] = future
         if request.key:
             self._by_key[request.key] = call
@@ -132,7 +132,7 @@ class Calls:
             self.leave(Abort(id, started.grace_s))
             self._tell(Failed(id, "Unavailable", f"the host that took this request {fate}"))
 
-    def _wait(self, call: _Call, request: Request | Ask, stream: bool) -> None:
+    def _wait(self, call: _OpenCall, request: Request | Ask, stream: bool) -> None:
         call.waiting.append(request.id)
         self._by_waiter[request.id] = call
         if isinstance(request, Request) and request.host:
@@ -142,21 +142,21 @@ class Calls:
         if isinstance(request, Request) and (timeout_s := request.timeout_s):
             call.timers.append(self._loop.call_later(timeout_s, self._time_out, call, timeout_s))
 
-    def _give_up(self, call: _Call) -> None:
+    def _give_up(self, call: _OpenCall) -> None:
         if not call.waiting and call.future.cancel():
             key = call.first.key
             remember(self._given_up, key, self._given_up.get(key, 0) + 1, KEYS_MAX)
 
-    def _time_out(self, call: _Call, timeout_s: float) -> None:
+    def _time_out(self, call: _OpenCall, timeout_s: float) -> None:
         if call.future.cancel():
             for id in call.waiting:
                 self._tell(timed_out(id, timeout_s))
 
-    def _fail(self, call: _Call, kind: str, message: str) -> None:
+    def _fail(self, call: _OpenCall, kind: str, message: str) -> None:
         for id in call.waiting:
             self._tell(Failed(id, kind, message))
 
-    def _end(self, call: _Call) -> None:
+    def _end(self, call: _OpenCall) -> None:
         first, future = call.first, self.futures.pop(call.first.id)
         self._by_key.pop(first.key, None)
         for id in call.waiting:

@@ -10,17 +10,17 @@ from stoker.gateway.orders import digest_of
 _TEXTS_MAX = 16
 
 
-class _Function(Struct):
+class _EchoedFunction(Struct):
     arguments: str
 
 
-class _ToolCall(Struct):
-    function: _Function
+class _EchoedToolCall(Struct):
+    function: _EchoedFunction
 
 
 class _Reply(Struct):
     content: str | None = None
-    tool_calls: list[_ToolCall] | None = None
+    tool_calls: list[_EchoedToolCall] | None = None
 
 
 def texts_of(message: bytes | Raw) -> list[bytes]:

@@ -11,12 +11,12 @@ from stoker.errors import Conflict, StokerError, Unavailable
 from stoker.gateway.orders import Began, Notice
 from stoker.protocol.direct import Listener
 from stoker.protocol.requests import (
-    Event,
     Events,
     Provisional,
     ReadEvents,
     Reply,
     Request,
+    SessionEvent,
     Sessions,
     SessionStatus,
 )
@@ -100,7 +100,7 @@ class Follower:
         if status.state not in ("working", "waiting") and request.after >= status.events:
             raise Conflict(f"the session {status.id!r} is {status.state}")
 
-    def _hand_over(self, event: Event) -> None:
+    def _hand_over(self, event: SessionEvent) -> None:
         notice = decode_notice(event.value)
         if waiter := self.waiters.get(notice.id):
             if isinstance(notice, Began):

@@ -19,7 +19,7 @@ PREFIX = "chat:"
 _HASHED = re.compile(rf"{PREFIX}[0-9a-f]{{32}}")
 
 
-class Identity(NamedTuple):
+class ClientIdentity(NamedTuple):
     """From the request's token and headers. All but the tenant may be empty."""
 
     tenant: str
@@ -32,7 +32,7 @@ def hashed(text: str) -> str:
     return sha256(text.encode(errors="surrogateescape")).hexdigest()[:32]
 
 
-def session_id(who: Identity) -> str:
+def session_id(who: ClientIdentity) -> str:
     """Each tenant has its own names. One that cannot be a session's id is hashed."""
     if who.session and ":" not in who.tenant:
         with suppress(BadRequest):

@@ -19,7 +19,7 @@ from stoker.errors import Conflict, Gone, NotFound, Refused, StokerError, Unavai
 from stoker.gateway import echoes
 from stoker.gateway.bodies import ChatRequest
 from stoker.gateway.followers import Follower, Waiter, decode_notice, patiently
-from stoker.gateway.ids import Identity, hashed, session_id, spare_ids
+from stoker.gateway.ids import ClientIdentity, hashed, session_id, spare_ids
 from stoker.gateway.orders import (
     AGENT,
     Abort,
@@ -50,12 +50,12 @@ LONG_BYTES = 128 << 10
 TICKETS_MAX = 100_000
 
 
-class Outcome(NamedTuple):
+class RelayOutcome(NamedTuple):
     notice: Answered | Failed
     at: float
 
 
-class Relay:
+class RequestRelay:
     def __init__(
         self, sessions: rq.Sessions, speed: float, shards: int, tenants: Collection[str] = ()
     ) -> None:
@@ -79,12 +79,12 @@ class Relay:
 
     async def call(
         self,
-        who: Identity,
+        who: ClientIdentity,
         id: str,
         chat: ChatRequest,
         listener: Listener | None,
         on_stored: Callable[[], None],
-    ) -> Outcome:
+    ) -> RelayOutcome:
         """Cancelling this leaves the model call to wait for a retry."""
         now, timeout_s = asyncio.get_running_loop().time, chat.timeout_s or 0.0
         due_s = now() + timeout_s + TIMEOUT_SLACK_S if timeout_s else None
@@ -93,19 +93,19 @@ class Relay:
                 session, waiter = await self._session_of(who, chat), Waiter(listener, on_stored)
                 return await self._call(session, who, id, chat, waiter, due_s)
         except TimeoutError:
-            return Outcome(timed_out(id, timeout_s), 0.0)
+            return RelayOutcome(timed_out(id, timeout_s), 0.0)
         except (NotFound, Gone):
             raise Conflict("the session was deleted while this request was under way") from None
 
     async def _call(
         self,
         session: rq.SessionStatus,
-        who: Identity,
+        who: ClientIdentity,
         id: str,
         chat: ChatRequest,
         waiter: Waiter,
         due_s: float | None,
-    ) -> Outcome:
+    ) -> RelayOutcome:
         """Everything names the session's generation, so nothing reaches a later one."""
         try:
             with self._following(session) as follower, follower.waiting(id, waiter):
@@ -119,10 +119,10 @@ class Relay:
             page = await self._read(session.id, who.tenant, notice.seq - 1, session.generation)
             notice, at = decode_notice(page.events[0].value), page.events[0].at
         assert isinstance(notice, Answered | Failed)
-        return Outcome(notice, at)
+        return RelayOutcome(notice, at)
 
     async def _deliver(
-        self, follower: Follower, waiter: Waiter, who: Identity, id: str, chat: ChatRequest
+        self, follower: Follower, waiter: Waiter, who: ClientIdentity, id: str, chat: ChatRequest
     ) -> tuple[Notice, float]:
         """Leave out what the agent is likely to have, and send more each time that it lacks it."""
         whole = not (who.session and chat.replies and chat.replies[-1])
@@ -171,7 +171,7 @@ class Relay:
             if not follower.waiters:
                 del self._followers[key]
 
-    async def _session_of(self, who: Identity, chat: ChatRequest) -> rq.SessionStatus:
+    async def _session_of(self, who: ClientIdentity, chat: ChatRequest) -> rq.SessionStatus:
         """Each request asks. A session that others here still follow may have been deleted."""
         name = session_id(who)
         return await self._find(name, who) or await self._open(name, who.tenant, bool(chat.replies))
@@ -179,7 +179,7 @@ class Relay:
     def _ids(self, name: str) -> Iterator[str]:
         return chain([name], spare_ids(name, self._shards))
 
-    async def _find(self, name: str, who: Identity) -> rq.SessionStatus | None:
+    async def _find(self, name: str, who: ClientIdentity) -> rq.SessionStatus | None:
         for session in islice(self._ids(name), 2 if len(self._tenants) > 1 else 1):
             with suppress(NotFound):
                 status = (await self._read(session, who.tenant, sys.maxsize)).status
@@ -229,7 +229,7 @@ class Relay:
             return
 
 
-def _compose(who: Identity, chat: ChatRequest, lacks: Missing) -> tuple[Request, list[bytes]]:
+def _compose(who: ClientIdentity, chat: ChatRequest, lacks: Missing) -> tuple[Request, list[bytes]]:
     """The order, and the lines that it is to carry. The messages before the last reply were the
     chat's previous request."""
     messages, earlier = chat.messages, chat.replies[-1] if chat.replies else 0

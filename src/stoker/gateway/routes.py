@@ -15,11 +15,11 @@ from stoker.api.routes import SESSIONS
 from stoker.context import NodeContext
 from stoker.errors import NotFound, StokerError
 from stoker.gateway.apis import APIS
-from stoker.gateway.apis.writing import Writer, status_of
+from stoker.gateway.apis.writing import ReplyWriter, status_of
 from stoker.gateway.bodies import ChatRequest, read_request
-from stoker.gateway.ids import GuardedSessions, Identity
+from stoker.gateway.ids import ClientIdentity, GuardedSessions
 from stoker.gateway.orders import Answered, Failed, timed_out
-from stoker.gateway.relay import Outcome, Relay
+from stoker.gateway.relay import RelayOutcome, RequestRelay
 from stoker.gateway.streams import ReplyStream
 from stoker.protocol.direct import DirectCall, DirectCalls, Listener
 from stoker.protocol.outcomes import OK, Failure, Result
@@ -54,7 +54,7 @@ def _notice(id: str, result: Result) -> Answered | Failed:
     )  # fmt: skip
 
 
-def error_response(writer: Writer, failure: Failed) -> web.Response:
+def error_response(writer: ReplyWriter, failure: Failed) -> web.Response:
     status, code = status_of(failure)
     body = msgspec.json.encode(writer.error(status, code, failure.message))
     headers = {"X-Should-Retry": "false"} if failure.kind in _HOPELESS else None
@@ -66,7 +66,7 @@ class _Gateway:
         self._direct = direct
         self._tenants = ctx.tenants
         self._urls = ctx.cluster.allow_media_urls
-        self._relay = Relay(sessions, ctx.cluster.speed, ctx.cluster.shards, ctx.tenants)
+        self._relay = RequestRelay(sessions, ctx.cluster.speed, ctx.cluster.shards, ctx.tenants)
 
     async def close(self, _: web.Application) -> None:
         await self._relay.close()
@@ -117,7 +117,7 @@ class _Gateway:
 
     async def _ask_directly(
         self, request: web.Request, id: str, chat: ChatRequest, listener: Listener | None
-    ) -> Outcome:
+    ) -> RelayOutcome:
         header = request.headers.get
         call = DirectCall(
             request[CALLER].tenant,
@@ -128,18 +128,18 @@ class _Gateway:
         try:
             result = await asyncio.wait_for(self._direct.call(call), chat.timeout_s)
         except TimeoutError:
-            return Outcome(timed_out(id, chat.timeout_s or 0), 0.0)
-        return Outcome(_notice(id, result), time.time())
+            return RelayOutcome(timed_out(id, chat.timeout_s or 0), 0.0)
+        return RelayOutcome(_notice(id, result), time.time())
 
     async def _ask_durably(
         self, key: str, request: web.Request, id: str, chat: ChatRequest, listener: Listener | None
-    ) -> Outcome:
+    ) -> RelayOutcome:
         def on_stored() -> None:
             chat.shed()
             release_body(request)
 
         session, agent = (request.headers.get(name, "") for name in ("X-Session-ID", "X-Agent-ID"))
-        who = Identity(request[CALLER].tenant, session, agent, key)
+        who = ClientIdentity(request[CALLER].tenant, session, agent, key)
         return await self._relay.call(who, id, chat, listener, on_stored)
 
 

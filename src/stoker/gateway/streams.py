@@ -9,7 +9,7 @@ from aiohttp import HttpVersion11, web
 from stoker.api.budget import FREE_BYTES
 from stoker.api.exchange import write
 from stoker.api.streams import HEARTBEAT_S, STREAM_HEADERS
-from stoker.gateway.apis.writing import Writer
+from stoker.gateway.apis.writing import ReplyWriter
 from stoker.gateway.orders import Answered, Failed
 from stoker.protocol.deltas import Delta
 
@@ -26,7 +26,7 @@ class ReplyStream(web.StreamResponse):
 
     status = 200
 
-    def __init__(self, request: web.Request, writer: Writer) -> None:
+    def __init__(self, request: web.Request, writer: ReplyWriter) -> None:
         if request.transport is None:
             raise ConnectionResetError("the client has left")
         self.begun = False

@@ -7,7 +7,7 @@ from stoker.host.execution.interface import AgentParked, AgentRan, StartAgent, S
 from stoker.host.runtime import DryRun, Runtime
 from stoker.host.storage.history import History, child_start
 from stoker.protocol.sharding import id_in
-from stoker.workflow.calls import Call, ChatState, Kind, Start
+from stoker.workflow.calls import Call, CallKind, ChatState, RunStart
 
 
 class DryReplay:
@@ -17,7 +17,7 @@ class DryReplay:
         self.chats: dict[tuple[str, ChatState], None] = {}
         """Those that have been sent to a model, each with its agent's path."""
 
-    async def run(self, runtime: Runtime, start: Start, history: History) -> list[Call]:
+    async def run(self, runtime: Runtime, start: RunStart, history: History) -> list[Call]:
         """Replay one agent, and return its open calls of other agents."""
         journal, over = history.journals.get(start.agent, [])[:], asyncio.Event()
         children, events_left = dict[int, Call](), len(journal) + 1
@@ -29,7 +29,9 @@ class DryReplay:
                 return over.set()
             if event.entry is not None:
                 children.pop(event.entry.index, None)
-            children.update({call.index: call for call in event.calls if call.kind is Kind.AGENT})
+            children.update(
+                {call.index: call for call in event.calls if call.kind is CallKind.AGENT}
+            )
             self.chats |= {(start.agent, call.chat): None for call in event.calls if call.chat}
             self.trouble = self.trouble or upgrades.why_ends(start, event.ended)
             if not (events_left := events_left - (not event.more)):

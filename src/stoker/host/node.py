@@ -23,22 +23,22 @@ from stoker.host.moving.plan import plan_in
 from stoker.host.operations.service import Operations
 from stoker.host.runtime import Runtime
 from stoker.host.serving.direct import DirectService
-from stoker.host.serving.door import Door
+from stoker.host.serving.door import AdmissionControl
 from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.router import RequestRouter
-from stoker.host.serving.service import Service
+from stoker.host.serving.service import SessionService
 from stoker.host.serving.spreading import Spreader
 from stoker.host.serving.views import timeline_with
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.space import SpaceMonitor
-from stoker.host.shards.upkeep import Upkeep
+from stoker.host.shards.upkeep import ShardMaintenance
 from stoker.host.stats import host_stats
 from stoker.host.storage.privacy import record_private
 from stoker.host.storage.records import Head
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
-from stoker.membership import LINEAGE, TICKET_KEY, Member, Membership
+from stoker.membership import LINEAGE, TICKET_KEY, EnrolledNode, Membership
 from stoker.protocol import requests as rq
 from stoker.protocol import steps, stored
 from stoker.protocol.direct import Homed, Streamed
@@ -89,8 +89,8 @@ class Host:
         rt.state.previous = frozenset(program.versions()) - {program.version}
         self._space = SpaceMonitor(ctx, lambda *pauses: rt.handle(events.TenantsPaused(*pauses)))
         rt.judge_space = self._space.review_growth
-        self._door = Door(rt, self._space.quotas)
-        self._upkeep = Upkeep(ctx, self._space)
+        self._door = AdmissionControl(rt, self._space.quotas)
+        self._upkeep = ShardMaintenance(ctx, self._space)
         self._owned_shards = OwnedShards(
             ctx, rt, self._spawn, self._draining, self._poke_hosts, self._upkeep
         )
@@ -121,7 +121,7 @@ class Host:
         self._router = RequestRouter(
             ctx,
             rt,
-            service=Service(rt, self._door, self._program_for, peers),
+            service=SessionService(rt, self._door, self._program_for, peers),
             owned_shards=self._owned_shards,
             ownership=self._ownership,
             peers=peers,
@@ -191,7 +191,7 @@ class Host:
         committer, reachable = self._owned_shards.committer, self._peers.confirmed
         return host_stats(self._ctx.node.name, self._rt, committer, reachable, self._summary)
 
-    def observe_turns(self, observer: Callable[[Callable[[], rq.Timeline]], None]) -> None:
+    def observe_turns(self, observer: Callable[[Callable[[], rq.TimelineReply]], None]) -> None:
         rt = self._rt
         rt.on_turn_finished = lambda *turn: observer(partial(timeline_with, rt, *turn))
 
@@ -246,9 +246,9 @@ class Host:
                 self.direct.homes.hear(message)
             case Streamed():
                 self.direct.spreader.on_streamed(message)
-            case rq.Ask() if isinstance(message.request, Operation | CatchUp):
+            case rq.Forwarded() if isinstance(message.request, Operation | CatchUp):
                 self._spawn(self._forwarder.answer(address, message, self._operations.answer))
-            case rq.Ask():
+            case rq.Forwarded():
                 serve = self._router.answer_other_cell if message.of_cell else self._router.answer
                 self._spawn(self._forwarder.answer(address, message, serve))
             case rq.Told():
@@ -278,9 +278,11 @@ class Host:
 
     # The membership
 
-    def _member(self) -> Member:
+    def _member(self) -> EnrolledNode:
         ctx, versions = self._ctx, tuple(self._program.versions())
-        return Member(ctx.node.name, "host", ctx.endpoint.address, ctx.incarnation, (), versions)
+        return EnrolledNode(
+            ctx.node.name, "host", ctx.endpoint.address, ctx.incarnation, (), versions
+        )
 
     async def _prepare(self) -> None:
         """Learn the membership, and the key that signs tickets, before taking any shard."""

@@ -6,7 +6,7 @@ from stoker.host.core import upgrades
 from stoker.host.storage.history import History, child_start
 from stoker.protocol.sharding import id_in
 from stoker.workflow.app import App
-from stoker.workflow.calls import AgentRun, Call, Kind, Parked, Start
+from stoker.workflow.calls import AgentRun, Call, CallKind, Parked, RunStart
 from stoker.workflow.rules import following
 
 
@@ -40,7 +40,7 @@ def why_parks(key: str, history: History, was_at_rest: bool, apps: Mapping[str, 
 class _Replay:
     """One agent, taken to the end of its journal."""
 
-    def __init__(self, run: AgentRun, start: Start, history: History) -> None:
+    def __init__(self, run: AgentRun, start: RunStart, history: History) -> None:
         self._run, self._start = run, start
         self._open: dict[int, Call] = {}
         self._methods: dict[int, Call] = {}
@@ -60,8 +60,8 @@ class _Replay:
         self._run.calls = []
         self._run.cancels.clear()
 
-    def children(self) -> Iterator[Start]:
-        calls = (call for call in self._open.values() if call.kind is Kind.AGENT)
+    def children(self) -> Iterator[RunStart]:
+        calls = (call for call in self._open.values() if call.kind is CallKind.AGENT)
         return (child_start(self._start, call) for call in calls)
 
     def open_snapshots(self, app: App) -> None:

@@ -10,10 +10,10 @@ from typing import Any
 
 from stoker.context import NodeContext
 from stoker.host.core import effects, events
-from stoker.host.core.effects import Append, Send
-from stoker.host.core.fleet import Fleet
+from stoker.host.core.effects import Append, SendToNode
+from stoker.host.core.fleet import FleetHealth
 from stoker.host.core.machine import HostCore
-from stoker.host.core.state import UNJUDGED_BYTES_MAX, HostState, Session, ShardState
+from stoker.host.core.state import UNJUDGED_BYTES_MAX, HostState, SessionState, ShardState
 from stoker.host.execution.executor import WorkerSpec, open_executor
 from stoker.host.execution.interface import (
     AgentParked,
@@ -60,7 +60,7 @@ class Runtime:
         self.clock = asyncio.get_running_loop()
         self.now = self.clock.time
         self.policy = ctx.policy.dispatcher(ctx.setting)
-        self.fleet = Fleet(self.policy)
+        self.fleet = FleetHealth(self.policy)
         self.state = HostState(
             ctx.cluster, list(programs), self.policy, self.fleet, ctx.rng, ctx.counters
         )
@@ -68,7 +68,7 @@ class Runtime:
         self.state.tenants = ctx.tenants
         self.executor: Executor = open_executor(programs, self._on_agent, ctx.counters, workers)
         self.shards: dict[int, Shard] = {}
-        self.on_turn_finished: Callable[[Session, list[Span], float], None] | None = None
+        self.on_turn_finished: Callable[[SessionState, list[Span], float], None] | None = None
         self.judge_space: Callable[[], None] = lambda: None
         self._unjudged_bytes = 0
         self.private_shard = ShardState(private_shard(ctx.incarnation), epoch=0)
@@ -84,7 +84,7 @@ class Runtime:
         self._performers: dict[type, Callable[[Any], None]] = {
             effects.Notify: lambda effect: self.shards[effect.shard].notify(effect.session),
             effects.Show: _show,
-            effects.Answer: lambda effect: effect.caller.on_result(effect.result),
+            effects.AnswerCaller: lambda effect: effect.caller.on_result(effect.result),
             effects.Defer: self._defer,
             effects.WakeAt: self._wake_at,
             effects.TurnEnded: self._keep_turn,
@@ -101,7 +101,7 @@ class Runtime:
         outbox = self._core.outbox
         while outbox:
             effect = outbox.popleft()
-            if type(effect) is Send:
+            if type(effect) is SendToNode:
                 self.send(effect.address, effect.message)
             elif type(effect) is Append:
                 self.shards[effect.shard].log.append(effect.item, effect.weight)
@@ -111,7 +111,7 @@ class Runtime:
             self._unjudged_bytes = 0
             self.judge_space()
 
-    def wall_of(self, session: Session) -> float:
+    def wall_of(self, session: SessionState) -> float:
         return session.wall(self.now(), self.wall())
 
     def take_shard(self, log: ShardLog) -> Shard:
@@ -128,7 +128,7 @@ class Runtime:
 
     def after_commit(self) -> None:
         batches, self._committed = self._committed, []
-        self.handle(events.Committed(batches))
+        self.handle(events.RecordsCommitted(batches))
         self._flush_due = True
         self.executor.run_slice()  # at once, to spare a turn of the loop
         self._flush()
@@ -153,7 +153,7 @@ class Runtime:
 
     def _defer(self, effect: effects.Defer) -> None:
         session = effect.session
-        resume = partial(self.handle, events.Resume(session))
+        resume = partial(self.handle, events.ResumeDeferred(session))
         self.executor.defer(session.tenant, session.uid, resume)
 
     def _wake_at(self, effect: effects.WakeAt) -> None:

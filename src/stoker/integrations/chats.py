@@ -17,7 +17,7 @@ _INSTRUCTING = ("system", "developer")
 Fields = dict[str, Any]
 
 
-class Answer(NamedTuple):
+class ChatAnswer(NamedTuple):
     id: str
     """The future's, so it is the same on each replay."""
     reply: Reply
@@ -76,7 +76,7 @@ class _Conversation:
         )
         return count + bool(echoed)
 
-    async def ask(self, messages: Sequence[Fields], kept: int, options: Fields) -> Answer:
+    async def ask(self, messages: Sequence[Fields], kept: int, options: Fields) -> ChatAnswer:
         if kept <= len(self._seen):
             self.chat.truncate(kept)
         known = min(kept, len(self._seen))
@@ -85,7 +85,7 @@ class _Conversation:
         reply = await (future := self.chat.reply([*map(_named, added)], **options))
         self._seen += added
         self._reply = _own_copy(reply.message)
-        return Answer(future.id, reply, _counts(future.timing or Timing()))
+        return ChatAnswer(future.id, reply, _counts(future.timing or Timing()))
 
 
 class Conversations:
@@ -94,7 +94,7 @@ class Conversations:
     def __init__(self) -> None:
         self._idle: dict[Model, list[_Conversation]] = {}
 
-    async def ask(self, model: Model, messages: Sequence[Fields], options: Fields) -> Answer:
+    async def ask(self, model: Model, messages: Sequence[Fields], options: Fields) -> ChatAnswer:
         """Uses the chat that shares the most messages, if that is more than its instructions."""
         idle = self._idle.setdefault(model, [])
         counts = [each.shared(messages) for each in idle]

@@ -11,11 +11,11 @@ from langgraph.checkpoint.base.id import UUID, uuid6
 from langgraph.pregel import _checkpoint
 
 from stoker.workflow.replay.loop import IO_GUARD
-from stoker.workflow.replay.run import Run, current
+from stoker.workflow.replay.run import WorkflowRun, current
 from stoker.workflow.verbs import now, uuid
 
 _TICKS_BEFORE_1970 = 0x01B21DD213814000
-_LAST_TICKS = WeakKeyDictionary[Run, int]()
+_LAST_TICKS = WeakKeyDictionary[WorkflowRun, int]()
 
 
 def _next_id(*args: Any, **kwargs: Any) -> UUID:

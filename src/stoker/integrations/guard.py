@@ -20,7 +20,7 @@ from typing import Any, NoReturn
 
 from stoker.workflow.calls import Parked
 from stoker.workflow.replay.loop import IO_GUARD, AgentLoop
-from stoker.workflow.replay.run import Run, current
+from stoker.workflow.replay.run import WorkflowRun, current
 
 _READS = frozenset({"open", "os.listdir", "os.scandir"})
 _EVENTS = _READS | {
@@ -49,7 +49,7 @@ _NOTES = weakref.WeakKeyDictionary[object, dict[str, Any]]()
 
 
 @contextmanager
-def guarded(run: Run) -> Iterator[None]:
+def guarded(run: WorkflowRun) -> Iterator[None]:
     """For the running task, and those that it starts."""
     _listen()
     token = IO_GUARD.set(partial(_park, run))
@@ -64,7 +64,7 @@ def keep_private(memory: type[Any], *methods: str) -> None:
     what other sessions and earlier replays put there. Code outside agents is not affected."""
 
     def note_maker(self: Any) -> None:
-        if isinstance(run := asyncio._get_running_loop(), Run):
+        if isinstance(run := asyncio._get_running_loop(), WorkflowRun):
             _notes_on(self)["_stoker_maker"] = weakref.ref(run)
 
     def check_maker(self: Any) -> None:
@@ -123,7 +123,7 @@ def _callers() -> Iterator[tuple[str, str, int]]:
         yield str(frame.f_globals.get("__name__")).partition(".")[0], frame.f_code.co_filename, line
 
 
-def _park(run: Run, what: str) -> NoReturn:
+def _park(run: WorkflowRun, what: str) -> NoReturn:
     own = (f" at {file}:{line}" for _, file, line in _callers() if not _is_installed(file))
     reason = (
         f"the agent {run.origin.name} tried I/O ({what}){next(own, '')}, which each replay would "

@@ -34,7 +34,7 @@ from langsmith import tracing_context
 from pydantic import BaseModel, Field
 
 from stoker.errors import BadRequest, ConfigError, StokerError
-from stoker.integrations.chats import Answer, Fields
+from stoker.integrations.chats import ChatAnswer, Fields
 from stoker.integrations.checkpoint_ids import replay_checkpoint_ids
 from stoker.integrations.guard import keep_private
 from stoker.integrations.scope import F, ask, make_durable
@@ -71,7 +71,7 @@ def tool(offered: Offerable, **options: Any) -> BaseTool:
     name, description, schema = describe(offered, _is_injected)
     options["tells_failures"] = bool(options.get("handle_tool_error"))
     options = {"name": name, "description": description, "handle_tool_error": True, **options}
-    return _Tool(offered=offered, args_schema=schema, **options)
+    return _LangChainTool(offered=offered, args_schema=schema, **options)
 
 
 def _is_injected(hint: Any) -> bool:
@@ -86,7 +86,7 @@ def _refuse_to_block() -> NoReturn:
     raise StokerError("an agent cannot block: make the node `async def`, and await `ainvoke`")
 
 
-class _Tool(BaseTool):
+class _LangChainTool(BaseTool):
     offered: Any = Field(exclude=True)
     tells_failures: bool
     """The model is told of the tool's own `ToolException`, as it is of bad arguments."""
@@ -194,7 +194,7 @@ def _to_openai(message: BaseMessage) -> Fields:
     return fields
 
 
-def _from_answer(answer: Answer) -> AIMessage:
+def _from_answer(answer: ChatAnswer) -> AIMessage:
     reply, timing = answer.reply, answer.timing
     calls, malformed = [], []
     for call in reply.tool_calls:

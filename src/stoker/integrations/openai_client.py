@@ -13,7 +13,7 @@ import openai
 from openai.types.chat import ChatCompletion, ChatCompletionChunk
 
 from stoker.errors import BadRequest
-from stoker.integrations.chats import Answer, Fields
+from stoker.integrations.chats import ChatAnswer, Fields
 from stoker.integrations.scope import ask
 from stoker.workflow.chats import Model
 from stoker.workflow.verbs import now
@@ -52,7 +52,7 @@ class ChatClient(openai.AsyncOpenAI):
         stream: object = False,
         extra_body: Fields | None = None,
         **fields: Any,
-    ) -> "ChatCompletion | _Stream":
+    ) -> "ChatCompletion | _ChunkStream":
         options = {
             name: value
             for name, value in (fields | (extra_body or {})).items()
@@ -62,7 +62,7 @@ class ChatClient(openai.AsyncOpenAI):
         answer = await ask(self._pool, list(messages), options)
         head = {"id": answer.id, "created": int(now().timestamp()), "model": self._pool.pool}
         if stream:
-            return _Stream(_chunks(head, answer))
+            return _ChunkStream(_chunks(head, answer))
         reply = answer.reply
         message = reply.message | {"content": reply.content or None}
         choice = {"index": 0, "message": message, "finish_reason": reply.finish_reason}
@@ -70,7 +70,7 @@ class ChatClient(openai.AsyncOpenAI):
         return ChatCompletion.model_validate(head | body)
 
 
-def _usage(answer: Answer) -> Fields:
+def _usage(answer: ChatAnswer) -> Fields:
     timing = answer.timing
     return {
         "prompt_tokens": timing.prompt_tokens,
@@ -81,7 +81,7 @@ def _usage(answer: Answer) -> Fields:
     }
 
 
-def _chunks(head: Fields, answer: Answer) -> Iterator[ChatCompletionChunk]:
+def _chunks(head: Fields, answer: ChatAnswer) -> Iterator[ChatCompletionChunk]:
     def chunk(delta: Fields, reason: str | None = None, **rest: Any) -> ChatCompletionChunk:
         choices = [{"index": 0, "delta": delta, "finish_reason": reason}]
         body = {"object": "chat.completion.chunk", "choices": choices}
@@ -98,7 +98,7 @@ def _chunks(head: Fields, answer: Answer) -> Iterator[ChatCompletionChunk]:
     yield chunk({}, answer.reply.finish_reason, usage=_usage(answer))
 
 
-class _Stream:
+class _ChunkStream:
     def __init__(self, chunks: Iterator[ChatCompletionChunk]) -> None:
         self._chunks = chunks
 

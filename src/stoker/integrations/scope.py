@@ -8,7 +8,7 @@ from functools import wraps
 from typing import Any, TypeVar, cast
 
 from stoker.errors import ConfigError, StokerError
-from stoker.integrations.chats import Answer, Conversations, Fields
+from stoker.integrations.chats import ChatAnswer, Conversations, Fields
 from stoker.integrations.guard import guarded
 from stoker.workflow.app import HEAVY_MARK
 from stoker.workflow.chats import Model
@@ -40,7 +40,7 @@ def make_durable(function: F, settings: Callable[[], AbstractContextManager[Any]
     return cast(F, durably)
 
 
-async def ask(model: Model, messages: Sequence[Fields], options: Fields) -> Answer:
+async def ask(model: Model, messages: Sequence[Fields], options: Fields) -> ChatAnswer:
     if (conversations := _CONVERSATIONS.get()) is None:
         raise StokerError("a framework can use Stoker's model only in an agent that is @durable")
     return await conversations.ask(model, messages, options)

@@ -13,9 +13,9 @@ from stoker.ledger.checksums import Damaged, decode, unseal
 from stoker.ledger.history import Read
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.tls import member_context
-from stoker.ledger.vetting import IDENTITY_KEY, Vetting
+from stoker.ledger.vetting import IDENTITY_KEY, MemberVerifier
 from stoker.ledger.wire import etcd_pb2 as pb
-from stoker.ledger.wire.http2 import Broken, Http2, Response, encode_headers
+from stoker.ledger.wire.http2 import ConnectionBroken, Http2, Http2Response, encode_headers
 
 R = TypeVar("R", bound=Message)
 T = TypeVar("T")
@@ -41,12 +41,12 @@ class EtcdError(LedgerUnavailable):
         self.compacted = "revision has been compacted" in cause
 
 
-class _Connection(asyncio.Protocol):
+class _GrpcConnection(asyncio.Protocol):
     def __init__(self) -> None:
         self.open = True
         self.vetted = False
         self._http = Http2()
-        self._waiting: dict[int, asyncio.Future[Response]] = {}
+        self._waiting: dict[int, asyncio.Future[Http2Response]] = {}
         self._arrivals = 0
         self._silence: asyncio.TimerHandle | None = None
 
@@ -64,7 +64,7 @@ class _Connection(asyncio.Protocol):
                 if not (answer := self._waiting[response.stream]).done():
                     answer.set_result(response)
             self._flush()
-        except Broken as error:
+        except ConnectionBroken as error:
             self.abort(str(error))
         if self._http.pings and not owed:
             asyncio.get_running_loop().call_later(_PING_DELAY_S, self._answer_pings)
@@ -81,17 +81,17 @@ class _Connection(asyncio.Protocol):
         self._transport.abort()
         for answer in self._waiting.values():
             if not answer.done():
-                answer.set_exception(Broken(cause))
+                answer.set_exception(ConnectionBroken(cause))
 
-    async def exchange(self, headers: bytes, body: bytes, timeout_s: float) -> Response:
-        """Raises `Broken` or `TimeoutError`."""
+    async def exchange(self, headers: bytes, body: bytes, timeout_s: float) -> Http2Response:
+        """Raises `ConnectionBroken` or `TimeoutError`."""
         if self._http.exhausted:
             self.abort("the connection has used all its streams")
         if not self.open:
-            raise Broken("the connection has closed")
+            raise ConnectionBroken("the connection has closed")
         loop, arrivals = asyncio.get_running_loop(), self._arrivals
         stream = self._http.request(headers, body)
-        answer: asyncio.Future[Response] = loop.create_future()
+        answer: asyncio.Future[Http2Response] = loop.create_future()
         self._waiting[stream] = answer
         # If this process was the slow one, the answer is in the socket: look once more.
         timer = loop.call_later(timeout_s, loop.call_later, _LAST_LOOK_S, _expire, answer)
@@ -112,7 +112,7 @@ class _Connection(asyncio.Protocol):
             self._transport.write(data)
 
 
-def _expire(answer: asyncio.Future[Response]) -> None:
+def _expire(answer: asyncio.Future[Http2Response]) -> None:
     if not answer.done():
         answer.set_exception(TimeoutError())
 
@@ -127,14 +127,14 @@ class Channel:
         self,
         address: str,
         tls: TlsConfig | None,
-        vetting: Vetting | None = None,
+        vetting: MemberVerifier | None = None,
         objection: Callable[[Read], Awaitable[str]] | None = None,
     ) -> None:
         self.address = address
         self._objection = objection
         self._vetting = vetting
         self._context = member_context(tls, "h2") if tls else None
-        self._connection: _Connection | None = None
+        self._connection: _GrpcConnection | None = None
         self._connecting = asyncio.Lock()
         self._headers: dict[str, bytes] = {}
 
@@ -147,14 +147,19 @@ class Channel:
         return await self._call(connection, method, request, reply, timeout_s)
 
     async def _call(
-        self, connection: _Connection, method: str, request: Message, reply: type[R], limit_s: float
+        self,
+        connection: _GrpcConnection,
+        method: str,
+        request: Message,
+        reply: type[R],
+        limit_s: float,
     ) -> R:
         data = request.SerializeToString()
         headers = self._headers.get(method) or self._encode_headers(method)
         try:
             body = len(data).to_bytes(_PREFIX_BYTES) + data
             response = await connection.exchange(headers, body, limit_s)
-        except (OSError, Broken) as error:
+        except (OSError, ConnectionBroken) as error:
             raise self._failure(error, limit_s) from None
         if response.headers.get("grpc-status") != "0":
             cause = unquote(response.headers.get("grpc-message", "it dropped the call"))
@@ -166,7 +171,7 @@ class Channel:
             return EtcdError(self.address, f"no answer in {timeout_s:.2f} s", True)
         return EtcdError(self.address, str(error))
 
-    async def _vet(self, connection: _Connection, timeout_s: float) -> None:
+    async def _vet(self, connection: _GrpcConnection, timeout_s: float) -> None:
         if (vetting := self._vetting) and not connection.vetted:
             ask = partial(self._call, connection, limit_s=timeout_s)
             request = pb.RangeRequest(key=IDENTITY_KEY, serializable=True)
@@ -218,12 +223,12 @@ class Channel:
         if self._connection:
             self._connection.abort("the connection was closed")
 
-    async def _connect(self, timeout_s: float) -> _Connection:
+    async def _connect(self, timeout_s: float) -> _GrpcConnection:
         try:
             async with asyncio.timeout(timeout_s), self._connecting:
                 if self._connection is None or not self._connection.open:
                     _, self._connection = await asyncio.get_running_loop().create_connection(
-                        _Connection, *split_address(self.address), ssl=self._context
+                        _GrpcConnection, *split_address(self.address), ssl=self._context
                     )
                 return self._connection
         except OSError as error:

@@ -10,7 +10,7 @@ from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.ledger.channel import ABSENT_KEY, Channel, EtcdError
 from stoker.ledger.checksums import Damaged, seal, unseal
 from stoker.ledger.endpoint_selector import EndpointSelector
-from stoker.ledger.history import History, Read
+from stoker.ledger.history import Read, RollbackDetector
 from stoker.ledger.interface import (
     TXN_OPS_MAX,
     Committed,
@@ -27,7 +27,7 @@ from stoker.ledger.interface import (
 from stoker.ledger.member_blobs import MemberBlobs
 from stoker.ledger.second_opinion import is_alone_behind
 from stoker.ledger.supervisor import reports
-from stoker.ledger.vetting import Vetting
+from stoker.ledger.vetting import MemberVerifier
 from stoker.ledger.wire import etcd_pb2 as pb
 
 _PAGE_BYTES = 4 << 20
@@ -65,9 +65,9 @@ class EtcdLedger:
         self._config = config
         self._tls = tls
         self._unchecked = unchecked
-        self._history = History()
+        self._history = RollbackDetector()
         self._quota_bytes = config.quota_bytes
-        self._vetting = Vetting(config)
+        self._vetting = MemberVerifier(config)
         self.channels = [
             Channel(
                 member.client,

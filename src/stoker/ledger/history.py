@@ -23,7 +23,7 @@ async def mark_term(ledger: Ledger, term: int) -> None:
     await ledger.txn([Guard(key, None)], [expired, Put(key, stored.encode(secrets.token_bytes(8)))])
 
 
-class History:
+class RollbackDetector:
     """What one client has seen."""
 
     def __init__(self) -> None:

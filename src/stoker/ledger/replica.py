@@ -11,10 +11,12 @@ from xxhash import xxh3_64_digest
 
 from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range
 from stoker.protocol import stored
-from stoker.protocol.cells import Entry
+from stoker.protocol.cells import TableEntry
 
 
-def newer(entries: Mapping[str, Entry], than: Mapping[str, Entry]) -> dict[str, Entry]:
+def newer(
+    entries: Mapping[str, TableEntry], than: Mapping[str, TableEntry]
+) -> dict[str, TableEntry]:
     return {name: it for name, it in entries.items() if name not in than or it > than[name]}
 
 
@@ -24,7 +26,7 @@ class Replica:
         self.span = Range.prefix(prefix)
         self.stamp = Range.key(prefix.rstrip(b"/"))
         """The version that its last change wrote."""
-        self.entries: dict[str, Entry] = {}
+        self.entries: dict[str, TableEntry] = {}
         self.digest = b""
         """The same for two copies that agree."""
         self._ledger = ledger
@@ -40,7 +42,9 @@ class Replica:
 
     def on_read(self, items: Items) -> None:
         skip = len(self.span.start)
-        self.entries = {key[skip:].decode(): stored.decode(value, Entry) for key, value in items}
+        self.entries = {
+            key[skip:].decode(): stored.decode(value, TableEntry) for key, value in items
+        }
         self.digest = xxh3_64_digest(stored.encode(self.entries)) if items else b""
 
     async def read(self) -> None:
@@ -52,12 +56,12 @@ class Replica:
         key, at_us = self._key(name), int((time.time() if at is None else at) * 1e6)
         while True:
             before = dict((await self._ledger.read([Range.key(key)]))[0]).get(key)
-            last_us = stored.decode(before, Entry).at_us if before else 0
-            put = Put(key, stored.encode(Entry(max(at_us, last_us + 1), value or b"")))
+            last_us = stored.decode(before, TableEntry).at_us if before else 0
+            put = Put(key, stored.encode(TableEntry(max(at_us, last_us + 1), value or b"")))
             if (await self._ledger.txn([Guard(key, before)], [put, *self._versions()])).ok:
                 return
 
-    async def merge(self, theirs: Mapping[str, Entry]) -> None:
+    async def merge(self, theirs: Mapping[str, TableEntry]) -> None:
         wanted = [(self._key(name), entry) for name, entry in newer(theirs, self.entries).items()]
         while batch := wanted[: TXN_OPS_MAX - 2]:
             found = await self._ledger.read([Range.key(key) for key, _ in batch])
@@ -65,7 +69,7 @@ class Replica:
             puts = [
                 Put(key, stored.encode(entry))
                 for key, entry in batch
-                if key not in held or entry > stored.decode(held[key], Entry)
+                if key not in held or entry > stored.decode(held[key], TableEntry)
             ]
             guards = [Guard(put.key, held.get(put.key)) for put in puts]
             if not puts or (await self._ledger.txn(guards, [*puts, *self._versions()])).ok:

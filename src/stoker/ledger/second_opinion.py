@@ -5,9 +5,9 @@ from functools import partial
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.ledger.channel import Channel, EtcdError
-from stoker.ledger.history import History
+from stoker.ledger.history import RollbackDetector
 from stoker.ledger.supervisor import reports
-from stoker.ledger.vetting import Vetting
+from stoker.ledger.vetting import MemberVerifier
 from stoker.ledger.wire import etcd_pb2 as pb
 
 _TIMEOUT_S = 1.0
@@ -19,7 +19,7 @@ async def is_alone_behind(
     suspect: LedgerMember,
     config: LedgerConfig,
     tls: TlsConfig | None,
-    history: History,
+    history: RollbackDetector,
     cluster_id: int,
     floor: int,
 ) -> bool:
@@ -27,7 +27,7 @@ async def is_alone_behind(
 
     async def revision_of(member: LedgerMember) -> int | None:
         """After a commit. It is 0 for another history, and None if the member cannot say."""
-        channel = Channel(member.client, tls, Vetting(config))
+        channel = Channel(member.client, tls, MemberVerifier(config))
         read = partial(channel.call, "KV/Range", reply=pb.RangeResponse, timeout_s=_TIMEOUT_S)
         try:
             header = await channel.commit_nothing(_TIMEOUT_S)

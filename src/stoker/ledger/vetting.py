@@ -19,7 +19,7 @@ def same_ledger(theirs: Collection[str], ours: Iterable[str]) -> bool:
     return 2 * shared > len(theirs) or (shared, len(theirs)) == (1, 2)
 
 
-class Vetting:
+class MemberVerifier:
     def __init__(self, config: LedgerConfig) -> None:
         self._peers = [member.peer for member in config.members]
         self._peer_by_client = {(each.name, each.client): each.peer for each in config.members}

@@ -71,11 +71,11 @@ def _with_each_value(whole: Any, change: Callable[[bytes], bytes]) -> Any:
     return whole
 
 
-def work_bytes(work: steps.Prompt | steps.Invoke | None) -> int:
+def work_bytes(work: steps.ChatDelta | steps.Invoke | None) -> int:
     if type(work) is steps.Invoke:
         target = work.target
         return len(work.args) + (len(target.init_args) + len(target.state or b"") if target else 0)
-    return sum(map(len, work.messages)) if type(work) is steps.Prompt else 0
+    return sum(map(len, work.messages)) if type(work) is steps.ChatDelta else 0
 
 
 BETWEEN_NODES: Weighers = {
@@ -83,7 +83,7 @@ BETWEEN_NODES: Weighers = {
     steps.Done: lambda done: done.result.size,
     steps.Advise: lambda advise: work_bytes(advise.prompt),
     moves.Offer: lambda offer: work_bytes(offer.run.work),
-    requests.Ask: lambda ask: request_bytes(ask.request),
+    requests.Forwarded: lambda ask: request_bytes(ask.request),
     requests.Told: lambda told: requests.value_bytes(told.large) if told.large else len(told.reply),
 }
 

@@ -11,7 +11,7 @@ LOOKUP_S = 0.1
 """How long a name's look-up is awaited when there is an earlier answer to fall back on."""
 
 
-class Route:
+class Dialer:
     """The name server may be behind the cut too. A look-up then fails only after 10 s or more,
     cannot be cancelled, and takes up to 5 s to notice a heal. So the last answer is kept."""
 

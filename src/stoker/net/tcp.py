@@ -20,7 +20,7 @@ from stoker.net.bulk import BETWEEN_NODES
 from stoker.net.frames import PING, Outbox, encode
 from stoker.net.interface import Receiver
 from stoker.net.link import GREETING_S, Link
-from stoker.net.route import Route
+from stoker.net.route import Dialer
 from stoker.net.tls import client_context, server_context
 from stoker.protocol.messages import Message
 
@@ -56,7 +56,7 @@ log = logging.getLogger(__name__)
 class _Peer:
     def __init__(self, address: str, now: float) -> None:
         self.address = address
-        self.route = Route(address)
+        self.route = Dialer(address)
         self.outbox = Outbox(WINDOW_FRAMES)
         self.links: list[Link] = []
         self.link: Link | None = None

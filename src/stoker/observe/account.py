@@ -14,8 +14,8 @@ from msgspec.structs import astuple, replace
 from stoker.limits import SILENCE_S
 from stoker.observe.causes import RESTS, STEP_KINDS, critical_path
 from stoker.observe.wording import counted, duration
-from stoker.protocol.outcomes import Status, Timing
-from stoker.protocol.requests import CANCEL, END, TIMEOUT, Span, Timeline
+from stoker.protocol.outcomes import OutcomeStatus, Timing
+from stoker.protocol.requests import CANCEL, END, TIMEOUT, Span, TimelineReply
 
 SLOW_SHARE = 0.1
 """A turn that lost less than this share of its time is put down to its own work."""
@@ -23,12 +23,12 @@ GAP_S_MIN = 0.25
 """Less time than this outside the critical path is not worth a word."""
 
 Outcome = Literal["pending", "ok", "failed", "cancelled"]
-_OUTCOMES: dict[Status | None, Outcome] = {
+_OUTCOMES: dict[OutcomeStatus | None, Outcome] = {
     None: "pending",
-    Status.OK: "ok",
-    Status.RESTARTED: "ok",
-    Status.FAILED: "failed",
-    Status.CANCELLED: "cancelled",
+    OutcomeStatus.OK: "ok",
+    OutcomeStatus.RESTARTED: "ok",
+    OutcomeStatus.FAILED: "failed",
+    OutcomeStatus.CANCELLED: "cancelled",
 }
 _NO_TIMING = Timing()
 
@@ -44,7 +44,7 @@ class Split(Struct, gc=False):
     commit_s: float = 0.0
 
 
-class Future(Struct, gc=False):
+class FutureTiming(Struct, gc=False):
     """One call. Times are seconds from the turn's start. An agent's own calls have its `id` as
     their `agent`, and hold its time. `interrupted_s`, `gated_s`, `unplaced_s` and `queued_s` are
     parts of `split.waiting_s`. The rest went to failed attempts, or its cause is not recorded.
@@ -85,11 +85,11 @@ class Account(Struct):
     finished: bool
     why: str
     critical: Split
-    futures: list[Future]
+    futures: list[FutureTiming]
     number: int = 0
 
 
-def account_for(timeline: Timeline) -> Account:
+def account_for(timeline: TimelineReply) -> Account:
     status, spans = timeline.status, timeline.spans
     is_latest = timeline.turn in (0, status.turns)
     finished = not is_latest or status.state != "working"
@@ -117,21 +117,25 @@ def account_for(timeline: Timeline) -> Account:
 def _matters(span: Span, path: Container[tuple[str, int]]) -> bool:
     """A timeout, or a wait for a message, is shown only if the turn hung on it."""
     if span.kind in RESTS:
-        was_waited_out = span.status is Status.OK and span.name not in (TIMEOUT, "receive")
+        was_waited_out = span.status is OutcomeStatus.OK and span.name not in (TIMEOUT, "receive")
         return was_waited_out or (span.agent, span.index) in path
     return span.kind not in (CANCEL, END)
 
 
 def _as_shown(span: Span, cut_at: dict[tuple[str, int], float], was_stopped: bool) -> Span:
     if span.kind in RESTS and (at := cut_at.get((span.agent, span.index), inf)) < inf:
-        return replace(span, status=Status.CANCELLED, finished_at=at, committed_at=at)
-    return replace(span, status=Status.CANCELLED) if was_stopped and span.status is None else span
+        return replace(span, status=OutcomeStatus.CANCELLED, finished_at=at, committed_at=at)
+    return (
+        replace(span, status=OutcomeStatus.CANCELLED)
+        if was_stopped and span.status is None
+        else span
+    )
 
 
-def _futures(spans: list[Span], began: float, now: float) -> list[Future]:
+def _futures(spans: list[Span], began: float, now: float) -> list[FutureTiming]:
     """`ready_at` is on the agent's clock, which stops when an outcome is proposed. The call could
     not start until that outcome had committed, and counting from earlier would count it twice."""
-    made: dict[str, Future] = {}
+    made: dict[str, FutureTiming] = {}
     for span in spans:
         start_s, cause = max(span.ready_at - began, 0.0), made.get(f"{span.agent}.{span.cause}")
         if agent := made.get(span.agent):
@@ -147,7 +151,9 @@ def _futures(spans: list[Span], began: float, now: float) -> list[Future]:
     return list(made.values())
 
 
-def _future(span: Span, after: list[str], start_s: float, end_s: float, split: Split) -> Future:
+def _future(
+    span: Span, after: list[str], start_s: float, end_s: float, split: Split
+) -> FutureTiming:
     timing = span.timing or _NO_TIMING
     held = span.kind in STEP_KINDS and span.status is None and span.timing is None
     ran_on_s = 0.0 if span.sent_at else timing.queued_s
@@ -161,7 +167,7 @@ def _future(span: Span, after: list[str], start_s: float, end_s: float, split: S
     unsent_s = waiting_s if unsent else min(max(span.unsent_s, gated_s), waiting_s)
     queued_s = inf if span.finished_at is None else timing.queued_s - timing.warmed_s
     cached = timing.cached_tokens >= 0 and not timing.warmed_s
-    return Future(
+    return FutureTiming(
         id=f"{span.agent}.{span.index}",
         agent=span.agent,
         kind=span.kind,
@@ -194,7 +200,7 @@ def _split(span: Span, before_s: float, commit_s: float) -> Split:
     if span.kind not in STEP_KINDS:
         return Split(commit_s=before_s + commit_s)
     timing = span.timing or _NO_TIMING
-    if span.status is Status.CANCELLED or (span.finished_at is None and timing.instance):
+    if span.status is OutcomeStatus.CANCELLED or (span.finished_at is None and timing.instance):
         queued_s = max(span.queued_at or 0.0, span.sent_at) - span.ready_at
         waiting_s = min(max(timing.gated_s, span.unsent_s, queued_s), before_s)
         return Split(waiting_s=waiting_s, under_way_s=before_s - waiting_s, commit_s=commit_s)
@@ -203,12 +209,12 @@ def _split(span: Span, before_s: float, commit_s: float) -> Split:
     return Split(before_s - served_s, recomputing_s, served_s - recomputing_s, 0.0, commit_s)
 
 
-def _sum(path: list[Future]) -> Split:
+def _sum(path: list[FutureTiming]) -> Split:
     parts = Split.__struct_fields__
     return Split(*(sum(getattr(future.split, part) for future in path) for part in parts))
 
 
-def _why(account: Account, path: list[Future]) -> str:
+def _why(account: Account, path: list[FutureTiming]) -> str:
     if not path:
         return "No call of this turn is on record: it made none, or its timeline has been let go."
     total, length_s, length = account.critical, account.length_s, duration(account.length_s)
@@ -243,7 +249,7 @@ def _why(account: Account, path: list[Future]) -> str:
     return " ".join(words)
 
 
-def _own_work(path: list[Future]) -> str:
+def _own_work(path: list[FutureTiming]) -> str:
     names = ["" if each.kind in ("question", "receive") else each.name for each in path]
     name, service_s = _largest(zip(names, (each.split.service_s for each in path), strict=True))
     if not name:
@@ -252,7 +258,7 @@ def _own_work(path: list[Future]) -> str:
     return f"The rest is its own work, above all {duration(service_s)} in {calls} of {name}."
 
 
-def _causes(path: list[Future]) -> list[tuple[float, str]]:
+def _causes(path: list[FutureTiming]) -> list[tuple[float, str]]:
     """Each way to lose time, with its cost in seconds."""
     instance, queued_s = _largest((each.instance, each.queued_s) for each in path)
     rest = [

@@ -99,7 +99,7 @@ class LedgerView(Struct):
     cell: int = 0
 
 
-class Door(Struct):
+class AdmissionOverview(Struct):
     """`waiting` were refused and are expected back. The limit is null if the policy sets none."""
 
     waiting: int
@@ -108,7 +108,7 @@ class Door(Struct):
     limit_per_s: float | None
 
 
-class Gate(Struct):
+class ConcurrencyOverview(Struct):
     """Agents with a step outstanding, those held back, and the policy's budget if it has one."""
 
     running: int
@@ -138,8 +138,8 @@ class Overview(Struct):
     pending_futures: int
     steps_per_s: float
     turns_per_s: float
-    door: Door
-    gate: Gate
+    door: AdmissionOverview
+    gate: ConcurrencyOverview
     short_steps: ShortSteps
     pools: list[PoolView]
     hosts: list[HostView]
@@ -216,13 +216,13 @@ def summarise(
         pending_futures=sum(host.pending_futures for host in stats.hosts),
         steps_per_s=window.per_s("steps"),
         turns_per_s=window.per_s("turns"),
-        door=Door(
+        door=AdmissionOverview(
             sum(host.summary.waiting_sessions for host in stats.hosts),
             window.per_s("admitted"),
             window.per_s("refused"),
             _total_limit(answered, "admissions_per_s"),
         ),
-        gate=Gate(
+        gate=ConcurrencyOverview(
             sum(host.summary.running_agents for host in stats.hosts),
             sum(host.summary.gated_agents for host in stats.hosts),
             _total_limit(answered, "running_agents_max"),

@@ -15,9 +15,9 @@ from opentelemetry.trace import Link, Span, StatusCode, set_span_in_context
 
 from stoker.context import NodeContext
 from stoker.errors import ConfigError
-from stoker.observe.account import Account, Future, account_for
+from stoker.observe.account import Account, FutureTiming, account_for
 from stoker.observe.causes import ROOT
-from stoker.protocol.requests import Timeline
+from stoker.protocol.requests import TimelineReply
 
 SHARE_DEFAULT = 0.02
 SPANS_MAX = 1000
@@ -43,7 +43,7 @@ class Traces:
         self._provider.add_span_processor(batches)
         self._tracer = self._provider.get_tracer("stoker")
 
-    def turn_ended(self, timeline: Timeline) -> None:
+    def turn_ended(self, timeline: TimelineReply) -> None:
         if self._ctx.rng.random() >= self._share:
             return
         if len(self._exports) >= TURNS_QUEUED_MAX:
@@ -52,7 +52,7 @@ class Traces:
         self._exports.add(export := asyncio.create_task(self._export(timeline)))
         export.add_done_callback(self._exports.discard)
 
-    async def _export(self, timeline: Timeline) -> None:
+    async def _export(self, timeline: TimelineReply) -> None:
         """A span takes the SDK 0.1 ms, so the loop gets a turn between spans."""
         status, account = timeline.status, await asyncio.to_thread(account_for, timeline)
         attributes = {"session.id": status.id, "stoker.tenant": status.tenant}
@@ -68,7 +68,7 @@ class Traces:
             await asyncio.sleep(0)
         root.end(_ns(account, account.length_s))
 
-    def _record(self, account: Account, future: Future, spans: dict[str, Span]) -> Span:
+    def _record(self, account: Account, future: FutureTiming, spans: dict[str, Span]) -> Span:
         fields = asdict(future) | asdict(future.split)
         span = self._tracer.start_span(
             future.title,

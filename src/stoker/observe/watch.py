@@ -15,7 +15,7 @@ FIRST_WINDOW_S = 0.5
 _decode_ledger = msgspec.msgpack.Decoder(tuple[Health, dict[str, MemberState | None]]).decode
 
 
-class Watch:
+class OverviewCache:
     def __init__(self, sessions: Sessions) -> None:
         self._sessions = sessions
         self._window = Window()

@@ -8,7 +8,7 @@ from stoker.config import LedgerConfig
 from stoker.protocol.steps import Wire
 
 
-class Entry(Struct, array_like=True, frozen=True, order=True):
+class TableEntry(Struct, array_like=True, frozen=True, order=True):
     """Of a table that every cell has a copy of. Of two with one name, the greater wins."""
 
     stored_format: ClassVar[int] = 4
@@ -32,9 +32,9 @@ class Compare(Wire):
     """Merge these entries into your cell's tables. Replies with `Compared`."""
 
     digests: list[bytes]
-    entries: list[dict[str, Entry]]
+    entries: list[dict[str, TableEntry]]
 
 
 class Compared(Struct, tag=True, tag_field="type"):
-    tables: list[dict[str, Entry] | None]
+    tables: list[dict[str, TableEntry] | None]
     """None for one that has the digest given."""

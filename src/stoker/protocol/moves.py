@@ -23,7 +23,7 @@ class Offer(Wire):
     moves: int
 
 
-class Answer(Wire):
+class OfferAnswer(Wire, tag="Answer"):
     """Sent at most once for an offer. Its fields name that offer."""
 
     source: str

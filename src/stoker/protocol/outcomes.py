@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Struct
 
 
-class Status(IntEnum):
+class OutcomeStatus(IntEnum):
     OK = 0
     FAILED = 1
     """The value is a `Failure`."""
@@ -15,7 +15,7 @@ class Status(IntEnum):
     """An agent starts afresh. The value is its new arguments."""
 
 
-OK = Status.OK
+OK = OutcomeStatus.OK
 """For hot paths: reading a member from its class takes four times as long."""
 
 
@@ -99,7 +99,7 @@ def manifest_in(state_version: str) -> str:
 class Result(Struct, array_like=True, gc=False):
     """One attempt's outcome. A model step's value is the JSON of the assistant's message."""
 
-    status: Status
+    status: OutcomeStatus
     value: bytes
     timing: Timing
     retry: Retry = Retry.NEVER
@@ -124,7 +124,7 @@ class Result(Struct, array_like=True, gc=False):
 
 def failed(kind: str, message: str, retry: Retry = Retry.NEVER, traceback: str = "") -> Result:
     value = msgspec.json.encode(Failure(kind, message, traceback))
-    return Result(Status.FAILED, value, Timing(), retry)
+    return Result(OutcomeStatus.FAILED, value, Timing(), retry)
 
 
 CANCEL_INDEX = -1
@@ -137,7 +137,7 @@ class Entry(Struct, array_like=True, gc=False, tag=0):
     agent: str
     index: int
     fingerprint: int
-    status: Status
+    status: OutcomeStatus
     value: bytes
     """On a host, once its agent has had it, anything that has a length and gives `bytes`."""
     at: float

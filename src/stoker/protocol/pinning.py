@@ -22,8 +22,8 @@ def is_news(poll: Poll, reply: rq.Reply) -> bool:
 
 
 def generation_in(reply: rq.Reply) -> str:
-    named = reply.status if isinstance(reply, rq.Events | rq.Timeline) else reply
-    assert isinstance(named, rq.SessionStatus | rq.Generation | rq.Oversize)
+    named = reply.status if isinstance(reply, rq.Events | rq.TimelineReply) else reply
+    assert isinstance(named, rq.SessionStatus | rq.SessionGeneration | rq.Oversize)
     return named.generation
 
 

@@ -11,7 +11,7 @@ from stoker.protocol.cells import Compare, Compared
 from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
 from stoker.protocol.direct import Called, CallFor
 from stoker.protocol.operations import CatchUp, Operation, OperationReply
-from stoker.protocol.outcomes import Failure, Status, Timing
+from stoker.protocol.outcomes import Failure, OutcomeStatus, Timing
 from stoker.protocol.signals import Directive, Load, Summary
 from stoker.protocol.steps import Wire
 
@@ -40,7 +40,7 @@ class SessionRequest(_Bounded):
 
 
 class ReadGeneration(SessionRequest):
-    """Replies with `Generation`."""
+    """Replies with `SessionGeneration`."""
 
     opening: bool = False
     """If there is no such session, make a generation for one."""
@@ -145,7 +145,7 @@ class ReadQuestions(SessionRequest):
 
 
 class ReadTimeline(SessionRequest):
-    """Replies with `Timeline`: the turn with this number, or with 0 the latest."""
+    """Replies with `TimelineReply`: the turn with this number, or with 0 the latest."""
 
     turn: int = 0
 
@@ -206,13 +206,13 @@ class SessionStatus(Struct, tag=True, tag_field="type"):
     """The numbers of the events that are open questions."""
 
 
-class Generation(Struct, tag=True, tag_field="type"):
+class SessionGeneration(Struct, tag="Generation", tag_field="type"):
     """Names one life of a session's id. It tells that session from any later one."""
 
     generation: str
 
 
-class Event(Struct):
+class SessionEvent(Struct):
     """Sequence numbers start at 1 and have no gaps."""
 
     seq: int
@@ -255,7 +255,7 @@ class Provisional(Struct, omit_defaults=True):
 
 
 class Events(Struct, tag=True, tag_field="type"):
-    events: list[Event]
+    events: list[SessionEvent]
     status: SessionStatus
     provisional: list[Provisional] = []
     tokens_cursor: int = 0
@@ -280,7 +280,7 @@ class Span(Struct, array_like=True, gc=False):
     ready_at: float
     finished_at: float | None = None
     committed_at: float | None = None
-    status: Status | None = None
+    status: OutcomeStatus | None = None
     timing: Timing | None = None
     unsent_s: float = 0.0
     """From when it was ready until this host first sent it, the gate included, and its waits for
@@ -296,7 +296,7 @@ class Span(Struct, array_like=True, gc=False):
     """When a replay took it up, after its host had stopped or its session had parked."""
 
 
-class Timeline(Struct, tag=True, tag_field="type"):
+class TimelineReply(Struct, tag="Timeline", tag_field="type"):
     status: SessionStatus
     now: float
     spans: list[Span]
@@ -396,8 +396,8 @@ OfSession = (
 )  # fmt: skip
 Request = OfSession | ListSessions | ReadStats | Drain | Forget | Operation | CatchUp
 Reply = (
-    SessionStatus | Events | Timeline | Generation | SessionList | ClusterStats | Drained | Oversize
-    | OperationReply
+    SessionStatus | Events | TimelineReply | SessionGeneration | SessionList | ClusterStats
+    | Drained | Oversize | OperationReply
 )  # fmt: skip
 Question = Request | Compare | CallFor
 Answer = Reply | Compared | Called
@@ -421,7 +421,7 @@ def value_bytes(reply: Reply) -> int:
     return reply.value_bytes if isinstance(reply, Oversize) else 0
 
 
-class Ask(Wire):
+class Forwarded(Wire, tag="Ask"):
     """Host to host: answer this from your own shards."""
 
     id: int
@@ -431,7 +431,7 @@ class Ask(Wire):
 
 
 class Told(Wire):
-    """The answer to `Ask`: an encoded `Reply`, or an error's code and message."""
+    """The answer to `Forwarded`: an encoded `Reply`, or an error's code and message."""
 
     id: int
     reply: bytes
@@ -467,7 +467,7 @@ class Sessions(Protocol):
 
     def stats(self) -> HostStats: ...
 
-    def observe_turns(self, observer: Callable[[Callable[[], Timeline]], None]) -> None:
+    def observe_turns(self, observer: Callable[[Callable[[], TimelineReply]], None]) -> None:
         """As each turn ends here, call `observer`, which may at once ask for its timeline."""
 
     @property

@@ -16,7 +16,7 @@ class Wire(Struct, array_like=True, gc=False, tag=True):
     """The base of everything that nodes send."""
 
 
-class Prompt(Wire):
+class ChatDelta(Wire, tag="Prompt"):
     """A chat, as the messages that follow its first `base_count`, whose digest is `base_digest`."""
 
     chat: str
@@ -77,7 +77,7 @@ class Run(Wire):
     attempt: int
     session: str
     """The session's uid: its id and a token of its birth."""
-    work: Prompt | Invoke
+    work: ChatDelta | Invoke
     timeout_s: float | None
     hint: Hint
     tries: int = 1
@@ -224,7 +224,7 @@ class Advise(Wire):
     instance: str
     chat: str
     advice: Advice
-    prompt: Prompt | None = None
+    prompt: ChatDelta | None = None
 
 
 class Discard(Wire):

@@ -23,12 +23,12 @@ from stoker.blobs.names import layer_prefix
 from stoker.context import NodeContext
 from stoker.protocol.outcomes import OK, Result, Retry, failed, manifest_in
 from stoker.protocol.steps import Discard
-from stoker.sandbox.jobs import Job, LeasedRunner, Prepare
+from stoker.sandbox.jobs import LeasedRunner, Prepare, SandboxJob
 from stoker.sandbox.pool.blame import worker_lost
 from stoker.sandbox.pool.crew import TIGHT_IDLE_S
-from stoker.sandbox.pool.room import TIGHT_BYTES_MAX, TIGHT_SHARE, Room
+from stoker.sandbox.pool.room import TIGHT_BYTES_MAX, TIGHT_SHARE, Headroom
 from stoker.workflow.tooling import result_of
-from stoker.workspace.directory import DurableDirectory, Offload
+from stoker.workspace.directory import DurableDirectory, RunInThread
 from stoker.workspace.folders import path_for
 
 T = TypeVar("T")
@@ -53,7 +53,7 @@ class _Held:
     files: DurableDirectory
     eviction: Discard
     used_s: float = 0.0
-    job: Job | None = None
+    job: SandboxJob | None = None
     copying: asyncio.Task[None] | None = None
     """Set while the job waits for its files to be put back or saved."""
 
@@ -63,8 +63,8 @@ class Directories:
         self,
         ctx: NodeContext,
         runner: LeasedRunner,
-        offload: Offload,
-        ended: Callable[[Job, Result], None],
+        offload: RunInThread,
+        ended: Callable[[SandboxJob, Result], None],
     ) -> None:
         self.forget, self.lapse = runner.forget, runner.lapse
         self._ctx, self._runner, self._offload, self._ended = ctx, runner, offload, ended
@@ -72,11 +72,11 @@ class Directories:
         self._tasks: set[asyncio.Task[None]] = set()
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         """By path. A job is reported as stopped at once, while its copying may take a moment."""
-        self._room = Room()
+        self._room = Headroom()
 
     # What the sandbox state asks for.
 
-    def begin(self, job: Job) -> None:
+    def begin(self, job: SandboxJob) -> None:
         if (target := job.invoke.target) is None or not (keeping := self._runner.keeping(job)):
             return self._runner.begin(job)
         job.keeps, root = keeping.failures, manifest_in(target.state_version)
@@ -91,7 +91,7 @@ class Directories:
         held.job, job.directory = job, held.files.path
         held.copying = self._in_turn(held, partial(self._prepare, held, job, root))
 
-    def stop(self, job: Job) -> None:
+    def stop(self, job: SandboxJob) -> None:
         if not job.directory or (held := self._held[_object(job)]).copying is None:
             return self._runner.stop(job)
         held.copying.cancel()
@@ -105,7 +105,7 @@ class Directories:
 
     # What the node asks for.
 
-    def ended(self, job: Job, result: Result) -> None:
+    def ended(self, job: SandboxJob, result: Result) -> None:
         """The runner has ended a job that has a directory."""
         held = self._held[_object(job)]
         if result.status is OK and job.verdict is None:
@@ -147,7 +147,7 @@ class Directories:
         task.add_done_callback(self._tasks.discard)
         return task
 
-    async def _prepare(self, held: _Held, job: Job, root: str) -> None:
+    async def _prepare(self, held: _Held, job: SandboxJob, root: str) -> None:
         began_s = asyncio.get_running_loop().time()
         if job.prepare is Prepare.REUSE:
             if not held.files.resume(root):
@@ -165,7 +165,7 @@ class Directories:
         held.copying = None
         self._runner.begin(job)
 
-    def _cannot_prepare(self, job: Job, error: Exception) -> Result:
+    def _cannot_prepare(self, job: SandboxJob, error: Exception) -> Result:
         """The call has not begun, so its agent never hears of this."""
         why = f"the directory {job.directory} cannot be made on {job.run.instance}: {error}"
         if isinstance(error, OSError):
@@ -176,7 +176,7 @@ class Directories:
         may_pass = isinstance(error, OSError) and error.errno in (ENOSPC, EDQUOT, EMFILE, ENFILE)
         return failed("Unavailable", why, Retry.FREE if may_pass else Retry.PARK)
 
-    async def _save(self, held: _Held, job: Job, result: Result) -> None:
+    async def _save(self, held: _Held, job: SandboxJob, result: Result) -> None:
         run, files = job.run, held.files
         prefix = layer_prefix(run.session, run.epoch, self._ctx.rng.getrandbits(64))
         try:
@@ -185,19 +185,19 @@ class Directories:
             job.intact, result = False, result_of(error)
         self._finish(held, job, result if files.is_in_place else self._displaced(job))
 
-    def _displaced(self, job: Job) -> Result:
+    def _displaced(self, job: SandboxJob) -> Result:
         """Something has removed the folder or taken its path, so the call runs again."""
         self._ctx.counters["sandbox_directories_displaced"] += 1
         job.intact = False
         return worker_lost()
 
-    def _finish(self, held: _Held, job: Job, result: Result) -> None:
+    def _finish(self, held: _Held, job: SandboxJob, result: Result) -> None:
         held.job = held.copying = None
         held.used_s = asyncio.get_running_loop().time()
         result.timing.recompute_s += job.copied_s
         self._ended(job, result)
 
 
-def _object(job: Job) -> str:
+def _object(job: SandboxJob) -> str:
     assert job.invoke.target is not None
     return job.invoke.target.object

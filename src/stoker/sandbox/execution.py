@@ -6,7 +6,15 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
-from stoker.protocol.outcomes import Holds, Result, Retry, Status, Timing, failed, manifest_in
+from stoker.protocol.outcomes import (
+    Holds,
+    OutcomeStatus,
+    Result,
+    Retry,
+    Timing,
+    failed,
+    manifest_in,
+)
 from stoker.protocol.steps import Invoke, Run
 from stoker.sandbox.jobs import Prepare
 from stoker.workflow import keeping
@@ -61,7 +69,9 @@ async def execute(
             SINK.set(Throttled(shown, asyncio.get_running_loop().time))
         returned = None if run.timeout_s is None else saving
         if target is None:
-            return Result(Status.OK, await routine.call(invoke.args, None, returned), Timing())
+            return Result(
+                OutcomeStatus.OK, await routine.call(invoke.args, None, returned), Timing()
+            )
         timing, kept = Timing(), routine.keeping
         if kept and kept.directory:
             if not directory:
@@ -81,6 +91,8 @@ async def execute(
         instance = objects[target.object]
         value = await routine.call(invoke.args, instance, returned)
         holds = Holds(kept.warm_s) if kept else None
-        return Result(Status.OK, value, timing, state=await routine.snapshot(instance), holds=holds)
+        return Result(
+            OutcomeStatus.OK, value, timing, state=await routine.snapshot(instance), holds=holds
+        )
     except BaseException as error:
         return result_of(error)

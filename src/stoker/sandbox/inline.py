@@ -8,8 +8,8 @@ from typing import Any
 
 from stoker.protocol.outcomes import Result, failed
 from stoker.sandbox.execution import execute
-from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
-from stoker.sandbox.relay import Relay
+from stoker.sandbox.jobs import Prepare, RunnerEvents, SandboxJob
+from stoker.sandbox.relay import CoroutineProxy
 from stoker.workflow.app import App
 from stoker.workflow.keeping import Keeping
 from stoker.workflow.objects.leftovers import Programs
@@ -37,17 +37,17 @@ class InlineRunner:
             for task in self._tasks.values():
                 task.cancel()
 
-    def keeping(self, job: Job) -> Keeping | None:
+    def keeping(self, job: SandboxJob) -> Keeping | None:
         return routine.keeping if (routine := self._routine(job)) else None
 
     def programs(self, object_id: str) -> Programs:
         return tuple
 
-    def _routine(self, job: Job) -> Routine | None:
+    def _routine(self, job: SandboxJob) -> Routine | None:
         code = self._app.versions().get(job.invoke.version)
         return code.routines.get(job.invoke.name) if code else None
 
-    def begin(self, job: Job) -> None:
+    def begin(self, job: SandboxJob) -> None:
         events, shown = self._events, partial(self._events.shown, job)
         work = execute(
             self._app, self._objects, job.run, job.prepare, lambda _: events.started(job),
@@ -62,7 +62,7 @@ class InlineRunner:
             routine = self._routine(job)
             events.preparing(job, routine.restore_timeout_s if routine else None)
 
-    def _done(self, job: Job, task: asyncio.Task[Result]) -> None:
+    def _done(self, job: SandboxJob, task: asyncio.Task[Result]) -> None:
         del self._tasks[job.number]
         if target := job.invoke.target:
             job.intact = target.object in self._objects
@@ -70,7 +70,7 @@ class InlineRunner:
             unstarted = task.cancelled()
             self._events.ended(job, failed("Cancelled", "") if unstarted else task.result())
 
-    def stop(self, job: Job) -> None:
+    def stop(self, job: SandboxJob) -> None:
         self._tasks[job.number].cancel()
 
     def forget(self, object_id: str) -> None:
@@ -93,7 +93,7 @@ class InlineRunner:
         return blown
 
 
-class _Watched(Relay[Result]):
+class _Watched(CoroutineProxy[Result]):
     """A call that was about to run when its node was paused must not run once it wakes too late."""
 
     def __init__(self, work: Coroutine[Any, Any, Result], blown: Callable[[], bool]) -> None:

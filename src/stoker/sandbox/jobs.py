@@ -24,7 +24,7 @@ class Prepare(IntEnum):
     RESTORE = 2
 
 
-class Job(Struct, eq=False, gc=False):
+class SandboxJob(Struct, eq=False, gc=False):
     """One start of a step."""
 
     number: int
@@ -54,13 +54,13 @@ class Job(Struct, eq=False, gc=False):
     """What the controller will hear. Once set, it stands, whatever the tool goes on to return."""
 
 
-class Runner(Protocol):
+class JobRunner(Protocol):
     """Executes jobs. It answers later, never from inside these methods."""
 
-    def begin(self, job: Job) -> None:
+    def begin(self, job: SandboxJob) -> None:
         """Answered by one `SandboxState.ended`, once nothing of the job runs."""
 
-    def stop(self, job: Job) -> None:
+    def stop(self, job: SandboxJob) -> None:
         """Make a job that has begun end soon, by force if need be."""
 
     def forget(self, object_id: str) -> None:
@@ -70,29 +70,29 @@ class Runner(Protocol):
         """The lease is over. Every stateful job has been told to stop."""
 
 
-class Holder(Runner, Protocol):
+class ObjectRunner(JobRunner, Protocol):
     def remove(self, object_id: str) -> None:
         """Delete the files of an object that is gone, and is not expected back."""
 
 
 class RunnerEvents(Protocol):
-    def preparing(self, job: Job, restore_timeout_s: float | None) -> None:
+    def preparing(self, job: SandboxJob, restore_timeout_s: float | None) -> None:
         """Its object is about to be constructed or restored, which has a limit of its own."""
 
-    def started(self, job: Job) -> None:
+    def started(self, job: SandboxJob) -> None:
         """The tool's code is about to run, or to run again, so its timeout starts."""
 
-    def saving(self, job: Job, restore_timeout_s: float | None) -> None:
+    def saving(self, job: SandboxJob, restore_timeout_s: float | None) -> None:
         """Its body has returned, so its timeout ends."""
 
-    def shown(self, job: Job, text: str) -> None: ...
-    def ended(self, job: Job, result: Result) -> None: ...
+    def shown(self, job: SandboxJob, text: str) -> None: ...
+    def ended(self, job: SandboxJob, result: Result) -> None: ...
     def gone(self, object_id: str) -> None: ...
     def watchdog_fired(self) -> None:
         """All stateful work has been killed from outside."""
 
 
-class LeasedRunner(Runner, Protocol):
+class LeasedRunner(JobRunner, Protocol):
     """A runner that can hold its stateful work to a deadline while the node itself is paused."""
 
     @property
@@ -102,7 +102,7 @@ class LeasedRunner(Runner, Protocol):
 
     async def run(self, events: RunnerEvents) -> None: ...
 
-    def keeping(self, job: Job) -> Keeping | None:
+    def keeping(self, job: SandboxJob) -> Keeping | None:
         """That of its class. None if the app has no such method."""
 
     def programs(self, object_id: str) -> Programs:

@@ -8,7 +8,7 @@ from contextlib import suppress
 from math import ceil, inf
 
 from stoker.context import NodeContext
-from stoker.control.executors import Sandboxes, SandboxListener
+from stoker.control.executors import NodeSandboxes, SandboxListener
 from stoker.ledger.interface import Items, LedgerUnavailable, Range
 from stoker.limits import LEASE_S
 from stoker.protocol import stored
@@ -19,13 +19,13 @@ from stoker.protocol.steps import Discard, Release, Run
 from stoker.sandbox.directories import Directories, in_a_thread
 from stoker.sandbox.grace import NEVER, Grace
 from stoker.sandbox.inline import InlineRunner
-from stoker.sandbox.jobs import Job, LeasedRunner, Prepare, Refusal
-from stoker.sandbox.pool.runner import WorkerPool
+from stoker.sandbox.jobs import LeasedRunner, Prepare, Refusal, SandboxJob
+from stoker.sandbox.pool.runner import ToolWorkerPool
 from stoker.sandbox.stalls import Stalls
 from stoker.sandbox.state import Freed, SandboxState
 from stoker.workflow.app import App
 from stoker.workflow.tooling import restore_limit_s
-from stoker.workspace.directory import Offload, on_the_spot
+from stoker.workspace.directory import RunInThread, on_the_spot
 
 RENEW_S = 0.4
 RETRY_S = 0.02
@@ -40,18 +40,18 @@ PAUSED_S = 1.0
 log = logging.getLogger(__name__)
 
 
-def open_sandboxes(ctx: NodeContext) -> Sandboxes:
+def open_sandboxes(ctx: NodeContext) -> NodeSandboxes:
     """Tools run in worker processes. This process never imports the app."""
-    return SandboxNode(ctx, WorkerPool(ctx), in_a_thread)
+    return SandboxNode(ctx, ToolWorkerPool(ctx), in_a_thread)
 
 
-def inline_sandboxes(ctx: NodeContext, app: App) -> Sandboxes:
+def inline_sandboxes(ctx: NodeContext, app: App) -> NodeSandboxes:
     """Tools run as tasks, with no isolation, on `loop.time()` alone."""
     return SandboxNode(ctx, InlineRunner(app), on_the_spot)
 
 
 class SandboxNode:
-    def __init__(self, ctx: NodeContext, runner: LeasedRunner, offload: Offload) -> None:
+    def __init__(self, ctx: NodeContext, runner: LeasedRunner, offload: RunInThread) -> None:
         self._ctx = ctx
         self._runner = runner
         self._directories = Directories(ctx, runner, offload, self._report)
@@ -63,7 +63,7 @@ class SandboxNode:
         self._watchdog_until: float | None = None
         """A renewal that the lease watchdog has not had yet. It waits until revoked work is
         dead."""
-        self._due: dict[int, tuple[asyncio.TimerHandle, dict[int, Job]]] = {}
+        self._due: dict[int, tuple[asyncio.TimerHandle, dict[int, SandboxJob]]] = {}
         self._stalls = Stalls()
         self._grace = Grace(ctx.cluster.lease_grace_s)
         self._lease_from = NEVER
@@ -126,24 +126,24 @@ class SandboxNode:
 
     # What the runner reports.
 
-    def preparing(self, job: Job, restore_timeout_s: float | None) -> None:
+    def preparing(self, job: SandboxJob, restore_timeout_s: float | None) -> None:
         job.restore_limit_s = restore_limit_s(restore_timeout_s, job.run.timeout_s)
         self._time(job, job.restore_limit_s)
 
-    def started(self, job: Job) -> None:
+    def started(self, job: SandboxJob) -> None:
         job.restore_limit_s = None
         self._stop_timing(job)
         if job.run.timeout_s is not None:
             self._time(job, job.run.timeout_s + self._ctx.cluster.tick_s)  # A result may wait.
 
-    def saving(self, job: Job, restore_timeout_s: float | None) -> None:
+    def saving(self, job: SandboxJob, restore_timeout_s: float | None) -> None:
         timeout_s = job.run.timeout_s or 0.0
         self._stop_timing(job)
         job.saving = True
         job.restore_limit_s = max(restore_limit_s(restore_timeout_s, timeout_s), timeout_s)
         self._time(job, job.restore_limit_s)
 
-    def _time(self, job: Job, allowed_s: float) -> None:
+    def _time(self, job: SandboxJob, allowed_s: float) -> None:
         self._stalls.watch()
         job.stalled_s = self._stalls.total_s
         job.due = ceil((self._now() + allowed_s) / TIMEOUT_TICK_S)
@@ -152,19 +152,19 @@ class SandboxNode:
             self._due[job.due] = (timer, {})
         self._due[job.due][1][job.number] = job
 
-    def shown(self, job: Job, text: str) -> None:
+    def shown(self, job: SandboxJob, text: str) -> None:
         if self._listener is not None and job.verdict is None:
             self._listener.shown(job.run, text)
 
-    def ended(self, job: Job, result: Result) -> None:
+    def ended(self, job: SandboxJob, result: Result) -> None:
         self._stop_timing(job)
         (self._directories.ended if job.directory else self._report)(job, result)
 
-    def _report(self, job: Job, result: Result) -> None:
+    def _report(self, job: SandboxJob, result: Result) -> None:
         self.state.ended(job, result)
         self._flush_soon()
 
-    def _stop_timing(self, job: Job) -> None:
+    def _stop_timing(self, job: SandboxJob) -> None:
         if job.due in self._due:
             timer, jobs = self._due[job.due]
             jobs.pop(job.number, None)
@@ -321,7 +321,7 @@ class SandboxNode:
                 await asyncio.sleep(SWEEP_GAP_S)
 
 
-def _too_long(job: Job) -> str:
+def _too_long(job: SandboxJob) -> str:
     if job.restore_limit_s is None:
         return f"{job.invoke.name} ran for more than {job.run.timeout_s:g} s"
     if job.invoke.target is None:

@@ -20,7 +20,7 @@ loop has handed to threads; and the time on `time.monotonic` until which the loo
 GRACE_S = 2.0
 """A worker has this long to end a stopped call, or to drop an object, before it is killed."""
 INTERRUPT = signal.SIGURG
-"""Stands for a `Stop` that keeps its object, since a plain `def` lets its worker read nothing."""
+"""Stands for a `StopCall` that keeps its object: in a plain `def` a worker reads nothing."""
 FORK_SHARED, FORK_SOLO = b"s", b"o"
 """What a node asks its forker for."""
 
@@ -41,7 +41,7 @@ class Traits(Struct, array_like=True, frozen=True):
     keeping: Keeping | None = None
 
 
-class Begin(Wire, tag=0):
+class BeginCall(Wire, tag=0):
     number: int
     prepare: Prepare
     run: Run
@@ -56,7 +56,7 @@ class Begin(Wire, tag=0):
     """The worker's temporary folder from now on."""
 
 
-class Stop(Wire, tag=1):
+class StopCall(Wire, tag=1):
     """Answered by `Stopped`, even if the call has ended meanwhile."""
 
     number: int
@@ -64,8 +64,8 @@ class Stop(Wire, tag=1):
     keeps: bool = False
 
 
-class Forget(Wire, tag=2):
-    """Answered by `Gone`."""
+class ForgetObject(Wire, tag=2):
+    """Answered by `ObjectGone`."""
 
     object: str
 
@@ -84,13 +84,13 @@ class Catalog(Wire, tag=3):
         return next(filter(None, found), "")
 
 
-class Broken(Wire, tag=4):
+class AppBroken(Wire, tag=4):
     """The app cannot be loaded."""
 
     reason: str
 
 
-class Ended(Wire, tag=5):
+class CallEnded(Wire, tag=5):
     number: int
     result: Result
     left: str = ""
@@ -101,7 +101,7 @@ class Ended(Wire, tag=5):
     """As in `Job`."""
 
 
-class Gone(Wire, tag=6):
+class ObjectGone(Wire, tag=6):
     """A shared worker says it only once nothing of the object can run. Any other is killed now."""
 
     object: str
@@ -114,7 +114,7 @@ class Prepared(Wire, tag=7):
 
 
 class Stopped(Wire, tag=8):
-    """As `Gone`, for a call, unless its object is `intact`."""
+    """As `ObjectGone`, for a call, unless its object is `intact`."""
 
     number: int
     intact: bool = False
@@ -127,7 +127,7 @@ class Saving(Wire, tag=9):
 
 
 class Unstoppable(Wire, tag=10):
-    """A shared worker has had its grace for a `Stop` or a `Forget`, and asks to be killed."""
+    """A shared worker could not stop a call or forget an object in time, and asks to be killed."""
 
     number: int | None
     object: str | None
@@ -140,25 +140,34 @@ class Received(Wire, tag=11):
 
 
 class Shown(Wire, tag=12):
-    """From `stoker.show`. A task that the call has left may say it after `Ended`."""
+    """From `stoker.show`. A task that the call has left may say it after `CallEnded`."""
 
     number: int
     text: str
 
 
-ToWorker = Begin | Stop | Forget
+ToWorker = BeginCall | StopCall | ForgetObject
 FromWorker = (
-    Catalog | Broken | Received | Prepared | Saving | Ended | Stopped | Gone | Unstoppable | Shown
+    Catalog
+    | AppBroken
+    | Received
+    | Prepared
+    | Saving
+    | CallEnded
+    | Stopped
+    | ObjectGone
+    | Unstoppable
+    | Shown
 )
 _WEIGHERS: Weighers = {
-    Begin: lambda begin: work_bytes(begin.run.work),
-    Ended: lambda ended: ended.result.size,
+    BeginCall: lambda begin: work_bytes(begin.run.work),
+    CallEnded: lambda ended: ended.result.size,
 }
 
 T = TypeVar("T")
 
 
-class Pipe(pipe.Pipe[T]):
+class ToolPipe(pipe.Pipe[T]):
     """It holds a few messages for each running job, so the slots bound its buffer."""
 
     weighers = _WEIGHERS

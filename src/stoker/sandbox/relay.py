@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 
-class Relay(Coroutine[Any, Any, T]):
+class CoroutineProxy(Coroutine[Any, Any, T]):
     """Subclasses set `_inner` and give `send`."""
 
     __slots__ = ("_inner",)

@@ -14,9 +14,9 @@ from typing import NamedTuple
 
 from stoker.limits import LEASE_S
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import Result, Retry, Status, failed
+from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, failed
 from stoker.protocol.steps import Discard, Invoke, Release, Run, Target
-from stoker.sandbox.jobs import Holder, Job, Prepare, Refusal
+from stoker.sandbox.jobs import ObjectRunner, Prepare, Refusal, SandboxJob
 
 
 @dataclass(slots=True, eq=False)
@@ -25,10 +25,10 @@ class _Object:
     """Of the latest call."""
     version: str = ""
     """Of the copy in memory. Empty from the start of a call until it succeeds."""
-    kept: Job | None = None
+    kept: SandboxJob | None = None
     """The last call, if what it did stays although it may not have counted."""
-    job: Job | None = None
-    next: Job | None = None
+    job: SandboxJob | None = None
+    next: SandboxJob | None = None
     present: bool = False
     """The runner may hold something of it."""
     doomed: bool = False
@@ -67,30 +67,30 @@ class BindingRead(NamedTuple):
     session: str
     shard: int
     term: int
-    jobs: list[Job]
+    jobs: list[SandboxJob]
 
 
 class SandboxState:
     """The shell takes from `notices` and `take_reads` after each event."""
 
-    def __init__(self, incarnation: str, runner: Holder) -> None:
+    def __init__(self, incarnation: str, runner: ObjectRunner) -> None:
         self._incarnation = incarnation
         self._runner = runner
         self._started = 0
-        self._jobs: dict[tuple[str, str], Job] = {}
+        self._jobs: dict[tuple[str, str], SandboxJob] = {}
         self._sessions: dict[str, _Session] = {}
         self._session_of: dict[str, _Session] = {}
-        self._wanted: dict[str, list[Job]] = {}
+        self._wanted: dict[str, list[SandboxJob]] = {}
         self._dying_by: dict[str, float] = {}
         self._term = 0
         self.lease_until = -inf
-        self.notices: deque[Job | Freed] = deque()
+        self.notices: deque[SandboxJob | Freed] = deque()
 
-    def start(self, run: Run, now: float) -> Job:
+    def start(self, run: Run, now: float) -> SandboxJob:
         invoke = run.work
         assert isinstance(invoke, Invoke)
         self._started += 1
-        job = Job(self._started, run, invoke)
+        job = SandboxJob(self._started, run, invoke)
         if (key := (run.instance, run.key)) in self._jobs:
             self.abort(run)
         self._jobs[key] = job
@@ -108,12 +108,12 @@ class SandboxState:
             self._want_read(session).append(job)
         return job
 
-    def abort(self, run: Run) -> Job | None:
+    def abort(self, run: Run) -> SandboxJob | None:
         if job := self._jobs.pop((run.instance, run.key), None):
             self.settle(job, failed("Cancelled", "the step was aborted"))
         return job
 
-    def settle(self, job: Job, verdict: Result | Refusal) -> None:
+    def settle(self, job: SandboxJob, verdict: Result | Refusal) -> None:
         """End a job early. It is reported only when nothing of it runs."""
         if job.verdict is None:
             job.verdict = verdict
@@ -122,7 +122,7 @@ class SandboxState:
             else:
                 self.notices.append(job)
 
-    def claim(self, job: Job) -> bool:
+    def claim(self, job: SandboxJob) -> bool:
         """Whether a job from `notices` is still to be reported."""
         key = (job.run.instance, job.run.key)
         if self._jobs.get(key) is not job:
@@ -130,7 +130,7 @@ class SandboxState:
         del self._jobs[key]
         return True
 
-    def ended(self, job: Job, result: Result) -> None:
+    def ended(self, job: SandboxJob, result: Result) -> None:
         job.running = False
         if job.verdict is None:
             job.verdict = result
@@ -139,7 +139,7 @@ class SandboxState:
             session = self._sessions[job.run.session]
             held = session.objects[target.object]
             held.job, held.kept = None, job if job.keeps and job.intact else None
-            if job.verdict is result and result.status is Status.OK:
+            if job.verdict is result and result.status is OutcomeStatus.OK:
                 held.version = f"{self._incarnation}.{job.number}{result.state_version}"
                 result.state_version = held.version
             self._advance(session, target.object, held)
@@ -290,12 +290,12 @@ class SandboxState:
         held.touched = True
         return held
 
-    def _want_read(self, session: _Session) -> list[Job]:
+    def _want_read(self, session: _Session) -> list[SandboxJob]:
         if session.id not in self._wanted:
             session.unread += 1
         return self._wanted.setdefault(session.id, [])
 
-    def _admit(self, session: _Session, job: Job) -> None:
+    def _admit(self, session: _Session, job: SandboxJob) -> None:
         target = _target(job)
         held = self._object(session, target.object)
         if target.order < held.order:
@@ -376,19 +376,19 @@ class SandboxState:
             session.owed.clear()
 
 
-def _target(job: Job) -> Target:
+def _target(job: SandboxJob) -> Target:
     assert job.invoke.target is not None
     return job.invoke.target
 
 
-def _goes_on_from(kept: Job, target: Target) -> bool:
+def _goes_on_from(kept: SandboxJob, target: Target) -> bool:
     """A call that runs again for no fault of its own must not find what it did the first time."""
     has_failed = isinstance(kept.verdict, Result) and kept.verdict.retry is Retry.COUNTED
     is_next = target.order > _target(kept).order or has_failed
     return is_next and target.state_version == _target(kept).state_version
 
 
-def _serves(session: _Session, job: Job) -> bool:
+def _serves(session: _Session, job: SandboxJob) -> bool:
     binding = session.binding
     if binding is None:
         return False

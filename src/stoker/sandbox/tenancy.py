@@ -8,7 +8,7 @@ from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.sandbox.pipe import Catalog, FromWorker
 from stoker.sandbox.pool.forker import Forker
-from stoker.sandbox.pool.process import Worker
+from stoker.sandbox.pool.process import ToolWorker
 
 
 def check_import(config: ClusterConfig) -> None:
@@ -32,11 +32,11 @@ def _try_import(config: ClusterConfig) -> Catalog:
 async def _ask_a_worker(config: ClusterConfig) -> Catalog:
     catalog = Catalog({})
 
-    def hear(worker: Worker, message: FromWorker) -> None:
+    def hear(worker: ToolWorker, message: FromWorker) -> None:
         nonlocal catalog
         catalog = message if isinstance(message, Catalog) else catalog
         worker.kill()
 
     with closing(Forker(config, hidden=(), silent=True)) as forker:
-        await Worker(forker, False, False, None, hear).live()
+        await ToolWorker(forker, False, False, None, hear).live()
     return catalog

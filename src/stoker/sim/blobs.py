@@ -8,13 +8,13 @@ from random import Random
 from typing import TypeVar
 
 from stoker.blobs.interface import BlobsUnavailable
-from stoker.blobs.messages import Answer, Request
+from stoker.blobs.messages import BlobAnswer, Request
 from stoker.blobs.quorum import QuorumBlobs
 from stoker.blobs.server import BlobServer
 from stoker.blobs.store import Store
 from stoker.sim.disk import SimDisk
 from stoker.sim.loop import Process, running_loop
-from stoker.sim.network import LEDGER, Network
+from stoker.sim.network import LEDGER, SimNetwork
 
 T = TypeVar("T")
 
@@ -62,7 +62,9 @@ class SimMember:
 class SimDisks:
     """The blob store of one ledger."""
 
-    def __init__(self, network: Network, rng: Random, count: int, counters: Counter[str]) -> None:
+    def __init__(
+        self, network: SimNetwork, rng: Random, count: int, counters: Counter[str]
+    ) -> None:
         self.network, self.rng, self.counters = network, rng, counters
         self.members = [SimMember(f"ledger-{n}", self) for n in range(count)]
         for member in self.members:
@@ -95,7 +97,7 @@ class _Route:
         self.name = member.name
         self._disks, self._member, self._place, self._process = disks, member, place, process
 
-    async def call(self, request: Request) -> Answer:
+    async def call(self, request: Request) -> BlobAnswer:
         if self._process.dead:
             raise asyncio.CancelledError
         await self._carry(self._place, LEDGER)
@@ -108,12 +110,12 @@ class _Route:
         await self._carry(LEDGER, self._place)
         if work.cancelled():
             raise BlobsUnavailable(f"{self.name} closed the connection")
-        answer: Answer = work.result()
+        answer: BlobAnswer = work.result()
         return answer
 
-    async def _answer(self, request: Request, late_s: float) -> Answer:
+    async def _answer(self, request: Request, late_s: float) -> BlobAnswer:
         await asyncio.sleep(late_s)
-        self._disks.counters[f"blob_{type(request).__name__.lower()}s"] += 1
+        self._disks.counters[f"blob_{request.__struct_config__.tag}s".lower()] += 1
         return await self._member.server.answer(request)
 
     async def _carry(self, sender: str, receiver: str) -> None:

@@ -15,18 +15,18 @@ from msgspec.structs import replace
 from stoker.client import AsyncClient
 from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig, LedgerConfig, NodeConfig
 from stoker.context import NodeContext
-from stoker.control.executors import Engine
+from stoker.control.executors import ModelServer
 from stoker.control.global_controller import GlobalNode
 from stoker.control.node import InstanceNode
 from stoker.errors import ConfigError, Unavailable
 from stoker.host.node import Host
 from stoker.policy.interface import Policy
 from stoker.policy.registry import load_policy
-from stoker.protocol.requests import HostStats, Reply, Request, Timeline
+from stoker.protocol.requests import HostStats, Reply, Request, TimelineReply
 from stoker.sandbox.node import inline_sandboxes
 from stoker.sim.ledger import LedgerClient, SimLedger
 from stoker.sim.loop import Process, SimulationError, abandon, running_loop
-from stoker.sim.network import Network, SimEndpoint, Weather
+from stoker.sim.network import SimEndpoint, SimNetwork, Weather
 from stoker.workflow.app import App
 
 EPOCH = 1_800_000_000.0
@@ -85,7 +85,7 @@ class SimCluster:
         self,
         config: ClusterConfig,
         app: App,
-        engines: Callable[[InstanceConfig], Engine],
+        engines: Callable[[InstanceConfig], ModelServer],
         seed: int = 0,
         policy: Policy | None = None,
         weather: Weather | None = None,
@@ -100,7 +100,7 @@ class SimCluster:
         self._loop = running_loop()
         self.wall = self._loop.clock_from(EPOCH)
         self._rng = Random(seed)
-        self.network = Network(self.weather, self._fork())
+        self.network = SimNetwork(self.weather, self._fork())
         self.ledgers = [SimLedger(self.network, self._fork()) for _ in config.cells]
         """By cell."""
         self._founders = founders or len(self.ledgers)
@@ -282,7 +282,7 @@ class RemoteSessions:
     def stats(self) -> HostStats:
         return self._find()[1].stats()
 
-    def observe_turns(self, observer: Callable[[Callable[[], Timeline]], None]) -> None:
+    def observe_turns(self, observer: Callable[[Callable[[], TimelineReply]], None]) -> None:
         self._find()[1].observe_turns(observer)
 
     async def ask(self, request: Request) -> Reply:

@@ -7,15 +7,15 @@ from random import Random
 
 
 @dataclass(slots=True, eq=False)
-class _File:
+class _SimFile:
     data: bytes
     synced: bool = False
 
 
 @dataclass(slots=True)
 class _Folder:
-    files: dict[str, _File] = field(default_factory=dict)
-    synced_files: dict[str, _File] = field(default_factory=dict)
+    files: dict[str, _SimFile] = field(default_factory=dict)
+    synced_files: dict[str, _SimFile] = field(default_factory=dict)
     synced: bool = False
     """Its own name is."""
 
@@ -34,7 +34,7 @@ class SimDisk:
         self._folders.setdefault(path, _Folder())
 
     def write(self, path: str, data: bytes) -> None:
-        self._folder(path).files[path] = _File(data[: len(data) // 2] if self.full else data)
+        self._folder(path).files[path] = _SimFile(data[: len(data) // 2] if self.full else data)
         if self.full:
             raise OSError(errno.ENOSPC, "No space left on device")
 
@@ -66,7 +66,7 @@ class SimDisk:
             return folder
         raise FileNotFoundError(path)
 
-    def _file(self, path: str) -> _File:
+    def _file(self, path: str) -> _SimFile:
         if file := self._folder(path).files.get(path):
             return file
         raise FileNotFoundError(path)

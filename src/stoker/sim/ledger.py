@@ -27,7 +27,7 @@ from stoker.ledger.interface import (
 from stoker.ledger.memory import MemoryLedger
 from stoker.sim.blobs import SimDisks
 from stoker.sim.loop import Process, running_loop
-from stoker.sim.network import LEDGER, Network
+from stoker.sim.network import LEDGER, SimNetwork
 
 T = TypeVar("T")
 
@@ -39,7 +39,7 @@ ELECTION_S = (0.7, 1.3)
 class SimLedger:
     """One cluster of members."""
 
-    def __init__(self, network: Network, rng: Random, members: int = 3) -> None:
+    def __init__(self, network: SimNetwork, rng: Random, members: int = 3) -> None:
         self.store = MemoryLedger()
         self.members = members
         self.leader = 0

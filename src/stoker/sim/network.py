@@ -52,7 +52,7 @@ Cut = tuple[Collection[str] | None, Collection[str] | None]
 """Senders and receivers. None stands for everyone who is not on the other side."""
 
 
-class Network:
+class SimNetwork:
     """Messages between two nodes arrive in order, unless the weather says otherwise."""
 
     def __init__(self, weather: Weather, rng: Random) -> None:
@@ -136,7 +136,7 @@ def _copy(message: Message) -> Message:
 class SimEndpoint:
     """One process's `Endpoint`. What was sent to it never reaches its successor."""
 
-    def __init__(self, network: Network, name: str, address: str, process: Process) -> None:
+    def __init__(self, network: SimNetwork, name: str, address: str, process: Process) -> None:
         self.name = name
         self.address = address
         self.context = process.context

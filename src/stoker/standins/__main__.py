@@ -1,4 +1,4 @@
-"""`python -m stoker.standins FLEET.json` serves a `Fleet` until it is told to stop."""
+"""`python -m stoker.standins FLEET.json` serves a `FleetSpec` until it is told to stop."""
 
 import asyncio
 import gc
@@ -10,10 +10,10 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from stoker.standins.server import Fleet, serving
+from stoker.standins.server import FleetSpec, serving
 
 
-async def _serve(fleet: Fleet) -> None:
+async def _serve(fleet: FleetSpec) -> None:
     stop = asyncio.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
@@ -27,4 +27,4 @@ async def _serve(fleet: Fleet) -> None:
 if __name__ == "__main__":
     _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
-    uvloop.run(_serve(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=Fleet)))
+    uvloop.run(_serve(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=FleetSpec)))

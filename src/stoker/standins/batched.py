@@ -16,25 +16,25 @@ from collections.abc import Iterable
 from math import inf
 from operator import attrgetter
 
-from stoker.standins.blocks import Node
-from stoker.standins.core import DECODING, FINISHED, PREFILLING, Request, Server
+from stoker.standins.blocks import RadixNode
+from stoker.standins.core import DECODING, FINISHED, PREFILLING, EngineCore, EngineRequest
 from stoker.standins.spec import ModelSpec
-from stoker.standins.tiers import Pool, Tier
+from stoker.standins.tiers import PooledTier, Tier
 
 
-class BatchedServer(Server):
+class BatchedServer(EngineCore):
     def __init__(self, spec: ModelSpec, shared: Tier | None = None) -> None:
         super().__init__(spec, shared)
         self._ms_s = spec.time_factor / 1000
         """What a millisecond of the spec takes here."""
-        self._pool = shared if isinstance(shared, Pool) else None
-        self._arriving: list[tuple[float, tuple[float, int], Request]] = []
+        self._pool = shared if isinstance(shared, PooledTier) else None
+        self._arriving: list[tuple[float, tuple[float, int], EngineRequest]] = []
         """A heap of the requests in the front end, by when they join the queue."""
-        self._loading: deque[Request] = deque()
+        self._loading: deque[EngineRequest] = deque()
         """The first is being loaded from the host tier, and the others wait their turn."""
         self._loaded_s = inf
-        self._prefilling: list[Request] = []
-        self._chunks: dict[Request, range] = {}
+        self._prefilling: list[EngineRequest] = []
+        self._chunks: dict[EngineRequest, range] = {}
         """The tokens that this step prefills."""
         self._budget = 0
         """The tokens left in the step that is being put together."""
@@ -42,7 +42,7 @@ class BatchedServer(Server):
         """The most that one prefill may take of them."""
         self._step_prefills_s = self._prefills_s = 0.0
         """What prefills and intakes add to this step, and have added to those that ended."""
-        self._decoding: list[tuple[int, bool, int, Request]] = []
+        self._decoding: list[tuple[int, bool, int, EngineRequest]] = []
         """A heap: the count of steps at which each ends or needs another block, whether it is the
         latter, and the order in which they began."""
         self._decodes = 0
@@ -68,7 +68,7 @@ class BatchedServer(Server):
     def generated_tokens(self, now: float) -> int:
         return self._decoded_tokens + self._steps_done(now) * len(self._decoding)
 
-    def decoded_s(self, request: Request, share: float, now: float) -> float:
+    def decoded_s(self, request: EngineRequest, share: float, now: float) -> float:
         if request.phase is not DECODING:
             return now
         length, next_s = request.length, self.wake_s or now
@@ -88,12 +88,12 @@ class BatchedServer(Server):
                 self._enqueue(heapq.heappop(self._arriving)[2])
             self._schedule(at)
 
-    def abort(self, request: Request, now: float) -> None:
+    def abort(self, request: EngineRequest, now: float) -> None:
         self.advance(now)
         self._arriving = sorted(due for due in self._arriving if due[2] is not request)
         super().abort(request, now)
 
-    def _receive(self, request: Request, now: float) -> None:
+    def _receive(self, request: EngineRequest, now: float) -> None:
         request.service_s = self.spec.delay_ms(request.prompt_tokens, request.as_ids) * self._ms_s
         if request.service_s:
             self._arrivals += 1
@@ -205,7 +205,7 @@ class BatchedServer(Server):
                     added_ms += self._prefill(request)
         return added_ms
 
-    def _start(self, request: Request, now: float) -> bool:
+    def _start(self, request: EngineRequest, now: float) -> bool:
         spec, loading, prefilling = self.spec, self._loading, self._prefilling
         if len(self._decoding) + len(prefilling) + len(loading) >= spec.slots:
             return False
@@ -226,7 +226,7 @@ class BatchedServer(Server):
             self._take_chunk(request, now)
         return True
 
-    def _acquire(self, request: Request, hit: Node, reusable: int) -> bool:
+    def _acquire(self, request: EngineRequest, hit: RadixNode, reusable: int) -> bool:
         """Its whole prompt must fit beside those that load, though it takes blocks chunk by chunk.
         As in vLLM, it leaves room for prefills that have begun only if it will load too."""
         spare = self.spec.blocks_in(request.length) - hit.end + self._lacking(self._loading)
@@ -238,12 +238,12 @@ class BatchedServer(Server):
             return False
         return self.cache.acquire(hit, 0, None, spare)
 
-    def _lacking(self, requests: Iterable[Request]) -> int:
+    def _lacking(self, requests: Iterable[EngineRequest]) -> int:
         """The blocks that they have yet to take for their prompts."""
         blocks_in = self.spec.blocks_in
         return sum(max(0, blocks_in(r.length) - r.tip.end - r.reserved) for r in requests)
 
-    def _take_chunk(self, request: Request, now: float) -> None:
+    def _take_chunk(self, request: EngineRequest, now: float) -> None:
         start, end = request.computed, request.length
         if self._pool:  # Another server may have gone further in the meantime.
             size = self.spec.block_tokens
@@ -254,7 +254,7 @@ class BatchedServer(Server):
             self._chunks[request] = range(start, end)
             self._budget -= end - start
 
-    def _prefill(self, request: Request) -> float:
+    def _prefill(self, request: EngineRequest) -> float:
         """As in vLLM, the chunk's blocks can serve another request in the very same step."""
         chunk = self._chunks[request]
         added_ms = self.spec.prefill_ms(chunk.start, chunk.stop)
@@ -268,7 +268,7 @@ class BatchedServer(Server):
 
     # Decode
 
-    def _decode(self, request: Request, now: float) -> None:
+    def _decode(self, request: EngineRequest, now: float) -> None:
         self._prefilling.remove(request)
         self._decoded_tokens += 1
         self._decodes += 1
@@ -286,14 +286,14 @@ class BatchedServer(Server):
         if self._grow(request, computed + 1, now):
             heapq.heapreplace(self._decoding, self._due(request, place))
 
-    def _due(self, request: Request, place: int) -> tuple[int, bool, int, Request]:
+    def _due(self, request: EngineRequest, place: int) -> tuple[int, bool, int, EngineRequest]:
         room = (request.tip.end + request.reserved) * self.spec.block_tokens
         last = request.total_tokens - 1
         if last < request.computed:
             last = request.computed
         return (room if room < last else last) - request.offset, room < last, place, request
 
-    def _end_decode(self, request: Request, now: float) -> None:
+    def _end_decode(self, request: EngineRequest, now: float) -> None:
         self._offsets -= request.offset
         began, request.computed = request.computed, self._steps + request.offset
         request.length = request.computed + 1
@@ -303,7 +303,7 @@ class BatchedServer(Server):
 
     # Blocks
 
-    def _grow(self, request: Request, tokens: int, now: float) -> bool:
+    def _grow(self, request: EngineRequest, tokens: int, now: float) -> bool:
         """Take blocks for so many tokens. False if the request itself had to be pre-empted."""
         more = (tokens - 1) // self.spec.block_tokens + 1 - request.tip.end - request.reserved
         if more <= 0:
@@ -320,7 +320,7 @@ class BatchedServer(Server):
         request.reserved += more
         return True
 
-    def _stop(self, request: Request, now: float) -> None:
+    def _stop(self, request: EngineRequest, now: float) -> None:
         """A step under way takes no less."""
         if self._run_steps > 1:
             self._cut_run(now)
@@ -339,7 +339,7 @@ class BatchedServer(Server):
         request.reached = max(request.reached, request.computed)
         self._release(request)
 
-    def _release(self, request: Request) -> None:
+    def _release(self, request: EngineRequest) -> None:
         """The whole blocks that it computed stay cached."""
         self._cache(request, request.computed)
         self.cache.finish(request.tip, request.reserved, None, request.tip)
@@ -362,5 +362,5 @@ class BatchedServer(Server):
         self._prefilling.append(request)
         self._begin_load(now)
 
-    def _load_s(self, request: Request) -> float:
+    def _load_s(self, request: EngineRequest) -> float:
         return request.loading_tokens / self.spec.host_load_tokens_per_s * self.spec.time_factor

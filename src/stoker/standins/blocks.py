@@ -20,13 +20,13 @@ _Key = str | int
 """A context's name or, if it has none, its last block's."""
 
 
-class Node(Segment):
+class RadixNode(Segment):
     """Children, contexts and running requests hold on only at its end."""
 
     __slots__ = ("holders", "parent", "pins")
 
     def __init__(
-        self, parent: Node | None, names: Sequence[int], states: Sequence[int], end: int
+        self, parent: RadixNode | None, names: Sequence[int], states: Sequence[int], end: int
     ) -> None:
         self.parent = parent
         self.names = names
@@ -44,16 +44,16 @@ class BlockCache:
 
     def __init__(self, capacity: int) -> None:
         self.capacity = capacity
-        self.root = Node(None, (), (), 0)
+        self.root = RadixNode(None, (), (), 0)
         self.root.holders = self.root.pins = 1
         self.size = 0
         """The blocks in the tree."""
         self.pinned = 0
         self.reserved = 0
         """Promised to running requests, and not yet in the tree."""
-        self._nodes: dict[int, Node] = {}
+        self._nodes: dict[int, RadixNode] = {}
         """By the name of each one's first block."""
-        self._contexts: dict[_Key, tuple[Node, float, int]] = {}
+        self._contexts: dict[_Key, tuple[RadixNode, float, int]] = {}
         """Each one's last node, rank and time of use."""
         self._order: list[tuple[float, int, _Key]] = []
         self._ranks: OrderedDict[str, float] = OrderedDict()
@@ -63,7 +63,9 @@ class BlockCache:
     def in_use(self) -> int:
         return self.pinned + self.reserved
 
-    def longest_prefix(self, names: Sequence[int], count: int, known: Node | None = None) -> Node:
+    def longest_prefix(
+        self, names: Sequence[int], count: int, known: RadixNode | None = None
+    ) -> RadixNode:
         """The node that ends with the last cached block among the first `count`, or the root."""
         nodes, last = self._nodes, known or self.root
         end = last.end
@@ -74,7 +76,7 @@ class BlockCache:
             last = node
         return last
 
-    def acquire(self, tip: Node, more: int, context: str | None, spare: int = 0) -> bool:
+    def acquire(self, tip: RadixNode, more: int, context: str | None, spare: int = 0) -> bool:
         """Pin a cached prefix and reserve `more` blocks after it, if that leaves `spare` ones."""
         self._pin(tip)
         if self.pinned + self.reserved + more + spare > self.capacity:
@@ -97,7 +99,9 @@ class BlockCache:
             self._trim_worst(self.size - room)
         return True
 
-    def extend(self, tip: Node, names: Sequence[int], states: Sequence[int], end: int) -> Node:
+    def extend(
+        self, tip: RadixNode, names: Sequence[int], states: Sequence[int], end: int
+    ) -> RadixNode:
         """Turn a request's reserved blocks into cached ones, up to `end`. Returns its new tip."""
         more = end - tip.end
         self.reserved -= more
@@ -110,7 +114,7 @@ class BlockCache:
         if last.end < end:
             last.holders += 1
             self.size += end - last.end
-            last = Node(last, names, states, end)
+            last = RadixNode(last, names, states, end)
             self._nodes[names[last.start]] = last
         self._pin(last)
         last.holders += 1
@@ -118,7 +122,7 @@ class BlockCache:
         tip.holders -= 1
         return last
 
-    def finish(self, tip: Node, reserved: int, context: str | None, keep: Node) -> None:
+    def finish(self, tip: RadixNode, reserved: int, context: str | None, keep: RadixNode) -> None:
         """End a request. The blocks up to `keep` stay, idle, as its context."""
         self.reserved -= reserved
         self._unpin(tip)
@@ -153,15 +157,15 @@ class BlockCache:
             assert parent and node.holders > 0 and parent.end == node.start < node.end
             assert parent is self.root or self._nodes[parent.names[parent.start]] is parent
 
-    def _split(self, node: Node, end: int) -> Node:
+    def _split(self, node: RadixNode, end: int) -> RadixNode:
         """Returns a new node for its blocks up to `end`. Its holders keep the rest."""
-        head = Node(node.parent, node.names, node.states, end)
+        head = RadixNode(node.parent, node.names, node.states, end)
         head.holders, head.pins = 1, min(1, node.pins)
         node.parent, node.start = head, end
         self._nodes[node.names[head.start]], self._nodes[node.names[end]] = head, node
         return head
 
-    def _supersede(self, context: str, tip: Node) -> None:
+    def _supersede(self, context: str, tip: RadixNode) -> None:
         """A context's new request makes what it held before worthless, but for their overlap."""
         if self._ranks.get(context) == RELEASED:
             del self._ranks[context]
@@ -171,14 +175,14 @@ class BlockCache:
                 self._keep(name, old, RELEASED)
             self._let_go(old)
 
-    def _keep(self, key: _Key, tip: Node, rank: float) -> None:
+    def _keep(self, key: _Key, tip: RadixNode, rank: float) -> None:
         tip.holders += 1
         if held := self._contexts.get(key):
             self._let_go(held[0])
         self._uses += 1
         self._file(key, tip, rank, self._uses)
 
-    def _file(self, key: _Key, tip: Node, rank: float, used: int) -> None:
+    def _file(self, key: _Key, tip: RadixNode, rank: float, used: int) -> None:
         self._contexts[key] = (tip, rank, used)
         heapq.heappush(self._order, (rank, used, key))
         if len(self._order) > 4 * len(self._contexts) + 64:
@@ -207,7 +211,7 @@ class BlockCache:
             del self._contexts[key]
         heapq.heappop(self._order)
 
-    def _let_go(self, node: Node) -> None:
+    def _let_go(self, node: RadixNode) -> None:
         node.holders -= 1
         while not node.holders and node.parent:
             del self._nodes[node.names[node.start]]
@@ -215,14 +219,14 @@ class BlockCache:
             node = node.parent
             node.holders -= 1
 
-    def _pin(self, node: Node) -> None:
+    def _pin(self, node: RadixNode) -> None:
         node.pins += 1
         while node.pins == 1 and node.parent:
             self.pinned += node.end - node.start
             node = node.parent
             node.pins += 1
 
-    def _unpin(self, node: Node) -> None:
+    def _unpin(self, node: RadixNode) -> None:
         node.pins -= 1
         while not node.pins and node.parent:
             self.pinned -= node.end - node.start

@@ -12,12 +12,12 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from enum import Enum
 
-from stoker.standins.blocks import RELEASED, BlockCache, Node
+from stoker.standins.blocks import RELEASED, BlockCache, RadixNode
 from stoker.standins.spec import ModelSpec
 from stoker.standins.tiers import HostTier, Tier
 
 
-class Phase(Enum):
+class RequestPhase(Enum):
     """The furthest that a request has come. Pre-emption does not set it back."""
 
     WAITING = "waiting"
@@ -28,10 +28,10 @@ class Phase(Enum):
 
 
 # A member is slow to fetch from its class.
-WAITING, PREFILLING, DECODING, FINISHED, ABORTED = Phase
+WAITING, PREFILLING, DECODING, FINISHED, ABORTED = RequestPhase
 
 
-class Request:
+class EngineRequest:
     """`names` are the chained hashes of the whole blocks of the prompt and then the reply."""
 
     __slots__ = (
@@ -46,7 +46,7 @@ class Request:
     """Its place in the queue: by priority, and then by arrival."""
     hit_blocks: int
     """How many it first found in the server's own cache."""
-    tip: Node
+    tip: RadixNode
     """It ends with the last whole block that the request holds."""
     states: Sequence[int]
     """One for each of `names`, once it has started."""
@@ -99,7 +99,7 @@ class Request:
         return bytes(len(self.names))
 
 
-class Server(ABC):
+class EngineCore(ABC):
     """Call `advance` at `wake_s` and after each other method, then drain `changes`.
 
     It keeps its own exact timeline, so a late call delays what is reported and nothing else.
@@ -111,10 +111,10 @@ class Server(ABC):
         self.cache = BlockCache(spec.cache_tokens // spec.block_tokens)
         self._own_tier = HostTier(spec.host_blocks)
         self.tier = shared or (self._own_tier if spec.host_blocks else None)
-        self.changes: list[tuple[Phase, Request]] = []
+        self.changes: list[tuple[RequestPhase, EngineRequest]] = []
         self.preemptions = 0
         self.wake_s: float | None = None
-        self._queue: list[tuple[tuple[float, int], Request]] = []
+        self._queue: list[tuple[tuple[float, int], EngineRequest]] = []
         """A heap of the waiting requests."""
         self._arrivals = 0
 
@@ -130,24 +130,24 @@ class Server(ABC):
     def generated_tokens(self, now: float) -> int: ...
 
     @abstractmethod
-    def decoded_s(self, request: Request, share: float, now: float) -> float:
+    def decoded_s(self, request: EngineRequest, share: float, now: float) -> float:
         """The earliest that this share of a decoding request's reply can be out."""
 
     @abstractmethod
     def advance(self, now: float) -> None: ...
 
-    def fits(self, request: Request) -> bool:
+    def fits(self, request: EngineRequest) -> bool:
         """Whether it could ever run. One that does not must not be submitted."""
         return request.total_tokens <= self.cache.capacity * self.spec.block_tokens
 
-    def submit(self, request: Request, now: float) -> None:
+    def submit(self, request: EngineRequest, now: float) -> None:
         assert self.fits(request)
         if self.wake_s is not None and self.wake_s <= now:
             self.advance(now)
         request.arrived_s = now
         self._receive(request, now)
 
-    def abort(self, request: Request, now: float) -> None:
+    def abort(self, request: EngineRequest, now: float) -> None:
         self.advance(now)
         if (request.order, request) in self._queue:
             self._queue.remove((request.order, request))
@@ -179,19 +179,19 @@ class Server(ABC):
         """Start what can start, and set `wake_s`."""
 
     @abstractmethod
-    def _stop(self, request: Request, now: float) -> None:
+    def _stop(self, request: EngineRequest, now: float) -> None:
         """Take its slot and its blocks."""
 
-    def _receive(self, request: Request, now: float) -> None:
+    def _receive(self, request: EngineRequest, now: float) -> None:
         self._enqueue(request)
         self._schedule(now)
 
-    def _enqueue(self, request: Request) -> None:
+    def _enqueue(self, request: EngineRequest) -> None:
         self._arrivals += 1
         request.order = request.priority, self._arrivals
         heapq.heappush(self._queue, (request.order, request))
 
-    def _admit(self, request: Request, hit: Node, reusable: int, now: float) -> int:
+    def _admit(self, request: EngineRequest, hit: RadixNode, reusable: int, now: float) -> int:
         """Take it from the head of the queue, with the blocks up to `hit`. Returns how many more of
         its first `reusable` blocks the tier has."""
         heapq.heappop(self._queue)
@@ -207,7 +207,7 @@ class Server(ABC):
             self._enter(request, PREFILLING)
         return blocks - hit.end
 
-    def _cache(self, request: Request, tokens: int) -> None:
+    def _cache(self, request: EngineRequest, tokens: int) -> None:
         """Its first `tokens` are computed."""
         names, start, end = request.names, request.tip.end, tokens // self.spec.block_tokens
         if end > len(names):
@@ -218,6 +218,6 @@ class Server(ABC):
             if self.tier:
                 self.tier.write(names, request.states, start, end)
 
-    def _enter(self, request: Request, phase: Phase) -> None:
+    def _enter(self, request: EngineRequest, phase: RequestPhase) -> None:
         request.phase = phase
         self.changes.append((phase, request))

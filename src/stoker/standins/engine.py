@@ -16,27 +16,27 @@ import msgspec
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.policy.interface import Evict, Rank
-from stoker.protocol.outcomes import Result, Retry, Status, Timing, failed
+from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, Timing, failed
 from stoker.protocol.signals import Instance
 from stoker.standins.core import FINISHED
-from stoker.standins.generation import Generation, Message, Options, Prompt
-from stoker.standins.runner import Runner
+from stoker.standins.generation import PromptText, SamplingOptions, TextGeneration, TextMessage
+from stoker.standins.runner import CoreDriver
 from stoker.standins.spec import ModelSpec, Record
 from stoker.standins.tiers import Tier
 
 _CHAT_BYTES_PER_CACHE_BYTE = 4
 _CHAT_OVERHEAD_BYTES = 1024
-_OK = Status.OK
-_ONE_TOKEN = Options(max_tokens=1)
+_OK = OutcomeStatus.OK
+_ONE_TOKEN = SamplingOptions(max_tokens=1)
 _TOKENIZED_MAX = 8
 """As in the adapter for vLLM."""
 
-_decode_message = msgspec.json.Decoder(Message).decode
-_decode_options = lru_cache(maxsize=64)(msgspec.json.Decoder(Options).decode)
+_decode_message = msgspec.json.Decoder(TextMessage).decode
+_decode_options = lru_cache(maxsize=64)(msgspec.json.Decoder(SamplingOptions).decode)
 _encode = msgspec.json.encode
 
 
-class _Chat(Prompt):
+class _ReadPrompt(PromptText):
     """A prompt with the messages that it was read from."""
 
     __slots__ = ("_ends", "_messages", "cache_salt", "name")
@@ -80,22 +80,22 @@ class IdleChats:
         cache_bytes = sum(spec.cache_tokens * spec.bytes_per_token for spec in specs)
         self._room_bytes = _CHAT_BYTES_PER_CACHE_BYTE * cache_bytes
         self._block_bytes = specs[0].block_bytes
-        self._chats: OrderedDict[str, _Chat] = OrderedDict()
+        self._chats: OrderedDict[str, _ReadPrompt] = OrderedDict()
 
-    def take(self, name: str, cache_salt: str) -> _Chat:
+    def take(self, name: str, cache_salt: str) -> _ReadPrompt:
         """It is no longer idle. One that is not here starts empty."""
         chat = self.remove(name)
         if chat and chat.cache_salt == cache_salt:
             return chat
-        return _Chat(name, cache_salt, self._block_bytes)
+        return _ReadPrompt(name, cache_salt, self._block_bytes)
 
-    def keep(self, chat: _Chat) -> None:
+    def keep(self, chat: _ReadPrompt) -> None:
         if self._chats.setdefault(chat.name, chat) is chat:
             self._room_bytes -= chat.size + _CHAT_OVERHEAD_BYTES
         while self._room_bytes < 0:
             self.remove(next(iter(self._chats)))
 
-    def remove(self, name: str) -> _Chat | None:
+    def remove(self, name: str) -> _ReadPrompt | None:
         if chat := self._chats.pop(name, None):
             self._room_bytes += chat.size + _CHAT_OVERHEAD_BYTES
         return chat
@@ -115,13 +115,17 @@ class Tokenizer:
         return 0.0 if known else self._spec.delay_ms(tokens) * self._spec.time_factor / 1000
 
 
-class _Call(asyncio.Future[Result]):
+class _StandinCall(asyncio.Future[Result]):
     """A request that is not streamed needs no task. Cancelling it aborts the request."""
 
     __slots__ = ("_chat", "_engine", "_generation", "_timer")
 
     def start(
-        self, engine: "StandinEngine", chat: _Chat, generation: Generation, timeout_s: float | None
+        self,
+        engine: "StandinEngine",
+        chat: _ReadPrompt,
+        generation: TextGeneration,
+        timeout_s: float | None,
     ) -> None:
         self._engine, self._chat, self._generation = engine, chat, generation
         self._timer: asyncio.TimerHandle | None = None
@@ -162,7 +166,7 @@ class StandinEngine:
         self._config = config
         self._spec = spec
         self._loop = asyncio.get_running_loop()
-        self._runner = Runner(config.name, spec, self._loop.time, wall, record, shared)
+        self._runner = CoreDriver(config.name, spec, self._loop.time, wall, record, shared)
         self._chats = chats or IdleChats([spec])
         self._tokenizer = Tokenizer(spec)
 
@@ -186,12 +190,12 @@ class StandinEngine:
             last, options = chat.become(completion.messages), _decode_options(completion.options)
         except msgspec.DecodeError as error:
             return _refuse("BadRequest", str(error))
-        generation = Generation(chat, last, options, self._spec, completion.priority, chat.name)
+        generation = TextGeneration(chat, last, options, self._spec, completion.priority, chat.name)
         if refusal := self._runner.refusal(generation):
             return _refuse("ContextTooLong", refusal)
         if completion.on_text:
             return self._stream(chat, generation, completion.on_text, completion.timeout_s)
-        call = _Call(loop=self._loop)
+        call = _StandinCall(loop=self._loop)
         call.start(self, chat, generation, completion.timeout_s)
         return call
 
@@ -204,9 +208,11 @@ class StandinEngine:
         except msgspec.DecodeError:
             return None
         await asyncio.sleep(self._tokenizer.delay_s(digest, spec.tokens_in(len(text))))
-        prompt = Prompt(completion.cache_salt, spec.block_bytes)
+        prompt = PromptText(completion.cache_salt, spec.block_bytes)
         prompt.add(text[: tokens * spec.bytes_per_token])
-        generation = Generation(prompt, b"", _ONE_TOKEN, spec, completion.priority, completion.chat)
+        generation = TextGeneration(
+            prompt, b"", _ONE_TOKEN, spec, completion.priority, completion.chat
+        )
         generation.as_ids, finished = True, asyncio.Event()
         if self._runner.refusal(generation):
             return None
@@ -234,8 +240,8 @@ class StandinEngine:
 
     async def _stream(
         self,
-        chat: _Chat,
-        generation: Generation,
+        chat: _ReadPrompt,
+        generation: TextGeneration,
         on_text: Callable[[str], None],
         timeout_s: float | None,
     ) -> Result:
@@ -250,14 +256,14 @@ class StandinEngine:
             return _timed_out(timeout_s)
         return self._answer(chat, generation)
 
-    def _answer(self, chat: _Chat, generation: Generation) -> Result:
+    def _answer(self, chat: _ReadPrompt, generation: TextGeneration) -> Result:
         value = _encode({"role": "assistant", "content": generation.reply})
         chat.end_with(value)
         self._chats.keep(chat)
         return Result(_OK, value, _counts(generation), finish_reason=generation.finish_reason)
 
 
-def _counts(generation: Generation) -> Timing:
+def _counts(generation: TextGeneration) -> Timing:
     return Timing(
         prompt_tokens=generation.prompt_tokens,
         cached_tokens=generation.cached_tokens,

@@ -7,7 +7,7 @@ from typing import Any
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-from stoker.standins.core import Request
+from stoker.standins.core import EngineRequest
 from stoker.standins.samples import sample_json
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import Instruction, absorb, find_instruction, text
@@ -17,12 +17,12 @@ REPLY_TOKENS_DEFAULT = 24
 _UNTOLD = Instruction(REPLY_TOKENS_DEFAULT, "")
 
 
-class Part(Struct, gc=False):
+class ContentPart(Struct, gc=False):
     text: str = ""
 
 
-class Message(Struct, gc=False):
-    content: str | list[Part] | None = None
+class TextMessage(Struct, gc=False):
+    content: str | list[ContentPart] | None = None
 
     def encoded(self) -> bytes:
         if isinstance(self.content, list):
@@ -30,7 +30,7 @@ class Message(Struct, gc=False):
         return (self.content or "").encode()
 
 
-class Options(Struct, gc=False, kw_only=True):
+class SamplingOptions(Struct, gc=False, kw_only=True):
     """The fields of a chat request that change a stand-in's reply."""
 
     max_tokens: int | None = None
@@ -46,7 +46,7 @@ def name_blocks(names: MutableSequence[int], rest: bytes, salt: int, block_bytes
         names.append(name)
 
 
-class Prompt:
+class PromptText:
     """A chat's text. Its reply joins it, so the chat's next request need add only what is new."""
 
     __slots__ = ("_block_bytes", "_rest", "_salt", "names", "size", "states")
@@ -104,14 +104,14 @@ class Prompt:
         return absorb(self._rest, self.states[-1] if self.states else 0)
 
 
-class Generation(Request):
+class TextGeneration(EngineRequest):
     __slots__ = ("_bytes_per_token", "_prompt", "_sample", "finish_reason", "reply")
 
     def __init__(
         self,
-        prompt: Prompt,
+        prompt: PromptText,
         last_message: bytes,
-        options: Options,
+        options: SamplingOptions,
         spec: ModelSpec,
         priority: int,
         context: str | None,
@@ -125,7 +125,9 @@ class Generation(Request):
         self.finish_reason = "stop"
         if most is not None and 0 < most < wanted:
             wanted, tag, self.finish_reason = most, "", "length"
-        Request.__init__(self, prompt.names, spec.tokens_in(prompt.size), wanted, priority, context)
+        EngineRequest.__init__(
+            self, prompt.names, spec.tokens_in(prompt.size), wanted, priority, context
+        )
         self.reply, self.tag = "", tag
         self._prompt = prompt
         self._bytes_per_token = spec.bytes_per_token

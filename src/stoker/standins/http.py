@@ -15,7 +15,7 @@ _HEAD = b"HTTP/1.1 %d %b\r\nContent-Type: %b\r\n%b\r\n\r\n"
 _PHRASES = {status.value: status.phrase.encode() for status in HTTPStatus}
 
 
-class Connection(asyncio.Protocol):
+class ServerConnection(asyncio.Protocol):
     """Gives `handle` each request's method and path, as in `GET /health`, and its body. The answer
     is one `reply`, or a stream. A client that sends again before its answer has ended is cut off.
 
@@ -23,7 +23,9 @@ class Connection(asyncio.Protocol):
     """
 
     def __init__(
-        self, handle: Callable[["Connection", bytes, bytes], None], every: set["Connection"]
+        self,
+        handle: Callable[["ServerConnection", bytes, bytes], None],
+        every: set["ServerConnection"],
     ) -> None:
         self.abandoned: Callable[[], object] | None = None
         """Called if the client leaves before the answer has ended."""

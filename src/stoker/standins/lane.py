@@ -6,17 +6,17 @@ holds nothing.
 
 import heapq
 
-from stoker.standins.core import DECODING, FINISHED, PREFILLING, Request, Server
+from stoker.standins.core import DECODING, FINISHED, PREFILLING, EngineCore, EngineRequest
 from stoker.standins.spec import ModelSpec
 from stoker.standins.tiers import Tier
 
 
-class LaneServer(Server):
+class LaneServer(EngineCore):
     def __init__(self, spec: ModelSpec, shared: Tier | None = None) -> None:
         super().__init__(spec, shared)
         self._running = 0
-        self._lane: Request | None = None
-        self._due: list[tuple[float, int, Request]] = []
+        self._lane: EngineRequest | None = None
+        self._due: list[tuple[float, int, EngineRequest]] = []
         self._pushes = 0
         self._ended_tokens = 0
 
@@ -28,7 +28,7 @@ class LaneServer(Server):
         decoding = (request for _, _, request in self._due if request.phase is DECODING)
         return self._ended_tokens + sum(_decoded_tokens(request, now) for request in decoding)
 
-    def decoded_s(self, request: Request, share: float, now: float) -> float:
+    def decoded_s(self, request: EngineRequest, share: float, now: float) -> float:
         return request.decoding_s + (request.ended_s - request.decoding_s) * share
 
     def advance(self, now: float) -> None:
@@ -47,7 +47,7 @@ class LaneServer(Server):
             self._start(self._queue[0][1], now)
         self.wake_s = self._due[0][0] if self._due else None
 
-    def _start(self, request: Request, now: float) -> None:
+    def _start(self, request: EngineRequest, now: float) -> None:
         spec = self.spec
         prompt_blocks = request.prompt_blocks(spec.block_tokens)
         hit = self.cache.longest_prefix(request.names, prompt_blocks)
@@ -63,7 +63,7 @@ class LaneServer(Server):
         request.busy_s = request.prefilled_tokens / spec.prefill_tokens_per_s * spec.time_factor
         self._wake_at(now + request.busy_s, request)
 
-    def _decode(self, request: Request, now: float) -> None:
+    def _decode(self, request: EngineRequest, now: float) -> None:
         spec = self.spec
         self._lane = None
         token_ms = spec.decode_ms_per_token + spec.decode_ms_per_running * (self._running - 1)
@@ -72,7 +72,7 @@ class LaneServer(Server):
         self._wake_at(request.ended_s, request)
         self._enter(request, DECODING)
 
-    def _stop(self, request: Request, now: float) -> None:
+    def _stop(self, request: EngineRequest, now: float) -> None:
         request.service_s, keep = now - request.started_s, request.tip
         if request is self._lane:
             self._lane, keep = None, self.cache.longest_prefix(request.names, request.hit_blocks)
@@ -84,15 +84,15 @@ class LaneServer(Server):
         self.cache.finish(request.tip, request.reserved, self._context(request), keep)
         self._running -= 1
 
-    def _context(self, request: Request) -> str | None:
+    def _context(self, request: EngineRequest) -> str | None:
         return request.context if self.spec.retention_hints else None
 
-    def _wake_at(self, at: float, request: Request) -> None:
+    def _wake_at(self, at: float, request: EngineRequest) -> None:
         self._pushes += 1
         heapq.heappush(self._due, (at, self._pushes, request))
 
 
-def _decoded_tokens(request: Request, now: float) -> int:
+def _decoded_tokens(request: EngineRequest, now: float) -> int:
     """While it is decoding."""
     if now >= request.ended_s:
         return request.reply_tokens

@@ -12,10 +12,10 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta, Struct
 
-from stoker.standins.core import Phase
-from stoker.standins.generation import Generation, Message, Options, Prompt
-from stoker.standins.http import TEXT, Connection
-from stoker.standins.runner import Runner
+from stoker.standins.core import RequestPhase
+from stoker.standins.generation import PromptText, SamplingOptions, TextGeneration, TextMessage
+from stoker.standins.http import TEXT, ServerConnection
+from stoker.standins.runner import CoreDriver
 from stoker.standins.spec import ID_BYTES
 
 log = logging.getLogger(__name__)
@@ -32,7 +32,7 @@ class _StreamOptions(Struct, gc=False):
     include_usage: bool | None = None
 
 
-class _Request(Options, gc=False, kw_only=True):
+class _CompletionRequest(SamplingOptions, gc=False, kw_only=True):
     model: str = MODEL
     stream: bool | None = None
     stream_options: _StreamOptions | None = None
@@ -43,17 +43,17 @@ class _Request(Options, gc=False, kw_only=True):
     return_token_ids: bool | None = None
 
 
-class _ChatRequest(_Request, gc=False, kw_only=True):
-    messages: Annotated[list[Message], Meta(min_length=1)]
+class _ChatRequest(_CompletionRequest, gc=False, kw_only=True):
+    messages: Annotated[list[TextMessage], Meta(min_length=1)]
 
 
-class _TextRequest(_Request, gc=False, kw_only=True):
+class _TextRequest(_CompletionRequest, gc=False, kw_only=True):
     prompt: str | list[Annotated[int, Meta(ge=0, lt=1 << 8 * ID_BYTES)]]
 
 
 class _TokenizeRequest(Struct, gc=False):
     prompt: str = ""
-    messages: list[Message] = []
+    messages: list[TextMessage] = []
 
 
 _decode_chat = msgspec.json.Decoder(_ChatRequest).decode
@@ -61,7 +61,7 @@ _decode_text = msgspec.json.Decoder(_TextRequest).decode
 _encode = msgspec.json.encode
 
 
-def _refuse(client: Connection, message: str) -> None:
+def _refuse(client: ServerConnection, message: str) -> None:
     error = {"message": message, "type": "BadRequestError", "code": 400}
     client.reply(_encode({"error": error}), 400)
 
@@ -76,7 +76,7 @@ def _text_of(ids: list[int]) -> bytes:
     return struct.pack(f">{len(ids)}I", *ids).replace(b"\0", b"")
 
 
-def _usage(generation: Generation) -> dict[str, Any]:
+def _usage(generation: TextGeneration) -> dict[str, Any]:
     return {
         "prompt_tokens": generation.prompt_tokens,
         "completion_tokens": generation.reply_tokens,
@@ -85,7 +85,9 @@ def _usage(generation: Generation) -> dict[str, Any]:
     }
 
 
-def _choice(asked: _Request, message: dict[str, str], finish_reason: str | None) -> dict[str, Any]:
+def _choice(
+    asked: _CompletionRequest, message: dict[str, str], finish_reason: str | None
+) -> dict[str, Any]:
     choice = {"index": 0, "finish_reason": finish_reason}
     if isinstance(asked, _TextRequest):
         return {**choice, "text": message.get("content", "")}
@@ -93,7 +95,10 @@ def _choice(asked: _Request, message: dict[str, str], finish_reason: str | None)
 
 
 def _answer(
-    client: Connection, asked: _Request, generation: Generation, head: dict[str, Any]
+    client: ServerConnection,
+    asked: _CompletionRequest,
+    generation: TextGeneration,
+    head: dict[str, Any],
 ) -> None:
     message = {"role": "assistant", "content": generation.reply}
     choice = _choice(asked, message, generation.finish_reason)
@@ -101,10 +106,10 @@ def _answer(
 
 
 class Routes:
-    def __init__(self, runner: Runner) -> None:
+    def __init__(self, runner: CoreDriver) -> None:
         self._runner = runner
         self._requests = 0
-        self._handlers: dict[bytes, Callable[[Connection, bytes], None]] = {
+        self._handlers: dict[bytes, Callable[[ServerConnection, bytes], None]] = {
             b"POST /v1/chat/completions": self._chat,
             b"POST /v1/completions": self._complete,
             b"GET /v1/models": self._models,
@@ -118,7 +123,7 @@ class Routes:
         else:
             self._handlers[b"GET /version"] = self._version
 
-    def handle(self, client: Connection, route: bytes, body: bytes) -> None:
+    def handle(self, client: ServerConnection, route: bytes, body: bytes) -> None:
         if (handler := self._handlers.get(route)) is None:
             return client.reply(b"404: Not Found", 404, TEXT)
         try:
@@ -129,12 +134,12 @@ class Routes:
             log.exception("cannot answer %s", route.decode())
             client.reply(b"500: Internal Server Error", 500, TEXT)
 
-    def _chat(self, client: Connection, body: bytes) -> None:
+    def _chat(self, client: ServerConnection, body: bytes) -> None:
         asked = _decode_chat(body)
         kind = "chat.completion.chunk" if asked.stream else "chat.completion"
         self._generate(client, asked, kind, [message.encoded() for message in asked.messages])
 
-    def _complete(self, client: Connection, body: bytes) -> None:
+    def _complete(self, client: ServerConnection, body: bytes) -> None:
         asked, kind = _decode_text(body), "text_completion"
         if isinstance(asked.prompt, str):
             self._generate(client, asked, kind, [asked.prompt.encode()])
@@ -145,17 +150,17 @@ class Routes:
 
     def _generate(
         self,
-        client: Connection,
-        asked: _Request,
+        client: ServerConnection,
+        asked: _CompletionRequest,
         kind: str,
         contents: list[bytes],
         as_ids: bool = False,
     ) -> None:
         runner, spec = self._runner, self._runner.spec
         self._apply(asked.ranks or {})
-        prompt, priority = Prompt(asked.cache_salt, spec.block_bytes), asked.priority or 0
+        prompt, priority = PromptText(asked.cache_salt, spec.block_bytes), asked.priority or 0
         prompt.add(b"".join(contents))
-        generation = Generation(prompt, contents[-1], asked, spec, priority, asked.context)
+        generation = TextGeneration(prompt, contents[-1], asked, spec, priority, asked.context)
         generation.as_ids = as_ids
         if refusal := runner.refusal(generation):
             return _refuse(client, refusal)
@@ -172,11 +177,15 @@ class Routes:
         else:
             client.abandoned = partial(runner.leave, generation)
             answer = partial(_answer, client, asked, generation, head)
-            runner.watch(generation, Phase.FINISHED, answer)
+            runner.watch(generation, RequestPhase.FINISHED, answer)
             runner.submit(generation)
 
     async def _stream(
-        self, client: Connection, asked: _Request, generation: Generation, head: dict[str, Any]
+        self,
+        client: ServerConnection,
+        asked: _CompletionRequest,
+        generation: TextGeneration,
+        head: dict[str, Any],
     ) -> None:
         def send(**fields: object) -> None:
             client.stream(b"data: %b\n\n" % _encode(head | fields))
@@ -199,7 +208,7 @@ class Routes:
         client.stream(b"data: [DONE]\n\n")
         client.stream(b"")
 
-    def _models(self, client: Connection, body: bytes) -> None:
+    def _models(self, client: ServerConnection, body: bytes) -> None:
         spec = self._runner.spec
         model = {
             "id": MODEL,
@@ -212,13 +221,13 @@ class Routes:
             model["retention_hints"] = spec.retention_hints
         client.reply(_encode({"object": "list", "data": [model]}))
 
-    def _version(self, client: Connection, body: bytes) -> None:
+    def _version(self, client: ServerConnection, body: bytes) -> None:
         client.reply(_encode({"version": VLLM_VERSION}))
 
-    def _health(self, client: Connection, body: bytes) -> None:
+    def _health(self, client: ServerConnection, body: bytes) -> None:
         client.reply()
 
-    def _metrics(self, client: Connection, body: bytes) -> None:
+    def _metrics(self, client: ServerConnection, body: bytes) -> None:
         """As in vLLM, idle cached blocks count as free."""
         runner, core = self._runner, self._runner.core
         values = {
@@ -241,7 +250,7 @@ class Routes:
             lines.append(f'vllm:kv_offload_config_info{{engine="0",{sizes}}} 1.0')
         client.reply("\n".join([*lines, ""]).encode(), kind=TEXT)
 
-    def _tokenize(self, client: Connection, body: bytes) -> None:
+    def _tokenize(self, client: ServerConnection, body: bytes) -> None:
         asked, spec = msgspec.json.decode(body, type=_TokenizeRequest), self._runner.spec
         whole = asked.prompt.encode() + b"".join(message.encoded() for message in asked.messages)
         tokens = _token_ids(whole, spec.bytes_per_token)
@@ -250,11 +259,11 @@ class Routes:
         timer = asyncio.get_running_loop().call_later(delay_s, client.reply, _encode(reply))
         client.abandoned = timer.cancel
 
-    def _ranks(self, client: Connection, body: bytes) -> None:
+    def _ranks(self, client: ServerConnection, body: bytes) -> None:
         self._apply(msgspec.json.decode(body, type=Ranks))
         client.reply()
 
-    def _reset(self, client: Connection, body: bytes) -> None:
+    def _reset(self, client: ServerConnection, body: bytes) -> None:
         self._runner.core.drop_cache()
         client.reply()
 

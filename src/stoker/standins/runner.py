@@ -5,8 +5,15 @@ from collections.abc import AsyncGenerator, Callable
 from math import inf
 
 from stoker.standins.batched import BatchedServer
-from stoker.standins.core import DECODING, FINISHED, PREFILLING, Phase, Request, Server
-from stoker.standins.generation import Generation
+from stoker.standins.core import (
+    DECODING,
+    FINISHED,
+    PREFILLING,
+    EngineCore,
+    EngineRequest,
+    RequestPhase,
+)
+from stoker.standins.generation import TextGeneration
 from stoker.standins.lane import LaneServer
 from stoker.standins.spec import Event, ModelSpec, Record
 from stoker.standins.tiers import Tier
@@ -16,7 +23,7 @@ _TIMER_GRAIN_S = 0.001
 _ROUNDING_S = 1e-9
 
 
-class Runner:
+class CoreDriver:
     """With no `wall`, `clock` is the wall clock. Two real clocks cannot be read at one instant,
     and a pause between the readings would date a start before its own request."""
 
@@ -31,13 +38,15 @@ class Runner:
     ) -> None:
         self.name = name
         self.spec = spec
-        self.core: Server = (LaneServer if spec.engine == "lane" else BatchedServer)(spec, shared)
+        self.core: EngineCore = (LaneServer if spec.engine == "lane" else BatchedServer)(
+            spec, shared
+        )
         self.prompt_tokens = 0
         self.cached_tokens = 0
         self._clock = clock
         self._wall = wall
         self._record = record
-        self._waiters: dict[Request, tuple[Phase, Callable[[], None]]] = {}
+        self._waiters: dict[EngineRequest, tuple[RequestPhase, Callable[[], None]]] = {}
         self._call_later = asyncio.get_running_loop().call_later
         self._timer: asyncio.TimerHandle
         self._timer_s = inf
@@ -48,7 +57,7 @@ class Runner:
     def generated_tokens(self) -> int:
         return self.core.generated_tokens(self._clock())
 
-    def refusal(self, request: Request) -> str | None:
+    def refusal(self, request: EngineRequest) -> str | None:
         """Why it can never run, in vLLM's words."""
         if self.core.fits(request):
             return None
@@ -57,22 +66,24 @@ class Runner:
             f"you requested {request.total_tokens} tokens."
         )
 
-    def submit(self, request: Request) -> None:
+    def submit(self, request: EngineRequest) -> None:
         self.core.submit(request, now := self._clock())
         self._settle(now)
 
-    def watch(self, request: Request, phase: Phase, reached: Callable[[], None]) -> None:
+    def watch(
+        self, request: EngineRequest, phase: RequestPhase, reached: Callable[[], None]
+    ) -> None:
         """`reached` is called once, and may not call the runner."""
         self._waiters[request] = (phase, reached)
 
-    def leave(self, request: Request) -> None:
+    def leave(self, request: EngineRequest) -> None:
         """Aborts it, unless it has finished."""
         self._waiters.pop(request, None)
         if request.phase is not FINISHED:
             self.core.abort(request, now := self._clock())
             self._settle(now)
 
-    async def stream(self, generation: Generation) -> AsyncGenerator[str, None]:
+    async def stream(self, generation: TextGeneration) -> AsyncGenerator[str, None]:
         """The reply in pieces, as it is decoded. Closing the iterator aborts the request."""
         self.submit(generation)
         try:
@@ -89,13 +100,13 @@ class Runner:
         finally:
             self.leave(generation)
 
-    async def _until(self, generation: Generation, phase: Phase) -> None:
+    async def _until(self, generation: TextGeneration, phase: RequestPhase) -> None:
         if generation.phase is not phase and generation.phase is not FINISHED:
             reached = asyncio.Event()
             self.watch(generation, phase, reached.set)
             await reached.wait()
 
-    async def _until_decoded(self, generation: Generation, share: float) -> None:
+    async def _until_decoded(self, generation: TextGeneration, share: float) -> None:
         def left_s() -> float:
             now = self._clock()
             return self.core.decoded_s(generation, share, now) - now
@@ -131,7 +142,7 @@ class Runner:
                 waiter[1]()
         self.core.changes.clear()
 
-    def _note(self, phase: Phase, request: Request, now: float) -> None:
+    def _note(self, phase: RequestPhase, request: EngineRequest, now: float) -> None:
         event: Event = "finished" if phase is FINISHED else "aborted"
         due_s = request.ended_s
         if phase is PREFILLING:

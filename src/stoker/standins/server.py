@@ -8,9 +8,9 @@ from functools import partial
 
 from msgspec import Struct
 
-from stoker.standins.http import Connection
+from stoker.standins.http import ServerConnection
 from stoker.standins.routes import Routes
-from stoker.standins.runner import Runner
+from stoker.standins.runner import CoreDriver
 from stoker.standins.sharing import RemoteTier
 from stoker.standins.spec import ModelSpec, Record
 from stoker.standins.text import text
@@ -24,7 +24,7 @@ class Served(Struct, forbid_unknown_fields=True):
     spec: ModelSpec = ModelSpec()
 
 
-class Fleet(Struct, forbid_unknown_fields=True):
+class FleetSpec(Struct, forbid_unknown_fields=True):
     servers: list[Served]
     host: str = "127.0.0.1"
     tier: str | None = None
@@ -33,26 +33,26 @@ class Fleet(Struct, forbid_unknown_fields=True):
 
 @asynccontextmanager
 async def serving(
-    fleet: Fleet, record: Callable[[Record], None] | None = None
+    fleet: FleetSpec, record: Callable[[Record], None] | None = None
 ) -> AsyncIterator[dict[str, str]]:
     """Serve for the length of the block. Gives each server's base URL, by name.
 
     A request's end is passed to `record` before its reply is sent.
     """
     text(0, 1)  # Builds the corpus now, so that the first request does not wait for it.
-    loop, urls, connections = asyncio.get_running_loop(), {}, set[Connection]()
+    loop, urls, connections = asyncio.get_running_loop(), {}, set[ServerConnection]()
     with ExitStack() as stack:
         shared = stack.enter_context(closing(RemoteTier(fleet.tier))) if fleet.tier else None
         stack.callback(_hang_up, connections)
         for served in fleet.servers:
-            routes = Routes(Runner(served.name, served.spec, time.time, None, record, shared))
-            accept = partial(Connection, routes.handle, connections)
+            routes = Routes(CoreDriver(served.name, served.spec, time.time, None, record, shared))
+            accept = partial(ServerConnection, routes.handle, connections)
             server = await loop.create_server(accept, fleet.host, served.port, backlog=_BACKLOG)
             stack.callback(server.close)
             urls[served.name] = f"http://{fleet.host}:{server.sockets[0].getsockname()[1]}"
         yield urls
 
 
-def _hang_up(connections: set[Connection]) -> None:
+def _hang_up(connections: set[ServerConnection]) -> None:
     for connection in list(connections):
         connection.transport.abort()

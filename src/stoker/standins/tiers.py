@@ -140,7 +140,7 @@ class HostTier:
                 del segments[name]
 
 
-class Pool(HostTier):
+class PooledTier(HostTier):
     """The `pooled` yardstick: every block that any server has computed, for ever and at no cost."""
 
     def __init__(self) -> None:

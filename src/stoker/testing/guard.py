@@ -16,10 +16,10 @@ from stoker.workflow.objects import imports
 from stoker.workflow.objects.generators import Reader
 from stoker.workflow.objects.graph.layouts import ABSENT, layout_of
 from stoker.workflow.objects.graph.stored import pairs
-from stoker.workflow.objects.guard import Guard, stepwise
-from stoker.workflow.objects.imported import Holder, Imported
+from stoker.workflow.objects.guard import AppGuard, stepwise
+from stoker.workflow.objects.imported import Imported, ImportedContainer
 from stoker.workflow.objects.lifecycle import guard_with
-from stoker.workflow.objects.settings import ENVIRONMENT, FOLDER, Settings
+from stoker.workflow.objects.settings import ENVIRONMENT, FOLDER, ProcessSettings
 
 _BY_TOOLS: dict[tuple[ModuleType, str], tuple[Any, Any]] = {}
 """Each global that a tool has assigned in any rehearsal, with its values before and after."""
@@ -79,14 +79,14 @@ class Company:
             self._ended += 1
 
 
-class RehearsedGuard(Guard):
+class RehearsedGuard(AppGuard):
     """For one call. If others run beside it, it answers only for what its own steps did."""
 
     def __init__(
         self, imported: Imported, is_alone: Callable[[], bool], seeded: list[Reader]
     ) -> None:
         self._seeded_by_the_app = seeded
-        super().__init__(imported, Settings(), living_children)
+        super().__init__(imported, ProcessSettings(), living_children)
         self._is_alone = is_alone
         self._before_the_step: set[Any] = set()
         self._own: set[Any] = set()
@@ -146,7 +146,7 @@ class RehearsedGuard(Guard):
         return advice
 
 
-def _undo(holder: Holder, name: str) -> None:
+def _undo(holder: ImportedContainer, name: str) -> None:
     value, layout = holder.value, layout_of(type(holder.value))
     if holder.owner is not None:
         first = dict(pairs(holder.first))

@@ -30,7 +30,7 @@ _MARK = "STOKER_REHEARSED"
 
 
 @dataclass(eq=False)
-class _Object:
+class _RehearsedObject:
     held: Any = None
     versions: tuple[str, ...] = ()
     """A call may go on with `held` if it asks for one of these."""
@@ -54,7 +54,7 @@ class _Object:
                     program.kill()
 
 
-_CURRENT: ContextVar[_Object | None] = ContextVar("stoker.rehearsed", default=None)
+_CURRENT: ContextVar[_RehearsedObject | None] = ContextVar("stoker.rehearsed", default=None)
 
 
 @cache
@@ -77,13 +77,13 @@ class Objects:
     def __init__(self, crash: bool, isolation: Isolation) -> None:
         """With `crash`, an object's sandbox is lost after each call that succeeds."""
         self._crash, self._isolation = crash, isolation
-        self._objects: dict[str, _Object] = {}
+        self._objects: dict[str, _RehearsedObject] = {}
         self._blobs, self._layers = MemoryBlobs(), count()
 
     async def call(self, routine: Routine, call: Call, step: Step) -> Result:
         assert call.object is not None and step.object is not None
         kept, root = routine.keeping or keeping.Keeping(), manifest_in(call.object.state_version)
-        own = self._objects.setdefault(step.object, _Object())
+        own = self._objects.setdefault(step.object, _RehearsedObject())
         if kept.directory and not own.files:
             sweep(base := tempfile.gettempdir())
             own.files = DurableDirectory(

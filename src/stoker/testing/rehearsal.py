@@ -9,12 +9,12 @@ from typing import Any, Literal, Self
 import msgspec
 
 from stoker.errors import Conflict
-from stoker.protocol.outcomes import Failure, Result, Status, Timing
-from stoker.testing.runner import Runner
+from stoker.protocol.outcomes import Failure, OutcomeStatus, Result, Timing
+from stoker.testing.runner import RehearsalRunner
 from stoker.testing.scripts import ModelRequest, Script, ScriptedModels
 from stoker.testing.stage import EPOCH, Player, Stage
 from stoker.workflow.app import App
-from stoker.workflow.calls import FROM_THE_USER, Kind, Start
+from stoker.workflow.calls import FROM_THE_USER, CallKind, RunStart
 from stoker.workflow.encoding.clients import write_arguments, write_message
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.handles import Agent
@@ -47,12 +47,12 @@ class Rehearsal:
         data = write_arguments(args)
         app.check_args(name, data)
         self._signature = app.agents[name].signature
-        self._runner = Runner()
+        self._runner = RehearsalRunner()
         self._models = ScriptedModels(models or {})
         self._inbox: list[bytes] = []
         self._answers: dict[int, bytes] = {}
         self._stage = Stage(self._runner.loop, app, self._models, tools or {}, crash, may_remember)
-        start = Start("rehearsal", "rehearsal", tenant, "0", name, data, EPOCH)
+        start = RunStart("rehearsal", "rehearsal", tenant, "0", name, data, EPOCH)
         self._root = Player(self._stage, start, lambda _: None)
         with self._runner.entered():
             self._stage.soon(self._root.begin)
@@ -77,17 +77,17 @@ class Rehearsal:
     def state(self) -> Literal["waiting", "done", "failed", "cancelled"]:
         if (ended := self._root.ended) is None:
             return "waiting"
-        if ended.status is Status.OK:
+        if ended.status is OutcomeStatus.OK:
             return "done"
-        return "failed" if ended.status is Status.FAILED else "cancelled"
+        return "failed" if ended.status is OutcomeStatus.FAILED else "cancelled"
 
     @property
     def result(self) -> Any:
         """What the agent returned. Raises `CallFailed` if it failed."""
         ended, signature = self._root.ended, self._signature
-        if ended is None or ended.status is Status.CANCELLED:
+        if ended is None or ended.status is OutcomeStatus.CANCELLED:
             raise Conflict(f"the session is {self.state}, so it has no result")
-        if ended.status is Status.FAILED:
+        if ended.status is OutcomeStatus.FAILED:
             failure = msgspec.json.decode(ended.value, type=Failure)
             error = CallFailed(signature.name, failure.kind, failure.message, failure.traceback)
             error.add_note(failure.traceback)
@@ -140,7 +140,7 @@ class Rehearsal:
                 stage.app.check_message(player.run, index, answer)
                 self._answers[seq] = answer
                 with self._runner.entered():
-                    stage.soon(player.commit, index, Result(Status.OK, answer, Timing()))
+                    stage.soon(player.commit, index, Result(OutcomeStatus.OK, answer, Timing()))
         if question not in self._answers:
             raise Conflict(f"question {question} is not open: it was withdrawn, or was never asked")
         if self._answers[question] != answer:
@@ -162,12 +162,14 @@ class Rehearsal:
         stage, root = self._stage, self._root
         await asyncio.sleep(0)
         while stage.error is None:
-            waits = {*root.waits()} - {Kind.SLEEP}
-            receive = next((call for call in root.out.values() if call.kind is Kind.RECEIVE), None)
+            waits = {*root.waits()} - {CallKind.SLEEP}
+            receive = next(
+                (call for call in root.out.values() if call.kind is CallKind.RECEIVE), None
+            )
             if not stage.queued and receive is not None and self._inbox:
                 message = self._inbox.pop(0)
                 stage.app.check_message(root.run, receive.index, message)
-                root.commit(receive.index, Result(Status.OK, message, Timing()))
+                root.commit(receive.index, Result(OutcomeStatus.OK, message, Timing()))
             elif not stage.queued and ((waits and waits <= {*FROM_THE_USER}) or not root.out):
                 await asyncio.sleep(0)  # A step that has just parked reports that a turn later.
                 if stage.error is None:

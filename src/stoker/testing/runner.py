@@ -18,7 +18,7 @@ from stoker.testing.clock import SkippingLoop
 _thread = threading.local()
 
 
-class Runner:
+class RehearsalRunner:
     """Like `asyncio.Runner`, for one rehearsal. Several may be open at once."""
 
     def __init__(self) -> None:

@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 from xxhash import xxh3_64_hexdigest
 
-from stoker.protocol.outcomes import Result, Status, Timing
+from stoker.protocol.outcomes import OutcomeStatus, Result, Timing
 from stoker.workflow.encoding.codecs import to_json
 from stoker.workflow.tooling import result_of
 
@@ -63,4 +63,4 @@ class ScriptedModels:
             text = reply if isinstance(reply, str) else to_json(reply, "the reply").decode()
             reply = {"role": "assistant", "content": text}
         reason = "tool_calls" if reply.get("tool_calls") else "stop"
-        return Result(Status.OK, msgspec.json.encode(reply), Timing(), finish_reason=reason)
+        return Result(OutcomeStatus.OK, msgspec.json.encode(reply), Timing(), finish_reason=reason)

@@ -17,7 +17,15 @@ from typing import Any
 import msgspec
 
 from stoker.limits import OPEN_QUESTIONS_MAX
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Result, Retry, Status, Timing, failed
+from stoker.protocol.outcomes import (
+    CANCEL_INDEX,
+    Entry,
+    OutcomeStatus,
+    Result,
+    Retry,
+    Timing,
+    failed,
+)
 from stoker.protocol.outputs import split_output
 from stoker.testing.clock import SkippingLoop
 from stoker.testing.guard import Company, RehearsedGuard, noting_globals, without_tools_globals
@@ -25,10 +33,10 @@ from stoker.testing.isolation import Isolation
 from stoker.testing.objects import Objects
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.workflow.app import App
-from stoker.workflow.calls import Call, Ended, Kind, Parked, Start
+from stoker.workflow.calls import Call, CallKind, Parked, RunEnded, RunStart
 from stoker.workflow.objects.lifecycle import forget_classes
 from stoker.workflow.replay.futures import describe_call
-from stoker.workflow.replay.run import Run
+from stoker.workflow.replay.run import WorkflowRun
 from stoker.workflow.showing import SINK
 from stoker.workflow.tooling import Step, result_of, running
 
@@ -36,20 +44,20 @@ EPOCH = 1_800_000_000.0
 """The wall time at which every rehearsal starts."""
 ENTRIES_MAX = 100_000
 
-_CANCELLED = Result(Status.CANCELLED, b"null", Timing())
+_CANCELLED = Result(OutcomeStatus.CANCELLED, b"null", Timing())
 
 
 class Player:
     """One agent, with its journal and the calls that are out."""
 
-    def __init__(self, stage: Stage, start: Start, on_end: Callable[[Ended], None]) -> None:
+    def __init__(self, stage: Stage, start: RunStart, on_end: Callable[[RunEnded], None]) -> None:
         self._stage, self._start, self._on_end = stage, start, on_end
         self.out: dict[int, Call] = {}
         self.children: dict[int, Player] = {}
         self.tasks: dict[int, asyncio.Task[None]] = {}
         self._journal: list[Entry] = []
         self.run = stage.app.begin(start)
-        self.ended: Ended | None = None
+        self.ended: RunEnded | None = None
         self.label = ""
 
     def begin(self) -> None:
@@ -90,7 +98,7 @@ class Player:
         for index in cancels:
             if index in self.children:
                 self._stage.soon(self.children[index].stop)
-            elif self.out[index].kind is not Kind.EMIT:
+            elif self.out[index].kind is not CallKind.EMIT:
                 if index in self.tasks:
                     self.tasks[index].cancel()
                 self._stage.soon(self.commit, index, _CANCELLED)
@@ -116,31 +124,31 @@ class Player:
 
     def _dispatch(self, call: Call) -> None:
         stage, key = self._stage, f"{self._start.agent}.{call.index}"
-        if call.kind is Kind.AGENT:
+        if call.kind is CallKind.AGENT:
             start = self._start._replace(
                 agent=key, name=call.name, args=call.args, at=call.at, first_index=0
             )
 
-            def on_end(ended: Ended) -> None:
+            def on_end(ended: RunEnded) -> None:
                 stage.soon(self.commit, call.index, Result(ended.status, ended.value, Timing()))
 
             self.children[call.index] = Player(stage, start, on_end)
             self.children[call.index].label = call.label or self.label
             stage.soon(self.children[call.index].begin)
-        elif call.kind is Kind.QUESTION and len(stage.questions) >= OPEN_QUESTIONS_MAX:
+        elif call.kind is CallKind.QUESTION and len(stage.questions) >= OPEN_QUESTIONS_MAX:
             message = f"a session may have {OPEN_QUESTIONS_MAX} open questions"
             stage.soon(self.commit, call.index, failed("TooLarge", message))
-        elif call.kind in (Kind.EMIT, Kind.QUESTION):
+        elif call.kind in (CallKind.EMIT, CallKind.QUESTION):
             stage.events.append(msgspec.json.decode(split_output(call.args)[0]))
-            if call.kind is Kind.QUESTION:
+            if call.kind is CallKind.QUESTION:
                 stage.questions[self, call.index] = len(stage.events)
             else:
-                stage.soon(self.commit, call.index, Result(Status.OK, b"null", Timing()))
-        elif call.kind is not Kind.RECEIVE:
+                stage.soon(self.commit, call.index, Result(OutcomeStatus.OK, b"null", Timing()))
+        elif call.kind is not CallKind.RECEIVE:
             # The step outlives the run that made it.
             lasting = msgspec.structs.replace(call, chat=copy(call.chat), object=copy(call.object))
             self.tasks[call.index] = stage.spawn(self._perform(lasting, key))
-        if call.kind in (Kind.AGENT, Kind.MODEL, Kind.TOOL, Kind.METHOD):
+        if call.kind in (CallKind.AGENT, CallKind.MODEL, CallKind.TOOL, CallKind.METHOD):
             stage.calls.append(call.name)
 
     async def _perform(self, call: Call, key: str) -> None:
@@ -156,14 +164,14 @@ class Player:
                 call.object.state, call.object.state_version = saved.state, saved.state_version
             self.commit(call.index, await stage.perform(call, key))
 
-    def waits(self) -> Iterator[Kind]:
+    def waits(self) -> Iterator[CallKind]:
         """What it and its descendants wait for."""
         for index, call in self.out.items():
             yield from self.children[index].waits() if index in self.children else [call.kind]
 
-    def _finish(self, ended: Ended) -> None:
+    def _finish(self, ended: RunEnded) -> None:
         self._stage.objects.end(self._start.agent)
-        if ended.status is not Status.RESTARTED:
+        if ended.status is not OutcomeStatus.RESTARTED:
             self.ended = ended
             self._on_end(ended)
             return
@@ -185,14 +193,14 @@ def _object_of(call: Call, agent: str) -> str | None:
     return "{}#{}".format(*call.lent or (agent, call.object.number)) if call.object else None
 
 
-def _doings(out: dict[int, Call], run: Run) -> list[tuple[str, object]]:
+def _doings(out: dict[int, Call], run: WorkflowRun) -> list[tuple[str, object]]:
     doings: list[tuple[str, object]] = [
         (f"{describe_call(call.kind, call.name)} {_excerpt(call)}", (index, call.fingerprint))
         for index, call in out.items()
     ]
     if (ended := run.ended) is not None:
         # A failure's traceback may hold addresses, and nothing is decided by it.
-        value = b"" if ended.status is Status.FAILED else ended.value
+        value = b"" if ended.status is OutcomeStatus.FAILED else ended.value
         doings.append((f"end {ended.status.name} {value[:80].decode(errors='ignore')}", value))
     return doings
 
@@ -287,9 +295,9 @@ class Stage:
         self.changed.set()
 
     async def perform(self, call: Call, key: str) -> Result:
-        if call.kind is Kind.SLEEP:
+        if call.kind is CallKind.SLEEP:
             await asyncio.sleep(call.at - self.wall())
-            return Result(Status.OK, b"null", Timing())
+            return Result(OutcomeStatus.OK, b"null", Timing())
         for attempt in range(1, call.retries + 2):
             began = self._loop.time()
             try:
@@ -327,7 +335,7 @@ class Stage:
             with running(step), self._loop.running_a_tool(), self._company.join() as is_alone:
                 if target is None:
                     value = await noting_globals(routine.call(call.args), self._objects_modules)
-                    return Result(Status.OK, value, Timing())
+                    return Result(OutcomeStatus.OK, value, Timing())
                 if call.name in self._stubs or hasattr(routine.cls, "restore"):
                     return await self.objects.call(routine, call, step)
                 result: Result = await without_tools_globals(guarded())

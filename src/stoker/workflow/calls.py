@@ -9,7 +9,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec import Raw, Struct, json
 
-from stoker.protocol.outcomes import Entry, Failure, Status
+from stoker.protocol.outcomes import Entry, Failure, OutcomeStatus
 from stoker.protocol.signals import Length
 from stoker.protocol.transcript import Transcript
 
@@ -24,7 +24,7 @@ OF_A_TIMEOUT = b'{"timeout":true}'
 """The arguments of a sleep that is for any other timer than `asyncio.sleep`."""
 
 
-class Kind(StrEnum):
+class CallKind(StrEnum):
     MODEL = "model"
     TOOL = "tool"
     METHOD = "method"
@@ -35,7 +35,7 @@ class Kind(StrEnum):
     QUESTION = "question"
 
 
-FROM_THE_USER = Kind.RECEIVE, Kind.QUESTION
+FROM_THE_USER = CallKind.RECEIVE, CallKind.QUESTION
 
 
 @dataclass(slots=True, eq=False)
@@ -66,7 +66,7 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     """A call whose dependencies are resolved. The host answers it with exactly one `Entry`."""
 
     index: int
-    kind: Kind
+    kind: CallKind
     name: str
     """A tool's or agent's name, `Class.method`, or a model pool."""
     args: bytes
@@ -90,7 +90,7 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     """Once its object has been passed to a child: the object's maker, and its number there."""
 
 
-class Start(NamedTuple):
+class RunStart(NamedTuple):
     """All that an agent's run depends on, besides its journal."""
 
     session: str
@@ -111,8 +111,8 @@ class Start(NamedTuple):
     """Its session was resumed after it had parked with `Unconfirmed`."""
 
 
-class Ended(NamedTuple):
-    status: Status
+class RunEnded(NamedTuple):
+    status: OutcomeStatus
     value: bytes
     next_index: int
     """Above every number that a call, chat or object of this run has."""
@@ -157,7 +157,7 @@ class AgentRun(Protocol):
     cancels: list[int]
     """Calls already handed over that the agent no longer wants. Each still gets one entry,
     which may be a result that was on its way."""
-    ended: Ended | None
+    ended: RunEnded | None
     """Set once the agent has returned and all its calls have settled."""
     unread: int
     """The messages that it has been given and has not read. A restart hands them on."""
@@ -198,7 +198,7 @@ class Program(Protocol):
     def check_message(self, run: AgentRun, index: int, value: bytes) -> None:
         """Raises `BadRequest` if the receive or question `index` could not take this value."""
 
-    def begin(self, start: Start) -> AgentRun:
+    def begin(self, start: RunStart) -> AgentRun:
         """Raises `Parked` if there is no such agent."""
 
     def versions(self) -> dict[str, Program]:

@@ -20,7 +20,7 @@ from stoker.limits import CHAT_BYTES_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
-from stoker.workflow.calls import Call, ChatState, Kind, MessagesDropped, Parked
+from stoker.workflow.calls import Call, CallKind, ChatState, MessagesDropped, Parked
 from stoker.workflow.encoding import values as earlier
 from stoker.workflow.encoding.checked import checked_codec
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, reader_for, to_json
@@ -40,7 +40,7 @@ from stoker.workflow.messages import (
 )
 from stoker.workflow.prompts import NamedMessage
 from stoker.workflow.replay.futures import Future, Work, fingerprint
-from stoker.workflow.replay.run import Run, current
+from stoker.workflow.replay.run import WorkflowRun, current
 
 T = TypeVar("T")
 
@@ -62,7 +62,7 @@ class _Packed(Struct):
 
 _MISCOUNT_TOKENS = 8
 """Servers leave special tokens out of a reply's count."""
-_MODEL = Kind.MODEL
+_MODEL = CallKind.MODEL
 _NO_MESSAGES = Transcript()
 _SAID = earlier.codec_for(_Said)
 _MESSAGE = earlier.codec_for(dict[str, Any])
@@ -148,7 +148,7 @@ class _Log:
         # The run keeps the state until it ends, but nothing can read these messages again.
         self.state.transcript = _NO_MESSAGES
 
-    def read(self, run: Run) -> Transcript:
+    def read(self, run: WorkflowRun) -> Transcript:
         """In a worker, the messages that the host has been sent may have been blanked."""
         transcript = self.state.transcript
         if transcript.messages and not transcript.messages[0]:
@@ -279,7 +279,7 @@ def _add(log: _Log, drafts: list[Draft], values: list[bytes]) -> None:
     log.count = len(log.state.transcript)
 
 
-def _pack(model: Model, log: _Log, run: Run, values: list[bytes]) -> bytes:
+def _pack(model: Model, log: _Log, run: WorkflowRun, values: list[bytes]) -> bytes:
     messages: list[Any] = [message.decode() for message in log.read(run).messages]
     for at, named in log.named.items():
         messages[at] = named.packed()
@@ -293,11 +293,11 @@ def _pack(model: Model, log: _Log, run: Run, values: list[bytes]) -> bytes:
     return outcome(data, read, mutable=False)
 
 
-def _unpack(log: _Log, run: Run, values: list[bytes]) -> None:
+def _unpack(log: _Log, run: WorkflowRun, values: list[bytes]) -> None:
     _refill(log, run, msgspec.json.decode(values[0], type=_Packed))
 
 
-def _refill(log: _Log, run: Run, packed: _Packed) -> None:
+def _refill(log: _Log, run: WorkflowRun, packed: _Packed) -> None:
     for each in packed.messages:
         if isinstance(each, str):
             log.append(each.encode())
@@ -438,7 +438,7 @@ class Chat(Owned):
     def _edit(
         self, apply: Callable[[list[bytes]], bytes | None], holes: list[Future[Any]]
     ) -> Future[Any]:
-        work = _Edit(Call(-1, Kind.MODEL, self._model.pool, b"", 0, 0.0), holes, self._lane)
+        work = _Edit(Call(-1, CallKind.MODEL, self._model.pool, b"", 0, 0.0), holes, self._lane)
         work.apply = apply
         return self._submit(work, holes)
 
@@ -499,7 +499,7 @@ class Chat(Owned):
     @classmethod
     def _from_plain(cls, plain: Any) -> Chat:
         packed = msgspec.convert(plain, _Packed)
-        if not isinstance(asyncio._get_running_loop(), Run):
+        if not isinstance(asyncio._get_running_loop(), WorkflowRun):
             raise TypeError("a chat can be passed only from one agent to another")
         chat = Chat(Model(packed.pool, packed.limits, packed.options))
         _refill(chat._log, chat._run, packed)

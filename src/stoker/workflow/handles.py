@@ -15,13 +15,13 @@ from stoker.errors import BadRequest, ConfigError, TooLarge
 from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.signals import Length
-from stoker.workflow.calls import Call, Kind
+from stoker.workflow.calls import Call, CallKind
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
 from stoker.workflow.keeping import SAVE
 from stoker.workflow.replay.futures import Future, Work, fingerprint
-from stoker.workflow.replay.run import Run, current
+from stoker.workflow.replay.run import WorkflowRun, current
 
 R = TypeVar("R")
 
@@ -118,7 +118,7 @@ class _Loan(Work):
 
 
 class _Handle(Generic[R]):
-    _kind: Kind
+    _kind: CallKind
 
     def __init__(
         self, function: Callable[..., Any], signature: Signature, limits: Limits | None = None
@@ -141,7 +141,7 @@ class _Handle(Generic[R]):
     ) -> Future[R]:
         signature = self.signature
         run = asyncio._get_running_loop()
-        if not isinstance(run, Run):
+        if not isinstance(run, WorkflowRun):
             run = current(f"{signature.name}(...), unlike {signature.name}.function(...),")
         holes: list[Future[Any]] = []
         data = signature.encode(args, kwargs, holes)
@@ -152,7 +152,7 @@ class _Handle(Generic[R]):
         if target is not None:
             if target._run is not run:
                 raise BadRequest(f"{signature.name} was called on another agent's object")
-            call.kind, call.object, work.lane = Kind.METHOD, target._state, target._lane
+            call.kind, call.object, work.lane = CallKind.METHOD, target._state, target._lane
             work.target = target
             if target._built is not None:
                 holes.append(target._built)
@@ -165,7 +165,7 @@ class _Handle(Generic[R]):
 class Agent(_Handle[R]):
     """Calling it inside another agent starts it as a child."""
 
-    _kind = Kind.AGENT
+    _kind = CallKind.AGENT
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Future[R]:
         if current("calling an agent").origin.agent.count(".") + 1 >= AGENT_DEPTH_MAX:
@@ -176,7 +176,7 @@ class Agent(_Handle[R]):
 class Tool(_Handle[R]):
     """Calling it inside an agent runs it on a sandbox."""
 
-    _kind = Kind.TOOL
+    _kind = CallKind.TOOL
 
     def __call__(self, /, *args: Any, **kwargs: Any) -> Future[R]:
         return self._start(args, kwargs, self._limits)
@@ -226,7 +226,12 @@ class StatefulObject(Owned):
     __slots__ = ("_built", "_id", "_is_lent", "_lane", "_methods", "_name", "_run", "_state")
 
     def __init__(
-        self, run: Run, name: str, methods: dict[str, Tool[Any]], args: bytes, holes: list[Any]
+        self,
+        run: WorkflowRun,
+        name: str,
+        methods: dict[str, Tool[Any]],
+        args: bytes,
+        holes: list[Any],
     ) -> None:
         self._run, self._name, self._methods = run, name, methods
         self._state = run.add_object(bytes(args))
@@ -235,7 +240,7 @@ class StatefulObject(Owned):
         self._lane: list[Work] = []
         self._built: Future[Any] | None = None
         if holes:
-            call = Call(-1, Kind.METHOD, name, args, 0, 0.0, object=self._state)
+            call = Call(-1, CallKind.METHOD, name, args, 0, 0.0, object=self._state)
             self._built = run.pending.submit(_Construction(call, holes, None))
 
     def __getattr__(self, name: str) -> BoundTool[Any]:
@@ -275,7 +280,7 @@ class _ObjectParameter(NamedTuple):
         if value._run is not current(what):
             raise BadRequest(f"{what} is another agent's object")
         built = [] if value._built is None else [value._built]
-        loan = _Loan(Call(-1, Kind.METHOD, self.name, b"", 0, 0.0), built, value._lane)
+        loan = _Loan(Call(-1, CallKind.METHOD, self.name, b"", 0, 0.0), built, value._lane)
         loan.target = value
         holes.append(value._run.pending.submit(loan))
         return HOLE
@@ -295,7 +300,7 @@ def make_stateful(cls: Any, constructor: Signature, methods: dict[str, Tool[Any]
 
     def new(kind: type, /, *args: Any, **kwargs: Any) -> Any:
         run = asyncio._get_running_loop()
-        if not isinstance(run, Run):
+        if not isinstance(run, WorkflowRun):
             return own(kind) if own is object.__new__ else own(kind, *args, **kwargs)
         if kind is not cls:
             raise ConfigError(f"{kind.__name__} needs its own @app.stateful")

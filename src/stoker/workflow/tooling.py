@@ -24,14 +24,14 @@ from typing import Any, Protocol
 from msgspec import Struct, json
 
 from stoker.errors import BadRequest, NotFound, StokerError, TooLarge
-from stoker.protocol.outcomes import Result, Retry, Status, Timing
+from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, Timing
 from stoker.workflow.calls import Parked
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.encoding.writing import SIMPLE
 from stoker.workflow.failures import describe
 from stoker.workflow.keeping import Keeping
 from stoker.workflow.objects.generators import Reader, numpys_own
-from stoker.workflow.objects.lifecycle import Adopt, Held, Lifecycle, lifecycle_of
+from stoker.workflow.objects.lifecycle import Adopt, Lifecycle, LiveObject, lifecycle_of
 
 RESTORE_LEAST_S, RESTORE_UNTIMED_S = 120.0, 600.0
 
@@ -122,13 +122,15 @@ class Routine:
             returned()
         return result.encode(value, what)
 
-    async def open(self, init_args: bytes, state: bytes | None, has_files: bool = False) -> Held:
+    async def open(
+        self, init_args: bytes, state: bytes | None, has_files: bool = False
+    ) -> LiveObject:
         """The object as of `state`, or a new one for None."""
         assert self.cls is not None and self.constructor is not None
         arguments = partial(self.constructor.decode, init_args)
         return await self.lifecycle().open(state, arguments, has_files)
 
-    def snapshot(self, held: Held) -> Coroutine[Any, Any, bytes]:
+    def snapshot(self, held: LiveObject) -> Coroutine[Any, Any, bytes]:
         return self.lifecycle().snapshot(held)
 
     def why_parked(self, state: bytes) -> str:
@@ -169,4 +171,4 @@ def result_of(error: BaseException) -> Result:
     retry = Retry.NEVER if isinstance(error, BadRequest | TooLarge | NotFound) else Retry.COUNTED
     if isinstance(error, Parked):
         retry = Retry.PARK
-    return Result(Status.FAILED, json.encode(describe(error)), Timing(), retry)
+    return Result(OutcomeStatus.FAILED, json.encode(describe(error)), Timing(), retry)

@@ -16,7 +16,7 @@ from stoker.errors import BadRequest, StokerError
 from stoker.limits import NAME_CHARS_MAX
 from stoker.workflow.encoding.codecs import reader_for, to_event
 from stoker.workflow.handles import StatefulObject
-from stoker.workflow.replay.emits import Emit, Question
+from stoker.workflow.replay.emits import Emit, OpenQuestion
 from stoker.workflow.replay.futures import LABEL, Future
 from stoker.workflow.replay.run import current
 
@@ -78,7 +78,7 @@ def ask_user(question: Any, /, *, returns: Any = str) -> Future[Any]:
     """Send the client an event, and wait for its answer to that. Cancelling withdraws it."""
     run = current("stoker.ask_user()")
     codec, holes = reader_for(returns, "the answer"), list[Future[Any]]()
-    return run.pending.submit(Question(run.emits, to_event(question, holes), holes, codec))
+    return run.pending.submit(OpenQuestion(run.emits, to_event(question, holes), holes, codec))
 
 
 @contextmanager

@@ -9,12 +9,12 @@ from contextlib import contextmanager, suppress
 from zstandard import decompress
 
 from stoker.workspace import layers
-from stoker.workspace.disk import FILE, Changed, Cursor, open_in, split
-from stoker.workspace.layers import Item, Layer, Manifest, Place, digest_of, find
-from stoker.workspace.scanning import Stamp, Tree
+from stoker.workspace.disk import FILE, Cursor, PathChanged, open_in, split
+from stoker.workspace.layers import Extent, Item, Layer, Manifest, digest_of, find
+from stoker.workspace.scanning import FileStamp, ScannedTree
 
 
-def _saved_stamp(tree: Tree, path: bytes) -> Stamp | None:
+def _saved_stamp(tree: ScannedTree, path: bytes) -> FileStamp | None:
     return None if path in tree.unsavable else tree.stamps.get(path)
 
 
@@ -30,7 +30,7 @@ def _pieces(cursor: Cursor, path: bytes, size: int) -> Iterator[bytes]:
     """Up to the size that the scan saw, so a file that keeps growing has an end."""
     with _closing(open_in(*cursor.at(path), FILE)) as file:
         if not stat.S_ISREG(os.fstat(file).st_mode):
-            raise Changed
+            raise PathChanged
         while size and (piece := os.read(file, min(size, layers.PIECE_BYTES))):
             size -= len(piece)
             yield piece
@@ -41,10 +41,12 @@ def _target(cursor: Cursor, path: bytes) -> bytes:
     try:
         return os.readlink(name, dir_fd=folder)
     except OSError as error:
-        raise Changed if error.errno == errno.EINVAL else error from None
+        raise PathChanged if error.errno == errno.EINVAL else error from None
 
 
-def differing(top: int, tree: Tree, stack: Sequence[Layer], paths: Iterable[bytes]) -> set[bytes]:
+def differing(
+    top: int, tree: ScannedTree, stack: Sequence[Layer], paths: Iterable[bytes]
+) -> set[bytes]:
     """Those that are not on the disk as they are in the layers."""
 
     def differs(path: bytes) -> bool:
@@ -67,7 +69,7 @@ def differing(top: int, tree: Tree, stack: Sequence[Layer], paths: Iterable[byte
 class Packer:
     """Makes one layer."""
 
-    def __init__(self, top: int, tree: Tree, below: Sequence[Layer]) -> None:
+    def __init__(self, top: int, tree: ScannedTree, below: Sequence[Layer]) -> None:
         self.manifest = Manifest([layer.name for layer in below])
         self.missed: set[bytes] = set()
         self._top, self._tree, self._below = top, tree, below
@@ -95,7 +97,7 @@ class Packer:
             yield self._take_pack()
         self.manifest.data = self._take_pack()
 
-    def _read(self, cursor: Cursor, path: bytes, stamp: Stamp) -> Generator[bytes, None, Item]:
+    def _read(self, cursor: Cursor, path: bytes, stamp: FileStamp) -> Generator[bytes, None, Item]:
         if stat.S_ISLNK(stamp.mode):
             return Item(stamp.mode, stamp.mtime_ns, 0, _target(cursor, path))
         size, digests = 0, []
@@ -103,7 +105,7 @@ class Packer:
             size += len(piece)
             digests.append(digest := digest_of(piece))
             if not any(digest in known for known in self._known):
-                self.manifest.pieces[digest] = Place(self._packs, self._filled, len(piece))
+                self.manifest.pieces[digest] = Extent(self._packs, self._filled, len(piece))
                 self._pack.append(piece)
                 self._filled += len(piece)
                 if self._filled >= layers.PACK_BYTES:
@@ -117,14 +119,16 @@ class Packer:
         return pack
 
 
-Use = tuple[bytes, int, Place]
+Use = tuple[bytes, int, Extent]
 """A file, an offset in it, and the piece that goes there."""
 
 
 class Unpacker:
     """Makes some paths as the layers have them. No program may be running in the tree."""
 
-    def __init__(self, top: int, tree: Tree, stack: Sequence[Layer], paths: set[bytes]) -> None:
+    def __init__(
+        self, top: int, tree: ScannedTree, stack: Sequence[Layer], paths: set[bytes]
+    ) -> None:
         """Removes them, and makes all but the files that need a pack."""
         self.uses: dict[str | int, list[Use]] = {}
         """By the name of a pack, or the height of the layer in whose manifest it is."""
@@ -138,7 +142,7 @@ class Unpacker:
             for path in sorted(paths):
                 self._make(cursor, path, tree.stamps.get(path), bool(tree.stamps))
 
-    def _make(self, cursor: Cursor, path: bytes, there: Stamp | None, occupied: bool) -> None:
+    def _make(self, cursor: Cursor, path: bytes, there: FileStamp | None, occupied: bool) -> None:
         item = self._items.get(path)
         if item and there and stat.S_ISDIR(item.mode) and stat.S_ISDIR(there.mode):
             return

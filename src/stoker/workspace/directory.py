@@ -21,9 +21,9 @@ from stoker.protocol.outcomes import Holds, Result
 from stoker.workflow.keeping import Directory
 from stoker.workflow.objects.leftovers import Programs
 from stoker.workspace.copying import Packer, Unpacker, differing
-from stoker.workspace.folders import Folder
+from stoker.workspace.folders import OwnedFolder
 from stoker.workspace.layers import ITEM_BYTES, Layer, compress, cost_of, find, layers_to_keep
-from stoker.workspace.scanning import TOP, Tree
+from stoker.workspace.scanning import TOP, ScannedTree
 from stoker.workspace.watching import mapped_files
 
 T = TypeVar("T")
@@ -34,7 +34,7 @@ ROUNDS_MAX = 3
 that never stop writing get this many tries."""
 
 
-class Offload(Protocol):
+class RunInThread(Protocol):
     async def __call__(self, work: Callable[..., T], /, *args: Any) -> T:
         """Call a function that blocks. Even if cancelled, it returns only after that."""
 
@@ -47,13 +47,13 @@ class DurableDirectory:
     """One of its coroutines runs at a time."""
 
     def __init__(
-        self, path: str, options: Directory, blobs: Blobs, shard: int, offload: Offload
+        self, path: str, options: Directory, blobs: Blobs, shard: int, offload: RunInThread
     ) -> None:
         self.path = os.path.join(path, TOP.decode())
         self._shard = shard
         """No name that is stored has it, since a restore of the cluster may change it."""
         self._options, self._blobs, self._offload = options, blobs, offload
-        self._folder: Folder | None = None
+        self._folder: OwnedFolder | None = None
         self._sound = False
         """The disk is as `_stack` has it, but for `_dirty` and for what a scan would find."""
         self._stack: list[Layer] = []
@@ -154,10 +154,10 @@ class DurableDirectory:
     # The disk. These block.
 
     def _make_folder(self) -> None:
-        self._folder = Folder(os.path.dirname(self.path))
+        self._folder = OwnedFolder(os.path.dirname(self.path))
         self._top = self._folder.descriptor
         self._dirty = {path for layer in self._stack for path in layer.manifest.items}
-        self._tree = Tree(self._top, self._options.exclude, len(self._dirty))
+        self._tree = ScannedTree(self._top, self._options.exclude, len(self._dirty))
         if not self._stack:
             os.mkdir(TOP, dir_fd=self._top)
 

@@ -16,7 +16,7 @@ FILE = os.O_RDONLY | os.O_NONBLOCK | os.O_NOCTTY
 _REPLACED = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENXIO)
 
 
-class Changed(FileNotFoundError):
+class PathChanged(FileNotFoundError):
     """The path no longer leads to what it did."""
 
 
@@ -31,7 +31,7 @@ def _chmod(parent: int, name: bytes, mode: int) -> None:
 
 
 def open_in(parent: int, name: bytes, flags: int) -> int:
-    """Even if its mode keeps its owner out. Raises `Changed`."""
+    """Even if its mode keeps its owner out. Raises `PathChanged`."""
     try:
         with suppress(PermissionError):
             return os.open(name, flags | os.O_NOFOLLOW, dir_fd=parent)
@@ -43,7 +43,7 @@ def open_in(parent: int, name: bytes, flags: int) -> int:
             _chmod(parent, name, mode)
     except OSError as error:
         if error.errno in _REPLACED:
-            raise Changed(error.errno, error.strerror, name) from None
+            raise PathChanged(error.errno, error.strerror, name) from None
         raise
 
 
@@ -63,7 +63,7 @@ class Cursor:
         self.enter(b"")
 
     def enter(self, folder: bytes) -> int:
-        """Its descriptor, until the next call. Raises `Changed`."""
+        """Its descriptor, until the next call. Raises `PathChanged`."""
         if folder != self._path:
             self._path, names = None, (b"/" + folder if folder else b"").split(b"/")
             while [each[0] for each in self._open] != names[: len(self._open)]:

@@ -23,7 +23,7 @@ def path_for(base: str, key: str = "") -> str:
     return os.path.join(base, f"stoker-{digest[:20]}")
 
 
-class Folder:
+class OwnedFolder:
     def __init__(self, path: str) -> None:
         """Makes it, empty. What was there is set aside for a sweep: that may be the folder of a
         paused sandbox on this machine, whose programs have died with its lease."""

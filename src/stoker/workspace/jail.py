@@ -22,7 +22,7 @@ SEND_S = 30.0
 Limit = Literal["", "time", "memory", "processes"]
 
 
-class Order(msgspec.Struct):
+class JailCommand(msgspec.Struct):
     command: str
     in_shell: bool
     stdin: str
@@ -31,7 +31,7 @@ class Order(msgspec.Struct):
     shown: bool
 
 
-class Outcome(msgspec.Struct):
+class JailOutcome(msgspec.Struct):
     exit_code: int
     data: str
     """The output's bytes, as Latin-1."""
@@ -40,7 +40,7 @@ class Outcome(msgspec.Struct):
     has_shell: bool
 
 
-_decode = msgspec.json.Decoder(str | Outcome).decode
+_decode = msgspec.json.Decoder(str | JailOutcome).decode
 
 
 class Jail:
@@ -64,7 +64,7 @@ class Jail:
     def alive(self) -> bool:
         return self._process.poll() is None
 
-    async def run(self, order: Order, timeout_s: float) -> Outcome:
+    async def run(self, order: JailCommand, timeout_s: float) -> JailOutcome:
         """Cancelling it stops only this command."""
         outcome = None
         try:
@@ -80,7 +80,7 @@ class Jail:
         finally:
             if outcome is None or outcome.stopped in ("memory", "processes"):
                 self.close()  # That also frees its temporary files.
-        return outcome or Outcome(137, "", 0, "time", has_shell=False)
+        return outcome or JailOutcome(137, "", 0, "time", has_shell=False)
 
     async def _set_up(self) -> None:
         limits = self._confinement
@@ -91,21 +91,21 @@ class Jail:
             raise ConfigError(f"commands cannot be confined ({said}). {WAYS_OUT}")
         self._is_ready = True
 
-    async def _stop(self) -> Outcome | None:
+    async def _stop(self) -> JailOutcome | None:
         self._send(None)
         with suppress(TimeoutError, ChildProcessError):
             async with asyncio.timeout(STOP_S):
                 return await self._outcome()
         return None
 
-    async def _outcome(self) -> Outcome:
+    async def _outcome(self) -> JailOutcome:
         while True:
             try:
-                said: str | Outcome = _decode(line := await self._line())
+                said: str | JailOutcome = _decode(line := await self._line())
             except msgspec.DecodeError:
                 last = (line + self._heard).decode(errors="replace")
                 raise ChildProcessError(f"the workspace's processes were lost. {last}") from None
-            if isinstance(said, Outcome):
+            if isinstance(said, JailOutcome):
                 return said
             show(said)
 

@@ -41,7 +41,7 @@ class Item(Struct, array_like=True, frozen=True, gc=False):
         return [self.content[at : at + DIGEST_BYTES] for at in starts]
 
 
-class Place(Struct, array_like=True, frozen=True, gc=False):
+class Extent(Struct, array_like=True, frozen=True, gc=False):
     pack: int
     """Its position in the layer. The one after the last is the manifest's `data`."""
     start: int
@@ -54,7 +54,7 @@ class Manifest(Struct, array_like=True, gc=False):
     """The manifests of the other layers, lowest first."""
     items: dict[bytes, Item | None] = {}
     """None: it has been removed."""
-    pieces: dict[bytes, Place] = {}
+    pieces: dict[bytes, Extent] = {}
     packs: list[str] = []
     data: bytes = b""
 

@@ -10,7 +10,7 @@ from typing import Any, ClassVar
 from stoker.errors import BadRequest, TooLarge
 from stoker.workflow.keeping import Directory, directory
 from stoker.workspace.confinement import TEXT_BYTES_MAX, Confinement
-from stoker.workspace.jail import Jail, Limit, Order, Outcome
+from stoker.workspace.jail import Jail, JailCommand, JailOutcome, Limit
 
 COMMAND_BYTES_MAX = 100_000
 """Linux takes no argument of over 128 KiB."""
@@ -81,7 +81,7 @@ class Workspace:
     ) -> Output:
         if timeout_s is not None and not timeout_s > 0:
             raise BadRequest(f"`timeout_s` must be above 0, not {timeout_s}")
-        order = Order(command, in_shell, stdin, self.confinement.output_bytes, shown=True)
+        order = JailCommand(command, in_shell, stdin, self.confinement.output_bytes, shown=True)
         outcome = await self._obey(order, timeout_s)
         if restarted := in_shell and self._lost_shell:
             self._lost_shell = False
@@ -90,7 +90,9 @@ class Workspace:
 
     async def _on_file(self, command: str, stdin: str = "") -> str:
         """It is confined too, so no path or link leads to a file that a command cannot reach."""
-        outcome = await self._obey(Order(command, False, stdin, TEXT_BYTES_MAX, shown=False), None)
+        outcome = await self._obey(
+            JailCommand(command, False, stdin, TEXT_BYTES_MAX, shown=False), None
+        )
         data = outcome.data.encode("latin-1")
         if outcome.omitted:
             raise TooLarge(f"the file has over {TEXT_BYTES_MAX:,} bytes: read a part, as with sed")
@@ -100,7 +102,7 @@ class Workspace:
             raise OSError(data.decode(errors="replace").removeprefix("bash: line 1: ").strip())
         return data.decode()
 
-    async def _obey(self, order: Order, timeout_s: float | None) -> Outcome:
+    async def _obey(self, order: JailCommand, timeout_s: float | None) -> JailOutcome:
         if "\0" in order.command:
             raise BadRequest("a command or a path cannot hold a zero byte")
         if len(order.command.encode()) > COMMAND_BYTES_MAX:

@@ -24,7 +24,7 @@ DEPTH_MAX = 256
 _SAVED = (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK, stat.S_IFIFO)
 
 
-class Stamp(Struct, frozen=True, gc=False):
+class FileStamp(Struct, frozen=True, gc=False):
     mode: int
     size: int
     mtime_ns: int
@@ -37,25 +37,25 @@ class Stamp(Struct, frozen=True, gc=False):
         return self.ctime_ns > now_ns - (TICK_NS if self.ctime_ns % 10**9 else COARSE_TICK_NS)
 
 
-def _stamp(folder: int, name: bytes) -> Stamp | None:
+def _stamp(folder: int, name: bytes) -> FileStamp | None:
     try:
         found = os.lstat(name, dir_fd=folder)
     except FileNotFoundError:
         return None
     is_file = stat.S_ISREG(mode := found.st_mode)
     size, linked = found.st_size * is_file, is_file and found.st_nlink > 1
-    return Stamp(mode, size, found.st_mtime_ns, found.st_ctime_ns, found.st_ino, linked)
+    return FileStamp(mode, size, found.st_mtime_ns, found.st_ctime_ns, found.st_ino, linked)
 
 
 def _matcher(patterns: Iterable[str]) -> re.Pattern[bytes]:
     return re.compile(os.fsencode("|".join(map(fnmatch.translate, patterns)) or "(?!)"))
 
 
-class Tree:
+class ScannedTree:
     """What was below a folder at the last scan, less what is excluded."""
 
     def __init__(self, top: int, exclude: Iterable[str], expected_files: int) -> None:
-        self.stamps: dict[bytes, Stamp] = {}
+        self.stamps: dict[bytes, FileStamp] = {}
         self.size = 0
         self.twins: dict[bytes, bytes] = {}
         """For each name of a file that has several here: the first of them."""
@@ -139,7 +139,7 @@ class Tree:
         path = folder + b"/" + name
         return b"" if self._by_name(name) or self._by_path(path) else path
 
-    def _note(self, path: bytes, stamp: Stamp | None) -> bool:
+    def _note(self, path: bytes, stamp: FileStamp | None) -> bool:
         """Returns whether it is a folder."""
         is_folder = stamp is not None and stat.S_ISDIR(stamp.mode)
         if stamp == (old := self.stamps.get(path)):

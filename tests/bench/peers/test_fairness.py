@@ -9,12 +9,12 @@ import pytest
 
 from stoker.bench.peers import driver
 from stoker.bench.peers.routers import SGLang, Smg, VllmProgram
-from stoker.bench.planning.work import Agent, Session, Step, Turn
+from stoker.bench.planning.work import AgentWork, SessionWork, StepWork, TurnWork
 from stoker.bench.runs import make_job
-from stoker.bench.workload.tools import Outcome
+from stoker.bench.workload.tools import ToolOutcome
 from tests.bench.tiny import write_tiny
 
-ASK, DOCS, TESTS = Step("model", 5), Step("docs", 5), Step("tests", 5, stateful=True)
+ASK, DOCS, TESTS = StepWork("model", 5), StepWork("docs", 5), StepWork("tests", 5, stateful=True)
 
 
 @pytest.fixture
@@ -26,7 +26,7 @@ def stage(tmp_path, monkeypatch):
         run = SimpleNamespace(sandbox=sandbox, holder=holder, done=asyncio.Event())
         runs.put_nowait(run)
         await run.done.wait()
-        return Outcome("result", order.step, 0), state
+        return ToolOutcome("result", order.step, 0), state
 
     async def complete(*_):
         return "reply"
@@ -39,13 +39,13 @@ def stage(tmp_path, monkeypatch):
     service = driver.Driver(peer, None, ["router"], kit)
 
     async def visit(number):
-        return await service.open(Session(number, "kind", 0, 0, 0, 2, None), None, "")
+        return await service.open(SessionWork(number, "kind", 0, 0, 0, 2, None), None, "")
 
     return SimpleNamespace(visit=visit, next_run=runs.get)
 
 
 def start(visit, session, index, *agents):
-    turn = Turn(session, index, 10, [Agent([ASK, ASK]), *map(Agent, agents)], 0.0)
+    turn = TurnWork(session, index, 10, [AgentWork([ASK, ASK]), *map(AgentWork, agents)], 0.0)
     return asyncio.create_task(visit.answer(turn))
 
 

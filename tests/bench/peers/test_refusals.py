@@ -10,12 +10,12 @@ from pytest import approx
 
 from stoker.bench.peers import driver
 from stoker.bench.peers.gateway import Gateway
-from stoker.bench.peers.peer import Caller
+from stoker.bench.peers.peer import RoutingHints
 from stoker.bench.peers.routers import SGLang
 from stoker.bench.records import WHOLE, Seen, step_id
 from tests.bench.tiny import Story
 
-OPENING = Caller(0, "s0-plan", "planner", 0, False, "wait")
+OPENING = RoutingHints(0, "s0-plan", "planner", 0, False, "wait")
 
 
 @pytest.fixture

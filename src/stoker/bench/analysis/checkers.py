@@ -7,14 +7,14 @@ from collections.abc import Callable
 
 import numpy as np
 
-from stoker.bench.analysis.evidence import Array, Evidence, count_of, first_of, repeats
+from stoker.bench.analysis.evidence import Array, SessionRecords, count_of, first_of, repeats
 from stoker.bench.analysis.expectations import Expectations
 from stoker.bench.records import SESSION_SHIFT, Seen
 
 _BLIND_S = 30.0
 
 
-def lost_value(evidence: Evidence, expected: Expectations) -> Array:
+def lost_value(evidence: SessionRecords, expected: Expectations) -> Array:
     """A client misses what was confirmed to it, or an agent had to wait for a step to run again
     after that step's value had been delivered.
 
@@ -37,7 +37,7 @@ def lost_value(evidence: Evidence, expected: Expectations) -> Array:
     return np.concatenate([np.array(sorted(lost), "i8"), evidence.seen(Seen.LOST)["step"]])
 
 
-def two_values(evidence: Evidence, expected: Expectations) -> Array:
+def two_values(evidence: SessionRecords, expected: Expectations) -> Array:
     """Two consumers, or two readings of one answer, saw different values."""
     answers = evidence.visits[np.isin(evidence.visits["event"], [Seen.ANSWERED, Seen.REREAD])]
     return np.concatenate(
@@ -48,13 +48,13 @@ def two_values(evidence: Evidence, expected: Expectations) -> Array:
     )
 
 
-def double_delivery(evidence: Evidence, expected: Expectations) -> Array:
+def double_delivery(evidence: SessionRecords, expected: Expectations) -> Array:
     """One incarnation of an agent, or a client, was given a value twice."""
     twice = repeats(evidence.deliveries, "step", "incarnation")
     return np.concatenate([twice["step"], evidence.seen(Seen.REPEATED)["step"]])
 
 
-def early_start(evidence: Evidence, expected: Expectations) -> Array:
+def early_start(evidence: SessionRecords, expected: Expectations) -> Array:
     """A step's body began before one of its dependencies had been delivered."""
     started_at = first_of(evidence.starts, "at", expected.consumers, np.inf)
     early = started_at + evidence.skew_s < evidence.resolved_at(expected.dependencies)
@@ -63,7 +63,7 @@ def early_start(evidence: Evidence, expected: Expectations) -> Array:
     return np.unique(expected.consumers[early])
 
 
-def two_holders(evidence: Evidence, expected: Expectations) -> Array:
+def two_holders(evidence: SessionRecords, expected: Expectations) -> Array:
     """A stateful call began or took effect on one sandbox after a later holder's first start.
 
     Holders follow each other by fence, and under one fence by their first start.
@@ -89,7 +89,7 @@ def two_holders(evidence: Evidence, expected: Expectations) -> Array:
     return np.concatenate(found)
 
 
-def wrong_answer(evidence: Evidence, expected: Expectations) -> Array:
+def wrong_answer(evidence: SessionRecords, expected: Expectations) -> Array:
     """A turn's answer differs from the sequential run's. An error is a wrong answer too."""
     answers = evidence.seen(Seen.ANSWERED)
     right = first_of(expected.turns, "expected", answers["step"], -1)
@@ -97,12 +97,12 @@ def wrong_answer(evidence: Evidence, expected: Expectations) -> Array:
     return wrong
 
 
-def refused_admitted(evidence: Evidence, expected: Expectations) -> Array:
+def refused_admitted(evidence: SessionRecords, expected: Expectations) -> Array:
     """A request of a session that had been admitted was refused."""
     return evidence.seen(Seen.REFUSED_ADMITTED)["step"]
 
 
-CHECKERS: dict[str, Callable[[Evidence, Expectations], Array]] = {
+CHECKERS: dict[str, Callable[[SessionRecords, Expectations], Array]] = {
     checker.__name__: checker
     for checker in (
         lost_value,
@@ -116,6 +116,6 @@ CHECKERS: dict[str, Callable[[Evidence, Expectations], Array]] = {
 }
 
 
-def repeated_runs(evidence: Evidence) -> int:
+def repeated_runs(evidence: SessionRecords) -> int:
     """Steps whose body started more than once. Faults may cause them; nothing else should."""
     return int((count_of(evidence.starts, np.unique(evidence.starts["step"])) > 1).sum())

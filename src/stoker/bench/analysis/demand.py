@@ -3,9 +3,9 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import MODEL
-from stoker.bench.planning.work import Session, Turn
+from stoker.bench.planning.work import SessionWork, TurnWork
 from stoker.standins.spec import ModelSpec
 
 Demand = tuple[float, float, float, int, int]
@@ -24,7 +24,7 @@ class Resource(NamedTuple):
     """The seconds of work that the whole fleet does in a second."""
 
 
-def resources(plan: Plan) -> dict[str, Resource]:
+def resources(plan: WorkPlan) -> dict[str, Resource]:
     """An instance that takes twice as long counts as half of one."""
     scenario = plan.scenario
     servers, sandboxes = (
@@ -40,7 +40,7 @@ def resources(plan: Plan) -> dict[str, Resource]:
     return found | {"sandbox_slots": Resource(SANDBOX_S, sandboxes * scenario.sandboxes.slots)}
 
 
-def demands(turn: Turn, spec: ModelSpec) -> Iterator[Demand]:
+def demands(turn: TurnWork, spec: ModelSpec) -> Iterator[Demand]:
     """One for each of the turn's steps, agent by agent."""
     # The planner's first prompt is a prefix of its agents'. In later turns it has a history before
     # the brief, so one agent has to compute the brief again, behind the shared text.
@@ -57,7 +57,7 @@ def demands(turn: Turn, spec: ModelSpec) -> Iterator[Demand]:
             yield *_model_seconds(spec, prompt, needed, step.tokens), 0.0, needed, new
 
 
-def shared_prefixes(session: Session) -> list[Prefix]:
+def shared_prefixes(session: SessionWork) -> list[Prefix]:
     """The kind's text and the tenant's, which a run needs to prefill once."""
     system, both = session.system_tokens, session.system_tokens + session.tenant_tokens
     return [(session.kind, None, 0, system), (session.kind, session.tenant, system, both)]

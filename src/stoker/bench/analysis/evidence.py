@@ -8,7 +8,16 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from stoker.bench.records import DELIVERIES, ENDS, SESSION_SHIFT, STARTS, VISITS, WORK, Layout, Seen
+from stoker.bench.records import (
+    DELIVERIES,
+    ENDS,
+    SESSION_SHIFT,
+    STARTS,
+    VISITS,
+    WORK,
+    RowLayout,
+    Seen,
+)
 from stoker.bench.runs import Course
 
 Array = NDArray[Any]
@@ -17,12 +26,12 @@ _WRITTEN = 1e-200
 """A row's time is below this until its last byte is written."""
 
 
-def row_type(layout: Layout) -> np.dtype[Any]:
+def row_type(layout: RowLayout) -> np.dtype[Any]:
     return np.dtype([(name, f"<{code}") for name, code in layout.fields.items()])
 
 
 @dataclass(slots=True)
-class Evidence:
+class SessionRecords:
     deliveries: Array
     starts: Array
     ends: Array
@@ -54,10 +63,10 @@ class Evidence:
         return rows
 
 
-def read_evidence(course: Course, folder: Path, part: int = 0, parts: int = 1) -> Evidence:
+def read_evidence(course: Course, folder: Path, part: int = 0, parts: int = 1) -> SessionRecords:
     """Of the sessions whose number leaves the remainder `part`, from the files under `folder`."""
 
-    def read(layout: Layout) -> Array:
+    def read(layout: RowLayout) -> Array:
         found = [np.empty(0, row_type(layout))]
         for path in sorted(folder.rglob(f"*{layout.suffix}")):
             rows = np.fromfile(path, row_type(layout))
@@ -75,7 +84,7 @@ def read_evidence(course: Course, folder: Path, part: int = 0, parts: int = 1) -
         # Other machines work on after the run, and their last records are copied at different
         # moments. A later start may have been copied without the delivery that came before it.
         starts = starts[starts["at"] <= course.ended_at - course.skew_s]
-    return Evidence(
+    return SessionRecords(
         read(DELIVERIES),
         starts,
         read(ENDS),

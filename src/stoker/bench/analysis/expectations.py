@@ -8,9 +8,9 @@ import numpy as np
 
 from stoker.bench.analysis.demand import COLUMNS, Prefix, demands, shared_prefixes
 from stoker.bench.analysis.evidence import Array
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import MODEL
-from stoker.bench.planning.work import Turn
+from stoker.bench.planning.work import TurnWork
 from stoker.bench.records import SESSION_SHIFT, WHOLE, digest, step_id
 from stoker.bench.workload.reference import Reference
 
@@ -39,11 +39,11 @@ class Expectations:
     """Each of `consumers` may start only once the one at its index here is resolved."""
 
 
-def step_names(plan: Plan) -> list[str]:
+def step_names(plan: WorkPlan) -> list[str]:
     return list(dict.fromkeys([MODEL, *(name for name, _ in plan.tools())]))
 
 
-def expect(plan: Plan, asked: Array, answers: bool = True) -> Expectations:
+def expect(plan: WorkPlan, asked: Array, answers: bool = True) -> Expectations:
     """`asked` has each turn's opening call, sorted. A session's turns are asked in order."""
     names = {name: index for index, name in enumerate(step_names(plan))}
     kinds = {name: index for index, name in enumerate(plan.kinds())}
@@ -85,7 +85,7 @@ def expect(plan: Plan, asked: Array, answers: bool = True) -> Expectations:
     )
 
 
-def _edges(turn: Turn) -> list[int]:
+def _edges(turn: TurnWork) -> list[int]:
     """Consumers and dependencies, alternately, but for those of a step on the one before it."""
 
     def at(agent: int, position: int) -> int:

@@ -7,10 +7,10 @@ import numpy as np
 from stoker.bench.analysis.demand import NEEDED_TOKENS, NEW_TOKENS, resources
 from stoker.bench.analysis.evidence import Array
 from stoker.bench.analysis.expectations import step_names
-from stoker.bench.analysis.findings import Findings, overlapping
+from stoker.bench.analysis.findings import RunFindings, overlapping
 from stoker.bench.analysis.timings import fault_window
 from stoker.bench.analysis.utilisation import Utilisation
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.runs import Course, Struck
 from stoker.bench.staging.usage import HARNESS_ROLES
 
@@ -38,15 +38,15 @@ def within(rows: Array, field: str, begins_s: float, ends_s: float) -> Array:
     return chosen
 
 
-def measured(course: Course, findings: Findings) -> Array:
+def measured(course: Course, findings: RunFindings) -> Array:
     """The turns that were outstanding at any moment of the window."""
     run = course.job.scenario.run
     return overlapping(findings.turns, "asked_s", "done_s", [(run.warmup_s, run.window_end_s)])
 
 
-def figures(course: Course, findings: Findings) -> Figures:
+def figures(course: Course, findings: RunFindings) -> Figures:
     scenario, turns = course.job.scenario, measured(course, findings)
-    run, plan = scenario.run, Plan(scenario)
+    run, plan = scenario.run, WorkPlan(scenario)
     window = run.warmup_s, run.window_end_s
     issued, resolved = (within(findings.steps, at, *window) for at in ("issued_s", "resolved_s"))
     whole, by_kind = _served(turns, issued, resolved, window), {}
@@ -100,7 +100,7 @@ def _served(turns: Array, issued: Array, resolved: Array, window: tuple[float, f
     }
 
 
-def _resources(utilisation: Utilisation, plan: Plan, turns_per_hour: float) -> Figures:
+def _resources(utilisation: Utilisation, plan: WorkPlan, turns_per_hour: float) -> Figures:
     in_window, in_run = utilisation.with_prefixes(plan.scenario)
     needed_tokens = int(in_run[NEEDED_TOKENS])
     length_s, prefilled = plan.scenario.run.measure_s, utilisation.prefilled_tokens
@@ -194,7 +194,7 @@ def _cost(course: Course, *between_s: float) -> Figures:
     }
 
 
-def _slice(course: Course, findings: Findings, begins_s: float, ends_s: float) -> Figures:
+def _slice(course: Course, findings: RunFindings, begins_s: float, ends_s: float) -> Figures:
     issued = within(findings.steps, "issued_s", begins_s, ends_s)
     resolved = within(findings.steps, "resolved_s", begins_s, ends_s)
     cost = _cost(course, begins_s, ends_s)
@@ -208,7 +208,7 @@ def _slice(course: Course, findings: Findings, begins_s: float, ends_s: float) -
     }
 
 
-def _during(struck: Struck, course: Course, findings: Findings) -> Figures:
+def _during(struck: Struck, course: Course, findings: RunFindings) -> Figures:
     """The steps that were issued in a fault's window, and the turns that were outstanding in it."""
     window = begins_s, _ = fault_window(course, struck)
     steps = within(findings.steps, "issued_s", *window)

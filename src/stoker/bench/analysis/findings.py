@@ -12,12 +12,12 @@ from pathlib import Path
 import numpy as np
 
 from stoker.bench.analysis.checkers import CHECKERS, repeated_runs
-from stoker.bench.analysis.evidence import Array, Evidence, read_evidence
+from stoker.bench.analysis.evidence import Array, SessionRecords, read_evidence
 from stoker.bench.analysis.expectations import expect
 from stoker.bench.analysis.timings import Clock, fault_window, step_times, turn_times
 from stoker.bench.analysis.utilisation import Utilisation, utilisation
 from stoker.bench.planning.layout import usable_cores
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.records import AGENT_SHIFT, TURN_SHIFT, WHOLE, Seen
 from stoker.bench.runs import Course
 
@@ -26,7 +26,7 @@ _MOMENTS = 1000
 
 
 @dataclass(slots=True)
-class Findings:
+class RunFindings:
     turns: Array
     """Those that were outstanding in the window, or in a fault's."""
     steps: Array
@@ -53,7 +53,7 @@ def overlapping(
     return found
 
 
-def find(course: Course, records: Path) -> Findings:
+def find(course: Course, records: Path) -> RunFindings:
     cores = usable_cores()
     size = sum(path.stat().st_blocks * 512 for path in records.rglob("*"))
     parts = ceil(size / _PART_BYTES)
@@ -69,8 +69,8 @@ def find(course: Course, records: Path) -> Findings:
     return merge(found)
 
 
-def merge(found: Sequence[Findings]) -> Findings:
-    return Findings(
+def merge(found: Sequence[RunFindings]) -> RunFindings:
+    return RunFindings(
         np.sort(np.concatenate([part.turns for part in found]), order="step"),
         np.concatenate([part.steps for part in found]),
         np.concatenate([part.stalls for part in found]),
@@ -85,12 +85,12 @@ def merge(found: Sequence[Findings]) -> Findings:
     )
 
 
-def _examine_part(course: Course, records: Path, parts: int, part: int) -> Findings:
+def _examine_part(course: Course, records: Path, parts: int, part: int) -> RunFindings:
     return examine(course, read_evidence(course, records, part, parts))
 
 
-def examine(course: Course, evidence: Evidence) -> Findings:
-    run, clock, plan = course.job.scenario.run, Clock(course), Plan(course.job.scenario)
+def examine(course: Course, evidence: SessionRecords) -> RunFindings:
+    run, clock, plan = course.job.scenario.run, Clock(course), WorkPlan(course.job.scenario)
     checked = not course.job.rig
     expected = expect(plan, np.unique(evidence.seen(Seen.ASKED)["step"]), checked)
     turns, stalls = turn_times(evidence, expected, clock)
@@ -108,7 +108,7 @@ def examine(course: Course, evidence: Evidence) -> Findings:
         models = models[(models["at"] < pause.began_at) | (models["at"] > pause.ended_at)]
     faults = [fault_window(course, struck) for struck in course.struck]
     windows = [(run.warmup_s, run.window_end_s), *faults]
-    return Findings(
+    return RunFindings(
         overlapping(turns, "asked_s", "done_s", windows),
         overlapping(steps, "issued_s", "resolved_s", windows),
         overlapping(stalls, "begins_s", "ends_s", faults),

@@ -6,7 +6,7 @@ import numpy as np
 
 from stoker.bench.analysis.evidence import Array, first_of, row_type
 from stoker.bench.analysis.figures import Figures, rounded, slowdowns
-from stoker.bench.records import Layout
+from stoker.bench.records import RowLayout
 from stoker.bench.runs import Course
 
 CAUSES = (
@@ -18,7 +18,7 @@ CAUSES = (
     OTHERS_PREFILL, SHARED_DECODING, SANDBOXES, COMMITS, UNFINISHED_STEP,
 ) = range(len(CAUSES))  # fmt: skip
 
-LOSSES = Layout("losses", {"step": "q", **dict.fromkeys(CAUSES, "d"), "at": "d"})
+LOSSES = RowLayout("losses", {"step": "q", **dict.fromkeys(CAUSES, "d"), "at": "d"})
 """The seconds that a turn lost, along the chain of steps that ended last. `step` is its opening
 call, and `at` is when it was let in. The time before that is for the reader to add."""
 

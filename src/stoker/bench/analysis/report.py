@@ -7,9 +7,9 @@ import msgspec
 
 from stoker.bench.analysis.evidence import Array
 from stoker.bench.analysis.figures import Figures, figures, measured, rounded, spread
-from stoker.bench.analysis.findings import Findings
+from stoker.bench.analysis.findings import RunFindings
 from stoker.bench.analysis.losses import by_cause, slowest_turns
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.records import place_of
 from stoker.bench.runs import UNREAD, Course
 
@@ -20,7 +20,7 @@ _EXAMPLES = 5
 
 
 def write_report(
-    course: Course, findings: Findings, out: Path, lost: Array | None = None
+    course: Course, findings: RunFindings, out: Path, lost: Array | None = None
 ) -> Figures:
     """`lost` has the losses of the measured turns, if they were recorded."""
     job = course.job
@@ -77,8 +77,8 @@ def write_report(
     return report
 
 
-def _lines(course: Course, findings: Findings) -> list[Figures]:
-    kinds, fields = Plan(course.job.scenario).kinds(), findings.turns.dtype.names or ()
+def _lines(course: Course, findings: RunFindings) -> list[Figures]:
+    kinds, fields = WorkPlan(course.job.scenario).kinds(), findings.turns.dtype.names or ()
     turns, lines = measured(course, findings), []
     for turn in (dict(zip(fields, row, strict=True)) for row in turns.tolist()):
         place, done = place_of(turn["step"]), isfinite(turn["done_s"])

@@ -11,7 +11,7 @@ from msgspec import structs
 from stoker.bench.analysis.demand import COLUMNS, NEEDED_TOKENS, demands, resources
 from stoker.bench.analysis.summary import FLOOR_MIN_S
 from stoker.bench.planning.distributions import sampler
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import Scenario
 
 SAMPLE_STEPS = 1_000_000
@@ -61,7 +61,7 @@ def roofline(scenario: Scenario, turn: MeanTurn | None = None) -> Roofline:
     turn = turn or mean_turn(scenario)
     limits = {
         name: capacity / turn.demand[column] if turn.demand[column] else inf
-        for name, (column, capacity) in resources(Plan(scenario)).items()
+        for name, (column, capacity) in resources(WorkPlan(scenario)).items()
     }
     return Roofline(turn, limits)
 
@@ -85,7 +85,7 @@ def _sample(scenario: Scenario, sample_steps: int) -> list[float]:
     """The means of a turn's steps, floor, think time and demand, over whole sessions."""
     # With one seat, every session but the first is a new one, which plays from its first turn.
     load = structs.replace(scenario.load, sessions=1)
-    plan, spec = Plan(structs.replace(scenario, seed=_SEED, load=load)), scenario.models.spec()
+    plan, spec = WorkPlan(structs.replace(scenario, seed=_SEED, load=load)), scenario.models.spec()
     rows, taken, numbers = [], 0, count(1)
     while taken < sample_steps:
         for turn in plan.session(next(numbers))[1]:

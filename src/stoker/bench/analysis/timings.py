@@ -5,7 +5,7 @@ Every time that comes out of here is in scenario seconds, from the start of the 
 
 import numpy as np
 
-from stoker.bench.analysis.evidence import Array, Evidence, count_of, first_of
+from stoker.bench.analysis.evidence import Array, SessionRecords, count_of, first_of
 from stoker.bench.analysis.expectations import Expectations
 from stoker.bench.planning.scenario import LEDGER_MEMBERS
 from stoker.bench.records import SESSION_SHIFT, TURN_SHIFT, WHOLE, Seen
@@ -80,7 +80,9 @@ def _outages(course: Course) -> list[tuple[float, float]]:
     return found
 
 
-def step_times(evidence: Evidence, expected: Expectations, clock: Clock, turns: Array) -> Array:
+def step_times(
+    evidence: SessionRecords, expected: Expectations, clock: Clock, turns: Array
+) -> Array:
     """A row for each planned step. One that was never issued has an infinite `issued_s`. So has
     one that is unresolved in a finished turn: the turn failed, or the step's records were lost."""
     steps, speed = expected.steps, clock.speed
@@ -111,7 +113,7 @@ def step_times(evidence: Evidence, expected: Expectations, clock: Clock, turns: 
     return rows
 
 
-def _winners(evidence: Evidence) -> Array:
+def _winners(evidence: SessionRecords) -> Array:
     """For each step, the last attempt to finish before the step was resolved."""
     finishes = evidence.finishes
     in_time = finishes[
@@ -125,7 +127,9 @@ def _last_of_each(rows: Array) -> Array:
     return last
 
 
-def turn_times(evidence: Evidence, expected: Expectations, clock: Clock) -> tuple[Array, Array]:
+def turn_times(
+    evidence: SessionRecords, expected: Expectations, clock: Clock
+) -> tuple[Array, Array]:
     """A row for each turn that was asked, and the stalls of them all."""
     turns, answers = expected.turns, evidence.seen(Seen.ANSWERED)
     steps = turns["step"]
@@ -146,7 +150,7 @@ def turn_times(evidence: Evidence, expected: Expectations, clock: Clock) -> tupl
     return rows, stalls
 
 
-def _admitted_s(evidence: Evidence, turns: Array, clock: Clock) -> Array:
+def _admitted_s(evidence: SessionRecords, turns: Array, clock: Clock) -> Array:
     """When each turn's session was admitted. Its agent may know before its client does."""
     firsts = turns >> SESSION_SHIFT << SESSION_SHIFT
     told_at = first_of(evidence.seen(Seen.ADMITTED), "at", firsts, np.inf)
@@ -158,7 +162,7 @@ def _admitted_s(evidence: Evidence, turns: Array, clock: Clock) -> Array:
 
 
 def _stalls(
-    evidence: Evidence, expected: Expectations, clock: Clock, times: Array
+    evidence: SessionRecords, expected: Expectations, clock: Clock, times: Array
 ) -> tuple[Array, Array]:
     """Each turn's longest time with no step in service, from its acceptance to its last value,
     and every such time."""
@@ -192,7 +196,7 @@ def _stalls(
 
 
 def _service(
-    evidence: Evidence, expected: Expectations, clock: Clock
+    evidence: SessionRecords, expected: Expectations, clock: Clock
 ) -> tuple[Array, Array, Array]:
     """Every attempt's step, start and end. One with no recorded end was still running, or was
     killed: it counts for its warm time, or until the next fault on its instance."""

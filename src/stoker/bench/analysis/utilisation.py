@@ -6,10 +6,10 @@ from typing import Self
 import numpy as np
 
 from stoker.bench.analysis.demand import Prefix, prefix_demand
-from stoker.bench.analysis.evidence import Array, Evidence, first_of
+from stoker.bench.analysis.evidence import Array, SessionRecords, first_of
 from stoker.bench.analysis.expectations import Expectations
 from stoker.bench.analysis.timings import Clock
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import Scenario
 
 
@@ -54,7 +54,7 @@ class Utilisation:
 
 
 def utilisation(
-    evidence: Evidence, expected: Expectations, clock: Clock, plan: Plan
+    evidence: SessionRecords, expected: Expectations, clock: Clock, plan: WorkPlan
 ) -> Utilisation:
     ended_at = clock.course.ended_at
     work, ends = (rows[rows["at"] <= ended_at] for rows in (evidence.work, evidence.ends))

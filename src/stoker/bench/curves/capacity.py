@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from itertools import count, takewhile
 
-from stoker.bench.curves.rows import SHORT_STEPS_MAX, Row
+from stoker.bench.curves.rows import SHORT_STEPS_MAX, RunRow
 
 GROWTH = 1.02
 _TAIL_FACTOR = 3
@@ -11,7 +11,7 @@ _WARM_FACTOR = 2
 _THROUGHPUT_LEAST = 0.95
 
 
-def shortfalls(row: Row, pooled: Row) -> Iterator[str]:
+def shortfalls(row: RunRow, pooled: RunRow) -> Iterator[str]:
     """Why a run is past capacity, given `pooled`'s at the same load and seed."""
     limit = row.slowdown_limit
     limits = [

@@ -12,7 +12,7 @@ from matplotlib.lines import Line2D
 from matplotlib.ticker import EngFormatter, LogLocator, NullFormatter, StrMethodFormatter
 
 from stoker.bench.curves.contest import at_their_best
-from stoker.bench.curves.rows import SHORT_STEPS_MAX, Point, Row
+from stoker.bench.curves.rows import SHORT_STEPS_MAX, Point, RunRow
 from stoker.errors import ConfigError
 
 _TITLES = {
@@ -23,11 +23,11 @@ _TITLES = {
 }
 
 
-def draw(rows: Sequence[Row], path: Path, only: str | None = None, best: bool = False) -> None:
+def draw(rows: Sequence[RunRow], path: Path, only: str | None = None, best: bool = False) -> None:
     """A line goes through the medians of the seeds, and a bar spans them. Unsound runs are left
     out. Each setup of a scenario has a row of panels, or one panel if `only` names a figure.
     With `best`, a policy or a peer has one line, through its best cap and options at each load."""
-    setups: dict[str, dict[str, list[Row]]] = {}
+    setups: dict[str, dict[str, list[RunRow]]] = {}
     for row in at_their_best(rows) if best else rows:
         if row.sound:
             lines = setups.setdefault(_setup_name(row.point), {})
@@ -64,7 +64,7 @@ def draw(rows: Sequence[Row], path: Path, only: str | None = None, best: bool = 
         raise ConfigError(f"cannot write {path}: {error}") from None
 
 
-def _figures(row: Row) -> dict[str, tuple[str, float | None]]:
+def _figures(row: RunRow) -> dict[str, tuple[str, float | None]]:
     """The figures by which this row's scenario is judged, each with its limit."""
     short = "short_p99_warm" if row.engine == "lane" else "short_p99"
     return {
@@ -85,7 +85,7 @@ def _line_name(point: Point, best: bool) -> str:
     return (point.policy if best else point.label) + (f" ({', '.join(notes)})" if notes else "")
 
 
-def _plot(axes: Axes, rows: Sequence[Row], key: str, colour: str, style: str) -> Line2D:
+def _plot(axes: Axes, rows: Sequence[RunRow], key: str, colour: str, style: str) -> Line2D:
     by_load: dict[int, list[float]] = {}
     for row in sorted(rows, key=lambda row: row.point.sessions):
         if (value := getattr(row, key)) is not None:

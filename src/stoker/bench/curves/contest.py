@@ -6,7 +6,7 @@ from statistics import median
 
 from msgspec import structs
 
-from stoker.bench.curves.rows import SHORT_STEPS_MAX, Point, Row
+from stoker.bench.curves.rows import SHORT_STEPS_MAX, Point, RunRow
 from stoker.bench.peers import NAMES
 from stoker.bench.runs import POOLED
 
@@ -18,7 +18,7 @@ PEERS = {"sticky", "blind", *NAMES} - {"gateway"}
 
 
 @dataclass(frozen=True, slots=True)
-class Entry:
+class Contestant:
     """A policy or a peer with one cap and one choice of settings. Figures are medians of seeds."""
 
     name: str
@@ -30,10 +30,10 @@ class Entry:
 
 
 @dataclass(frozen=True, slots=True)
-class Verdict:
-    policy: Entry
-    best: Entry
-    best_prompt: Entry | None
+class ContestResult:
+    policy: Contestant
+    best: Contestant
+    best_prompt: Contestant | None
     """The best of the peers that keep the promise on short steps."""
 
     @property
@@ -67,14 +67,14 @@ class Contest:
 
     where: Point
     """With no policy, cap, settings or seed."""
-    entries: list[Entry]
-    verdicts: list[Verdict]
+    entries: list[Contestant]
+    verdicts: list[ContestResult]
     """One for each entry that is neither a peer nor `pooled`, if a peer ran on all its seeds."""
 
 
-def contests(rows: Iterable[Row]) -> list[Contest]:
+def contests(rows: Iterable[RunRow]) -> list[Contest]:
     """Runs that are unsound or have no turns are left out. Of two at a point, the later counts."""
-    groups: dict[Point, dict[str, dict[int, Row]]] = {}
+    groups: dict[Point, dict[str, dict[int, RunRow]]] = {}
     for row in rows:
         if row.sound and row.slowdown_p99 is not None:
             point = row.point
@@ -86,24 +86,24 @@ def contests(rows: Iterable[Row]) -> list[Contest]:
     return [_contest(where, runs) for where, runs in groups.items()]
 
 
-def at_their_best(rows: Iterable[Row]) -> list[Row]:
+def at_their_best(rows: Iterable[RunRow]) -> list[RunRow]:
     """For each policy or peer at each load, the runs of its cap and options with the lowest median
     `slowdown.p99`. Only those that ran on the most seeds compete, since one seed can be lucky."""
-    loads: dict[tuple[object, ...], dict[Point, dict[int, Row]]] = {}
+    loads: dict[tuple[object, ...], dict[Point, dict[int, RunRow]]] = {}
     for row in rows:
         if row.sound and row.slowdown_p99 is not None:
             at = row.point
             choices = loads.setdefault((at.scenario, at.setup, at.sessions, at.policy, at.mode), {})
             choices.setdefault(structs.replace(at, seed=0), {})[at.seed] = row
 
-    def rank(runs: list[Row]) -> tuple[int, float]:
+    def rank(runs: list[RunRow]) -> tuple[int, float]:
         return -len(runs), _entry("", runs).slowdown_p99
 
     best = (min((list(s.values()) for s in each.values()), key=rank) for each in loads.values())
     return [row for runs in best for row in runs]
 
 
-def _contest(where: Point, runs: dict[str, dict[int, Row]]) -> Contest:
+def _contest(where: Point, runs: dict[str, dict[int, RunRow]]) -> Contest:
     policies = {name: next(iter(rows.values())).point.policy for name, rows in runs.items()}
     entries, verdicts = [_entry(name, list(rows.values())) for name, rows in runs.items()], []
     for entry in (each for each in entries if policies[each.name] not in {POOLED, *PEERS}):
@@ -115,11 +115,11 @@ def _contest(where: Point, runs: dict[str, dict[int, Row]]) -> Contest:
         peers.sort(key=lambda peer: peer.slowdown_p99)
         prompt = next((peer for peer in peers if peer.short_p99 <= SHORT_STEPS_MAX), None)
         if peers:
-            verdicts.append(Verdict(entry, peers[0], prompt))
+            verdicts.append(ContestResult(entry, peers[0], prompt))
     return Contest(where, entries, verdicts)
 
 
-def _entry(name: str, rows: Sequence[Row]) -> Entry:
+def _entry(name: str, rows: Sequence[RunRow]) -> Contestant:
     figures = ("slowdown_p99", "slowdown_p999", "short_p99", "turns_per_hour")
     medians = (median(getattr(row, figure) or 0.0 for row in rows) for figure in figures)
-    return Entry(name, tuple(sorted(row.point.seed for row in rows)), *medians)
+    return Contestant(name, tuple(sorted(row.point.seed for row in rows)), *medians)

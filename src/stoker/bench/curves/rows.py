@@ -52,7 +52,7 @@ class Point(Struct, frozen=True, kw_only=True):
 _FILE_MIB_MAX = 64
 
 
-class Row(Struct, kw_only=True):
+class RunRow(Struct, kw_only=True):
     """`turns_per_hour` is divided by the scale. `sound`: valid, and with no violation."""
 
     point: Point
@@ -75,10 +75,10 @@ class Row(Struct, kw_only=True):
     resources: dict[str, dict[str, float]] = {}
 
 
-def row_of(report: Mapping[str, Any]) -> Row:
+def row_of(report: Mapping[str, Any]) -> RunRow:
     slowdown, short = report["slowdown"], report["short_steps"]
     newer = ("engine", "slowdown_limit", "prefill_ratio", "resources")
-    return Row(
+    return RunRow(
         point=msgspec.convert({**report, "scenario": report["name"], **report["asked"]}, Point),
         sound=passed(report),
         turns=report["turns"]["asked"],
@@ -96,7 +96,7 @@ def row_of(report: Mapping[str, Any]) -> Row:
     )
 
 
-def read_rows(paths: Iterable[Path]) -> list[Row]:
+def read_rows(paths: Iterable[Path]) -> list[RunRow]:
     """Each path is a file of rows, or a run's `report.json`."""
     rows = []
     for path in paths:
@@ -104,13 +104,13 @@ def read_rows(paths: Iterable[Path]) -> list[Row]:
             if path.suffix == ".json":
                 rows.append(row_of(msgspec.json.decode(read_limited(path, _FILE_MIB_MAX))))
             else:
-                rows += msgspec.json.Decoder(Row).decode_lines(read_limited(path, _FILE_MIB_MAX))
+                rows += msgspec.json.Decoder(RunRow).decode_lines(read_limited(path, _FILE_MIB_MAX))
         except (OSError, KeyError, TypeError, msgspec.DecodeError) as error:
             raise ConfigError(f"{path} does not hold results: {error}") from None
     return rows
 
 
-def append_rows(path: Path, rows: Iterable[Row]) -> None:
+def append_rows(path: Path, rows: Iterable[RunRow]) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("ab") as file:
         file.write(msgspec.json.Encoder().encode_lines(rows))

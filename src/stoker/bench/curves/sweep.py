@@ -10,7 +10,7 @@ import msgspec
 from msgspec import structs
 from xxhash import xxh32_hexdigest
 
-from stoker.bench.curves.rows import Point, Row, append_rows, read_rows
+from stoker.bench.curves.rows import Point, RunRow, append_rows, read_rows
 from stoker.bench.peers import NAMES
 from stoker.bench.staging.conductor import Say
 from stoker.system.parent_death import dying_with_parent
@@ -33,7 +33,7 @@ class Sweep:
         kept = read_rows([results] if results.exists() else [])
         self._known = {row.point: row for row in kept if row.sound}
 
-    def run(self, points: Sequence[Point]) -> list[Row]:
+    def run(self, points: Sequence[Point]) -> list[RunRow]:
         """A run that writes no report has no row, and does not stop the others."""
         pool = ThreadPoolExecutor(self._jobs)
         try:
@@ -41,7 +41,7 @@ class Sweep:
         finally:
             pool.shutdown(cancel_futures=True)
 
-    def _row(self, point: Point) -> Row | None:
+    def _row(self, point: Point) -> RunRow | None:
         if point not in self._known:
             digest = xxh32_hexdigest(msgspec.json.encode(point))
             name = f"{point.policy}-{point.sessions}-{digest}"

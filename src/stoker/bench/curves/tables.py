@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from statistics import geometric_mean
 
-from stoker.bench.curves.contest import Contest, Entry, Verdict
+from stoker.bench.curves.contest import Contest, Contestant, ContestResult
 
 _LEGEND = (
     "Cells are slowdown.p99 / slowdown.p999 / short_steps.p99 / turns an hour, as medians of the "
@@ -15,7 +15,7 @@ _LEGEND = (
 def tabulate(contests: Sequence[Contest], notes: Mapping[str, str] | None = None) -> str:
     """A line for each contest, and then each policy's record. `notes` describe scenarios."""
     names = list(dict.fromkeys(entry.name for each in contests for entry in each.entries))
-    records: dict[str, list[Verdict]] = {}
+    records: dict[str, list[ContestResult]] = {}
     for verdict in (verdict for each in contests for verdict in each.verdicts):
         records.setdefault(verdict.policy.name, []).append(verdict)
     against = (f"{name} against the best peer" for name in records)
@@ -39,13 +39,13 @@ def tabulate(contests: Sequence[Contest], notes: Mapping[str, str] | None = None
     return "\n".join([*_aligned(lines), "", _LEGEND, *totals])
 
 
-def _figures(entry: Entry) -> str:
+def _figures(entry: Contestant) -> str:
     ratios = (entry.slowdown_p99, entry.slowdown_p999, entry.short_p99)
     short = (f"{ratio:.0f}" if ratio >= 100 else f"{ratio:.3g}" for ratio in ratios)
     return " / ".join([*short, f"{entry.turns_per_hour:,.0f}"])
 
 
-def _verdict(verdict: Verdict) -> str:
+def _verdict(verdict: ContestResult) -> str:
     text = f"{verdict.outcome}: {verdict.factor:.2f} on {verdict.best.name}"
     if verdict.unmet:
         text += f"; short of {', '.join(verdict.unmet)}"
@@ -58,7 +58,7 @@ def _verdict(verdict: Verdict) -> str:
     return text
 
 
-def _record(name: str, verdicts: Sequence[Verdict]) -> str:
+def _record(name: str, verdicts: Sequence[ContestResult]) -> str:
     counts, factors = Counter(each.outcome for each in verdicts), [v.factor for v in verdicts]
     return (
         f"{name} beats the best peer in {counts['beats']} of {len(verdicts)}, ties in "

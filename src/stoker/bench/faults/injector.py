@@ -10,7 +10,7 @@ from random import Random
 from typing import Protocol, Self
 
 from stoker.bench.faults.disks import Disks
-from stoker.bench.faults.network import Network
+from stoker.bench.faults.network import NamespaceNetwork
 from stoker.bench.faults.privacy import CUTS
 from stoker.bench.faults.victims import find_victims
 from stoker.bench.planning.layout import PlannedFault
@@ -34,7 +34,7 @@ class Injector:
         self._actions = {planned_fault.fault.do for planned_fault in planned_faults}
         self._names = names
         self._seed = seed
-        self._network = Network(names) if self._actions & set(CUTS) else None
+        self._network = NamespaceNetwork(names) if self._actions & set(CUTS) else None
         self._disks = Disks(folder)
         self._stack = ExitStack()
         self._dead: Counter[str] = Counter()

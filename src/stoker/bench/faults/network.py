@@ -27,7 +27,7 @@ _SETTINGS = {"conf/all/route_localnet": "1"} | {
 _SPOKE_SETTINGS = _SETTINGS | {"ip_local_port_range": "10000 32000"}
 
 
-class Network:
+class NamespaceNetwork:
     """The process that makes it is the hub, and reaches every address through any cut."""
 
     def __init__(self, names: Sequence[str]) -> None:

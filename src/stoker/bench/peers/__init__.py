@@ -12,7 +12,7 @@ from stoker.bench.peers.gateway import Gateway
 from stoker.bench.peers.peer import Peer
 from stoker.bench.peers.routers import SGLang, Smg, VllmProgram, VllmSticky
 from stoker.bench.planning.scenario import Scenario
-from stoker.bench.users.load import Service
+from stoker.bench.users.load import SystemUnderTest
 
 _PEERS: dict[str, type[Peer]] = {
     "sglang": SGLang,
@@ -32,7 +32,9 @@ def routing(
 
 
 @asynccontextmanager
-async def peer_service(name: str, url: str, scenario: Scenario, kit: Kit) -> AsyncIterator[Service]:
+async def peer_service(
+    name: str, url: str, scenario: Scenario, kit: Kit
+) -> AsyncIterator[SystemUnderTest]:
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0),
         timeout=aiohttp.ClientTimeout(),

@@ -9,12 +9,12 @@ import msgspec
 from msgspec import Struct
 
 from stoker.bench.kit import MODEL_POOL, Kit, sandbox_name
-from stoker.bench.peers.peer import Caller, Peer
+from stoker.bench.peers.peer import Peer, RoutingHints
 from stoker.bench.planning.scenario import MODEL
-from stoker.bench.planning.work import Agent, Session, Turn
+from stoker.bench.planning.work import AgentWork, SessionWork, TurnWork
 from stoker.bench.records import WHOLE, Seen, digest, place_of, step_id
 from stoker.bench.workload.script import Actor, Task
-from stoker.bench.workload.tools import Order, run_tool
+from stoker.bench.workload.tools import ToolOrder, run_tool
 from stoker.errors import Unavailable
 
 _RETRY_S = 1.0
@@ -22,16 +22,16 @@ _PLANNER = "planner"
 _BUSY = (408, 429, 502, 503, 504)
 
 
-class _Message(Struct, gc=False):
+class _PeerMessage(Struct, gc=False):
     content: str
 
 
-class _Choice(Struct, gc=False):
-    message: _Message
+class _PeerChoice(Struct, gc=False):
+    message: _PeerMessage
 
 
 class _Completion(Struct, gc=False):
-    choices: list[_Choice]
+    choices: list[_PeerChoice]
 
 
 _decode_completion = msgspec.json.Decoder(_Completion).decode
@@ -60,17 +60,17 @@ class Driver:
         pool = peer.scenario.sandboxes
         self._sandboxes = [_Sandbox(sandbox_name(n), pool.slots) for n in range(pool.instances)]
 
-    async def open(self, session: Session, first: Turn | None, ticket: str) -> "_Visit":
-        return _Visit(self, session)
+    async def open(self, session: SessionWork, first: TurnWork | None, ticket: str) -> "_PeerVisit":
+        return _PeerVisit(self, session)
 
     def least_loaded(self) -> _Sandbox:
         return min(self._sandboxes, key=lambda sandbox: (sandbox.runs, sandbox.turns))
 
-    def router_of(self, session: Session) -> str:
+    def router_of(self, session: SessionWork) -> str:
         return self._urls[session.number % len(self._urls)]
 
     @contextmanager
-    def developer_router(self, session: Session) -> Iterator[str]:
+    def developer_router(self, session: SessionWork) -> Iterator[str]:
         """Where each router has servers of its own, keep their loads even."""
         url = self.router_of(session)
         if self.peer.options.get("spreads"):
@@ -84,7 +84,7 @@ class Driver:
     async def finish(self, router: str, agent: str) -> None:
         await self.peer.finish(self._http, router, agent)
 
-    async def complete(self, router: str, caller: Caller, messages: list[bytes]) -> str:
+    async def complete(self, router: str, caller: RoutingHints, messages: list[bytes]) -> str:
         """Tries until it is served, as a patient client would."""
         fields = msgspec.json.encode({"model": MODEL_POOL, **self.peer.fields(caller)})
         body = b'%b,"messages":[%b]}' % (fields[:-1], b",".join(messages))
@@ -107,29 +107,29 @@ class Driver:
                 self._record_refusal(caller, pause_s)
             await asyncio.sleep(pause_s)
 
-    def _record_refusal(self, caller: Caller, pause_s: float) -> None:
+    def _record_refusal(self, caller: RoutingHints, pause_s: float) -> None:
         opens = caller.role == _PLANNER and not caller.step
         event = Seen.REFUSED if opens else Seen.REFUSED_ADMITTED
         self.kit.record_visit(event, step_id(caller.session, 0), round(pause_s * 1000))
         self.own_refusals += 1
 
 
-class _Visit:
+class _PeerVisit:
     """Each turn chooses a sandbox anew. Its agents' workspaces are new, so none has to move."""
 
-    def __init__(self, driver: Driver, session: Session) -> None:
+    def __init__(self, driver: Driver, session: SessionWork) -> None:
         self._driver = driver
         self._session = session
-        self._planner: _Agent | None = None
+        self._planner: _PeerAgent | None = None
 
-    async def send(self, turn: Turn) -> None:
+    async def send(self, turn: TurnWork) -> None:
         """Nothing has to accept a turn."""
 
-    async def answer(self, turn: Turn) -> str:
+    async def answer(self, turn: TurnWork) -> str:
         driver, session = self._driver, self._session
         sandbox = driver.least_loaded()
         if self._planner is None:
-            self._planner = _Agent(driver, session, sandbox, driver.router_of(session), "plan")
+            self._planner = _PeerAgent(driver, session, sandbox, driver.router_of(session), "plan")
         self._planner.sandbox = sandbox
         first = step_id(turn.session, turn.index)
         self._planner.note(first | WHOLE, 0)
@@ -148,9 +148,9 @@ class _Visit:
             await self._driver.finish(self._planner.router, self._planner.name)
 
 
-class _Agent(Actor):
+class _PeerAgent(Actor):
     def __init__(
-        self, driver: Driver, session: Session, sandbox: _Sandbox, router: str, name: str
+        self, driver: Driver, session: SessionWork, sandbox: _Sandbox, router: str, name: str
     ) -> None:
         super().__init__(session, driver.kit.setup.bytes_per_token)
         self.sandbox = sandbox
@@ -165,7 +165,7 @@ class _Agent(Actor):
         self._next: dict[int, str] = {}
         self._last_call: int | None = None
 
-    def expect(self, first: int, agent: Agent, ends: bool) -> None:
+    def expect(self, first: int, agent: AgentWork, ends: bool) -> None:
         """Note what follows each model call, for routers that take such hints."""
         names = [step.name for step in agent.steps] + ["wait"]
         self._next = {first + n: names[n + 1] for n, name in enumerate(names) if name == MODEL}
@@ -179,14 +179,14 @@ class _Agent(Actor):
             self._chat = []
         self._chat += [_encode("user", message) for message in messages]
         session, last = self.session.number, step == self._last_call
-        caller = Caller(session, self.name, self._role, self._calls, last, self._next[step])
+        caller = RoutingHints(session, self.name, self._role, self._calls, last, self._next[step])
         reply = await self._driver.complete(self.router, caller, self._chat)
         self._calls += 1
         self._chat.append(_encode("assistant", reply))
         self.note(step, digest(reply))
         return reply
 
-    async def use(self, tool: str, stateful: bool, order: Order) -> str:
+    async def use(self, tool: str, stateful: bool, order: ToolOrder) -> str:
         kit, sandbox = self._driver.kit, self.sandbox if stateful else self._driver.least_loaded()
         asked_at, state = kit.wall(), self._workspace if stateful else 0
         # Each turn chooses its sandbox, so each is a later holder of the session's workspaces.
@@ -219,7 +219,7 @@ class _Agent(Actor):
         first = step_id(self.session.number, task.turn, task.index)
         with self._driver.developer_router(self.session) as router:
             name = f"{task.turn}-{task.index}"
-            agent = _Agent(self._driver, self.session, self.sandbox, router, name)
+            agent = _PeerAgent(self._driver, self.session, self.sandbox, router, name)
             agent.expect(first, task.agent, ends=True)
             result = await agent.develop(task, sibling)
         self.note(first | WHOLE, digest(result))

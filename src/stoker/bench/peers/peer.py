@@ -12,7 +12,7 @@ from stoker.bench.planning.scenario import Scenario
 from stoker.errors import ConfigError
 
 
-class Caller(NamedTuple):
+class RoutingHints(NamedTuple):
     """What an agent framework could tell a router about a request."""
 
     session: int
@@ -47,10 +47,10 @@ class Peer(ABC):
     @abstractmethod
     def routing(self, urls: Sequence[str], folder: Path) -> AbstractAsyncContextManager[str]: ...
 
-    def headers(self, caller: Caller) -> dict[str, str]:
+    def headers(self, caller: RoutingHints) -> dict[str, str]:
         return {}
 
-    def fields(self, caller: Caller) -> dict[str, Any]:
+    def fields(self, caller: RoutingHints) -> dict[str, Any]:
         return {}
 
     async def finish(self, http: aiohttp.ClientSession, url: str, agent: str) -> None:  # noqa: B027

@@ -14,9 +14,9 @@ from typing import Any, ClassVar
 import aiohttp
 
 from stoker.bench.kit import MODEL_POOL
-from stoker.bench.peers.peer import Caller, Peer
+from stoker.bench.peers.peer import Peer, RoutingHints
 from stoker.cluster.configuration.layout import LOOPBACK, free_port
-from stoker.cluster.machine.processes import Child
+from stoker.cluster.machine.processes import ChildProcess
 from stoker.errors import ConfigError, Unavailable
 from stoker.standins.routes import MODEL
 from stoker.standins.spec import ModelSpec
@@ -41,7 +41,7 @@ class _Router(Peer):
             routers = []
             for number in range(count):
                 port, servers = free_port(), urls[number::count]
-                child = Child(
+                child = ChildProcess(
                     self._command(port, servers), folder / "logs" / f"router-{number}.log"
                 )
                 stack.callback(child.kill)
@@ -77,12 +77,12 @@ class _Router(Peer):
         return command
 
 
-def _check(child: Child) -> None:
+def _check(child: ChildProcess) -> None:
     if child.exit_code is not None:
         raise Unavailable(f"the router died:\n{child.log_tail()}")
 
 
-async def _until_routing(child: Child, url: str, servers: int) -> None:
+async def _until_routing(child: ChildProcess, url: str, servers: int) -> None:
     """A router that has not yet met all its servers would pile the first agents on a few."""
     with suppress(TimeoutError):
         async with asyncio.timeout(_START_S), aiohttp.ClientSession() as http:
@@ -119,7 +119,7 @@ class SGLang(_Router):
             "eviction-interval-secs": self._whole_s(60),
         }
 
-    def headers(self, caller: Caller) -> dict[str, str]:
+    def headers(self, caller: RoutingHints) -> dict[str, str]:
         return {"X-SMG-Routing-Key": str(getattr(caller, self.options["sticks"]))}
 
 
@@ -159,7 +159,7 @@ class Smg(SGLang):
         }
         return flags | ({"sticky-sessions": None} if options["pins"] else {})
 
-    def fields(self, caller: Caller) -> dict[str, Any]:
+    def fields(self, caller: RoutingHints) -> dict[str, Any]:
         """It routes only the model that the servers say they have."""
         return {"model": MODEL}
 
@@ -177,7 +177,7 @@ class VllmSticky(_VllmRouter):
     def flags(self) -> dict[str, object]:
         return super().flags() | {"policy": self.options["policy"]}
 
-    def headers(self, caller: Caller) -> dict[str, str]:
+    def headers(self, caller: RoutingHints) -> dict[str, str]:
         return {"X-Session-ID": caller.agent}
 
     async def finish(self, http: aiohttp.ClientSession, url: str, agent: str) -> None:
@@ -219,7 +219,7 @@ class VllmProgram(_VllmRouter):
             "program-scheduling-config-json": json.dumps(self._scheduling()),
         }
 
-    def fields(self, caller: Caller) -> dict[str, Any]:
+    def fields(self, caller: RoutingHints) -> dict[str, Any]:
         context: dict[str, object] = {
             "program_id": caller.agent,
             "step_id": caller.step,

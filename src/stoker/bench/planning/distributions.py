@@ -17,7 +17,7 @@ _EXPONENT_MAX = 50.0
 _FORMS = "{ min, max }, { mean }, { median, sigma } or { alpha, min }"
 
 
-class Table(Struct, forbid_unknown_fields=True, omit_defaults=True):
+class DistributionSpec(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """Uniform, exponential, log-normal or Pareto, told apart by the keys that are present."""
 
     min: float | None = None
@@ -45,21 +45,25 @@ class Table(Struct, forbid_unknown_fields=True, omit_defaults=True):
             raise ValueError("`min` is above `max`")
 
 
-Distribution = float | Table | list[Table]
+Distribution = float | DistributionSpec | list[DistributionSpec]
 
 
 def check(key: str, distribution: Distribution, most: float = inf) -> None:
     """Raise `ValueError` for what the types alone let through."""
     parts = distribution if isinstance(distribution, list) else [distribution]
     for part in parts:
-        sizes = (part.min, part.max, part.mean, part.median) if isinstance(part, Table) else [part]
+        sizes = (
+            (part.min, part.max, part.mean, part.median)
+            if isinstance(part, DistributionSpec)
+            else [part]
+        )
         if any(size and size > most for size in sizes):
             raise ValueError(f"`{key}` can be at most {most:,}")
     if isinstance(distribution, list):
         shares = [table.share for table in distribution]
         if None in shares or not any(shares):
             raise ValueError(f"each part of the mixture `{key}` needs a `share`, one above 0")
-    elif not isinstance(distribution, Table) and not 0 <= distribution < inf:
+    elif not isinstance(distribution, DistributionSpec) and not 0 <= distribution < inf:
         raise ValueError(f"`{key}` must be finite and not negative")
 
 
@@ -75,7 +79,7 @@ def sampler(distribution: Distribution, whole: bool = False) -> Sampler:
         choose = chooser([table.share or 0.0 for table in distribution])
         parts = [_table_sampler(table, whole) for table in distribution]
         return lambda rng: parts[choose(rng)](rng)
-    if isinstance(distribution, Table):
+    if isinstance(distribution, DistributionSpec):
         return _table_sampler(distribution, whole)
     return lambda rng: distribution
 
@@ -91,7 +95,7 @@ def counter(distribution: Distribution, least: int, most: int = TOKENS_MAX) -> C
     return count
 
 
-def _table_sampler(table: Table, whole: bool) -> Sampler:
+def _table_sampler(table: DistributionSpec, whole: bool) -> Sampler:
     low = table.min or 0.0
     high = inf if table.max is None else table.max
     mean, median, sigma, alpha = table.mean, table.median, table.sigma, table.alpha

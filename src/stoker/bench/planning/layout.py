@@ -11,10 +11,10 @@ from random import Random
 from typing import Any, NamedTuple
 
 from stoker.bench.kit import MODEL_POOL, Setup, instance_index, model_name, sandbox_name
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import LEDGER_MEMBERS, MODEL, Fault
-from stoker.bench.planning.work import Turn
-from stoker.bench.runs import POOLED, Job
+from stoker.bench.planning.work import TurnWork
+from stoker.bench.runs import POOLED, RunRequest
 from stoker.bench.users.load import Crowd
 from stoker.cluster.configuration import layout as cluster_layout
 from stoker.cluster.configuration.starter import LEASE_GRACE_S
@@ -22,7 +22,7 @@ from stoker.cluster.configuration.validation import SHARDS_MAX
 from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig, shards_for
 from stoker.errors import ConfigError
 from stoker.standins.spec import ModelSpec
-from stoker.standins.tiers import HostTier, Pool, Tier
+from stoker.standins.tiers import HostTier, PooledTier, Tier
 
 _SAMPLE_SESSIONS, _SAMPLE_TURNS = 40, 10
 _STEP_OVERHEAD_S = 0.005
@@ -41,7 +41,7 @@ class PlannedFault(NamedTuple):
 
 
 @dataclass(slots=True)
-class Layout:
+class ProcessLayout:
     hosts: int
     globals: int
     workers: int
@@ -55,7 +55,7 @@ class Layout:
     cells: int = 1
     """Hosts, global controllers and instances are dealt among them in turn."""
 
-    def counts(self, job: Job) -> dict[str, int]:
+    def counts(self, job: RunRequest) -> dict[str, int]:
         """The number of processes, by the stem of their names."""
         nodes = len(self.model_groups) + len(self.sandbox_groups)
         cluster = {"host": self.hosts, "global": self.globals, "instances": nodes}
@@ -64,11 +64,16 @@ class Layout:
         harness = {"standins": len(self.standin_groups), "load": len(self.crowds)}
         return harness if job.peer else cluster | harness
 
-    def names(self, job: Job) -> list[str]:
+    def names(self, job: RunRequest) -> list[str]:
         return [f"{stem}-{n}" for stem, count in self.counts(job).items() for n in range(count)]
 
     def cluster(
-        self, job: Job, app: str, data: Path, urls: Sequence[str], ip_of: Callable[[str], str]
+        self,
+        job: RunRequest,
+        app: str,
+        data: Path,
+        urls: Sequence[str],
+        ip_of: Callable[[str], str],
     ) -> ClusterConfig:
         """`urls` are those of the model servers."""
         config = cluster_layout.plan(
@@ -90,7 +95,7 @@ class Layout:
             )
         return config
 
-    def settings(self, job: Job) -> dict[str, Any]:
+    def settings(self, job: RunRequest) -> dict[str, Any]:
         """Fields of the cluster's configuration."""
         chosen = job.scenario.cluster
         shards = SHARDS_MAX if chosen.ledgers and not job.sim else shards_for(self.hosts)
@@ -103,7 +108,7 @@ class Layout:
             "lease_grace_s": grace_s,
         } | ({"commit_every_ms": chosen.commit_every_ms} if chosen.commit_every_ms else {})
 
-    def instances(self, job: Job, urls: Sequence[str]) -> list[list[InstanceConfig]]:
+    def instances(self, job: RunRequest, urls: Sequence[str]) -> list[list[InstanceConfig]]:
         models, sandboxes = job.scenario.models, job.scenario.sandboxes
 
         def model(n: int) -> InstanceConfig:
@@ -144,18 +149,18 @@ def role_of(name: str, config: ClusterConfig) -> str:
     return name.partition("-")[0]
 
 
-def model_specs(plan: Plan, speed: float) -> list[ModelSpec]:
+def model_specs(plan: WorkPlan, speed: float) -> list[ModelSpec]:
     return [plan.scenario.models.spec(factor / speed) for factor in plan.model_factors()]
 
 
-def shared_tier(job: Job) -> Tier | None:
+def shared_tier(job: RunRequest) -> Tier | None:
     if job.policy == POOLED:
-        return Pool()
+        return PooledTier()
     blocks = job.scenario.models.shared_host_blocks
     return HostTier(blocks) if blocks else None
 
 
-def setup_for(plan: Plan, speed: float, records: str) -> Setup:
+def setup_for(plan: WorkPlan, speed: float, records: str) -> Setup:
     scenario = plan.scenario
     slow = {sandbox_name(n): f for n, f in enumerate(plan.sandbox_factors()) if f != 1}
     bytes_per_token, boxes = scenario.models.bytes_per_token, scenario.sandboxes
@@ -171,23 +176,23 @@ def setup_for(plan: Plan, speed: float, records: str) -> Setup:
     )
 
 
-def _sample(plan: Plan) -> list[Turn]:
+def _sample(plan: WorkPlan) -> list[TurnWork]:
     """Some turns. Raises `ConfigError` if a model server could never serve one of them."""
-    scenario, turns = plan.scenario, list[Turn]()
+    scenario, turns = plan.scenario, list[TurnWork]()
     for number in range(min(_SAMPLE_SESSIONS, 2 * scenario.load.sessions)):
         turns += islice(plan.session(number)[1], _SAMPLE_TURNS)
     check_fits(turns, scenario.models.spec())
     return turns
 
 
-def check_fits(turns: Iterable[Turn], spec: ModelSpec) -> None:
+def check_fits(turns: Iterable[TurnWork], spec: ModelSpec) -> None:
     steps = (step for turn in turns for agent in turn.agents for step in agent.steps)
     longest = max((s.prompt_tokens + s.tokens for s in steps if s.name == MODEL), default=0)
     if spec.blocks_in(longest) * spec.block_tokens > spec.cache_tokens:
         raise ConfigError(f"a chat reaches {longest:,} tokens, which is over models.cache_tokens")
 
 
-def step_rates(plan: Plan, speed: float) -> tuple[float, float]:
+def step_rates(plan: WorkPlan, speed: float) -> tuple[float, float]:
     """A rough guess at the model steps and the tool steps in a real second.
 
     Zeros if only the runtime's own speed limits them: then no number of processes is enough, and
@@ -215,7 +220,7 @@ def step_rates(plan: Plan, speed: float) -> tuple[float, float]:
     return model_steps * speed / bottleneck_s, tool_steps * speed / bottleneck_s
 
 
-def lay_out(job: Job, plan: Plan, cores: int) -> Layout:
+def lay_out(job: RunRequest, plan: WorkPlan, cores: int) -> ProcessLayout:
     """Few processes at small sizes: a step is cheap when it shares its commit and its frames."""
     scenario, chosen = job.scenario, job.scenario.cluster
     model_rate, tool_rate = step_rates(plan, job.speed)
@@ -241,7 +246,7 @@ def lay_out(job: Job, plan: Plan, cores: int) -> Layout:
         return _deal(size, processes, [hit.get(pool, set()) for hit in apart], parts)
 
     generators = 1 if job.cap or job.peer or job.sim else ceil(seats / _SEATS_PER_GENERATOR)
-    layout = Layout(
+    layout = ProcessLayout(
         hosts,
         cells * (ceil((chosen.globals or 0) / cells) or (2 if scenario.faults else 1)),
         chosen.workers or 1,
@@ -261,7 +266,7 @@ def lay_out(job: Job, plan: Plan, cores: int) -> Layout:
     return layout
 
 
-def _draw(job: Job, number: int, pools: dict[str, int]) -> dict[str, set[int]]:
+def _draw(job: RunRequest, number: int, pools: dict[str, int]) -> dict[str, set[int]]:
     fault = job.scenario.faults[number]
     rng = Random(repr((job.scenario.seed, "fault", number)))
     return {
@@ -284,7 +289,7 @@ def _deal(size: int, processes: int, victims: Sequence[set[int]], cells: int) ->
     return groups
 
 
-def _planned_fault(layout: Layout, fault: Fault, hit: dict[str, set[int]]) -> PlannedFault:
+def _planned_fault(layout: ProcessLayout, fault: Fault, hit: dict[str, set[int]]) -> PlannedFault:
     def holding(groups: Iterable[list[int]], pool: str, first: int = 0) -> list[int]:
         return [n for n, group in enumerate(groups, first) if group[0] in hit.get(pool, ())]
 

@@ -9,12 +9,12 @@ from math import ceil, inf, prod
 from random import Random
 
 from stoker.bench.planning.distributions import chooser, counter, sampler
-from stoker.bench.planning.scenario import MODEL, MOST, Kind, Scenario, Slow
+from stoker.bench.planning.scenario import MODEL, MOST, KindSpec, Scenario, Slow
 from stoker.bench.planning.traces import TRACE_KIND, TRACE_TOOL, Recorded, Trace
-from stoker.bench.planning.work import Agent, Session, Step, Turn, price
+from stoker.bench.planning.work import AgentWork, SessionWork, StepWork, TurnWork, price
 
 
-class Plan:
+class WorkPlan:
     def __init__(self, scenario: Scenario) -> None:
         load = scenario.load
         self.scenario = scenario
@@ -41,7 +41,7 @@ class Plan:
         """When a seat's first session arrives, if it is not opened before the run."""
         return self.scenario.load.ramp_s * seat / self.scenario.load.sessions
 
-    def session(self, number: int) -> tuple[Session, Iterator[Turn]]:
+    def session(self, number: int) -> tuple[SessionWork, Iterator[TurnWork]]:
         """A session and its turns, which are drawn as they are asked for."""
         load, rng = self.scenario.load, self._rng(number)
         starting = number < load.sessions and not load.ramp_s
@@ -54,7 +54,7 @@ class Plan:
             tenant = load.tenants + self.kinds().index(kind.name)
         factors = {name: rng.lognormvariate(0, t.session_sigma) for name, t in kind.tools.items()}
         think_s = self._think(rng) if starting else None
-        session = Session(
+        session = SessionWork(
             number, kind.name, tenant, kind.system_tokens, kind.tenant_tokens, turns, think_s
         )
         return session, self._priced(session, self._drawn(session, sampled, factors))
@@ -89,25 +89,25 @@ class Plan:
     def _rng(self, *path: object) -> Random:
         return Random(repr((self.scenario.seed, *path)))
 
-    def _priced(self, session: Session, turns: Iterator[Turn]) -> Iterator[Turn]:
+    def _priced(self, session: SessionWork, turns: Iterator[TurnWork]) -> Iterator[TurnWork]:
         shared, context = session.system_tokens + session.tenant_tokens, 0
         for turn in turns:
             context = price(turn, shared, context, self._spec)
             yield turn
 
     def _drawn(
-        self, session: Session, kind: "_KindSampler", factors: dict[str, float]
-    ) -> Iterator[Turn]:
+        self, session: SessionWork, kind: "_KindSampler", factors: dict[str, float]
+    ) -> Iterator[TurnWork]:
         for index in range(session.turns):
             rng = self._rng(session.number, index)
             brief, agents = kind.brief(rng), kind.agents(rng, factors)
             if not index:
                 kind.add_planner_steps(agents, rng, factors)
-            yield Turn(session.number, index, brief, agents, self._think(rng))
+            yield TurnWork(session.number, index, brief, agents, self._think(rng))
 
     def _traced(
         self, trace: Trace, number: int, tenant: int, starting: bool, rng: Random
-    ) -> tuple[Session, Iterator[Turn]]:
+    ) -> tuple[SessionWork, Iterator[TurnWork]]:
         recorded = rng.choice(trace.sessions)
         thinks = trace.thinks(recorded, rng)
         first, think_s = 0, None
@@ -117,23 +117,23 @@ class Plan:
                 moment -= thinks[first]
                 first += 1
             think_s = max(0.0, thinks[first] - moment)
-        session = Session(number, TRACE_KIND, tenant, 0, 0, len(thinks) - first, think_s)
+        session = SessionWork(number, TRACE_KIND, tenant, 0, 0, len(thinks) - first, think_s)
         return session, self._priced(session, _replayed(trace, recorded, number, first, thinks))
 
 
 def _replayed(
     trace: Trace, recorded: Recorded, number: int, first: int, thinks: list[float]
-) -> Iterator[Turn]:
+) -> Iterator[TurnWork]:
     for index in range(first, len(thinks)):
         agents = trace.agents(recorded, index)
         opening = agents[0].steps[0]
         if index == first and not opening.reset:
             opening.fresh_tokens += trace.context_before(recorded, first)
-        yield Turn(number, index - first, 0, agents, thinks[(index + 1) % len(thinks)])
+        yield TurnWork(number, index - first, 0, agents, thinks[(index + 1) % len(thinks)])
 
 
 class _KindSampler:
-    def __init__(self, kind: Kind) -> None:
+    def __init__(self, kind: KindSpec) -> None:
         self.kind = kind
         self.brief = counter(kind.brief_tokens, 0)
         self._task = counter(kind.task_tokens, 0)
@@ -145,18 +145,20 @@ class _KindSampler:
             for name, tool in kind.tools.items()
         }
 
-    def agents(self, rng: Random, factors: dict[str, float]) -> list[Agent]:
-        agents = [Agent([Step(MODEL, self._output(rng)), Step(MODEL, self._output(rng))])]
+    def agents(self, rng: Random, factors: dict[str, float]) -> list[AgentWork]:
+        agents = [
+            AgentWork([StepWork(MODEL, self._output(rng)), StepWork(MODEL, self._output(rng))])
+        ]
         loop = self.kind.loop
         for siblings in range(self._agents(rng)):
             steps = [self._step(loop[n % len(loop)], rng, factors) for n in range(self._steps(rng))]
             steps[0].fresh_tokens = self._task(rng)
             depends = siblings > 0 and rng.random() < self.kind.depends_share
-            agents.append(Agent(steps, 0, rng.randint(1, siblings) if depends else None))
+            agents.append(AgentWork(steps, 0, rng.randint(1, siblings) if depends else None))
         return agents
 
     def add_planner_steps(
-        self, agents: list[Agent], rng: Random, factors: dict[str, float]
+        self, agents: list[AgentWork], rng: Random, factors: dict[str, float]
     ) -> None:
         """Those that it takes before its first plan. They stay in its chat."""
         count, loop = self.kind.planner_steps, self.kind.planner_loop or self.kind.loop
@@ -164,8 +166,8 @@ class _KindSampler:
         for agent in agents[1:]:
             agent.after_step = count
 
-    def _step(self, name: str, rng: Random, factors: dict[str, float]) -> Step:
+    def _step(self, name: str, rng: Random, factors: dict[str, float]) -> StepWork:
         if name == MODEL:
-            return Step(MODEL, self._output(rng))
+            return StepWork(MODEL, self._output(rng))
         tokens, seconds, stateful = self._tools[name]
-        return Step(name, tokens(rng), seconds(rng) * factors[name], stateful)
+        return StepWork(name, tokens(rng), seconds(rng) * factors[name], stateful)

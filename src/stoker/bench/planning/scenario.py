@@ -31,7 +31,7 @@ Positive = Annotated[float, Meta(gt=0, le=1e15)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 
 
-class _Table(Struct, forbid_unknown_fields=True, kw_only=True, omit_defaults=True):
+class _ScenarioTable(Struct, forbid_unknown_fields=True, kw_only=True, omit_defaults=True):
     def _check_distributions(self, *keys: str) -> None:
         for key in keys:
             if (distribution := getattr(self, key)) is not None:
@@ -40,7 +40,7 @@ class _Table(Struct, forbid_unknown_fields=True, kw_only=True, omit_defaults=Tru
                 )
 
 
-class Run(_Table, kw_only=True):
+class RunSettings(_ScenarioTable, kw_only=True):
     warmup_s: Amount
     measure_s: Positive
     drain_s: Amount
@@ -53,12 +53,12 @@ class Run(_Table, kw_only=True):
         return self.warmup_s + self.measure_s
 
 
-class Slow(_Table, kw_only=True):
+class Slow(_ScenarioTable, kw_only=True):
     share: Share
     factor: Positive
 
 
-class Models(_Table, kw_only=True):
+class Models(_ScenarioTable, kw_only=True):
     """A key that only one kind of engine takes is None if it is left out. `spec` has defaults."""
 
     engine: Literal["lane", "batched"] = "lane"
@@ -125,7 +125,7 @@ _OPTIONAL = {
 }
 
 
-class Sandboxes(_Table, kw_only=True):
+class SandboxesSpec(_ScenarioTable, kw_only=True):
     instances: Crowded
     slots: Count
     restore_s: Amount = 1.0
@@ -136,13 +136,13 @@ class Sandboxes(_Table, kw_only=True):
     slow: Slow | None = None
 
 
-class Burst(_Table, kw_only=True):
+class Burst(_ScenarioTable, kw_only=True):
     at_s: Amount
     for_s: Amount
     factor: Positive
 
 
-class Load(_Table, kw_only=True):
+class LoadSettings(_ScenarioTable, kw_only=True):
     sessions: Crowded
     turns: Distribution | None = None
     think_s: Distribution | None = None
@@ -159,7 +159,7 @@ class Load(_Table, kw_only=True):
             raise ValueError("give `turns` and `think_s`, or else `trace`")
 
 
-class Tool(_Table, kw_only=True):
+class ToolSpec(_ScenarioTable, kw_only=True):
     seconds: Distribution
     result_tokens: Distribution
     session_sigma: Annotated[float, Meta(ge=0, le=20)] = 0.0
@@ -169,7 +169,7 @@ class Tool(_Table, kw_only=True):
         self._check_distributions("seconds", "result_tokens")
 
 
-class Kind(_Table, kw_only=True):
+class KindSpec(_ScenarioTable, kw_only=True):
     name: str
     share: Amount
     own_tenant: bool = False
@@ -184,7 +184,7 @@ class Kind(_Table, kw_only=True):
     depends_share: Share = 0.0
     planner_steps: Annotated[int, Meta(ge=0, le=1000)] = 0
     planner_loop: list[str] = []
-    tools: dict[str, Tool] = {}
+    tools: dict[str, ToolSpec] = {}
 
     def __post_init__(self) -> None:
         self._check_distributions("brief_tokens", "task_tokens", "agents", "steps", "output_tokens")
@@ -202,7 +202,7 @@ Action = Literal[
 Target = Literal["model", "sandbox", "host", "global", "ledger-leader", "ledger-follower", "ledger"]
 
 
-class Fault(_Table, kw_only=True):
+class Fault(_ScenarioTable, kw_only=True):
     at_s: Amount
     do: Action
     target: Target | None = None
@@ -241,7 +241,7 @@ class Fault(_Table, kw_only=True):
         return min(candidates, ceil(count * candidates if count < 1 else count))
 
 
-class Cluster(_Table, kw_only=True):
+class Cluster(_ScenarioTable, kw_only=True):
     """The number of processes of each role. Those left out are sized to the load and the cores."""
 
     hosts: Count | None = None
@@ -265,14 +265,14 @@ class Cluster(_Table, kw_only=True):
     """Overrides of a peer's tuned settings."""
 
 
-class Scenario(_Table, kw_only=True):
+class Scenario(_ScenarioTable, kw_only=True):
     name: str
     seed: int
-    run: Run
+    run: RunSettings
     models: Models
-    sandboxes: Sandboxes
-    load: Load
-    kinds: list[Kind] = []
+    sandboxes: SandboxesSpec
+    load: LoadSettings
+    kinds: list[KindSpec] = []
     faults: list[Fault] = []
     cluster: Cluster = msgspec.field(default_factory=Cluster)
 

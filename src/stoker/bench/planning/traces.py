@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from stoker.bench.planning.scenario import MODEL, Amount, Tokens
-from stoker.bench.planning.work import Agent, Step
+from stoker.bench.planning.work import AgentWork, StepWork
 from stoker.errors import ConfigError
 
 TRACE_KIND = "trace"
@@ -29,14 +29,14 @@ class _ToolStep(Struct, tag="tool", tag_field="kind"):
     seconds: Amount
 
 
-class _Agent(Struct):
+class _TracedAgent(Struct):
     steps: Annotated[list[_ModelStep | _ToolStep], Meta(min_length=1)]
     after_step: Tokens | None = None
 
 
 class _Turn(Struct):
     think_s: Amount
-    agents: Annotated[list[_Agent], Meta(min_length=1)]
+    agents: Annotated[list[_TracedAgent], Meta(min_length=1)]
 
     def __post_init__(self) -> None:
         if any((agent.after_step or 0) >= len(self.agents[0].steps) for agent in self.agents):
@@ -82,9 +82,9 @@ class Trace:
         pauses = [rng.choice(self._thinks), *(turn.think_s for turn in recorded.turns[1:])]
         return [min(THINK_MAX_S, pause) for pause in pauses]
 
-    def agents(self, recorded: Recorded, index: int) -> list[Agent]:
+    def agents(self, recorded: Recorded, index: int) -> list[AgentWork]:
         return [
-            Agent(self._steps(agent), agent.after_step or 0)
+            AgentWork(self._steps(agent), agent.after_step or 0)
             for agent in recorded.turns[index].agents
         ]
 
@@ -101,15 +101,15 @@ class Trace:
     def _prompt_tokens(self, step: _ModelStep) -> int:
         return max(1, round(step.new_tokens * self._token_scale))
 
-    def _steps(self, agent: _Agent) -> list[Step]:
-        steps: list[Step] = []
+    def _steps(self, agent: _TracedAgent) -> list[StepWork]:
+        steps: list[StepWork] = []
         for step in agent.steps:
             if isinstance(step, _ToolStep):
-                steps.append(Step(TRACE_TOOL, 1, step.seconds))
+                steps.append(StepWork(TRACE_TOOL, 1, step.seconds))
                 continue
             fresh = self._prompt_tokens(step)
             if steps and steps[-1].name == TRACE_TOOL and not step.reset:
                 steps[-1].tokens, fresh = fresh, 0
             output = max(1, step.output_tokens)
-            steps.append(Step(MODEL, output, fresh_tokens=fresh, reset=step.reset))
+            steps.append(StepWork(MODEL, output, fresh_tokens=fresh, reset=step.reset))
         return steps

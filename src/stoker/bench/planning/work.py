@@ -11,7 +11,7 @@ HEAD_TOKENS = 100
 """How much of an agent's last value its consumers read."""
 
 
-class Step(Struct, array_like=True, gc=False):
+class StepWork(Struct, array_like=True, gc=False):
     name: str
     """`model`, or a tool's name."""
     tokens: int
@@ -30,26 +30,26 @@ class Step(Struct, array_like=True, gc=False):
     """The part of the prompt that this chat has sent or received before."""
 
 
-class Agent(Struct, array_like=True, gc=False):
-    steps: list[Step]
+class AgentWork(Struct, array_like=True, gc=False):
+    steps: list[StepWork]
     after_step: int = 0
     """The planner calls it after this step, and takes no further step until it has returned."""
     depends_on: int | None = None
-    """The index in `Turn.agents` of the earlier sibling whose result it takes."""
+    """The index in `TurnWork.agents` of the earlier sibling whose result it takes."""
 
 
-class Turn(Struct, array_like=True, gc=False):
+class TurnWork(Struct, array_like=True, gc=False):
     session: int
     index: int
     brief_tokens: int
-    agents: list[Agent]
+    agents: list[AgentWork]
     """The planner first. Its chat carries on across turns."""
     think_s: float
     """The pause after it."""
     floor_s: float = 0.0
 
 
-class Session(Struct, array_like=True, gc=False):
+class SessionWork(Struct, array_like=True, gc=False):
     number: int
     kind: str
     tenant: int
@@ -60,7 +60,7 @@ class Session(Struct, array_like=True, gc=False):
     """The pause before the first turn of a session that is opened before the run. Else None."""
 
 
-def price(turn: Turn, shared_tokens: int, planner_tokens: int, spec: ModelSpec) -> int:
+def price(turn: TurnWork, shared_tokens: int, planner_tokens: int, spec: ModelSpec) -> int:
     """Fill in prompt sizes, warm times and the floor. Returns the planner's context after it.
 
     `shared_tokens` are those of the kind and the tenant. `planner_tokens` is 0 in a first turn.
@@ -68,7 +68,7 @@ def price(turn: Turn, shared_tokens: int, planner_tokens: int, spec: ModelSpec) 
     planner, *children = turn.agents
     ends = [0.0] * len(turn.agents)
     heads = [min(HEAD_TOKENS, agent.steps[-1].tokens) for agent in turn.agents]
-    chat = _Chat(spec, shared_tokens, planner_tokens, turn.brief_tokens)
+    chat = _ChatTokens(spec, shared_tokens, planner_tokens, turn.brief_tokens)
     now = 0.0
     for position, step in enumerate(planner.steps):
         now = called = now + chat.take([step])
@@ -78,7 +78,7 @@ def price(turn: Turn, shared_tokens: int, planner_tokens: int, spec: ModelSpec) 
             begins, joined = called, 0
             if child.depends_on is not None:
                 begins, joined = ends[child.depends_on], heads[child.depends_on]
-            own = _Chat(spec, shared_tokens + turn.brief_tokens, 0, joined)
+            own = _ChatTokens(spec, shared_tokens + turn.brief_tokens, 0, joined)
             ends[index] = begins + own.take(child.steps)
             now = max(now, ends[index])
             if reads_heads(planner, position):
@@ -87,12 +87,12 @@ def price(turn: Turn, shared_tokens: int, planner_tokens: int, spec: ModelSpec) 
     return chat.known
 
 
-def reads_heads(planner: Agent, position: int) -> bool:
+def reads_heads(planner: AgentWork, position: int) -> bool:
     """Whether the agents called after this step feed a prompt, rather than a tool or the answer."""
     return position + 1 < len(planner.steps) and planner.steps[position + 1].name == MODEL
 
 
-class _Chat:
+class _ChatTokens:
     """The token counts of one chat as its steps go by."""
 
     def __init__(self, spec: ModelSpec, shared: int, known: int, joined: int) -> None:
@@ -101,7 +101,7 @@ class _Chat:
         self.known = known
         self.joined = joined
 
-    def take(self, steps: Sequence[Step]) -> float:
+    def take(self, steps: Sequence[StepWork]) -> float:
         total_s = 0.0
         for step in steps:
             if step.name == MODEL:

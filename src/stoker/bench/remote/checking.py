@@ -16,10 +16,10 @@ import numpy as np
 from msgspec import Struct, structs
 
 from stoker.bench.analysis.evidence import Array, row_type
-from stoker.bench.analysis.findings import Findings, find
+from stoker.bench.analysis.findings import RunFindings, find
 from stoker.bench.records import LAYOUTS, SESSION_SHIFT
 from stoker.bench.remote.run_spec import RunSpec
-from stoker.bench.runs import Course, Reading, Sample
+from stoker.bench.runs import ClockOffset, Course, Sample
 from stoker.net.tls import client_context
 
 PULL_S = 0.5
@@ -79,7 +79,7 @@ def connect(run_spec: RunSpec) -> aiohttp.ClientSession:
     )
 
 
-class Collector:
+class RecordCollector:
     """Copies one machine's records as they grow, so that its loss costs only the last moment's."""
 
     def __init__(self, http: aiohttp.ClientSession, url: str, folder: Path, wanted: Wanted) -> None:
@@ -90,7 +90,7 @@ class Collector:
         self.lost_at: list[float] = []
         self.restarts: list[tuple[float, float]] = []
         """When it last answered before each, and first answered after."""
-        self.clock: dict[int, Reading] = {}
+        self.clock: dict[int, ClockOffset] = {}
         """The surest reading of each period, since clocks drift."""
         self._http = http
         self._url = url
@@ -105,7 +105,7 @@ class Collector:
         except (aiohttp.ClientError, TimeoutError):
             return False
         least_s, most_s = fetched.answered_at - time.time(), fetched.asked_at - asked_at
-        reading = Reading(fetched.asked_at, (least_s + most_s) / 2, (most_s - least_s) / 2)
+        reading = ClockOffset(fetched.asked_at, (least_s + most_s) / 2, (most_s - least_s) / 2)
         period = int(asked_at // _CLOCK_PERIOD_S)
         self.clock[period] = min(
             reading, self.clock.get(period, reading), key=attrgetter("error_s")
@@ -131,7 +131,7 @@ class Checker:
         self, http: aiohttp.ClientSession, run_spec: RunSpec, folder: Path, part: int, parts: int
     ) -> None:
         self.collectors = {
-            name: Collector(
+            name: RecordCollector(
                 http, run_spec.url(name, "records"), folder / name, Wanted({}, part, parts)
             )
             for name in run_spec.machines
@@ -141,7 +141,7 @@ class Checker:
         self._stopping, self._stopped = asyncio.Event(), asyncio.Event()
 
     async def collect(self) -> None:
-        async def keep_pulling(collector: Collector) -> None:
+        async def keep_pulling(collector: RecordCollector) -> None:
             while not self._stopping.is_set():
                 await collector.pull()
                 await asyncio.sleep(self._gap_s)
@@ -164,9 +164,9 @@ class Checker:
         return msgspec.msgpack.encode(findings, enc_hook=_save)
 
 
-def decode_findings(data: bytes) -> Findings:
+def decode_findings(data: bytes) -> RunFindings:
     return msgspec.msgpack.decode(
-        data, type=Findings, dec_hook=lambda _, it: np.load(io.BytesIO(it))
+        data, type=RunFindings, dec_hook=lambda _, it: np.load(io.BytesIO(it))
     )
 
 

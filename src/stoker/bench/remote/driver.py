@@ -14,16 +14,16 @@ import msgspec
 import uvloop
 
 from stoker.bench.analysis.figures import Figures
-from stoker.bench.analysis.findings import Findings, find, merge
+from stoker.bench.analysis.findings import RunFindings, find, merge
 from stoker.bench.analysis.report import write_report
 from stoker.bench.kit import instance_index
-from stoker.bench.remote.checking import PULL_S, Checker, Collector, connect, decode_findings
+from stoker.bench.remote.checking import PULL_S, Checker, RecordCollector, connect, decode_findings
 from stoker.bench.remote.relay import placed_generators, relayed
 from stoker.bench.remote.run_spec import RunSpec
 from stoker.bench.runs import Course, Sample, Struck
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.staging.usage import Scraper
-from stoker.bench.users.generator import Generator, Generators, generating
+from stoker.bench.users.generator import Generator, LoadGenerators, generating
 from stoker.cluster.configuration.inputs import read_limited
 from stoker.cluster.machine.local import Launch
 from stoker.cluster.nodes.runtime import raise_file_limit
@@ -74,8 +74,8 @@ def report_again(out: Path, faults: Path | None, run_spec: RunSpec | None = None
     return write_report(course, find(course, out / "records"), out)
 
 
-async def _gather_findings(run_spec: RunSpec, course: Course) -> Findings:
-    async def ask(machine: str) -> Findings:
+async def _gather_findings(run_spec: RunSpec, course: Course) -> RunFindings:
+    async def ask(machine: str) -> RunFindings:
         url, patient = run_spec.url(machine, "findings"), aiohttp.ClientTimeout()
         try:
             async with http.post(url, data=io.BytesIO(body), timeout=patient) as response:
@@ -147,7 +147,7 @@ def _restarts(run_spec: RunSpec, checker: Checker) -> list[Struck]:
 
 def _generating(
     run_spec: RunSpec, connector: aiohttp.BaseConnector | None, out: Path
-) -> contextlib.AbstractAsyncContextManager[Generators[Generator]]:
+) -> contextlib.AbstractAsyncContextManager[LoadGenerators[Generator]]:
     if placed_generators(run_spec):
         return relayed(run_spec, connector)
     records = out / "records" / "driver"
@@ -168,7 +168,7 @@ async def _wait_ready(http: aiohttp.ClientSession, urls: dict[str, str]) -> None
         await asyncio.sleep(PULL_S)
 
 
-async def _keep_sampling(collectors: Sequence[Collector], samples: list[Sample]) -> None:
+async def _keep_sampling(collectors: Sequence[RecordCollector], samples: list[Sample]) -> None:
     while True:
         cpu_s, memory_mb, anon_mb = (Counter[str]() for _ in range(3))
         for starts in (list(collector.samples.values()) for collector in collectors):

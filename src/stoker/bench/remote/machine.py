@@ -10,9 +10,9 @@ from aiohttp import web
 from msgspec import structs
 
 from stoker.bench.planning.layout import role_of, setup_for
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.remote.checking import Checker, MachineRecords, Wanted, connect, new_rows
-from stoker.bench.remote.relay import Relay
+from stoker.bench.remote.relay import GeneratorRelay
 from stoker.bench.remote.run_spec import RunSpec
 from stoker.bench.runs import Course
 from stoker.bench.staging.conductor import Say
@@ -38,13 +38,13 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
     raise_file_limit()
     for folder in (data / "logs", records):
         folder.mkdir(parents=True, exist_ok=True)
-    setup = setup_for(Plan(job.scenario), job.speed, str(records))
+    setup = setup_for(WorkPlan(job.scenario), job.speed, str(records))
     write_app(setup, app)
     config = structs.replace(run_spec.config, app=str(app), data=str(data / "cluster"))
     cluster = LocalCluster(config, logs=data / "logs")
     fleets = {name: fleet for name, fleet in run_spec.standins.items() if name in names}
     standins = Standins(fleets, setup, data, lambda name: Launch())
-    relay = Relay(run_spec, machine, records, data / "logs")
+    relay = GeneratorRelay(run_spec, machine, records, data / "logs")
 
     def roles() -> dict[int, str]:
         children = cluster.children | standins.children
@@ -71,7 +71,7 @@ async def serve(run_spec: RunSpec, machine: str, data: Path, records: Path, say:
         server.router.add_post("/findings", findings)
         duties.append(checker.collect)
     server.router.add_post("/records", fetched)
-    server.router.add_get(Relay.ROUTE, relay.handle)
+    server.router.add_get(GeneratorRelay.ROUTE, relay.handle)
     runner = web.AppRunner(server, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     assert run_spec.config.tls is not None

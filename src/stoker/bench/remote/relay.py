@@ -16,14 +16,14 @@ from aiohttp import web
 
 from stoker.bench.planning.layout import generator_name
 from stoker.bench.remote.run_spec import RunSpec
-from stoker.bench.users.generator import Generator, Generators, Spawned
+from stoker.bench.users.generator import Generator, LoadGenerators, Spawned
 from stoker.cluster.machine.local import Launch
 from stoker.errors import Unavailable
 
 _POST_S = 0.25
 
 
-class Relay:
+class GeneratorRelay:
     """A machine's side. A generator lives as long as its socket."""
 
     ROUTE = r"/load/{index:\d+}"
@@ -111,7 +111,7 @@ def placed_generators(run_spec: RunSpec) -> list[tuple[int, str]]:
 @contextlib.asynccontextmanager
 async def relayed(
     run_spec: RunSpec, connector: aiohttp.BaseConnector | None
-) -> AsyncIterator[Generators[Relayed]]:
+) -> AsyncIterator[LoadGenerators[Relayed]]:
     """Every placed generator, with its starting sessions open."""
     async with contextlib.AsyncExitStack() as stack:
         http = aiohttp.ClientSession(
@@ -122,6 +122,6 @@ async def relayed(
         for index, machine in placed_generators(run_spec):
             connecting = http.ws_connect(run_spec.url(machine, f"load/{index}"))
             handles.append(Relayed(machine, await stack.enter_async_context(connecting)))
-        generators = Generators(handles)
+        generators = LoadGenerators(handles)
         await generators.ready()
         yield generators

@@ -9,9 +9,9 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct, structs
 
-from stoker.bench.planning.layout import Layout, lay_out, model_specs, setup_for
-from stoker.bench.planning.plan import Plan
-from stoker.bench.runs import POOLED, Job
+from stoker.bench.planning.layout import ProcessLayout, lay_out, model_specs, setup_for
+from stoker.bench.planning.plan import WorkPlan
+from stoker.bench.runs import POOLED, RunRequest
 from stoker.bench.staging.standins import place_standins
 from stoker.bench.users.generator import LoadSpec
 from stoker.cluster.configuration.credentials import (
@@ -23,7 +23,7 @@ from stoker.cluster.configuration.credentials import (
 from stoker.cluster.configuration.validation import validate
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
-from stoker.standins.server import Fleet
+from stoker.standins.server import FleetSpec
 
 _FILE = "run.json"
 _GLOBALS = 2
@@ -32,10 +32,10 @@ _Names = Sequence[str]
 
 class RunSpec(Struct, kw_only=True):
     format: int = 1
-    job: Job
-    layout: Layout
+    job: RunRequest
+    layout: ProcessLayout
     config: ClusterConfig
-    standins: dict[str, Fleet]
+    standins: dict[str, FleetSpec]
     machines: dict[str, list[str]]
     """The names of each machine's processes."""
     port: int
@@ -54,12 +54,12 @@ class RunSpec(Struct, kw_only=True):
         """For that load generator, on the machine that read this run spec."""
         job, config = self.job, self.config
         hosts = [f"https://{node.http}" for node in config.nodes if node.role == "host"]
-        setup = setup_for(Plan(job.scenario), job.speed, str(records))
+        setup = setup_for(WorkPlan(job.scenario), job.speed, str(records))
         return LoadSpec(job, setup, self.layout.crowds[index], hosts, config.tls, self.token)
 
 
 def write_run_spec(
-    job: Job,
+    job: RunRequest,
     ledger: Sequence[str],
     others: Sequence[str],
     port: int,
@@ -81,7 +81,7 @@ def write_run_spec(
     if folder.exists() and any(folder.iterdir()):
         raise ConfigError(f"{folder} is not empty")
     job = _sized(job, len(others), len(load), len(hosts))
-    plan = Plan(job.scenario)
+    plan = WorkPlan(job.scenario)
     layout = lay_out(job, plan, len(others))
     layout.globals *= 1 if job.scenario.cluster.globals else _GLOBALS
     for crowd in layout.crowds:
@@ -135,7 +135,12 @@ def read_run_spec(folder: Path) -> RunSpec:
 
 
 def _place(
-    job: Job, layout: Layout, ledger: _Names, hosts: _Names, others: _Names, load: _Names
+    job: RunRequest,
+    layout: ProcessLayout,
+    ledger: _Names,
+    hosts: _Names,
+    others: _Names,
+    load: _Names,
 ) -> dict[str, str]:
     def by_cell(machines: _Names) -> list[Iterator[str]]:
         edges = [len(machines) * cell // layout.cells for cell in range(layout.cells + 1)]
@@ -158,7 +163,7 @@ def _place(
     return machine_of
 
 
-def _sized(job: Job, machines: int, load_machines: int, host_machines: int) -> Job:
+def _sized(job: RunRequest, machines: int, load_machines: int, host_machines: int) -> RunRequest:
     scenario, chosen = job.scenario, job.scenario.cluster
     if scenario.faults:
         raise ConfigError(

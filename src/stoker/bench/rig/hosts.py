@@ -14,12 +14,12 @@ from stoker.policy.interface import Dispatcher, TurnInfo
 from stoker.protocol.messages import Message
 from stoker.protocol.steps import (
     Advise,
+    ChatDelta,
     Done,
     Drop,
     Invoke,
     Moved,
     Need,
-    Prompt,
     Publish,
     Report,
     Run,
@@ -116,7 +116,7 @@ class RigHost:
             prompt = None
             if transcript is not None and (chat := self.chats.get(name)):
                 chat.home, chat.home_count = instance, len(transcript)
-                prompt = Prompt(name, 0, transcript.digests[0], transcript.messages[:])
+                prompt = ChatDelta(name, 0, transcript.digests[0], transcript.messages[:])
             self._instances.receive(self.name, Advise(instance, name, advice, prompt))
         for turn in policy.rebinds(now):
             if (lease := self.leases.get(turn.session)) and lease.sandbox:
@@ -149,14 +149,14 @@ class RigHost:
 
     def _send(self, step: RigStep, instance: str, whole: bool = False) -> None:
         step.instance, key = instance, str(step.number)
-        work: Prompt | Invoke
+        work: ChatDelta | Invoke
         if (transcript := step.transcript) is None:
             work = Invoke(step.name, step.args, "")
         else:
             chat = step.blank
             base = chat.home_count if chat.home == instance and not whole else 0
             base = min(base, len(transcript.messages))
-            work = Prompt(chat.name, base, transcript.digests[base], transcript.messages[base:])
+            work = ChatDelta(chat.name, base, transcript.digests[base], transcript.messages[base:])
         hint, session = self.policy.hint(step, self.now()), step.agent.turn.session
         self._instances.steps[key] = step
         run = Run(instance, key, self._shard, _EPOCH, 1, session, work, None, hint, pool=step.pool)

@@ -7,21 +7,21 @@ from functools import partial
 
 from stoker.bench.kit import MODEL_POOL, Kit, instance_index, model_name, sandbox_name
 from stoker.bench.planning.layout import model_specs
-from stoker.bench.planning.plan import Plan
+from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.rig.chats import BlankMessage
 from stoker.bench.rig.steps import RigStep
 from stoker.config import SANDBOX_POOL
-from stoker.control.effects import Retain, Send, Start, StartWarm, WakeAt
+from stoker.control.effects import Retain, SendMessage, SetAlarm, StartJob, StartWarm
 from stoker.control.switchboard import Switchboard
-from stoker.membership import Member
+from stoker.membership import EnrolledNode
 from stoker.policy.interface import Rank, Scheduler
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import OK, Result, Timing, failed
 from stoker.protocol.signals import Instance
 from stoker.protocol.steps import Run
-from stoker.standins.core import FINISHED, Request
+from stoker.standins.core import FINISHED, EngineRequest
 from stoker.standins.engine import Tokenizer
-from stoker.standins.runner import Runner
+from stoker.standins.runner import CoreDriver
 from stoker.standins.tiers import Tier
 
 NODE = "instances-0"
@@ -34,7 +34,7 @@ the clock."""
 class Instances:
     def __init__(
         self,
-        plan: Plan,
+        plan: WorkPlan,
         kit: Kit,
         shared: Tier | None,
         shards: int,
@@ -45,7 +45,7 @@ class Instances:
         """Those that hosts have sent, by key. A stand-in learns its task here."""
         self.listeners: dict[str, Callable[[Message], None]] = {}
         """The other nodes, by address."""
-        self.runners: dict[str, Runner] = {}
+        self.runners: dict[str, CoreDriver] = {}
         self._kit = kit
         self._tokenizers: dict[str, Tokenizer] = {}
         self._loop = loop = asyncio.get_running_loop()
@@ -53,14 +53,16 @@ class Instances:
         described, sandboxes = [], plan.scenario.sandboxes
         for index, spec in enumerate(model_specs(plan, 1.0)):
             name, sizes = model_name(index), (spec.slots, spec.cache_tokens, spec.block_tokens)
-            self.runners[name] = Runner(name, spec, loop.time, kit.wall, kit.record_model, shared)
+            self.runners[name] = CoreDriver(
+                name, spec, loop.time, kit.wall, kit.record_model, shared
+            )
             self._tokenizers[name], tier = Tokenizer(spec), spec.host_blocks * spec.block_tokens
             described.append(Instance(name, MODEL_POOL, *sizes, spec.takes_hints, tier))
         for index in range(sandboxes.instances):
             described.append(Instance(sandbox_name(index), SANDBOX_POOL, sandboxes.slots))
         for instance in described:
             self.board.equip(instance, loop.time()).serving = True
-        self.member = Member(NODE, "instances", NODE, "", tuple(described))
+        self.member = EnrolledNode(NODE, "instances", NODE, "", tuple(described))
 
     def receive(self, sender: str, message: Message) -> None:
         self.board.on_message(sender, message, self._loop.time())
@@ -75,22 +77,22 @@ class Instances:
         outbox = self.board.outbox
         while outbox:
             effect = outbox.popleft()
-            if type(effect) is Send and effect.address == NODE:
+            if type(effect) is SendMessage and effect.address == NODE:
                 self._loop.call_later(_PEER_MESSAGE_S, self.receive, NODE, effect.message)
-            elif type(effect) is Send:
+            elif type(effect) is SendMessage:
                 self.listeners[effect.address](effect.message)
-            elif type(effect) is Start:
+            elif type(effect) is StartJob:
                 self._start(effect)
             elif type(effect) is StartWarm:
                 self._warm(effect)
             elif type(effect) is Retain:
                 self._retain(effect)
-            elif type(effect) is WakeAt:
+            elif type(effect) is SetAlarm:
                 self._set_alarm(effect)
             else:
                 raise AssertionError(f"the rig cannot perform {effect}")
 
-    def _start(self, start: Start) -> None:
+    def _start(self, start: StartJob) -> None:
         run, kit = start.run, self._kit
         step = self.steps[run.key]
         plan = step.plan
@@ -103,11 +105,11 @@ class Instances:
             self._loop.call_later(restore_s + run_s, self._ran, run, started_at, run_s)
         else:
             sizes = plan.prompt_tokens, plan.tokens
-            step.request = Request(step.reply.names, *sizes, start.priority, step.chat)
+            step.request = EngineRequest(step.reply.names, *sizes, start.priority, step.chat)
             step.request.tag, step.spec = f"{step.number:x}", self.runners[run.instance].spec
             self._submit(run.instance, step.request, partial(self._answered, run, step))
 
-    def _submit(self, instance: str, request: Request, finished: Callable[[], None]) -> None:
+    def _submit(self, instance: str, request: EngineRequest, finished: Callable[[], None]) -> None:
         def soon() -> None:
             self._loop.call_soon(finished)
 
@@ -143,7 +145,7 @@ class Instances:
             tokens = min(tokens, order.cut.tokens)
         elif order.cut:
             tokens = min(tokens, tokens * order.cut.size // order.transcript.sizes[-1] + 1)
-        request = Request(last.names, tokens, 1, order.engine_priority, order.chat)
+        request = EngineRequest(last.names, tokens, 1, order.engine_priority, order.chat)
         request.as_ids = bool(order.cut) and spec.takes_ids
         self._loop.call_later(
             delay_s, self._submit, name, request, lambda: self._warmed(start, _result(request, b""))
@@ -161,7 +163,7 @@ class Instances:
             else:
                 server.release(order.chat)
 
-    def _set_alarm(self, wake: WakeAt) -> None:
+    def _set_alarm(self, wake: SetAlarm) -> None:
         if earlier := self._alarms.get(wake.instance):
             earlier.cancel()
         self._alarms[wake.instance] = self._loop.call_at(wake.at_s, self._ring, wake.instance)
@@ -171,7 +173,7 @@ class Instances:
         self._flush()
 
 
-def _result(request: Request, value: bytes) -> Result:
+def _result(request: EngineRequest, value: bytes) -> Result:
     timing = Timing(
         service_s=request.ended_s - request.arrived_s,
         prompt_tokens=request.prompt_tokens,

@@ -7,17 +7,17 @@ from random import Random
 
 from stoker.bench.analysis.losses import LOSSES
 from stoker.bench.kit import Kit, model_name
-from stoker.bench.planning.layout import Layout, PlannedFault, setup_for, shared_tier
-from stoker.bench.planning.plan import Plan
-from stoker.bench.records import Table
+from stoker.bench.planning.layout import PlannedFault, ProcessLayout, setup_for, shared_tier
+from stoker.bench.planning.plan import WorkPlan
+from stoker.bench.records import RowWriter
 from stoker.bench.rig.hosts import RigHost
 from stoker.bench.rig.instances import NODE, Instances
 from stoker.bench.rig.sessions import RigService
-from stoker.bench.runs import Course, Job
+from stoker.bench.runs import Course, RunRequest
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.users.load import Crowd, Users
-from stoker.control.global_controller import Overview
-from stoker.membership import Member
+from stoker.control.global_controller import LatestSignals
+from stoker.membership import EnrolledNode
 from stoker.policy.interface import Planner, Setting
 from stoker.policy.registry import load_policy
 from stoker.protocol.steps import Summarise
@@ -31,7 +31,9 @@ _COMMIT_EVERY_MS, _WRITE_MS = 10.0, 5.0
 _WALL_START_S = 1e6
 
 
-async def play(job: Job, plan: Plan, layout: Layout, records: Path, say: Say) -> Course:
+async def play(
+    job: RunRequest, plan: WorkPlan, layout: ProcessLayout, records: Path, say: Say
+) -> Course:
     scenario, policy = job.scenario, load_policy(job.runtime_policy)
     kit = Kit(setup_for(plan, 1.0, str(records)), running_loop().clock_from(_WALL_START_S))
 
@@ -54,7 +56,7 @@ async def play(job: Job, plan: Plan, layout: Layout, records: Path, say: Say) ->
         RigHost(name := f"host-{n}", n, policy.dispatcher(setting(name)), instances, commit_s)
         for n in range(layout.hosts)
     ]
-    service = RigService(hosts, kit, scenario.models.spec(), Table(records, LOSSES))
+    service = RigService(hosts, kit, scenario.models.spec(), RowWriter(records, LOSSES))
     users = Users(plan, kit, service, Crowd(list(range(scenario.load.sessions)), job.cap))
     async with asyncio.TaskGroup() as group:
         ticking = group.create_task(_tick(policy.planner(setting(_GLOBAL)), hosts, instances))
@@ -74,10 +76,10 @@ async def play(job: Job, plan: Plan, layout: Layout, records: Path, say: Say) ->
 
 async def _tick(planner: Planner, hosts: Sequence[RigHost], instances: Instances) -> None:
     """Pass round loads, summaries and directives. A directive rests on the last tick's word."""
-    overview, now = Overview(), asyncio.get_running_loop().time
+    overview, now = LatestSignals(), asyncio.get_running_loop().time
     instances.listeners[_GLOBAL] = lambda message: overview.on_message(message, now())
-    members = [instances.member, Member(_GLOBAL, "global", _GLOBAL, "")]
-    members += [Member(host.name, "host", host.name, "") for host in hosts]
+    members = [instances.member, EnrolledNode(_GLOBAL, "global", _GLOBAL, "")]
+    members += [EnrolledNode(host.name, "host", host.name, "") for host in hosts]
     instances.board.on_membership(members, ())
     overview.on_membership(members, ())
     while True:

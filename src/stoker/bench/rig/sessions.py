@@ -8,8 +8,8 @@ from stoker.bench.analysis import losses
 from stoker.bench.kit import MODEL_POOL, ROOT_AGENT, Kit
 from stoker.bench.planning.layout import check_fits
 from stoker.bench.planning.scenario import MODEL
-from stoker.bench.planning.work import Session, Step, Turn
-from stoker.bench.records import WHOLE, Table, step_id
+from stoker.bench.planning.work import SessionWork, StepWork, TurnWork
+from stoker.bench.records import WHOLE, RowWriter, step_id
 from stoker.bench.rig.chats import BlankChat
 from stoker.bench.rig.hosts import RigHost, SandboxLease
 from stoker.bench.rig.steps import RigStep, add_losses
@@ -23,14 +23,16 @@ class RigService:
 
     own_refusals = 0
 
-    def __init__(self, hosts: Sequence[RigHost], kit: Kit, spec: ModelSpec, lost: Table) -> None:
+    def __init__(
+        self, hosts: Sequence[RigHost], kit: Kit, spec: ModelSpec, lost: RowWriter
+    ) -> None:
         self.kit = kit
         self.spec = spec
         self.lost = lost
         self.working: dict[_RigVisit, None] = {}
         self._hosts = hosts
 
-    async def open(self, session: Session, first: Turn | None, ticket: str) -> "_RigVisit":
+    async def open(self, session: SessionWork, first: TurnWork | None, ticket: str) -> "_RigVisit":
         host = Random(session.number).choice(self._hosts)
         await host.admit(f"tenant-{session.tenant}", ticket)
         return _RigVisit(self, host, session, opened_by_turn=first is not None)
@@ -42,7 +44,7 @@ class RigService:
 
 class _RigVisit:
     def __init__(
-        self, service: RigService, host: RigHost, session: Session, opened_by_turn: bool
+        self, service: RigService, host: RigHost, session: SessionWork, opened_by_turn: bool
     ) -> None:
         self.service = service
         self.host = host
@@ -57,10 +59,10 @@ class _RigVisit:
         if not opened_by_turn:  # To a host, a session's start is a turn with no steps.
             self._end(self._begin())
 
-    async def send(self, turn: Turn) -> None:
+    async def send(self, turn: TurnWork) -> None:
         """`answer` plays it."""
 
-    async def answer(self, turn: Turn) -> str:
+    async def answer(self, turn: TurnWork) -> str:
         service, planner = self.service, self._planner
         check_fits([turn], service.spec)
         self._opening, self._let_in_at = step_id(turn.session, turn.index), service.kit.wall()
@@ -107,7 +109,7 @@ class _RigVisit:
         self.host.policy.turn_ended(info, True, now)
         self.host.leases[self._name] = SandboxLease()  # No workspace outlives its turn.
 
-    async def _delegate(self, turn: Turn, indexes: list[int]) -> None:
+    async def _delegate(self, turn: TurnWork, indexes: list[int]) -> None:
         tasks: dict[int | None, asyncio.Task[list[float]]] = {}
         async with asyncio.TaskGroup() as group:
             for index in indexes:
@@ -115,7 +117,7 @@ class _RigVisit:
                 tasks[index] = group.create_task(self._develop(turn, index, needed))
 
     async def _develop(
-        self, turn: Turn, index: int, needed: asyncio.Task[list[float]] | None
+        self, turn: TurnWork, index: int, needed: asyncio.Task[list[float]] | None
     ) -> list[float]:
         """Returns what was lost up to its end. The last to end leaves that to the planner."""
         planner, first = self._planner, step_id(turn.session, turn.index, index)
@@ -154,10 +156,10 @@ class _RigAgent:
         self.info = AgentInfo(turn, parent, name, self._steps_done)
         self._host.policy.agent_began(self.info, self._host.now())
 
-    def brief(self, turn: Turn) -> None:
+    def brief(self, turn: TurnWork) -> None:
         self._share(f"brief {turn.session} {turn.index}", turn.brief_tokens)
 
-    async def take(self, number: int, plan: Step) -> None:
+    async def take(self, number: int, plan: StepWork) -> None:
         host, chat = self._host, self._chat
         if plan.name == MODEL:
             if plan.reset:

@@ -3,11 +3,11 @@
 import asyncio
 
 from stoker.bench.analysis import losses
-from stoker.bench.planning.work import Step
+from stoker.bench.planning.work import StepWork
 from stoker.bench.rig.chats import BlankChat, BlankMessage
 from stoker.policy.interface import StepInfo
 from stoker.protocol.outcomes import Timing
-from stoker.standins.core import Request
+from stoker.standins.core import EngineRequest
 from stoker.standins.spec import ModelSpec
 
 
@@ -19,14 +19,14 @@ class RigStep(StepInfo):
     )  # fmt: skip
 
     number: int
-    plan: Step
+    plan: StepWork
     blank: BlankChat
     reply: BlankMessage
     workspace: str | None
     """The sandbox of its agent's last stateful step."""
     sent_s: float
     """When it passed the gate."""
-    request: Request
+    request: EngineRequest
     spec: ModelSpec
     """That of the server which had the request."""
     done: asyncio.Future[Timing]

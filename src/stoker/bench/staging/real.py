@@ -12,13 +12,19 @@ import aiohttp
 from stoker.bench.faults import Injector
 from stoker.bench.faults.drains import drain
 from stoker.bench.kit import Setup
-from stoker.bench.planning.layout import Layout, PlannedFault, model_specs, role_of, setup_for
-from stoker.bench.planning.plan import Plan
-from stoker.bench.runs import Course, Job
+from stoker.bench.planning.layout import (
+    PlannedFault,
+    ProcessLayout,
+    model_specs,
+    role_of,
+    setup_for,
+)
+from stoker.bench.planning.plan import WorkPlan
+from stoker.bench.runs import Course, RunRequest
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.staging.standins import Standins, drop_caches, place_standins
 from stoker.bench.staging.usage import Meter, Scraper
-from stoker.bench.users.generator import Generators, LoadSpec, Spawned, generating
+from stoker.bench.users.generator import LoadGenerators, LoadSpec, Spawned, generating
 from stoker.bench.users.load import Progress
 from stoker.client import AsyncClient
 from stoker.cluster.machine.local import LocalCluster
@@ -39,7 +45,9 @@ def write_app(setup: Setup, path: Path) -> None:
 class RealRun:
     """Everything that one run starts. `folder` gets their data, logs and records."""
 
-    def __init__(self, job: Job, plan: Plan, layout: Layout, folder: Path, say: Say) -> None:
+    def __init__(
+        self, job: RunRequest, plan: WorkPlan, layout: ProcessLayout, folder: Path, say: Say
+    ) -> None:
         self._job = job
         self._plan = plan
         self._layout = layout
@@ -50,7 +58,7 @@ class RealRun:
             layout.planned_faults, layout.names(job), job.scenario.seed, folder
         )
         self._cluster: LocalCluster | None = None
-        self._generators = Generators[Spawned]()
+        self._generators = LoadGenerators[Spawned]()
 
     async def run(self) -> Course:
         job, injector = self._job, self._injector

@@ -8,15 +8,15 @@ from stoker import sim
 from stoker.bench.faults.drains import drain
 from stoker.bench.kit import Kit, instance_index
 from stoker.bench.planning.layout import (
-    Layout,
     PlannedFault,
+    ProcessLayout,
     generator_name,
     model_specs,
     setup_for,
     shared_tier,
 )
-from stoker.bench.planning.plan import Plan
-from stoker.bench.runs import Course, Job
+from stoker.bench.planning.plan import WorkPlan
+from stoker.bench.runs import Course, RunRequest
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.users.load import Users
 from stoker.bench.users.service import StokerService
@@ -28,7 +28,9 @@ from stoker.standins.engine import IdleChats, StandinEngine
 _FOR_EVER_S = 1e9
 
 
-async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say) -> Course:
+async def simulate(
+    job: RunRequest, plan: WorkPlan, layout: ProcessLayout, records: Path, say: Say
+) -> Course:
     scenario, specs = job.scenario, model_specs(plan, job.speed)
     kit = Kit(setup_for(plan, job.speed, str(records)), life=sim.current_node)
     engines: dict[int, StandinEngine] = {}

@@ -15,10 +15,10 @@ from stoker.bench.kit import Kit, Setup, model_name
 from stoker.bench.planning.layout import standins_name
 from stoker.cluster.configuration.layout import free_port
 from stoker.cluster.machine.local import Launch
-from stoker.cluster.machine.processes import Child
+from stoker.cluster.machine.processes import ChildProcess
 from stoker.errors import Unavailable
 from stoker.observe.garbage import collect_garbage
-from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.server import FleetSpec, Served, serving
 from stoker.standins.spec import ModelSpec
 
 _READY_S = 120.0
@@ -27,7 +27,7 @@ _READY_S = 120.0
 class Posting(Struct):
     """One process's file."""
 
-    fleet: Fleet
+    fleet: FleetSpec
     setup: Setup
 
 
@@ -36,13 +36,13 @@ def place_standins(
     specs: Sequence[ModelSpec],
     ip_of: Callable[[str], str],
     port_of: Callable[[str], int] = lambda name: free_port(),
-) -> tuple[dict[str, Fleet], list[str]]:
+) -> tuple[dict[str, FleetSpec], list[str]]:
     """Each process's servers, by its name, and each model server's URL."""
     fleets, urls = {}, [""] * len(specs)
     for index, group in enumerate(groups):
         name = standins_name(index)
         servers = [Served(model_name(n), port_of(name), specs[n]) for n in group]
-        fleets[name] = Fleet(servers=servers, host=ip_of(name))
+        fleets[name] = FleetSpec(servers=servers, host=ip_of(name))
         for n, served in zip(group, servers, strict=True):
             urls[n] = f"http://{ip_of(name)}:{served.port}"
     return fleets, urls
@@ -57,9 +57,13 @@ async def drop_caches(urls: Iterable[str]) -> None:
 
 class Standins:
     def __init__(
-        self, fleets: dict[str, Fleet], setup: Setup, folder: Path, launch: Callable[[str], Launch]
+        self,
+        fleets: dict[str, FleetSpec],
+        setup: Setup,
+        folder: Path,
+        launch: Callable[[str], Launch],
     ) -> None:
-        self.children: dict[str, Child] = {}
+        self.children: dict[str, ChildProcess] = {}
         self._folder = folder
         self._launch = launch
         for name, fleet in fleets.items():
@@ -72,7 +76,7 @@ class Standins:
     def start(self, name: str) -> None:
         command = [sys.executable, "-m", __name__, str(self._folder / f"{name}.json")]
         launch, log = self._launch(name), self._folder / "logs" / f"{name}.log"
-        self.children[name] = Child(command, log, launch.env, launch.prefix)
+        self.children[name] = ChildProcess(command, log, launch.env, launch.prefix)
 
     def kill(self, name: str) -> None:
         if child := self.children.pop(name, None):

@@ -21,9 +21,9 @@ from msgspec import Struct
 
 from stoker.bench.kit import Kit, Setup, collecting_seldom
 from stoker.bench.planning.layout import generator_name
-from stoker.bench.planning.plan import Plan
-from stoker.bench.runs import Course, Job
-from stoker.bench.users.load import Crowd, Progress, Service, Users
+from stoker.bench.planning.plan import WorkPlan
+from stoker.bench.runs import Course, RunRequest
+from stoker.bench.users.load import Crowd, Progress, SystemUnderTest, Users
 from stoker.bench.users.service import StokerService
 from stoker.client import AsyncClient
 from stoker.cluster.machine.local import Launch
@@ -38,7 +38,7 @@ _LINE_BYTES_MAX = 1 << 26
 
 
 class LoadSpec(Struct):
-    job: Job
+    job: RunRequest
     setup: Setup
     crowd: Crowd
     urls: list[str]
@@ -138,7 +138,7 @@ class Spawned(Generator):
 G = TypeVar("G", bound=Generator, covariant=True)
 
 
-class Generators(tuple[G, ...]):
+class LoadGenerators(tuple[G, ...]):
     async def ready(self) -> None:
         await asyncio.gather(*(generator.ready() for generator in self))
 
@@ -160,7 +160,7 @@ class Generators(tuple[G, ...]):
 @contextlib.asynccontextmanager
 async def generating(
     charges: Sequence[LoadSpec], launch: Callable[[str], Launch], logs: Path
-) -> AsyncIterator[Generators[Spawned]]:
+) -> AsyncIterator[LoadGenerators[Spawned]]:
     """A process for each charge, with its starting sessions open."""
     spawned: list[Spawned] = []
     await asyncio.to_thread(logs.mkdir, parents=True, exist_ok=True)
@@ -168,7 +168,7 @@ async def generating(
         for index, load_spec in enumerate(charges):
             name = generator_name(index)
             spawned.append(await Spawned.start(load_spec, launch(name), logs / f"{name}.log"))
-        generators = Generators(spawned)
+        generators = LoadGenerators(spawned)
         await generators.ready()
         yield generators
     finally:
@@ -177,7 +177,7 @@ async def generating(
 
 
 @contextlib.asynccontextmanager
-async def _service(load_spec: LoadSpec, kit: Kit) -> AsyncIterator[Service]:
+async def _service(load_spec: LoadSpec, kit: Kit) -> AsyncIterator[SystemUnderTest]:
     if load_spec.job.peer:
         from stoker.bench.peers import peer_service
 
@@ -217,7 +217,7 @@ async def _serve() -> None:
     load_spec = msgspec.json.decode(await lines.readline(), type=LoadSpec)
     kit, lags = Kit(load_spec.setup), [0.0, 0.0]
     async with _service(load_spec, kit) as service:
-        users = Users(Plan(load_spec.job.scenario), kit, service, load_spec.crowd)
+        users = Users(WorkPlan(load_spec.job.scenario), kit, service, load_spec.crowd)
         await users.prepare()
         _post(ProgressReport(users.progress()))
         epoch_at = float(await lines.readline())

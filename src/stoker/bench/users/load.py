@@ -9,8 +9,8 @@ from typing import Protocol
 from msgspec import Struct
 
 from stoker.bench.kit import Kit
-from stoker.bench.planning.plan import Plan
-from stoker.bench.planning.work import Session, Turn
+from stoker.bench.planning.plan import WorkPlan
+from stoker.bench.planning.work import SessionWork, TurnWork
 from stoker.bench.records import Seen, digest, step_id
 from stoker.bench.runs import UNREAD
 from stoker.errors import Refused, StokerError
@@ -25,8 +25,8 @@ _AUDIT_S = 120.0
 class Visit(Protocol):
     """One admitted session."""
 
-    async def send(self, turn: Turn) -> None: ...
-    async def answer(self, turn: Turn) -> str:
+    async def send(self, turn: TurnWork) -> None: ...
+    async def answer(self, turn: TurnWork) -> str:
         """Raises `StokerError` if the session fails."""
 
     async def audit(self) -> None:
@@ -35,13 +35,13 @@ class Visit(Protocol):
     async def close(self) -> None: ...
 
 
-class Service(Protocol):
+class SystemUnderTest(Protocol):
     """What the users talk to: Stoker, or a peer."""
 
     own_refusals: int
     """Those that it has waited out by itself."""
 
-    async def open(self, session: Session, first: Turn | None, ticket: str) -> Visit:
+    async def open(self, session: SessionWork, first: TurnWork | None, ticket: str) -> Visit:
         """Raises `Refused`. `first` is sent along with the request."""
 
 
@@ -71,7 +71,7 @@ class Progress(Struct):
 class Users:
     """`prepare`, then `play` until cancelled, then `audit`."""
 
-    def __init__(self, plan: Plan, kit: Kit, service: Service, crowd: Crowd) -> None:
+    def __init__(self, plan: WorkPlan, kit: Kit, service: SystemUnderTest, crowd: Crowd) -> None:
         self._progress = Progress()
         self._refusals = 0
         self._plan = plan
@@ -115,7 +115,7 @@ class Users:
         with contextlib.suppress(Refused):
             await self._open(self._plan.session(seat)[0], None, "")
 
-    async def _open(self, session: Session, first: Turn | None, ticket: str) -> Visit:
+    async def _open(self, session: SessionWork, first: TurnWork | None, ticket: str) -> Visit:
         visit = self._visits[session.number] = await self._service.open(session, first, ticket)
         self._kit.record_visit(Seen.ADMITTED, step_id(session.number, 0))
         return visit
@@ -143,7 +143,7 @@ class Users:
             self._visits.pop(number, None)
             number += self._plan.scenario.load.sessions
 
-    async def _stay(self, session: Session, turns: Iterator[Turn]) -> None:
+    async def _stay(self, session: SessionWork, turns: Iterator[TurnWork]) -> None:
         if session.first_think_s is not None:
             await self._think(session.first_think_s)
         for _ in range(session.turns):
@@ -154,7 +154,7 @@ class Users:
             await visit.audit()
         await visit.close()
 
-    async def _take(self, session: Session, turn: Turn) -> float:
+    async def _take(self, session: SessionWork, turn: TurnWork) -> float:
         """Play a turn, and return the pause after it. A failure counts as a wrong answer."""
         progress, step = self._progress, step_id(session.number, turn.index)
         awaited = self._now_s() < self._plan.scenario.run.window_end_s
@@ -175,7 +175,7 @@ class Users:
             progress.answered += 1
         return turn.think_s
 
-    async def _request(self, session: Session, turn: Turn) -> Visit:
+    async def _request(self, session: SessionWork, turn: TurnWork) -> Visit:
         visit, ticket = self._visits.get(session.number), ""
         while True:
             try:

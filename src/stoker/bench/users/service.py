@@ -1,10 +1,10 @@
 """Stoker as the users see it: through the public client."""
 
 from stoker.bench.kit import ROOT_AGENT, Kit
-from stoker.bench.planning.work import Session, Turn
+from stoker.bench.planning.work import SessionWork, TurnWork
 from stoker.bench.records import Seen, digest, step_id
 from stoker.bench.users.load import Visit
-from stoker.bench.workload.app import Answer
+from stoker.bench.workload.app import TurnAnswer
 from stoker.client import AsyncClient, AsyncSession
 from stoker.client.errors import InDoubt
 from stoker.errors import NotFound
@@ -17,7 +17,7 @@ class StokerService:
         self.client = client
         self.kit = kit
 
-    async def open(self, session: Session, first: Turn | None, ticket: str) -> Visit:
+    async def open(self, session: SessionWork, first: TurnWork | None, ticket: str) -> Visit:
         try:
             handle = await self.client.open(
                 ROOT_AGENT,
@@ -39,16 +39,16 @@ class _Visit:
         self._handle = handle
         self._number = number
 
-    async def send(self, turn: Turn) -> None:
+    async def send(self, turn: TurnWork) -> None:
         try:
             await self._handle.send(turn, id=f"turn-{turn.index}")
         except NotFound:
             self._see(Seen.LOST, turn.index)
             raise
 
-    async def answer(self, turn: Turn) -> str:
+    async def answer(self, turn: TurnWork) -> str:
         try:
-            while (answer := (await self._handle.next_event(Answer)).value).turn < turn.index:
+            while (answer := (await self._handle.next_event(TurnAnswer)).value).turn < turn.index:
                 self._see(Seen.REPEATED, answer.turn)
         except NotFound:
             self._see(Seen.LOST, turn.index)
@@ -60,7 +60,7 @@ class _Visit:
         try:
             kept = (await again.status()).events
             while again.cursor < min(kept, self._handle.cursor):
-                answer = (await again.next_event(Answer)).value
+                answer = (await again.next_event(TurnAnswer)).value
                 self._see(Seen.REREAD, answer.turn, digest(answer.text))
         except NotFound:
             kept = -1

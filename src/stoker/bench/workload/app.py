@@ -7,13 +7,13 @@ from typing import Any, NamedTuple
 
 import stoker
 from stoker.bench.kit import MODEL_POOL, ROOT_AGENT, Kit
-from stoker.bench.planning.work import Session, Step, Turn
+from stoker.bench.planning.work import SessionWork, StepWork, TurnWork
 from stoker.bench.records import BIRTH, WHOLE, digest, step_id
 from stoker.bench.workload.script import Actor, Task
-from stoker.bench.workload.tools import Order, Outcome, run_tool
+from stoker.bench.workload.tools import ToolOrder, ToolOutcome, run_tool
 
 
-class Answer(NamedTuple):
+class TurnAnswer(NamedTuple):
     turn: int
     text: str
 
@@ -41,12 +41,12 @@ class Workload:
             return await agent.develop(task, sibling)
 
         @app.agent(name=ROOT_AGENT)
-        async def assistant(session: Session, turn: Turn | None) -> None:
+        async def assistant(session: SessionWork, turn: TurnWork | None) -> None:
             planner = _Agent(self, session)
             while True:
-                turn = turn or await stoker.receive(Turn)
+                turn = turn or await stoker.receive(TurnWork)
                 planner.note(step_id(turn.session, turn.index, 0, WHOLE), 0)
-                stoker.emit(Answer(turn.index, await planner.plan(turn)))
+                stoker.emit(TurnAnswer(turn.index, await planner.plan(turn)))
                 turn = None
 
         self.developer = developer
@@ -67,15 +67,15 @@ def _method_name(tool: str) -> str:
     return f"run_{tool}"
 
 
-def _tool(kit: Kit) -> Callable[[Order], Awaitable[Outcome]]:
-    async def tool(order: Order) -> Outcome:
+def _tool(kit: Kit) -> Callable[[ToolOrder], Awaitable[ToolOutcome]]:
+    async def tool(order: ToolOrder) -> ToolOutcome:
         return (await run_tool(kit, order, stoker.step().instance))[0]
 
     return tool
 
 
-def _method(kit: Kit) -> Callable[[_Workspace, Order], Awaitable[Outcome]]:
-    async def method(self: _Workspace, order: Order) -> Outcome:
+def _method(kit: Kit) -> Callable[[_Workspace, ToolOrder], Awaitable[ToolOutcome]]:
+    async def method(self: _Workspace, order: ToolOrder) -> ToolOutcome:
         step = stoker.step()
         place = f"{step.instance} {kit.life()}"
         if self.place not in ("", place):
@@ -88,7 +88,7 @@ def _method(kit: Kit) -> Callable[[_Workspace, Order], Awaitable[Outcome]]:
 
 
 class _Agent(Actor):
-    def __init__(self, workload: Workload, session: Session) -> None:
+    def __init__(self, workload: Workload, session: SessionWork) -> None:
         super().__init__(session, workload.kit.setup.bytes_per_token)
         self._workload = workload
         self._incarnation = workload.kit.stamp()
@@ -100,7 +100,7 @@ class _Agent(Actor):
         waited_s = timing.gated_s + timing.queued_s if timing else 0.0
         self._workload.kit.record_delivery(step, value, self._incarnation, waited_s)
 
-    def steps_of(self, task: Task) -> Iterator[Step]:
+    def steps_of(self, task: Task) -> Iterator[StepWork]:
         """The script is no part of the runtime's cost, so each step is dropped once taken."""
         steps = task.agent.steps
         steps.reverse()
@@ -115,8 +115,8 @@ class _Agent(Actor):
         self.note(step, digest(reply), call)
         return reply
 
-    async def use(self, tool: str, stateful: bool, order: Order) -> str:
-        call: stoker.Future[Outcome]
+    async def use(self, tool: str, stateful: bool, order: ToolOrder) -> str:
+        call: stoker.Future[ToolOutcome]
         if stateful:
             self._workspace = self._workspace or self._workload.workspace()
             call = getattr(self._workspace, _method_name(tool))(order)

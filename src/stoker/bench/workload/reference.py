@@ -1,19 +1,21 @@
 """The expected answers: the script run one step after another, with no runtime and no cache."""
 
-from stoker.bench.planning.work import Session, Turn
+from stoker.bench.planning.work import SessionWork, TurnWork
 from stoker.bench.workload.script import Actor, Task
-from stoker.bench.workload.tools import Order, work_out
+from stoker.bench.workload.tools import ToolOrder, work_out
 from stoker.standins.text import Conversation, find_instruction
 
 
 class Reference(Actor):
-    def __init__(self, session: Session, bytes_per_token: int, source_text: bool = False) -> None:
+    def __init__(
+        self, session: SessionWork, bytes_per_token: int, source_text: bool = False
+    ) -> None:
         super().__init__(session, bytes_per_token)
         self._chat = Conversation(bytes_per_token)
         self._source_text = source_text
         self._workspace = 0
 
-    def answer(self, turn: Turn) -> str:
+    def answer(self, turn: TurnWork) -> str:
         """Call this with each of the session's turns, in order."""
         try:
             self.plan(turn).send(None)
@@ -33,7 +35,7 @@ class Reference(Actor):
         assert told is not None
         return self._chat.reply(told.reply_tokens)
 
-    async def use(self, tool: str, stateful: bool, order: Order) -> str:
+    async def use(self, tool: str, stateful: bool, order: ToolOrder) -> str:
         result, state = work_out(
             order, self._workspace if stateful else 0, self._bytes_per_token, self._source_text
         )

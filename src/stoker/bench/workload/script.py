@@ -10,9 +10,16 @@ from functools import lru_cache
 from msgspec import Struct
 
 from stoker.bench.planning.scenario import MODEL
-from stoker.bench.planning.work import HEAD_TOKENS, Agent, Session, Step, Turn, reads_heads
+from stoker.bench.planning.work import (
+    HEAD_TOKENS,
+    AgentWork,
+    SessionWork,
+    StepWork,
+    TurnWork,
+    reads_heads,
+)
 from stoker.bench.records import digest, step_id
-from stoker.bench.workload.tools import Order
+from stoker.bench.workload.tools import ToolOrder
 from stoker.standins.text import instruction, text
 
 _STAMP_CHARS = 16
@@ -24,18 +31,18 @@ _shared_text = lru_cache(maxsize=4096)(text)
 class Task(Struct, array_like=True, gc=False):
     """What the planner gives an agent."""
 
-    session: Session
+    session: SessionWork
     turn: int
     index: int
     brief_tokens: int
-    agent: Agent
+    agent: AgentWork
     plan_digest: int
 
 
 class Actor(ABC):
     """One agent: the planner of a session, or one that it called."""
 
-    def __init__(self, session: Session, bytes_per_token: int) -> None:
+    def __init__(self, session: SessionWork, bytes_per_token: int) -> None:
         self.session = session
         self._bytes_per_token = bytes_per_token
         self._messages: list[str] = []
@@ -49,7 +56,7 @@ class Actor(ABC):
         """Append these to the agent's chat, emptied first if `reset`, and return the reply."""
 
     @abstractmethod
-    async def use(self, tool: str, stateful: bool, order: Order) -> str:
+    async def use(self, tool: str, stateful: bool, order: ToolOrder) -> str:
         """Run a tool, in the agent's own workspace if it is stateful."""
 
     @abstractmethod
@@ -59,7 +66,7 @@ class Actor(ABC):
         A task's `agent.depends_on` is the `index` of an earlier task, whose result it needs.
         """
 
-    async def plan(self, turn: Turn) -> str:
+    async def plan(self, turn: TurnWork) -> str:
         """Play the session's next turn, and return the answer."""
         planner = turn.agents[0]
         self._brief(turn.index, turn.brief_tokens)
@@ -86,7 +93,7 @@ class Actor(ABC):
             await self._take(first + position, step)
         return self._last[: HEAD_TOKENS * self._bytes_per_token]
 
-    def steps_of(self, task: Task) -> Iterator[Step]:
+    def steps_of(self, task: Task) -> Iterator[StepWork]:
         return iter(task.agent.steps)
 
     def _share(self, seed: str, tokens: int) -> None:
@@ -98,14 +105,14 @@ class Actor(ABC):
             seed = f"brief {self.session.number} {turn}"
             self._messages.append(text(seed, tokens, self._bytes_per_token))
 
-    async def _take(self, number: int, step: Step) -> None:
+    async def _take(self, number: int, step: StepWork) -> None:
         if step.reset:
             self._messages, self._joined = [], []
         if step.fresh_tokens:
             seed = number ^ digest(self._last)
             self._joined.insert(0, text(seed, step.fresh_tokens, self._bytes_per_token))
         if step.name != MODEL:
-            order = Order(number, step.warm_s, step.tokens, self._last)
+            order = ToolOrder(number, step.warm_s, step.tokens, self._last)
             self._last = await self.use(step.name, step.stateful, order)
             self._joined.append(self._last)
             return

@@ -10,21 +10,23 @@ from stoker.bench.workload.source import source
 from stoker.standins.text import text
 
 
-class Order(Struct, array_like=True, gc=False):
+class ToolOrder(Struct, array_like=True, gc=False):
     step: int
     seconds: float
     tokens: int
     input: str
 
 
-class Outcome(Struct, array_like=True, gc=False):
+class ToolOutcome(Struct, array_like=True, gc=False):
     text: str
     step: int
     stamp: int
     """Differs between attempts, so that two values of one step can be told apart."""
 
 
-def work_out(order: Order, state: int, bytes_per_token: int, source_text: bool) -> tuple[str, int]:
+def work_out(
+    order: ToolOrder, state: int, bytes_per_token: int, source_text: bool
+) -> tuple[str, int]:
     """The result, and the workspace's next state. A stateless tool starts from 0."""
     state = crc32(order.input.encode(), state)
     if source_text:
@@ -33,8 +35,8 @@ def work_out(order: Order, state: int, bytes_per_token: int, source_text: bool) 
 
 
 async def run_tool(
-    kit: Kit, order: Order, sandbox: str, state: int = 0, holder: int = 0
-) -> tuple[Outcome, int]:
+    kit: Kit, order: ToolOrder, sandbox: str, state: int = 0, holder: int = 0
+) -> tuple[ToolOutcome, int]:
     """Take the order's time, and record it. `holder` is as in `records.STARTS`."""
     setup, recorder, instance = kit.setup, kit.recorder, instance_index(sandbox)
     seconds = order.seconds * setup.slow_sandboxes.get(sandbox, 1.0) / setup.speed
@@ -51,4 +53,4 @@ async def run_tool(
             order.step, instance, holder, finished, 0, 0, 0.0, slept_s, 0.0, started_at, at
         )
     result, state = work_out(order, state, setup.bytes_per_token, setup.source_text)
-    return Outcome(result, order.step, kit.stamp()), state
+    return ToolOutcome(result, order.step, kit.stamp()), state

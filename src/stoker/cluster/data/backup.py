@@ -25,11 +25,11 @@ from stoker.cluster.data.backup_file import (
     read_records,
     writing_records,
 )
-from stoker.cluster.data.identity import RUNNING_NODES, Identity
+from stoker.cluster.data.identity import RUNNING_NODES, ClusterIdentity
 from stoker.cluster.data.inference import infer_usage
 from stoker.cluster.data.resharding import reshard
 from stoker.cluster.data.shape import SHAPE_KEY, Shape, read_key
-from stoker.cluster.data.usage import EVIDENCE, USAGE_KEY, Usage
+from stoker.cluster.data.usage import EVIDENCE, USAGE_KEY, ServedWith
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.host.moving.turns import TURN_KEY, hold_moves
@@ -66,9 +66,9 @@ _NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))
 """The restored cluster has nodes of its own, and the restore writes the rest anew."""
 
 
-class Summary(NamedTuple):
+class BackupSummary(NamedTuple):
     header: Header
-    usage: Usage
+    usage: ServedWith
 
 
 async def back_up(
@@ -164,20 +164,20 @@ def _chunks_start(shard: int) -> bytes:
     return chunk_prefix(shard, "")[:-1]
 
 
-def summarise(path: Path) -> Summary:
+def summarise(path: Path) -> BackupSummary:
     """Reads the whole file, so that a damaged one is refused before anything is done with it."""
     header = next(read_records(path))
     assert isinstance(header, Header)
     SavedBlobs(path).check()
     evidence = _items_in(EVIDENCE, path)
-    usage = Usage.read(evidence)
+    usage = ServedWith.read(evidence)
     if USAGE_KEY not in dict(evidence) and not usage.real_pools:
         usage = replace(usage, pools_unknown=True)
     if not usage.limits_s:
         usage = infer_usage(usage, header.shards, _items_in(_SESSIONS, path), header.taken_at)
     if header.token_digests is not None:
         usage = usage.keeping_tokens(header.token_digests)
-    return Summary(header, usage)
+    return BackupSummary(header, usage)
 
 
 def load(path: Path) -> tuple[Header, MemoryLedger]:
@@ -197,7 +197,7 @@ def _items_in(spans: Sequence[Range], path: Path) -> Items:
     return [each for page in pages for each in page.items if _in(spans, each)]
 
 
-async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) -> Summary:
+async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) -> BackupSummary:
     """Fill ledgers that no node has used, as a new cluster. Nodes refuse them until it is done."""
     header, usage = summary = summarise(path)
     shapes = header.shapes
@@ -240,7 +240,7 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
                 await _write(ledgers[record.position], mark, batch, mark)
     lineage = Put(LINEAGE, stored.encode(secrets.token_hex(4)))
     facts: list[Write] = [Put(USAGE_KEY, stored.encode(usage)), lineage, receipt]
-    identity = Put(IDENTITY_KEY, stored.encode(Identity.draw(config)))
+    identity = Put(IDENTITY_KEY, stored.encode(ClusterIdentity.draw(config)))
     for ledger, mark, shape in reversed(list(zip(ledgers, marks, shapes, strict=True))):
         stamp = stored.encode(shape)
         await _write(ledger, mark, [Put(SHAPE_KEY, stamp), identity, *facts], stamp)

@@ -17,7 +17,7 @@ from stoker.control.election import TERM_KEY
 from stoker.errors import ConfigError
 from stoker.host.cluster.atlas import ATLAS
 from stoker.ledger.interface import Range
-from stoker.membership import MEMBERS, VERSION, Member
+from stoker.membership import MEMBERS, VERSION, EnrolledNode
 from stoker.system.durable import durable_file
 
 log = logging.getLogger(__name__)
@@ -32,7 +32,7 @@ RUNNING_NODES = (
 """The keys that say which processes run, and where. They are untrue of any copy of the ledger."""
 
 
-class Identity(Struct, frozen=True):
+class ClusterIdentity(Struct, frozen=True):
     id: str
     nodes: dict[str, str]
     """The addresses, by name, in the file that it was drawn for. Beyond cell 0, only of hosts."""
@@ -40,13 +40,13 @@ class Identity(Struct, frozen=True):
     """The cluster that those nodes may have belonged to before. None: any."""
 
     @classmethod
-    def draw(cls, config: ClusterConfig, predecessor: str | None = None) -> "Identity":
+    def draw(cls, config: ClusterConfig, predecessor: str | None = None) -> "ClusterIdentity":
         nodes = {
             node.name: node.address for node in config.nodes if node.role == "host" or not node.cell
         }
         return cls(secrets.token_hex(8), nodes, predecessor)
 
-    def admit(self, config: ClusterConfig, mark: "Mark", enrolled: Iterable[Member]) -> None:
+    def admit(self, config: ClusterConfig, mark: "Mark", enrolled: Iterable[EnrolledNode]) -> None:
         """Raise unless a node with this file and this past belongs to the cluster."""
         if mark.cluster == self.id:
             return

@@ -5,7 +5,7 @@ from math import inf
 from msgspec.structs import replace
 
 from stoker.api.checks import DEFAULT_TENANT
-from stoker.cluster.data.usage import Usage
+from stoker.cluster.data.usage import ServedWith
 from stoker.config import ClusterConfig, TenantConfig
 from stoker.host.shards.expiry import has_expired, seems_idle
 from stoker.host.storage.chunks import read_log
@@ -18,7 +18,7 @@ _LATE_S = 3600.0
 """A session that has outlived a limit by this much was not just about to be removed."""
 
 
-def infer_usage(usage: Usage, shards: int, items: Items, taken_at: float) -> Usage:
+def infer_usage(usage: ServedWith, shards: int, items: Items, taken_at: float) -> ServedWith:
     """`items` are the uptime, heads, rows and logs. A limit that is known only to be longer than
     the default is infinite, and a tenant whose token is not known has none."""
     heads, defaults = dict(items), ClusterConfig(app="")

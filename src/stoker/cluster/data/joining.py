@@ -8,7 +8,7 @@ from functools import partial
 from typing import NamedTuple
 
 from stoker.cluster.data.admission import copy_facts, elder, mixed, refuse_if_lost
-from stoker.cluster.data.identity import RUNNING_NODES, Identity, Mark
+from stoker.cluster.data.identity import RUNNING_NODES, ClusterIdentity, Mark
 from stoker.cluster.data.shape import (
     SHAPE_KEY,
     check_shape,
@@ -23,7 +23,7 @@ from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Ledger, Put, Range
 from stoker.ledger.vetting import IDENTITY_KEY
-from stoker.membership import DRAINING, TICKET_KEY, Member, Membership
+from stoker.membership import DRAINING, TICKET_KEY, EnrolledNode, Membership
 from stoker.net.ports import check_free
 from stoker.net.tcp import TcpEndpoint
 from stoker.protocol import stored
@@ -58,7 +58,7 @@ async def join(
     if not await _read_identity(ledger):
         await until_answered(partial(_begin, config, marks[0], by_cell, cell))
     stamp = await _read_identity(ledger) or b""
-    identity = stored.decode(stamp, Identity)
+    identity = stored.decode(stamp, ClusterIdentity)
     shape = await until_answered(partial(read_shape, ledger))
     shape.require(config.shards, cell)
     for mark in marks:
@@ -81,7 +81,7 @@ async def start_afresh(config: ClusterConfig, *ledgers: Ledger) -> None:
     Its folder may be a copy, with the original running at those addresses."""
     await check_shape(ledgers, config.shards)
     await stamp_once(ledgers[0], TICKET_KEY, secrets.token_bytes(32))
-    put = Put(IDENTITY_KEY, stored.encode(Identity.draw(config)))
+    put = Put(IDENTITY_KEY, stored.encode(ClusterIdentity.draw(config)))
     for cell, ledger in enumerate(ledgers):
         if cell:
             await until_answered(partial(copy_facts, ledgers[0], ledger, cell))
@@ -124,7 +124,7 @@ async def _begin(
         log.warning("cell %d waits to be made part of the cluster: run `stoker cell add`", cell)
         while not await read_key(ledger, IDENTITY_KEY):  # noqa: ASYNC110
             await asyncio.sleep(_ADMISSION_POLL_S)
-    identity = stored.decode(await _read_identity(source) or b"", Identity)
+    identity = stored.decode(await _read_identity(source) or b"", ClusterIdentity)
     if not await read_key(ledger, IDENTITY_KEY):
         identity.admit(config, mark, [])
         await stamp_once(ledger, IDENTITY_KEY, identity)
@@ -134,11 +134,11 @@ async def _found(config: ClusterConfig, mark: Mark, ledgers: Sequence[Ledger]) -
     """Returns the first ledger, which then has an identity. Another node's may be the one kept."""
     if config.cells != list(range(len(ledgers))):
         raise ConfigError("the cells of a new cluster are numbered from 0, with no gaps")
-    identity = Identity.draw(config, mark.cluster)
+    identity = ClusterIdentity.draw(config, mark.cluster)
     await (membership := Membership(ledgers[0], "")).refresh()
     if membership.members and not await read_key(ledgers[0], IDENTITY_KEY):
         # Data of release 0.3.0 has only its membership to go by.
-        Identity(identity.id, {}, "").admit(config, mark, membership.members.values())
+        ClusterIdentity(identity.id, {}, "").admit(config, mark, membership.members.values())
     used = [await read_key(ledger, SHAPE_KEY) is not None for ledger in reversed(ledgers)][::-1]
     if any(used) and not used[0]:
         raise mixed(used.index(True), "holds another cluster's data, since cell 0's is empty")
@@ -167,7 +167,10 @@ async def _part_from_the_others(
 
 
 async def _refuse_a_twin(
-    config: ClusterConfig, node: NodeConfig, identity: Identity, enrolled: dict[str, Member]
+    config: ClusterConfig,
+    node: NodeConfig,
+    identity: ClusterIdentity,
+    enrolled: dict[str, EnrolledNode],
 ) -> None:
     """A node may move to another address. But if it still answers at the last one, then this is
     a copy of its file and folder."""

@@ -13,17 +13,17 @@ from msgspec.structs import replace
 from stoker.config import SANDBOX_POOL, STANDIN_ENGINE, ClusterConfig, TenantConfig
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Guard, Items, Ledger, Put, Range
-from stoker.membership import MEMBERS, Member
+from stoker.membership import MEMBERS, EnrolledNode
 from stoker.protocol import stored
 
 USAGE_KEY = b"cluster/usage"
 EVIDENCE = (Range.key(USAGE_KEY), Range.prefix(MEMBERS))
-"""The keys that `Usage.read` needs."""
+"""The keys that `ServedWith.read` needs."""
 LIMITS = {"retention_s": "delete results", "idle_expiry_s": "close waiting sessions"}
 """The settings by which sessions expire, and what each does."""
 
 
-class Usage(Struct, frozen=True):
+class ServedWith(Struct, frozen=True):
     stored_format: ClassVar[int] = 3
     real_pools: dict[str, bool] = field(default_factory=dict)
     """For each model pool that has been served, whether a real model ever served it."""
@@ -35,16 +35,16 @@ class Usage(Struct, frozen=True):
     """The values of `LIMITS` when a host last started. Earlier formats did not record them."""
 
     @classmethod
-    def read(cls, items: Items) -> "Usage":
+    def read(cls, items: Items) -> "ServedWith":
         """Release 0.3.0 kept no record. Its membership lists the model servers, and of those only
         the stand-ins take retention hints."""
         if (record := dict(items).get(USAGE_KEY)) is not None:
             return stored.decode(record, cls)
-        members = (stored.decode(value, Member) for _, value in items)
+        members = (stored.decode(value, EnrolledNode) for _, value in items)
         instances = (each for member in members for each in member.instances)
         return cls()._with_pools((each.pool, not each.hints) for each in instances)
 
-    def after(self, config: ClusterConfig, serves_clients: bool) -> "Usage":
+    def after(self, config: ClusterConfig, serves_clients: bool) -> "ServedWith":
         """The record once a node has started with this file. Raises if the file would leave a
         cluster that had tokens open to all, or expire its sessions sooner without saying so."""
         usage = self._with_pools((i.pool, i.engine != STANDIN_ENGINE) for i in config.instances)
@@ -77,7 +77,7 @@ class Usage(Struct, frozen=True):
             settings["tenants"] = holders
         return settings
 
-    def keeping_tokens(self, digests: Collection[str]) -> "Usage":
+    def keeping_tokens(self, digests: Collection[str]) -> "ServedWith":
         """Any other tenant keeps its name, so that the cluster is still known to have had some."""
         tenants = self.tenants and {
             name: each if each.token_sha256 in digests else TenantConfig()
@@ -88,7 +88,7 @@ class Usage(Struct, frozen=True):
     def may_be_real(self, pool: str) -> bool:
         return self.real_pools.get(pool, self.pools_unknown)
 
-    def _with_pools(self, served: Iterable[tuple[str, bool]]) -> "Usage":
+    def _with_pools(self, served: Iterable[tuple[str, bool]]) -> "ServedWith":
         pools = dict(self.real_pools)
         for pool, real in served:
             if pool != SANDBOX_POOL:
@@ -115,7 +115,7 @@ async def record_usage(ledger: Ledger, config: ClusterConfig, serves_clients: bo
     while True:
         items = await read_evidence(ledger)
         before = dict(items).get(USAGE_KEY)
-        after = stored.encode(Usage.read(items).after(config, serves_clients))
+        after = stored.encode(ServedWith.read(items).after(config, serves_clients))
         if after == before:
             return
         if (await ledger.txn([Guard(USAGE_KEY, before)], [Put(USAGE_KEY, after)])).ok:

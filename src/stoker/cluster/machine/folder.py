@@ -12,7 +12,7 @@ import msgspec
 from stoker.cluster.configuration.layout import plan
 from stoker.config import UNSTATED_SHARDS, ClusterConfig, LedgerConfig, LedgerMember, split_address
 from stoker.errors import ConfigError
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.member import check_ports, url
 from stoker.observe.wording import counted
 from stoker.protocol import stored
@@ -108,7 +108,7 @@ def own_ledger(config: ClusterConfig) -> Iterator[None]:
                 "`stoker backup`, and then --restore with a new --data"
             ) from None
         for member in members:
-            if Folder(Path(config.data) / member.name).moved_from_elsewhere(
+            if MemberFolder(Path(config.data) / member.name).moved_from_elsewhere(
                 url(member.peer, config.tls)
             ):
                 raise ConfigError(

@@ -12,7 +12,7 @@ import aiohttp
 from msgspec.structs import replace
 
 from stoker.cluster.configuration.configfile import write_config
-from stoker.cluster.machine.processes import Child
+from stoker.cluster.machine.processes import ChildProcess
 from stoker.cluster.nodes.runtime import HASH_SEED, START_ENV
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError, Unavailable
@@ -55,7 +55,7 @@ class LocalCluster:
         self._logs = logs or self.data / "logs"
         self.members = [member.name for ledger in config.ledgers for member in ledger.members]
         self.nodes = [node.name for node in config.nodes[: None if config.ledgers else 1]]
-        self.children: dict[str, Child] = {}
+        self.children: dict[str, ChildProcess] = {}
         """The last start of each name, but for those stopped or killed through this object."""
         self._env = env or {}
         self._written: ClusterConfig | None = None
@@ -94,7 +94,7 @@ class LocalCluster:
         for name in names or self.members + self.nodes:
             if name not in self.children or self.children[name].exit_code is not None:
                 launch = self.launches.get(name, Launch())
-                self.children[name] = Child(
+                self.children[name] = ChildProcess(
                     [*command, name],
                     self._logs / f"{name}.log",
                     {**START_ENV, **os.environ, **HASH_SEED, **self._env, **launch.env},

@@ -32,7 +32,7 @@ from stoker.cluster.data.backup import summarise
 from stoker.cluster.data.joining import start_afresh
 from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.data.shape import until_answered
-from stoker.cluster.data.usage import Usage, read_evidence
+from stoker.cluster.data.usage import ServedWith, read_evidence
 from stoker.cluster.machine import carrying, folder
 from stoker.cluster.machine.local import LocalCluster
 from stoker.cluster.machine.tenants import TenantWatch
@@ -49,7 +49,7 @@ from stoker.config import (
 from stoker.engines import open_engine
 from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
-from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.server import FleetSpec, Served, serving
 
 Say = Callable[[str], None]
 
@@ -137,7 +137,7 @@ async def _open_data(wishes: Wishes, config: ClusterConfig, say: Say) -> None:
     if wishes.restore:
         say(await restore_backup(config, wishes.restore))
     async with open_ledgers(config) as ledgers:
-        usage = Usage.read(await until_answered(partial(read_evidence, ledgers[0])))
+        usage = ServedWith.read(await until_answered(partial(read_evidence, ledgers[0])))
         _refuse_standins(usage, config)
         for pool in dict.fromkeys(each.pool for each in carrying.real_models_of(config)):
             if usage.real_pools.get(pool) is False:
@@ -149,7 +149,7 @@ async def _open_data(wishes: Wishes, config: ClusterConfig, say: Say) -> None:
         await start_afresh(config, *ledgers)
 
 
-def _refuse_standins(usage: Usage, config: ClusterConfig) -> None:
+def _refuse_standins(usage: ServedWith, config: ClusterConfig) -> None:
     for each in config.instances:
         if each.engine == STANDIN_ENGINE and usage.may_be_real(each.pool):
             used = "used" if each.pool in usage.real_pools else "may have used"
@@ -280,7 +280,7 @@ async def _models(
         for pool in pools
         for n in range(_STANDINS_A_POOL * cells)
     ]
-    fleet = Fleet([Served(each.name, carrying.port_if_free(each.url)) for each in standins])
+    fleet = FleetSpec([Served(each.name, carrying.port_if_free(each.url)) for each in standins])
     async with serving(fleet) as served:
         yield [replace(each, url=served[each.name]) for each in standins]
 

@@ -16,7 +16,7 @@ _STOP_GRACE_S = 10.0
 _LOG_TAIL_BYTES = 2000
 
 
-class Child:
+class ChildProcess:
     """One start of one command. `prefix` must exec what follows it, as `ip netns exec` does."""
 
     def __init__(

@@ -11,12 +11,12 @@ from stoker.config import STANDIN_ENGINE, ClusterConfig, InstanceConfig, NodeCon
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Ledger
 from stoker.sandbox.tenancy import check_tenants_may_share_import
-from stoker.settings import Vetting
+from stoker.settings import ChangeChecks
 
 KEY_PREFIX = "STOKER_KEY_"
 
 
-class NodeVetting(Vetting):
+class NodeVetting(ChangeChecks):
     def __init__(self, cluster: ClusterConfig, ledger: Ledger) -> None:
         self._cluster = cluster
         self._ledger = ledger

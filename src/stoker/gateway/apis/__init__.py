@@ -5,19 +5,19 @@ from typing import NamedTuple
 
 from stoker.gateway.apis import chat, messages, responses
 from stoker.gateway.apis.reading import Json
-from stoker.gateway.apis.writing import Writer
+from stoker.gateway.apis.writing import ReplyWriter
 
 
 class Api(NamedTuple):
     translate: Callable[[Json], Json]
     """Makes a request's fields those of a chat completion, and returns notes for the writer."""
-    writer: type[Writer]
+    writer: type[ReplyWriter]
 
 
 APIS = {
     "/v1/chat/completions": Api(chat.translate, chat.Completions),
     "/v1/responses": Api(responses.translate, responses.Responses),
-    "/v1/responses/input_tokens": Api(responses.translate_count, responses.Count),
+    "/v1/responses/input_tokens": Api(responses.translate_count, responses.CountResponses),
     "/v1/messages": Api(messages.translate, messages.Messages),
-    "/v1/messages/count_tokens": Api(messages.translate_count, messages.Count),
+    "/v1/messages/count_tokens": Api(messages.translate_count, messages.CountMessages),
 }

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from stoker.gateway.apis.reading import Json, function, take_fields
-from stoker.gateway.apis.writing import Writer, tokens_made
+from stoker.gateway.apis.writing import ReplyWriter, tokens_made
 from stoker.gateway.orders import Answered
 from stoker.protocol.deltas import Delta, Reasoning, reasoning_of
 from stoker.protocol.replies import text_of
@@ -16,16 +16,16 @@ _encode = msgspec.json.encode
 _CHUNK = b'%b,"choices":[{"index":0,"delta":%b,"finish_reason":%b}]}\n\n'
 
 
-class _StreamOptions(Struct):
+class _ChatStreamOptions(Struct):
     include_usage: bool | None = None
 
 
-class _Request(Struct):
-    stream_options: _StreamOptions | None = None
+class _ChatCompletion(Struct):
+    stream_options: _ChatStreamOptions | None = None
 
 
 def translate(fields: Json) -> Json:
-    options = take_fields(fields, _Request).stream_options
+    options = take_fields(fields, _ChatCompletion).stream_options
     return {"usage": bool(options and options.include_usage)}
 
 
@@ -66,7 +66,7 @@ def _untold(message: Json) -> Json:
     return rest
 
 
-class Completions(Writer):
+class Completions(ReplyWriter):
     _opening = b""
     """What each chunk begins with, once there has been one."""
 

@@ -40,11 +40,11 @@ _ERROR_TYPES = {
 }
 
 
-class _Text(Struct, tag="text"):
+class _TextBlock(Struct, tag="text"):
     text: str
 
 
-class _Base64(Struct, tag="base64"):
+class _Base64Source(Struct, tag="base64"):
     media_type: str
     data: str
 
@@ -57,8 +57,8 @@ class _Url(Struct, tag="url"):
     url: str
 
 
-class _Image(Struct, tag="image"):
-    source: _Base64 | _Url
+class _ImageBlock(Struct, tag="image"):
+    source: _Base64Source | _Url
     transformations: None = None
 
 
@@ -67,7 +67,7 @@ class _Plain(Struct, tag="text"):
 
 
 class _Blocks(Struct, tag="content"):
-    content: str | list[_Text | _Image]
+    content: str | list[_TextBlock | _ImageBlock]
 
 
 class _Citations(Struct):
@@ -75,7 +75,7 @@ class _Citations(Struct):
 
 
 class _Document(Struct, tag="document"):
-    source: _Base64 | _Plain | _Blocks
+    source: _Base64Source | _Plain | _Blocks
     title: str | None = None
     context: str | None = None
     citations: _Citations | None = None
@@ -98,17 +98,22 @@ class _ToolUse(Struct, tag="tool_use"):
 
 class _ToolResult(Struct, tag="tool_result"):
     tool_use_id: str
-    content: str | list[_Text | _Image | _Document] | None = None
+    content: str | list[_TextBlock | _ImageBlock | _Document] | None = None
     is_error: bool | None = None
 
 
-class _Message(Struct, forbid_unknown_fields=True):
+class _InputMessage(Struct, forbid_unknown_fields=True):
     role: Literal["user", "assistant", "system"]
-    content: str | list[_Text | _Image | _Document | _Thinking | _Redacted | _ToolUse | _ToolResult]
+    content: (
+        str
+        | list[
+            _TextBlock | _ImageBlock | _Document | _Thinking | _Redacted | _ToolUse | _ToolResult
+        ]
+    )
     cache_control: Any = None
 
 
-class _Tool(Struct):
+class _MessagesTool(Struct):
     name: str = ""
     type: str | None = None
     description: str | None = None
@@ -141,10 +146,10 @@ class _Editing(Struct):
     edits: list[Any] = []
 
 
-class _Request(Struct):
-    messages: list[_Message]
-    system: str | list[_Text] | None = None
-    tools: list[_Tool] | None = None
+class _MessagesRequest(Struct):
+    messages: list[_InputMessage]
+    system: str | list[_TextBlock] | None = None
+    tools: list[_MessagesTool] | None = None
     tool_choice: _ToolChoice | None = None
     stop_sequences: list[str] | None = None
     thinking: _ThinkingConfig | None = None
@@ -156,7 +161,7 @@ class _Request(Struct):
 def translate(fields: Json) -> Json:
     if fields.get("thread"):
         raise BadRequest(_NO_THREADS)
-    request, chat = take_fields(fields, _Request), ChatBuilder()
+    request, chat = take_fields(fields, _MessagesRequest), ChatBuilder()
     if (editing := request.context_management) and any(e != _KEEPS_ALL for e in editing.edits):
         raise BadRequest("the gateway does not do `context_management`: edit the chat yourself")
     system = _parts(request.system or [])
@@ -188,9 +193,11 @@ def translate_count(fields: Json) -> Json:
     return translate(fields)
 
 
-def _add(chat: ChatBuilder, message: _Message) -> None:
+def _add(chat: ChatBuilder, message: _InputMessage) -> None:
     parts: list[Json] = []
-    for block in [_Text(message.content)] if isinstance(message.content, str) else message.content:
+    for block in (
+        [_TextBlock(message.content)] if isinstance(message.content, str) else message.content
+    ):
         if isinstance(block, _ToolUse):
             chat.call(block.id, block.name, msgspec.json.encode(block.input).decode())
         elif isinstance(block, _ToolResult):
@@ -208,10 +215,10 @@ def _add(chat: ChatBuilder, message: _Message) -> None:
 
 def _parts(content: str | list[Any]) -> list[Json]:
     parts = []
-    for block in [_Text(content)] if isinstance(content, str) else content:
-        if isinstance(block, _Text):
+    for block in [_TextBlock(content)] if isinstance(content, str) else content:
+        if isinstance(block, _TextBlock):
             parts.append(text_part(block.text))
-        elif isinstance(block, _Image):
+        elif isinstance(block, _ImageBlock):
             parts.append({"type": "image_url", "image_url": {"url": block.source.url}})
         else:
             parts += _document(block)
@@ -222,13 +229,13 @@ def _document(block: _Document) -> list[Json]:
     if block.citations and block.citations.enabled:
         raise BadRequest("no engine makes `citations`: turn them off")
     source, parts = block.source, [text_part(text) for text in (block.title, block.context) if text]
-    if isinstance(source, _Base64):
+    if isinstance(source, _Base64Source):
         file = {"filename": block.title or "document.pdf", "file_data": source.url}
         return [*parts, {"type": "file", "file": file}]
     return parts + _parts(source.data if isinstance(source, _Plain) else source.content)
 
 
-def _tool(tool: _Tool) -> Json:
+def _tool(tool: _MessagesTool) -> Json:
     if tool.type not in (None, "custom"):
         raise BadRequest(
             f"only Anthropic knows the tool `{tool.type[:80]}`: send one with an `input_schema`"
@@ -351,6 +358,6 @@ class Messages(BlockWriter):
         return self._event("content_block_delta", index=block.index, delta=delta)
 
 
-class Count(Messages):
+class CountMessages(Messages):
     def whole(self, answer: Answered, at: float) -> Json:
         return {"input_tokens": answer.prompt_tokens}

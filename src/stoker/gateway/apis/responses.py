@@ -34,11 +34,11 @@ _FREE_TEXT = {"type": "object", "properties": {"input": {"type": "string"}}, "re
 _CUT = {"length": "max_output_tokens", "content_filter": "content_filter"}
 
 
-class _Text(Struct, tag="input_text"):
+class _InputText(Struct, tag="input_text"):
     text: str
 
 
-class _OutputText(_Text, tag="output_text"):
+class _OutputText(_InputText, tag="output_text"):
     pass
 
 
@@ -46,23 +46,23 @@ class _Refusal(Struct, tag="refusal"):
     text: str = msgspec.field(name="refusal")
 
 
-class _Image(Struct, tag="input_image"):
+class _InputImage(Struct, tag="input_image"):
     image_url: str
     detail: str | None = None
     file_id: None = None
 
 
-class _File(Struct, tag="input_file"):
+class _InputFile(Struct, tag="input_file"):
     file_data: str
     filename: str | None = None
     file_id: None = None
     file_url: None = None
 
 
-_Content = str | list[_Text | _OutputText | _Refusal | _Image | _File]
+_Content = str | list[_InputText | _OutputText | _Refusal | _InputImage | _InputFile]
 
 
-class _Message(Struct, tag="message"):
+class _MessageItem(Struct, tag="message"):
     role: Literal["user", "assistant", "system", "developer"]
     content: _Content
 
@@ -77,7 +77,7 @@ class _Reasoning(Struct, tag="reasoning"):
     encrypted_content: str | None = None
 
 
-class _Call(Struct, tag="function_call"):
+class _FunctionCallItem(Struct, tag="function_call"):
     call_id: str
     name: str
     arguments: str
@@ -108,10 +108,10 @@ class _CustomResult(_Result, tag="custom_tool_call_output"):
     pass
 
 
-_Item = _Message | _Reasoning | _Call | _CustomCall | _Result | _CustomResult
+_Item = _MessageItem | _Reasoning | _FunctionCallItem | _CustomCall | _Result | _CustomResult
 
 
-class _Tool(Struct):
+class _ResponsesTool(Struct):
     """Or a choice of tools."""
 
     type: str
@@ -121,7 +121,7 @@ class _Tool(Struct):
     parameters: Json | None = None
     strict: bool | None = None
     format: Json | None = None
-    tools: "list[_Tool] | None" = None
+    tools: "list[_ResponsesTool] | None" = None
     mode: str = "auto"
 
 
@@ -138,11 +138,11 @@ class _Style(Struct, forbid_unknown_fields=True):
     verbosity: str | None = None
 
 
-class _Request(Struct):
+class _ResponsesRequest(Struct):
     input: str | list[_Item] = []
     instructions: str | None = None
-    tools: list[_Tool] | None = None
-    tool_choice: str | _Tool | None = None
+    tools: list[_ResponsesTool] | None = None
+    tool_choice: str | _ResponsesTool | None = None
     parallel_tool_calls: bool | None = None
     max_output_tokens: int | None = None
     reasoning: _Effort | None = None
@@ -158,7 +158,7 @@ def translate(fields: Json) -> Json:
         if type(item) is dict and not item.get("type"):
             item["type"] = "message" if "role" in item else "item_reference"
     echo = {n: usual if fields.get(n) is None else fields[n] for n, usual in _ECHOED.items()}
-    request = take_fields(fields, _Request)
+    request = take_fields(fields, _ResponsesRequest)
     if "message.output_text.logprobs" in (request.include or ()):
         raise BadRequest("the gateway cannot `include` logprobs")
     reasoning, style = request.reasoning or _Effort(), request.text or _Style()
@@ -183,16 +183,18 @@ def translate_count(fields: Json) -> Json:
     return notes
 
 
-def _messages(request: _Request, forgets_reasoning: bool) -> list[Json]:
+def _messages(request: _ResponsesRequest, forgets_reasoning: bool) -> list[Json]:
     chat, items = ChatBuilder(), request.input
     if isinstance(items, str):
-        items = [_Message("user", items)]
+        items = [_MessageItem("user", items)]
     if request.instructions:
         chat.say("system", _parts(request.instructions))
-    turns = (n for n, item in enumerate(items) if type(item) is _Message and item.role == "user")
+    turns = (
+        n for n, item in enumerate(items) if type(item) is _MessageItem and item.role == "user"
+    )
     reasons_from = max(turns, default=0) if forgets_reasoning else 0
     for number, item in enumerate(items):
-        if isinstance(item, _Message):
+        if isinstance(item, _MessageItem):
             chat.say("system" if item.role == "developer" else item.role, _parts(item.content))
         elif isinstance(item, _Result):
             chat.answer(item.call_id, _parts(item.output))
@@ -208,20 +210,20 @@ def _parts(content: _Content) -> list[Json]:
     return [text_part(content)] if isinstance(content, str) else [_part(each) for each in content]
 
 
-def _part(part: _Text | _Refusal | _Image | _File) -> Json:
-    if isinstance(part, _Image):
+def _part(part: _InputText | _Refusal | _InputImage | _InputFile) -> Json:
+    if isinstance(part, _InputImage):
         detail = "high" if part.detail == "original" else part.detail
         return {"type": "image_url", "image_url": given(url=part.image_url, detail=detail)}
-    if isinstance(part, _File):
+    if isinstance(part, _InputFile):
         return {"type": "file", "file": given(filename=part.filename, file_data=part.file_data)}
     return text_part(part.text)
 
 
-def _flat_name(named: _Tool | _Call | _CustomCall) -> str:
+def _flat_name(named: _ResponsesTool | _FunctionCallItem | _CustomCall) -> str:
     return f"{named.namespace}__{named.name}" if named.namespace else named.name
 
 
-def _flatten(tools: list[_Tool]) -> Iterator[tuple[str, _Tool]]:
+def _flatten(tools: list[_ResponsesTool]) -> Iterator[tuple[str, _ResponsesTool]]:
     """Engines know no namespaces. Each one's description goes before that of its first tool."""
     seen = set()
     for outer in tools:
@@ -242,9 +244,9 @@ def _flatten(tools: list[_Tool]) -> Iterator[tuple[str, _Tool]]:
 
 
 def _choose(
-    tools: dict[str, _Tool], choice: str | _Tool | None
-) -> tuple[dict[str, _Tool], str | Json | None]:
-    if not isinstance(choice, _Tool):
+    tools: dict[str, _ResponsesTool], choice: str | _ResponsesTool | None
+) -> tuple[dict[str, _ResponsesTool], str | Json | None]:
+    if not isinstance(choice, _ResponsesTool):
         return tools, choice
     if choice.type != "allowed_tools":
         return tools, function("".join(dict(_flatten([choice]))))
@@ -252,7 +254,7 @@ def _choose(
     return {name: tool for name, tool in tools.items() if name in allowed}, choice.mode
 
 
-def _function(name: str, tool: _Tool) -> Json:
+def _function(name: str, tool: _ResponsesTool) -> Json:
     about = tool.description
     if tool.type == "function":
         return function(name, description=about, parameters=tool.parameters, strict=tool.strict)
@@ -414,6 +416,6 @@ class Responses(BlockWriter):
         return super()._event(kind, sequence_number=self._events - 1, **fields)
 
 
-class Count(Responses):
+class CountResponses(Responses):
     def whole(self, answer: Answered, at: float) -> Json:
         return {"object": "response.input_tokens", "input_tokens": answer.prompt_tokens}

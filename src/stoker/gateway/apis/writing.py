@@ -47,7 +47,7 @@ def _split(delta: Delta) -> tuple[str | int, str]:
     return delta.index, delta.arguments
 
 
-class Writer(ABC):
+class ReplyWriter(ABC):
     """One request's reply. No API's stream can take anything back. So a stream is live only while
     its pieces follow one another, and ends with an error unless the reply begins with them."""
 
@@ -132,7 +132,7 @@ class Block:
         return "".join(self.texts)
 
 
-class BlockWriter(Writer):
+class BlockWriter(ReplyWriter):
     """For an API whose reply is a list of blocks, of which each ends before the next begins.
 
     Agents run a tool as soon as its block ends. So that waits until the reply is known to be whole.

@@ -8,14 +8,16 @@ with the adopted version has been fit for `RETURNING_S`, that is taken for a rol
 
 from collections.abc import Collection, Sequence
 
-from stoker.host.cluster.heartbeat import Adoption, Watch
+from stoker.host.cluster.heartbeat import Adoption, HostLiveness
 
 RETURNING_S = 60.0
 """How long a node that has gone silent may still come back as it was."""
 REPLACED_MAX = 16
 
 
-def review(known: Adoption, own: Sequence[str], watches: Collection[Watch], now: float) -> Adoption:
+def review(
+    known: Adoption, own: Sequence[str], watches: Collection[HostLiveness], now: float
+) -> Adoption:
     """The latest adoption, which may be a new one of `own[0]`. Lists have the newest first."""
     last, version = max(known, *(watch.beat.adopted for watch in watches)), own[0]
     if version == last.version or (_has_missed(last, own) and _is_awaited(last, watches, now)):
@@ -29,7 +31,7 @@ def review(known: Adoption, own: Sequence[str], watches: Collection[Watch], now:
     return Adoption(last.serial + 1, version, replaced[:REPLACED_MAX])
 
 
-def passed_over(last: Adoption, watches: Collection[Watch], now: float) -> set[str]:
+def passed_over(last: Adoption, watches: Collection[HostLiveness], now: float) -> set[str]:
     """The incarnations of the hosts that must leave every shard to the others."""
     if not _is_awaited(last, watches, now):
         return set()
@@ -40,5 +42,5 @@ def _has_missed(last: Adoption, versions: Sequence[str]) -> bool:
     return last.version not in versions and any(each in last.replaced for each in versions[:1])
 
 
-def _is_awaited(last: Adoption, watches: Collection[Watch], now: float) -> bool:
+def _is_awaited(last: Adoption, watches: Collection[HostLiveness], now: float) -> bool:
     return any(last.version in w.beat.versions and now - w.fit_s < RETURNING_S for w in watches)

@@ -10,7 +10,7 @@ from collections import Counter
 from stoker.ledger.interface import Ledger, Put, Range
 from stoker.ledger.replica import Replica
 from stoker.protocol import stored
-from stoker.protocol.cells import Card, Entry
+from stoker.protocol.cells import Card, TableEntry
 from stoker.protocol.sharding import decode_owned
 
 ATLAS = Range.prefix(b"atlas/")
@@ -34,7 +34,7 @@ class Atlas:
         self.shard_counts = Counter[int]()
         self._ledger = ledger
         self._version: bytes | None = None
-        self._seen: dict[str, Entry] = {}
+        self._seen: dict[str, TableEntry] = {}
 
     async def refresh(self) -> None:
         version = dict((await self._ledger.read([Range.key(_VERSION)]))[0]).get(_VERSION)

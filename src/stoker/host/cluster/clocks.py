@@ -17,7 +17,7 @@ SETTLE_S = 2.0
 """A new host has read every running clock by then."""
 
 
-class Reading(NamedTuple):
+class ClockReading(NamedTuple):
     """What a host or a ledger member last wrote of its wall clock."""
 
     wall: float
@@ -30,7 +30,7 @@ class Reading(NamedTuple):
 
 @dataclass(slots=True)
 class _OtherClock:
-    last: Reading
+    last: ClockReading
     origins: deque[float] = field(default_factory=lambda: deque(maxlen=SAMPLES))
     """What it showed when our monotonic clock showed 0. Delay can only make a sample too low."""
     sampled_s: float = -inf
@@ -68,7 +68,7 @@ class ClusterClock:
         return self._origin - self._own if self.settled else None
 
     def observe(
-        self, readings: Mapping[str, Reading], asked_s: float, now: float, wall: float
+        self, readings: Mapping[str, ClockReading], asked_s: float, now: float, wall: float
     ) -> None:
         """`readings` are of the members and the other live hosts, from a read sent at `asked_s`."""
         self._sample(readings, now)
@@ -103,7 +103,7 @@ class ClusterClock:
         off = {name: origin - median for name, origin in origins.items()}
         self.warning = self._describe(off if self._name == min(hosts) else {}, now)
 
-    def _sample(self, readings: Mapping[str, Reading], now: float) -> None:
+    def _sample(self, readings: Mapping[str, ClockReading], now: float) -> None:
         """A reading that has changed was written since the read before, which dates it."""
         prompt, before = now - self._asked_s < TOLERANCE_S / 2, self._others
         self._others = {}

@@ -11,7 +11,7 @@ from math import inf
 from msgspec import Struct
 
 from stoker.context import NodeContext
-from stoker.host.core.failure_detector import FailureDetector, Strain
+from stoker.host.core.failure_detector import FailureDetector, OverloadDetector
 from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
 from stoker.protocol import stored
@@ -61,7 +61,7 @@ class Heartbeat(Struct, array_like=True):
 
 
 @dataclass(slots=True)
-class Watch:
+class HostLiveness:
     beat: Heartbeat
     fit_s: float
     """When it was last seen alive and fit, or else first seen, unless it was draining then."""
@@ -75,7 +75,7 @@ class HeartbeatMonitor:
     def __init__(self, ctx: NodeContext, ledger: Ledger) -> None:
         self.hosts: dict[str, Heartbeat] = {}
         """The live hosts, by incarnation."""
-        self.watches: dict[str, Watch] = {}
+        self.watches: dict[str, HostLiveness] = {}
         """Of every host that has ever beaten here, by name."""
         self.count = 0
         """How many of its own beats are known to have landed."""
@@ -84,7 +84,7 @@ class HeartbeatMonitor:
         self._ctx = ctx
         self._ledger = ledger
         self._key = BEATS + ctx.node.name.encode()
-        self._strain = Strain()
+        self._strain = OverloadDetector()
         self._confirmed_s = -1e9
         self._gaps_s = deque([0.0], maxlen=3)
         """Between the ledger's latest answers."""
@@ -152,7 +152,7 @@ class HeartbeatMonitor:
             name = key[len(BEATS) :].decode()
             beat, watch = stored.decode(value, Heartbeat), self.watches.get(name)
             if watch is None or watch.beat.incarnation != beat.incarnation:
-                watch = self.watches[name] = Watch(beat, -inf if beat.draining else now)
+                watch = self.watches[name] = HostLiveness(beat, -inf if beat.draining else now)
             elif watch.beat.count != beat.count:
                 if (watch.silent_s or watch.dead) and self._may_be_starved(beat):
                     self.patience.heard_after(inf if watch.dead else watch.silent_s, now)

@@ -9,7 +9,7 @@ from typing import Protocol
 
 from stoker.context import NodeContext
 from stoker.host.cluster import adoption
-from stoker.host.cluster.clocks import ClusterClock, Reading
+from stoker.host.cluster.clocks import ClockReading, ClusterClock
 from stoker.host.cluster.fitness import is_better
 from stoker.host.cluster.heartbeat import FULL, Adoption, Heartbeat, HeartbeatMonitor
 from stoker.ledger.clocks import CLOCKS, read_clocks
@@ -130,9 +130,9 @@ class Peers:
             self._ctx.warnings.pop(topic, None)
 
     def _observe_clocks(self, members: Items, asked_s: float) -> None:
-        readings = {name: Reading(wall, False) for name, wall in read_clocks(members).items()}
+        readings = {name: ClockReading(wall, False) for name, wall in read_clocks(members).items()}
         for name, watch in self.heartbeat.watches.items():
             if not watch.dead and (beat := watch.beat).incarnation != self._ctx.incarnation:
-                readings[name] = Reading(beat.wall, True, beat.count, beat.shift_s)
+                readings[name] = ClockReading(beat.wall, True, beat.count, beat.shift_s)
         self._clock.observe(readings, asked_s, self._now(), self._ctx.wall())
         self._warn("clocks", self._clock.warning)

@@ -10,7 +10,7 @@ from stoker.host.cluster.adoption import RETURNING_S
 from stoker.host.cluster.heartbeat import HeartbeatMonitor
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.limits import SILENCE_S
-from stoker.membership import Member, Membership
+from stoker.membership import EnrolledNode, Membership
 from stoker.workflow.calls import Program
 
 RETIRE_AFTER_S, RETIRE_CHECK_S = 600.0, 5.0
@@ -57,7 +57,7 @@ class Presence:
                 with suppress(LedgerUnavailable):
                     await membership.retire(member.name)
 
-    def _is_needless(self, gone: Member) -> bool:
+    def _is_needless(self, gone: EnrolledNode) -> bool:
         """Calls wait for a pool that has an entry, and fail without one. A standby global
         controller is silent while it runs."""
         others = (member for member in self._membership.members.values() if member != gone)

@@ -4,10 +4,17 @@ from operator import attrgetter
 
 from stoker.host.core import excerpts, upgrades
 from stoker.host.core.bindings import Bindings
-from stoker.host.core.calls import Calls
+from stoker.host.core.calls import CallHandler
 from stoker.host.core.effects import Outbox, notify
 from stoker.host.core.proposals import Proposals
-from stoker.host.core.state import UNJUDGED_BYTES_MAX, Agent, Future, HostState, Session, Tree
+from stoker.host.core.state import (
+    UNJUDGED_BYTES_MAX,
+    AgentState,
+    AgentTree,
+    FutureState,
+    HostState,
+    SessionState,
+)
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentRan, FeedAgent, StartAgent, StopAgent
 from stoker.host.storage.history import child_start
@@ -21,9 +28,9 @@ from stoker.host.storage.records import (
     Restarted,
 )
 from stoker.limits import PENDING_CALLS_MAX
-from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Failure, Status
+from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Failure, OutcomeStatus
 from stoker.protocol.requests import CANCEL, END, RESTART, TIMEOUT, Span
-from stoker.workflow.calls import LOOP_RULES, OF_A_TIMEOUT, Call, Ended, Kind, Start
+from stoker.workflow.calls import LOOP_RULES, OF_A_TIMEOUT, Call, CallKind, RunEnded, RunStart
 
 SMALL_END_BYTES = 1000
 """A result of this size never waits for space."""
@@ -34,11 +41,11 @@ OUTAGE_S = 5.0
 """A longer delay than a takeover causes."""
 UNHANDLED_CHARS_MAX = 300
 """Of a failure's message. Each host keeps all its sessions' rows in memory."""
-_SLEEP, _AGENT = Kind.SLEEP, Kind.AGENT
-_ENDINGS: dict[Status, Ending] = {
-    Status.OK: "done",
-    Status.FAILED: "failed",
-    Status.CANCELLED: "cancelled",
+_SLEEP, _AGENT = CallKind.SLEEP, CallKind.AGENT
+_ENDINGS: dict[OutcomeStatus, Ending] = {
+    OutcomeStatus.OK: "done",
+    OutcomeStatus.FAILED: "failed",
+    OutcomeStatus.CANCELLED: "cancelled",
 }
 
 
@@ -50,7 +57,7 @@ class Agents:
         proposals: Proposals,
         bindings: Bindings,
         turns: Turns,
-        calls: Calls,
+        calls: CallHandler,
     ) -> None:
         self._state = state
         self._outbox = outbox
@@ -61,13 +68,17 @@ class Agents:
 
     # Starting
 
-    def add(self, session: Session, tree: Tree, start: Start, caller: Future | None) -> Agent:
+    def add(
+        self, session: SessionState, tree: AgentTree, start: RunStart, caller: FutureState | None
+    ) -> AgentState:
         """Siblings are added together, so the policy knows of them all before their first step."""
         history = session.history
         start = history.current_start(start)
         if (tree.first or not tree.waking) and start.agent not in history.journals:
             tree.unrun[start.agent] = 0
-        agent = Agent(start, history.opened.version, session, f"{start.uid}/{start.agent}", caller)
+        agent = AgentState(
+            start, history.opened.version, session, f"{start.uid}/{start.agent}", caller
+        )
         for entry in history.journals.get(start.agent, ()):
             if entry.timing is not None:
                 agent.steps_done += 1
@@ -86,7 +97,7 @@ class Agents:
             self._turns.join(agent)
         return agent
 
-    def call(self, tree: Tree, future: Future) -> None:
+    def call(self, tree: AgentTree, future: FutureState) -> None:
         """Start the agent that a call names, or pass the call's cancellation on to it."""
         parent, call = future.owner, future.call
         path = f"{parent.start.agent}.{call.index}"
@@ -98,12 +109,12 @@ class Agents:
                 del tree.dormant[child]
                 tree.unlaunched.append(child)
 
-    def rouse(self, tree: Tree) -> None:
+    def rouse(self, tree: AgentTree) -> None:
         for agent in [agent for agent in tree.dormant if not _can_wait(tree, agent)]:
             del tree.dormant[agent]
             tree.unlaunched.append(agent)
 
-    def launch(self, session: Session, tree: Tree) -> None:
+    def launch(self, session: SessionState, tree: AgentTree) -> None:
         """While many of the session's calls wait, so do the agents that would make more."""
         crowded = tree.calls_waiting >= PENDING_CALLS_MAX
         while tree.unlaunched and tree.starting < LAUNCHES_MAX:
@@ -117,24 +128,24 @@ class Agents:
             replaying = bool(journal) or tree.heard is not None
             self._outbox.append(StartAgent(agent, journal, replaying))
 
-    def restart(self, tree: Tree, record: Restarted) -> None:
+    def restart(self, tree: AgentTree, record: Restarted) -> None:
         agent = tree.live[record.agent]
         self._retire(tree, agent, finished=True)
         self.add(agent.session, tree, agent.start, agent.caller).cancelled = agent.cancelled
 
-    def cancel(self, agent: Agent) -> None:
-        restarts = agent.ended is not None and agent.ended.status is Status.RESTARTED
+    def cancel(self, agent: AgentState) -> None:
+        restarts = agent.ended is not None and agent.ended.status is OutcomeStatus.RESTARTED
         if not agent.cancelled and (restarts or not agent.ending):
             agent.cancelled = True
             at = self._proposals.wall(agent.session)
             if agent.caller is None:
                 agent.session.cancelled_at = at
-            entry = Entry(agent.start.agent, CANCEL_INDEX, 0, Status.CANCELLED, b"", at)
+            entry = Entry(agent.start.agent, CANCEL_INDEX, 0, OutcomeStatus.CANCELLED, b"", at)
             self._proposals.propose(agent.session, entry)
 
     # Entries go to an agent, and calls come back
 
-    def deliver(self, session: Session, tree: Tree, entry: Entry) -> None:
+    def deliver(self, session: SessionState, tree: AgentTree, entry: Entry) -> None:
         """The entry has committed."""
         agent = tree.live[entry.agent]
         if (future := agent.futures.get(entry.index)) is not None:
@@ -156,7 +167,7 @@ class Agents:
             tree.unfed += 1
             self._outbox.append(FeedAgent(agent, entry))
 
-    def on_ran(self, agent: Agent, tree: Tree, ran: AgentRan) -> None:
+    def on_ran(self, agent: AgentState, tree: AgentTree, ran: AgentRan) -> None:
         replaying = agent.replayed_spans is not None
         if (entry := ran.entry) is not None:
             if entry.index != CANCEL_INDEX:
@@ -191,7 +202,7 @@ class Agents:
         if agent.ended is not None and agent.replayed_spans is None and not agent.ending:
             self._end(tree, agent, agent.ended)
 
-    def _open_future(self, agent: Agent, call: Call) -> Future:
+    def _open_future(self, agent: AgentState, call: Call) -> FutureState:
         span = Span(agent.start.agent, call.index, call.kind, call.name, call.after, call.at)
         span.cause = agent.cause
         if call.kind is _SLEEP:  # Its timer may be older, and have waited behind another.
@@ -200,7 +211,7 @@ class Agents:
                 TIMEOUT if call.args == OF_A_TIMEOUT else call.name,
             )
             span.cause = call.after[0] if call.after else _end_index(agent.start.first_index)
-        future = agent.futures[call.index] = Future(agent, call, span, self._state.now)
+        future = agent.futures[call.index] = FutureState(agent, call, span, self._state.now)
         if (chat := call.chat) is not None:
             agent.chats[chat.number] = chat
             transcript = chat.transcript
@@ -215,7 +226,7 @@ class Agents:
             agent.states.setdefault(call.object.number, None)
         return future
 
-    def _close_future(self, tree: Tree, agent: Agent, entry: Entry) -> None:
+    def _close_future(self, tree: AgentTree, agent: AgentState, entry: Entry) -> None:
         """The agent has had the entry."""
         if (future := agent.futures.pop(entry.index, None)) is None:
             return
@@ -242,7 +253,7 @@ class Agents:
             if before_loan := tree.live[maker].states.get(number):
                 agent.session.history.drop_state(before_loan)
 
-    def _caught_up(self, tree: Tree, agent: Agent) -> None:
+    def _caught_up(self, tree: AgentTree, agent: AgentState) -> None:
         """Only now is it known which of its calls the journal leaves open."""
         session, spans, futures = agent.session, agent.replayed_spans, agent.futures.values()
         assert spans is not None
@@ -262,13 +273,13 @@ class Agents:
             tree.unread = 0
             notify(self._outbox, session)
 
-    def release_ends(self, tree: Tree) -> None:
+    def release_ends(self, tree: AgentTree) -> None:
         for agent, ended in list(tree.ends.items()):
             self._end(tree, agent, ended)
             if agent.ending and self._state.proposed_bytes >= UNJUDGED_BYTES_MAX:
                 return  # The rest follow once that has committed, and space has been judged.
 
-    def _has_room(self, session: Session, ended: Ended) -> bool:
+    def _has_room(self, session: SessionState, ended: RunEnded) -> bool:
         """An end frees a journal, and may be all that can lift a pause. So ends go on in a pause,
         until their tenant has passed a second, higher share."""
         size = len(ended.value)
@@ -276,23 +287,23 @@ class Agents:
             return True
         return size <= SMALL_END_BYTES or self._state.may_store(session, size)
 
-    def _end(self, tree: Tree, agent: Agent, ended: Ended) -> None:
+    def _end(self, tree: AgentTree, agent: AgentState, ended: RunEnded) -> None:
         session, proposals = agent.session, self._proposals
         at = proposals.wall(session)
-        if ended.status is Status.RESTARTED and agent.cancelled:
+        if ended.status is OutcomeStatus.RESTARTED and agent.cancelled:
             # If it never waits between restarts, it would never get to hear of the cancellation.
-            ended = Ended(Status.CANCELLED, b"null", ended.next_index)
+            ended = RunEnded(OutcomeStatus.CANCELLED, b"null", ended.next_index)
         if not self._has_room(session, ended):
             if not proposals.gives_up(session):
                 tree.ends[agent] = ended
                 return
-            status, value = Status.FAILED, proposals.no_room(session).value
+            status, value = OutcomeStatus.FAILED, proposals.no_room(session).value
             if agent.caller is None:
-                status, value = Status.CANCELLED, b"null"
-            ended = Ended(status, value, ended.next_index)
+                status, value = OutcomeStatus.CANCELLED, b"null"
+            ended = RunEnded(status, value, ended.next_index)
         tree.ends.pop(agent, None)
         agent.ending = True
-        restarts = ended.status is Status.RESTARTED
+        restarts = ended.status is OutcomeStatus.RESTARTED
         _mark(agent, RESTART if restarts else END, _end_index(ended.next_index), at)
         if restarts or agent.caller is not None:
             self._turns.timelines.store_agent(agent)
@@ -308,7 +319,7 @@ class Agents:
         else:
             proposals.settle(agent.caller, ended.status, ended.value)
 
-    def _restarted(self, agent: Agent, ended: Ended, at: float) -> Restarted:
+    def _restarted(self, agent: AgentState, ended: RunEnded, at: float) -> Restarted:
         """Only when the first agent restarts is nothing of the session left to replay."""
         state, old = self._state, agent.start.loop_rules
         newer = next((each for each in ended.fits if each == state.new_sessions_version()), "")
@@ -316,16 +327,16 @@ class Agents:
         new = LOOP_RULES if agent.caller is None and not frozen else old
         return Restarted(agent.start.agent, ended.value, ended.next_index, at, new, old, newer)
 
-    def _leave(self, session: Session, path: str, status: Status) -> None:
+    def _leave(self, session: SessionState, path: str, status: OutcomeStatus) -> None:
         left = session.holding.pop(path, NO_LOOSE_ENDS)
-        if status is Status.RESTARTED:  # The next run gets its messages.
+        if status is OutcomeStatus.RESTARTED:  # The next run gets its messages.
             left = LooseEnds(0, left.unhandled)
         if left != NO_LOOSE_ENDS:
             self._proposals.propose(session, Left(path, left))
 
     # Letting go
 
-    def unrun(self, session: Session, tree: Tree) -> dict[str, int]:
+    def unrun(self, session: SessionState, tree: AgentTree) -> dict[str, int]:
         """For each agent, the first step that is sure to have had no effect."""
         steps = dict(tree.unrun)
         for path, agent in tree.live.items():
@@ -333,7 +344,7 @@ class Agents:
                 steps[path] = len(session.history.journals.get(path, ())) + 1 - agent.unfed
         return steps
 
-    def freeze(self, tree: Tree) -> None:
+    def freeze(self, tree: AgentTree) -> None:
         """Run no more of its code and take no more results, but do nothing that other nodes could
         see. The session's end is only proposed, and may never commit."""
         for agent in tree.live.values():
@@ -344,7 +355,7 @@ class Agents:
         for queue in (*calls, tree.unlaunched, tree.dormant, tree.withheld, tree.ends):
             queue.clear()
 
-    def abandon(self, tree: Tree, for_good: bool) -> None:
+    def abandon(self, tree: AgentTree, for_good: bool) -> None:
         """Forget every agent. Unless `for_good`, their steps run on for whoever replays them."""
         for agent in reversed(list(tree.live.values())):
             for future in agent.futures.values():
@@ -352,14 +363,16 @@ class Agents:
                     self._calls.release(tree, future, drop=for_good)
             self._retire(tree, agent, finished=False, for_good=for_good)
 
-    def _stop(self, tree: Tree, agent: Agent) -> None:
+    def _stop(self, tree: AgentTree, agent: AgentState) -> None:
         if agent.launched:
             tree.starting -= agent.replayed_spans is not None
             tree.unfed -= agent.unfed
             agent.launched, agent.unfed = False, 0
             self._outbox.append(StopAgent(agent))
 
-    def _retire(self, tree: Tree, agent: Agent, finished: bool, for_good: bool = True) -> None:
+    def _retire(
+        self, tree: AgentTree, agent: AgentState, finished: bool, for_good: bool = True
+    ) -> None:
         state = self._state
         del tree.live[agent.start.agent]
         self._stop(tree, agent)
@@ -375,7 +388,7 @@ class Agents:
         self._turns.leave(agent, finished)
 
 
-def _can_wait(tree: Tree, agent: Agent) -> bool:
+def _can_wait(tree: AgentTree, agent: AgentState) -> bool:
     """Its caller has replayed, so nothing in another journal can undo it."""
     if tree.heard is None or agent.caller is None or agent.cancelled or not agent.steps_done:
         return False
@@ -394,7 +407,7 @@ def _end_index(next_index: int) -> int:
     return CANCEL_INDEX - 1 - next_index
 
 
-def _mark(agent: Agent, kind: str, index: int, at: float) -> None:
+def _mark(agent: AgentState, kind: str, index: int, at: float) -> None:
     if len(spans := agent.session.spans) < TURN_SPANS_MAX:
         spans.append(
             Span(agent.start.agent, index, kind, kind, (), at, at, at, OK, cause=agent.cause)
@@ -402,7 +415,7 @@ def _mark(agent: Agent, kind: str, index: int, at: float) -> None:
         agent.spans.append(spans[-1])
 
 
-def _note_loose_ends(agent: Agent, ran: AgentRan) -> None:
+def _note_loose_ends(agent: AgentState, ran: AgentRan) -> None:
     holding, path = agent.session.holding, agent.start.agent
     unhandled = holding.get(path, NO_LOOSE_ENDS).unhandled
     if ran.unhandled is not None:
@@ -416,7 +429,7 @@ def _note_loose_ends(agent: Agent, ran: AgentRan) -> None:
         holding.pop(path, None)
 
 
-def _note_home(future: Future, instance: str) -> None:
+def _note_home(future: FutureState, instance: str) -> None:
     """The instance holds the call's prompt and its reply. The agent may have cut the chat since."""
     chat, (count, digest) = future.call.chat, future.prompt
     assert chat is not None

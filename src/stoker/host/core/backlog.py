@@ -98,7 +98,7 @@ class Backlog:
         return True
 
 
-class _Place(NamedTuple):
+class _BacklogPlace(NamedTuple):
     awaited_s: float
     running: bool
     size: int
@@ -114,8 +114,8 @@ class ReplayQueue(Generic[S]):
     """
 
     def __init__(self) -> None:
-        self._order: SortedDict[_Place, tuple[S, str]] = SortedDict()
-        self._places: dict[S, dict[str, _Place]] = {}
+        self._order: SortedDict[_BacklogPlace, tuple[S, str]] = SortedDict()
+        self._places: dict[S, dict[str, _BacklogPlace]] = {}
         self._serials = count()
 
     def __iter__(self) -> Iterator[tuple[S, str]]:
@@ -159,9 +159,9 @@ class ReplayQueue(Generic[S]):
         for place in self._places.pop(shard, {}).values():
             self._order.pop(place, None)
 
-    def _place(self, shard: S, id: str) -> _Place:
+    def _place(self, shard: S, id: str) -> _BacklogPlace:
         places = self._places.setdefault(shard, {})
-        return places.get(id) or _Place(inf, False, 0, next(self._serials))
+        return places.get(id) or _BacklogPlace(inf, False, 0, next(self._serials))
 
 
 def session_of(key: str) -> str:

@@ -9,9 +9,9 @@ from typing import Literal
 
 from stoker.config import SANDBOX_POOL
 from stoker.host.core.dispatch import Dispatch
-from stoker.host.core.effects import Outbox, Send
+from stoker.host.core.effects import Outbox, SendToNode
 from stoker.host.core.proposals import Proposals
-from stoker.host.core.state import HostState, Lease, Session
+from stoker.host.core.state import BindingState, HostState, SessionState
 from stoker.host.storage.records import Rebound
 from stoker.limits import LEASE_WAIT_S
 from stoker.protocol.bindings import Binding
@@ -31,18 +31,18 @@ class Bindings:
         self._proposals = proposals
         self._dispatch = dispatch
 
-    def release(self, session: Session) -> None:
+    def release(self, session: SessionState) -> None:
         """Give the binding up, once the calls that are running have settled."""
         if session.history.binding is not None:
             session.lease.releasing = True
             self._state.leases_due[session] = None
 
-    def discard(self, session: Session, objects: list[str]) -> None:
+    def discard(self, session: SessionState, objects: list[str]) -> None:
         """Their agent's end must have committed, since this cannot be undone."""
         binding = session.history.binding
         if binding is not None and (server := self._state.fleet.servers.get(binding.instance)):
             message = Discard(binding.instance, binding.session, objects)
-            self._outbox.append(Send(server.node.member.address, message))
+            self._outbox.append(SendToNode(server.node.member.address, message))
 
     def review_all(self) -> None:
         self._state.leases_due.update(dict.fromkeys(self._state.bound.values()))
@@ -55,7 +55,7 @@ class Bindings:
             self._state.counters["releases"] += 1
             self._propose(session, held, "over")
 
-    def on_committed(self, session: Session) -> None:
+    def on_committed(self, session: SessionState) -> None:
         """The binding has changed in the ledger, or this host has just loaded it."""
         state, lease, binding = self._state, session.lease, session.history.binding
         lease.changing = lease.releasing = False
@@ -74,7 +74,7 @@ class Bindings:
                 self._send_release(session, binding, server.node.member.address)
         state.leases_due[session] = None
 
-    def on_waited_out(self, session: Session) -> None:
+    def on_waited_out(self, session: SessionState) -> None:
         session.lease.timer = None
         state, binding = self._state, session.history.binding
         if binding is None or session.lease.changing:
@@ -86,7 +86,7 @@ class Bindings:
             state.counters["leases_waited_out"] += 1
             self._propose(session, binding, "over")
 
-    def forget(self, session: Session) -> None:
+    def forget(self, session: SessionState) -> None:
         state, lease = self._state, session.lease
         state.bound.pop(session.uid, None)
         state.leases_stuck.pop(session, None)
@@ -94,7 +94,7 @@ class Bindings:
             state.timers.cancel(lease.timer)
             lease.timer = None
 
-    def advance(self, session: Session) -> None:
+    def advance(self, session: SessionState) -> None:
         lease, history = session.lease, session.history
         binding = history.binding
         if lease.changing or history.revoked or not session.shard.owned:
@@ -120,7 +120,7 @@ class Bindings:
         for step in list(lease.waiting):
             self._dispatch.send(step, binding.instance)
 
-    def _holds_back(self, lease: Lease) -> bool:
+    def _holds_back(self, lease: BindingState) -> bool:
         """A running call may be long, or even wait for one that is held back, so a hold ends. Each
         is twice as long as the last, so that calls which overlap cannot put a release off for ever.
         """
@@ -135,7 +135,7 @@ class Bindings:
             lease.holds, lease.stragglers = lease.holds + 1, set(lease.running)
         return not lease.stragglers
 
-    def _bind(self, session: Session) -> None:
+    def _bind(self, session: SessionState) -> None:
         state = self._state
         for step in list(session.lease.waiting):
             if (server := self._dispatch.place(step)) is not None:
@@ -148,7 +148,7 @@ class Bindings:
                 state.leases_stuck[session] = None
                 return
 
-    def _revoke(self, session: Session, binding: Binding) -> None:
+    def _revoke(self, session: SessionState, binding: Binding) -> None:
         if not self._state.fleet.serves(SANDBOX_POOL) and session.history.finished is None:
             # With nowhere else to go, the fault may be ours. A revocation would only kill work.
             self._state.leases_stuck[session] = None
@@ -156,7 +156,7 @@ class Bindings:
         self._state.counters["revocations"] += 1
         self._propose(session, binding, "revoked")
 
-    def _ask_release(self, session: Session, binding: Binding, address: str) -> None:
+    def _ask_release(self, session: SessionState, binding: Binding, address: str) -> None:
         lease, now = session.lease, self._state.now
         # After a takeover the sandbox may be running calls that the replay has yet to reach.
         unknown = session.tree is not None and session.tree.heard is not None
@@ -164,13 +164,13 @@ class Bindings:
             lease.asked_s, lease.releasing = now, True
             self._send_release(session, binding, address)
 
-    def _send_release(self, session: Session, binding: Binding, address: str) -> None:
+    def _send_release(self, session: SessionState, binding: Binding, address: str) -> None:
         shard, fence = session.shard, binding.fence
         release = Release(binding.instance, binding.session, shard.number, shard.epoch, fence)
-        self._outbox.append(Send(address, release))
+        self._outbox.append(SendToNode(address, release))
 
     def _propose(
-        self, session: Session, binding: Binding, change: Literal["bound", "revoked", "over"]
+        self, session: SessionState, binding: Binding, change: Literal["bound", "revoked", "over"]
     ) -> None:
         session.lease.changing = True
         self._proposals.propose(session, Rebound(binding, change))

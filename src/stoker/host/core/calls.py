@@ -13,12 +13,21 @@ from stoker.config import SANDBOX_POOL
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
-from stoker.host.core.state import OVER, SETTLED, SKEW_S, Future, HostState, Session, Step, Tree
+from stoker.host.core.state import (
+    OVER,
+    SETTLED,
+    SKEW_S,
+    AgentTree,
+    FutureState,
+    HostState,
+    SessionState,
+    StepState,
+)
 from stoker.host.core.turns import Turns
-from stoker.host.storage.records import Answered, Delivered, Emitted, Ticked
+from stoker.host.storage.records import Delivered, EventEmitted, QuestionAnswered, Ticked
 from stoker.limits import OPEN_QUESTIONS_MAX
-from stoker.protocol.outcomes import Status, failed
-from stoker.workflow.calls import Call, Kind
+from stoker.protocol.outcomes import OutcomeStatus, failed
+from stoker.workflow.calls import Call, CallKind
 
 STEPS_BEYOND_SLOTS = 32
 """So many more than its pool has slots, so that no slot idles while results are committed."""
@@ -27,12 +36,12 @@ BRIEF_STEP_S, BRIEF_STEPS_PER_S = 0.01, 500
 calls grow longer, or its commits slower, it falls below that rate and gets them back."""
 OTHERS_S = 5.0
 """A session counts as alone on its host once no other has been seen at work for this long."""
-STEP_KINDS = frozenset((Kind.MODEL, Kind.TOOL, Kind.METHOD))
-_ORDERS = {Kind.EMIT: "out", Kind.QUESTION: "out", Kind.RECEIVE: "in"}
+STEP_KINDS = frozenset((CallKind.MODEL, CallKind.TOOL, CallKind.METHOD))
+_ORDERS = {CallKind.EMIT: "out", CallKind.QUESTION: "out", CallKind.RECEIVE: "in"}
 """The kinds of calls that keep their order among each other."""
 
 
-class Calls:
+class CallHandler:
     def __init__(
         self, state: HostState, proposals: Proposals, dispatch: Dispatch, turns: Turns
     ) -> None:
@@ -40,21 +49,21 @@ class Calls:
         self._proposals = proposals
         self._dispatch = dispatch
         self._turns = turns
-        self._brief_steps = Counter[Session]()
+        self._brief_steps = Counter[SessionState]()
         """Of fan-outs, since the last tick."""
-        self._narrowed: dict[Session, Tree] = {}
+        self._narrowed: dict[SessionState, AgentTree] = {}
         self._ticked_s = self._shared_s = -inf
 
-    def act(self, tree: Tree, future: Future) -> None:
+    def act(self, tree: AgentTree, future: FutureState) -> None:
         """On any call but one that `offer` takes."""
         kind = future.call.kind
-        if kind is Kind.EMIT:
+        if kind is CallKind.EMIT:
             self._emit(future)
         elif future.unwanted:
             self._withdraw(tree, future)
-        elif kind is Kind.QUESTION:
+        elif kind is CallKind.QUESTION:
             self._ask(tree, future)
-        elif kind is Kind.SLEEP:
+        elif kind is CallKind.SLEEP:
             state = self._state
             delay_s = max(future.call.at - self._proposals.wall(future.owner.session), 0)
             self._set_timer(future, state.now + delay_s)
@@ -63,7 +72,7 @@ class Calls:
             tree.receivers.append(future)
             self.hand_out_messages(future.owner.session, tree)
 
-    def hand_out_messages(self, session: Session, tree: Tree) -> None:
+    def hand_out_messages(self, session: SessionState, tree: AgentTree) -> None:
         while tree.receivers and session.unclaimed_messages:
             future = tree.receivers.popleft()
             future.settled, tree.last_receive = True, future.call.index
@@ -72,7 +81,7 @@ class Calls:
             record = Delivered(future.owner.start.agent, call.index, call.fingerprint, at)
             self._proposals.propose(session, record)
 
-    def _set_timer(self, future: Future, due_s: float) -> None:
+    def _set_timer(self, future: FutureState, due_s: float) -> None:
         """A session that is ahead of the cluster's time counts on from its last record. It stores
         its time at doubling intervals, so a takeover loses at most half of an owner's count."""
         state = self._state
@@ -81,7 +90,7 @@ class Calls:
         future.due_s = due_s if ahead and tick_s < due_s else 0.0
         future.timer = state.timers.set(tick_s if future.due_s else due_s, future)
 
-    def ring(self, future: Future) -> None:
+    def ring(self, future: FutureState) -> None:
         if future.settled:
             return
         if future.due_s:
@@ -91,9 +100,9 @@ class Calls:
                 self._proposals.propose(session, Ticked(at))
             self._set_timer(future, future.due_s)
         else:
-            self._proposals.settle(future, Status.OK, b"null", not_before=future.call.at)
+            self._proposals.settle(future, OutcomeStatus.OK, b"null", not_before=future.call.at)
 
-    def _ask(self, tree: Tree, future: Future) -> None:
+    def _ask(self, tree: AgentTree, future: FutureState) -> None:
         call, path = future.call, future.owner.start.agent
         asked = future.owner.session.history.questions.values()
         marks = {(each.agent, each.index): each.fingerprint for each in asked}
@@ -103,44 +112,44 @@ class Calls:
         if len(marks.keys() | tree.questions.keys()) > OPEN_QUESTIONS_MAX:
             message = f"a session may have {OPEN_QUESTIONS_MAX} open questions"
             del tree.questions[path, call.index]
-            self._proposals.settle(future, Status.FAILED, failed("TooLarge", message).value)
+            self._proposals.settle(future, OutcomeStatus.FAILED, failed("TooLarge", message).value)
         else:
             self._emit(future)
 
-    def answer(self, future: Future, question: int, value: bytes, digest: int) -> None:
+    def answer(self, future: FutureState, question: int, value: bytes, digest: int) -> None:
         future.settled, session = True, future.owner.session
-        record = Answered(question, value, digest, self._proposals.wall(session))
+        record = QuestionAnswered(question, value, digest, self._proposals.wall(session))
         self._proposals.propose(session, record)
 
-    def _emit(self, future: Future) -> None:
+    def _emit(self, future: FutureState) -> None:
         call, agent = future.call, future.owner
         has_room = self._state.may_store(agent.session, len(call.args))
         if not has_room and self._proposals.gives_up(agent.session):
             failure = self._proposals.no_room(agent.session)
-            self._proposals.settle(future, Status.FAILED, failure.value)
+            self._proposals.settle(future, OutcomeStatus.FAILED, failure.value)
         # A gateway's notice answers a request that there was room for, so it is never refused.
         elif agent.session.is_gateway or not self._proposals.refuse_if_full(future, len(call.args)):
-            future.settled = call.kind is Kind.EMIT
+            future.settled = call.kind is CallKind.EMIT
             path, at = agent.start.agent, self._proposals.wall(agent.session)
-            record = Emitted(path, call.index, call.fingerprint, at, call.args, call.schema)
+            record = EventEmitted(path, call.index, call.fingerprint, at, call.args, call.schema)
             self._proposals.offer(agent.session, record)
 
-    def _withdraw(self, tree: Tree, future: Future) -> None:
+    def _withdraw(self, tree: AgentTree, future: FutureState) -> None:
         if future.step is not None:
             move(self._state, future.step, SETTLED)
-        elif future.call.kind is Kind.RECEIVE and future in tree.receivers:
+        elif future.call.kind is CallKind.RECEIVE and future in tree.receivers:
             tree.receivers.remove(future)
-        elif future.call.kind is Kind.QUESTION:  # It must not be shown after its withdrawal.
+        elif future.call.kind is CallKind.QUESTION:  # It must not be shown after its withdrawal.
             key = future.owner.start.agent, future.call.index
             tree.withheld = deque(each for each in tree.withheld if (each.agent, each.index) != key)
-        self._proposals.settle(future, Status.CANCELLED, b"")
+        self._proposals.settle(future, OutcomeStatus.CANCELLED, b"")
 
     # Holding calls back
 
-    def must_pause(self, session: Session, tree: Tree, call: Call) -> bool:
+    def must_pause(self, session: SessionState, tree: AgentTree, call: Call) -> bool:
         """Events and receives keep their order, so one also waits behind another of its kind.
         A gateway's session sleeps until it may forget its chats, which frees space."""
-        if call.kind is Kind.SLEEP and session.is_gateway:
+        if call.kind is CallKind.SLEEP and session.is_gateway:
             return False
         order = _ORDERS.get(call.kind)
         if order and any(_ORDERS.get(each.call.kind) == order for each in tree.paused):
@@ -149,18 +158,18 @@ class Calls:
             return False
         return not (order == "out" and self._proposals.gives_up(session))
 
-    def unhold(self, tree: Tree, future: Future) -> None:
+    def unhold(self, tree: AgentTree, future: FutureState) -> None:
         tree.paused.pop(future, None)
         for name, queue in list(tree.held.items()):
             queue.pop(future, None)
             if not queue:
                 del tree.held[name]
 
-    def may_release(self, session: Session, tree: Tree) -> bool:
+    def may_release(self, session: SessionState, tree: AgentTree) -> bool:
         has_room = any(self._room(tree, pool) > 0 for pool in tree.held)
         return has_room and self._state.may_store(session, 0)
 
-    def release_held(self, tree: Tree, count: int) -> None:
+    def release_held(self, tree: AgentTree, count: int) -> None:
         """Start up to `count` held steps of each pool."""
         for pool, queue in list(tree.held.items()):
             for _ in range(min(count, len(queue), self._room(tree, pool))):
@@ -168,7 +177,7 @@ class Calls:
             if not queue:
                 del tree.held[pool]
 
-    def _room(self, tree: Tree, pool: str) -> int:
+    def _room(self, tree: AgentTree, pool: str) -> int:
         slots = 0 if tree.narrowed and pool == SANDBOX_POOL else self._state.fleet.slots[pool]
         return slots + STEPS_BEYOND_SLOTS - tree.in_flight[pool]
 
@@ -189,7 +198,7 @@ class Calls:
                     self._narrowed[session] = session.tree
         self._brief_steps.clear()
 
-    def offer(self, tree: Tree, future: Future) -> None:
+    def offer(self, tree: AgentTree, future: FutureState) -> None:
         """Start a model's or a tool's call, or hold it until its pool has room."""
         if tree.steps >= STEPS_BEYOND_SLOTS or tree.held:
             call = future.call
@@ -201,22 +210,22 @@ class Calls:
                 return
         self._start(tree, future)
 
-    def _start(self, tree: Tree, future: Future) -> None:
-        future.step = step = Step(future.owner.info or self._turns.join(future.owner), future)
+    def _start(self, tree: AgentTree, future: FutureState) -> None:
+        future.step = step = StepState(future.owner.info or self._turns.join(future.owner), future)
         tree.steps += 1
         tree.in_flight[step.pool] += 1
         self._dispatch.submit(step, tree.heard)
 
     # Letting go
 
-    def freeze(self, future: Future) -> None:
+    def freeze(self, future: FutureState) -> None:
         """Let nothing settle it, while its step stays where it is."""
         if not future.settled:
             future.settled = True
             if future.step is not None:
                 move(self._state, future.step, SETTLED)
 
-    def release(self, tree: Tree, future: Future, drop: bool) -> None:
+    def release(self, tree: AgentTree, future: FutureState, drop: bool) -> None:
         """Its entry has committed, or its session is leaving this host."""
         if (step := future.step) is not None:
             future.step = None

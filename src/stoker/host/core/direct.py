@@ -11,26 +11,26 @@ from math import inf
 from msgspec.structs import replace
 
 from stoker.host.core.dispatch import Dispatch
-from stoker.host.core.effects import Answer, Outbox
+from stoker.host.core.effects import AnswerCaller, Outbox
 from stoker.host.core.events import CallerLeft, DirectCalled
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import (
     GATED,
     OVER,
     UNPLACED,
-    Agent,
-    Caller,
-    Future,
+    AgentState,
+    DirectCaller,
+    FutureState,
     HostState,
-    Session,
-    Step,
+    SessionState,
+    StepState,
 )
 from stoker.host.storage.history import History
 from stoker.host.storage.records import ROOT, Opened
 from stoker.policy.interface import AgentInfo, TurnInfo
 from stoker.protocol.outcomes import OK, Result, failed
 from stoker.protocol.requests import GATEWAY_AGENT, Span
-from stoker.workflow.calls import LOOP_RULES, Call, Kind
+from stoker.workflow.calls import LOOP_RULES, Call, CallKind
 
 RETRIES = 2
 CHECK_S = 5.0
@@ -50,7 +50,7 @@ class DirectSteps:
         self._dispatch = dispatch
         self._salts = salts
         self._numbers = count()
-        self._unserved_s: dict[Caller, float] = {}
+        self._unserved_s: dict[DirectCaller, float] = {}
         """For how long each call under way has been seen to have no server."""
         self._checked_s = -inf
 
@@ -59,25 +59,29 @@ class DirectSteps:
         now, wall, tenant, pool = state.now, state.wall, request.tenant, request.pool
         opened = Opened(event.session, tenant, GATEWAY_AGENT, b"", "", LOOP_RULES, wall)
         history = History(opened, wall, wall, 0)
-        session = Session(opened.uid, opened.uid, tenant, event.shard, history, None, now)
+        session = SessionState(opened.uid, opened.uid, tenant, event.shard, history, None, now)
         session.salt, session.caller = self._salts.of(tenant, tenant in state.ever_private), caller
         if caller.on_piece is not None:
             session.provisional, session.listened_s = deque(), inf
         name = f"{-event.shard.number:x}-{next(self._numbers)}/{ROOT}"
-        agent = Agent(history.first_start(opened.uid), "", session, name, None)
+        agent = AgentState(history.first_start(opened.uid), "", session, name, None)
         turn = TurnInfo(opened.uid, tenant, root_of(pool), now, event.first, event.idle_s)
         turn.made_tokens = event.made_tokens
         info = AgentInfo(turn, None, turn.root, len(request.replies))
         state.policy.turn_began(turn, now)
         state.policy.agent_began(info, now)
-        call = Call(0, Kind.MODEL, pool, request.options, 0, wall, retries=RETRIES, chat=event.chat)
-        step = Step(info, Future(agent, call, Span(ROOT, 0, "model", pool, (), wall), now))
+        call = Call(
+            0, CallKind.MODEL, pool, request.options, 0, wall, retries=RETRIES, chat=event.chat
+        )
+        step = StepState(
+            info, FutureState(agent, call, Span(ROOT, 0, "model", pool, (), wall), now)
+        )
         caller.step, step.chat = step, event.chat_name
         self._unserved_s[caller] = 0.0
         self._dispatch.submit(step, None)
         self._dispatch.flush()
 
-    def answer(self, caller: Caller) -> None:
+    def answer(self, caller: DirectCaller) -> None:
         step = caller.step
         assert step is not None and step.result is not None
         self._dispatch.finish_answered([step])
@@ -104,12 +108,12 @@ class DirectSteps:
                 message = f"this host has reached no server of the model for {UNSERVED_S:g} s"
                 self._end(caller, failed("Unavailable", message))
 
-    def _is_served(self, step: Step) -> bool:
+    def _is_served(self, step: StepState) -> bool:
         server = self._state.fleet.servers.get(step.instance or "")
         in_touch = server is not None and server.node.reports(self._state.now)
         return step.phase is GATED or (in_touch and step.phase is not UNPLACED)
 
-    def _end(self, caller: Caller, result: Result | None) -> None:
+    def _end(self, caller: DirectCaller, result: Result | None) -> None:
         state, step, caller.step = self._state, caller.step, None
         if step is None:
             return
@@ -123,4 +127,4 @@ class DirectSteps:
         state.policy.turn_ended(step.agent.turn, finished, state.now)
         state.counters["direct_calls"] += 1
         if result is not None:
-            self._outbox.append(Answer(caller, result))
+            self._outbox.append(AnswerCaller(caller, result))

@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from stoker.config import SANDBOX_POOL
 from stoker.host.core.backlog import Heard, session_of
-from stoker.host.core.effects import Outbox, Send
+from stoker.host.core.effects import Outbox, SendToNode
 from stoker.host.core.elsewhere import candidates, rule_out
 from stoker.host.core.fetching import Fetcher
-from stoker.host.core.fleet import Node, Server
+from stoker.host.core.fleet import InstanceState, NodeState
 from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import (
@@ -23,8 +23,8 @@ from stoker.host.core.state import (
     UNBOUND,
     UNPLACED,
     HostState,
-    Session,
-    Step,
+    SessionState,
+    StepState,
 )
 from stoker.host.storage.records import Suspected
 from stoker.limits import MIB
@@ -32,6 +32,7 @@ from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, fail
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.protocol.steps import (
     Advise,
+    ChatDelta,
     Done,
     Drop,
     Drops,
@@ -39,7 +40,6 @@ from stoker.protocol.steps import (
     Kept,
     Moved,
     Need,
-    Prompt,
     Returned,
     Run,
     Target,
@@ -74,16 +74,16 @@ class Dispatch:
         self._configured_pools = {i.pool for node in state.config.nodes for i in node.instances}
         self._attempts = 0
         self._short_s = SHORT_STEP_S / state.config.speed
-        self._fresh: list[Step] = []
-        self._paused: dict[Step, None] = {}
-        self._set_aside: set[Step] = set()
+        self._fresh: list[StepState] = []
+        self._paused: dict[StepState, None] = {}
+        self._set_aside: set[StepState] = set()
         """Their results wait for space. The policy takes them for ended, as they are no load."""
-        self._drops: defaultdict[Node, list[Drop]] = defaultdict(list)
+        self._drops: defaultdict[NodeState, list[Drop]] = defaultdict(list)
         self._drops_bytes = 0
 
     # From agents
 
-    def submit(self, step: Step, heard: Heard | None) -> None:
+    def submit(self, step: StepState, heard: Heard | None) -> None:
         """It goes out at the next `flush`, unless controllers have said that they hold it."""
         state = self._state
         state.steps[step.key] = step
@@ -103,7 +103,7 @@ class Dispatch:
             if step.phase is NEW and step.session.shard.owned:
                 self._announce(step)
 
-    def finish(self, step: Step, drop: bool) -> None:
+    def finish(self, step: StepState, drop: bool) -> None:
         """Its cancellation has committed, or its session is leaving this host."""
         move(self._state, step, OVER)
         self._state.held_result_bytes -= self._state.held_results.pop(step, 0)
@@ -114,7 +114,7 @@ class Dispatch:
         elif step.announced:
             self._policy.step_ended(step, step.result, self._state.now)
 
-    def finish_answered(self, steps: list[Step]) -> None:
+    def finish_answered(self, steps: list[StepState]) -> None:
         """Their results have committed."""
         state, servers, now = self._state, self._servers, self._state.now
         short = late = 0
@@ -146,11 +146,11 @@ class Dispatch:
         """Tell the controllers which results have committed. That only frees their memory, so it
         waits for the next tick, and spares both sides a message for each commit."""
         for node, drops in self._drops.items():
-            self._outbox.append(Send(node.member.address, Drops(drops)))
+            self._outbox.append(SendToNode(node.member.address, Drops(drops)))
         self._drops.clear()
         self._drops_bytes = 0
 
-    def _adopt(self, step: Step, heard: Heard) -> None:
+    def _adopt(self, step: StepState, heard: Heard) -> None:
         if step.chat is not None:  # Its server may have gone down with the earlier owner.
             step.suspicion = step.stored = _stored_suspicion(step)
         for holder in heard.holders.pop(step.key, ()):
@@ -161,7 +161,7 @@ class Dispatch:
         if step.phase is NEW and step.instance is not None:
             self._announce(step)
 
-    def _announce(self, step: Step, in_a_pause: bool = False) -> None:
+    def _announce(self, step: StepState, in_a_pause: bool = False) -> None:
         """Show it to the policy, and send it unless it is held back or already runs. While its
         tenant is paused it stays new, or its turn would keep a place that others could use."""
         if self._state.paused and not (in_a_pause or self._state.may_store(step.session, 0)):
@@ -181,20 +181,20 @@ class Dispatch:
         else:
             move(self._state, step, GATED)
 
-    def _put_aside(self, step: Step) -> None:
+    def _put_aside(self, step: StepState) -> None:
         sent = step.announced and step.instance is not None and step.phase is not GATED
         if sent and step not in self._set_aside:
             self._set_aside.add(step)
             self._policy.step_ended(step, None, self._state.now)
 
-    def _take_up(self, step: Step) -> None:
+    def _take_up(self, step: StepState) -> None:
         if step in self._set_aside:
             self._set_aside.remove(step)
             self._policy.step_ready(step, self._state.now)
 
     # Sending
 
-    def route(self, step: Step) -> None:
+    def route(self, step: StepState) -> None:
         if step.stateful:
             move(self._state, step, UNBOUND)
             return
@@ -205,7 +205,7 @@ class Dispatch:
         elif not self.refuse_unknown_pool(step) and step.phase is not UNPLACED:
             move(self._state, step, UNPLACED)
 
-    def place(self, step: Step) -> Server | None:
+    def place(self, step: StepState) -> InstanceState | None:
         """The policy knows nothing of versions, which differ only until a deploy is complete.
         Nor may it decide which pool answers."""
         state, version = self._state, step.session.history.opened.version
@@ -220,7 +220,7 @@ class Dispatch:
             able = [s for s in self._servers.values() if s.up and s.instance.pool == step.pool]
         return state.rng.choice(able) if able else None
 
-    def _last_resort(self, step: Step) -> Server | None:
+    def _last_resort(self, step: StepState) -> InstanceState | None:
         """A tool needs no lease. It stays where it may be running already."""
         if step.pool != SANDBOX_POOL:
             return None
@@ -228,14 +228,14 @@ class Dispatch:
         able = [s for s in able if s.instance.name == step.instance] or able
         return self._state.rng.choice(able) if able else None
 
-    def refuse_unknown_pool(self, step: Step) -> bool:
+    def refuse_unknown_pool(self, step: StepState) -> bool:
         if step.pool in self._state.fleet.pools or step.pool in self._configured_pools:
             return False
         message = f"this cluster has no instance in the pool {step.pool!r}"
         self._proposals.resolve(step, failed("NoSuchPool", message))
         return True
 
-    def send(self, step: Step, instance: str, whole: bool = False) -> None:
+    def send(self, step: StepState, instance: str, whole: bool = False) -> None:
         session, call = step.session, step.future.call
         shard = session.shard
         self._attempts += 1
@@ -257,37 +257,37 @@ class Dispatch:
             work, call.timeout_s, hint, step.sends or 1, call.fingerprint, step.pool,
             session.clean_up_limit > 0, step.tried is not None,
         )  # fmt: skip
-        self._outbox.append(Send(self._servers[instance].node.member.address, run))
+        self._outbox.append(SendToNode(self._servers[instance].node.member.address, run))
 
-    def recall(self, step: Step) -> None:
+    def recall(self, step: StepState) -> None:
         self._counters["resent"] += 1
         if step.chat is not None:  # With no word of a trial, its server fell without it.
             step.suspicion = step.if_lost or replace(step.suspicion or Suspicion(), strikes=0)
         self._again(step, 0)
 
-    def _home(self, step: Step) -> str | None:
+    def _home(self, step: StepState) -> str | None:
         chat = step.future.call.chat
         server = self._servers.get(chat.home) if chat is not None and chat.home else None
         fits = server is not None and server.up and server.instance.pool == step.pool
         return chat.home if chat is not None and fits else None
 
-    def _prompt(self, step: Step, whole: bool) -> Prompt:
+    def _prompt(self, step: StepState, whole: bool) -> ChatDelta:
         session, call, transcript = step.session, step.future.call, step.transcript
         assert call.chat is not None and transcript is not None and step.chat is not None
         known = call.chat.home == step.instance and not whole
         base = min(call.chat.home_count, len(transcript.messages)) if known else 0
         salt, optional = session.salt
-        return Prompt(
+        return ChatDelta(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
             salt, self._is_followed(session), step.suspicion, optional,
             verbatim=session.history.opened.agent == GATEWAY_AGENT,
         )  # fmt: skip
 
-    def _is_followed(self, session: Session) -> bool:
+    def _is_followed(self, session: SessionState) -> bool:
         is_recent = self._state.now < session.listened_s + LISTENING_S
         return is_recent and session.provisional is not None
 
-    def _invoke(self, step: Step, whole: bool) -> Invoke:
+    def _invoke(self, step: StepState, whole: bool) -> Invoke:
         call, history = step.future.call, step.session.history
         target = None
         if (item := call.object) is not None:
@@ -307,9 +307,9 @@ class Dispatch:
         server, shard = self._servers.get(instance), self._state.shards.get(shard_number)
         if server is not None and shard is not None:
             drop = Drop(instance, key, shard_number, shard.epoch)
-            self._outbox.append(Send(server.node.member.address, drop))
+            self._outbox.append(SendToNode(server.node.member.address, drop))
 
-    def _again(self, step: Step, delay_s: float) -> None:
+    def _again(self, step: StepState, delay_s: float) -> None:
         """Give up on the attempt in flight. Its success still counts, if that comes first."""
         step.attempt = NO_ATTEMPT
         if delay_s:
@@ -318,7 +318,7 @@ class Dispatch:
         else:
             self.route(step)
 
-    def _bounce(self, step: Step, held_back: bool = False) -> None:
+    def _bounce(self, step: StepState, held_back: bool = False) -> None:
         delay_s = min(0.01 * 2 ** min(step.bounces, 10), BOUNCE_MAX_S) if step.bounces else 0.0
         step.bounces += 1
         if held_back:
@@ -327,7 +327,7 @@ class Dispatch:
 
     # From controllers
 
-    def current(self, key: str, attempt: int) -> Step | None:
+    def current(self, key: str, attempt: int) -> StepState | None:
         step = self._state.steps.get(key)
         current = step is not None and step.phase is SENT and step.attempt in (0, attempt)
         return step if current else None
@@ -373,7 +373,7 @@ class Dispatch:
         elif step.instance != done.instance or step.phase is not SENT:
             self._drop(done.instance, done.key, done.shard)
 
-    def _goes_elsewhere(self, step: Step, done: Done) -> bool:
+    def _goes_elsewhere(self, step: StepState, done: Done) -> bool:
         result, is_current = done.result, self.current(done.key, done.attempt) is not None
         counts = result.status is OK or (is_current and result.retry is not Retry.FREE)
         if not (step.chat and counts and rule_out(step, result, done.instance, self._servers)):
@@ -398,7 +398,7 @@ class Dispatch:
         else:
             self.fetcher.on_kept(step, kept)
 
-    def _hold(self, step: Step) -> None:
+    def _hold(self, step: StepState) -> None:
         """Its result waits here for room. If its instance drains, that need not keep a copy."""
         state, result, instance = self._state, step.result, step.instance
         if result is None or instance is None or step in state.held_results:
@@ -408,7 +408,7 @@ class Dispatch:
             state.held_result_bytes += result.size
             self._drop(instance, step.key, step.session.shard.number)
 
-    def _on_stray(self, step: Step, done: Done) -> None:
+    def _on_stray(self, step: StepState, done: Done) -> None:
         """The result is of another call, which the agent made under this key before a replay."""
         self._counters["strays_dropped"] += 1
         self._drop(done.instance, done.key, done.shard)
@@ -418,7 +418,7 @@ class Dispatch:
             elif step.phase is NEW:
                 step.instance = None
 
-    def _on_fenced_out(self, step: Step, done: Done) -> None:
+    def _on_fenced_out(self, step: StepState, done: Done) -> None:
         """A later holder may have begun the call again, and changed what the earlier one did."""
         self._counters["fenced_out_results"] += 1
         if step.instance != done.instance or step.phase not in (NEW, SENT):
@@ -426,7 +426,7 @@ class Dispatch:
         elif step.phase is SENT:  # A `Drop` could abort the later attempt, and a `Run` cannot.
             self.recall(step)
 
-    def _on_failure(self, step: Step, done: Done, result: Result) -> None:
+    def _on_failure(self, step: StepState, done: Done, result: Result) -> None:
         held_back = not result.timing.attempts
         step.held_back += held_back
         if result.retry is Retry.FREE:
@@ -446,7 +446,7 @@ class Dispatch:
         else:
             self._accept(step, done, result)
 
-    def _park(self, step: Step, failure: Failure) -> None:
+    def _park(self, step: StepState, failure: Failure) -> None:
         """The call gets no entry, so the replay that follows a resume makes it again."""
         tree = step.session.tree
         assert tree is not None
@@ -454,7 +454,7 @@ class Dispatch:
         step.attempt = NO_ATTEMPT
         self._state.stirred[step.session] = None
 
-    def _accept(self, step: Step, done: Done, result: Result, withhold: bool = False) -> None:
+    def _accept(self, step: StepState, done: Done, result: Result, withhold: bool = False) -> None:
         if step.instance != done.instance:
             if step.instance is not None:
                 self._drop(step.instance, step.key, done.shard)
@@ -488,7 +488,7 @@ class Dispatch:
             step.if_lost = trial.if_lost
             self._store_suspicion(step, trial.if_lost)
 
-    def _store_suspicion(self, step: Step, new: Suspicion) -> None:
+    def _store_suspicion(self, step: StepState, new: Suspicion) -> None:
         """The time that it has lasted grows at each tick, so only its doubling is stored."""
         old, session, call = step.stored or Suspicion(), step.session, step.future.call
         changed = (new.crashes, new.strikes) != (old.crashes, old.strikes)
@@ -514,7 +514,7 @@ class Dispatch:
                 elif step.claimed_round < this_round:
                     step.claimed_round = this_round
 
-    def _claimed_elsewhere(self, step: Step, instance: str, this_round: int) -> None:
+    def _claimed_elsewhere(self, step: StepState, instance: str, this_round: int) -> None:
         _note_holder(step, instance)
         if step.phase is NEW:
             if not step.stateful or _serves(step.session, instance):
@@ -582,7 +582,7 @@ class Dispatch:
     def poll_policy(self) -> None:
         state, now = self._state, self._state.now
         for step in self._policy.released(now):
-            assert isinstance(step, Step)
+            assert isinstance(step, StepState)
             if step.phase is GATED:
                 step.gated_s = now - step.ready_s
                 step.home = self._home(step)
@@ -598,13 +598,13 @@ class Dispatch:
                 chat.home, chat.home_count = instance, len(transcript)
                 salt, optional = session.salt
                 seed, messages = transcript.digests[0], transcript.messages[:]
-                prompt = Prompt(key, 0, seed, messages, cache_salt=salt, salt_optional=optional)
+                prompt = ChatDelta(key, 0, seed, messages, cache_salt=salt, salt_optional=optional)
             self._outbox.append(
-                Send(server.node.member.address, Advise(instance, key, advice, prompt))
+                SendToNode(server.node.member.address, Advise(instance, key, advice, prompt))
             )
 
 
-def _is_new_refusal(step: Step, result: Result) -> bool:
+def _is_new_refusal(step: StepState, result: Result) -> bool:
     """A server lacks a setting that it did not need when this session began. The session's code
     never expected that failure, so it parks until the operator has added the setting."""
     session = step.session
@@ -615,22 +615,22 @@ def _is_new_refusal(step: Step, result: Result) -> bool:
     return is_new and not session.is_gateway
 
 
-def _is_lost(server: Server, step: Step) -> bool:
+def _is_lost(server: InstanceState, step: StepState) -> bool:
     return server.lost and (step.stateful or not server.stateless_only)
 
 
-def _stored_suspicion(step: Step) -> Suspicion:
+def _stored_suspicion(step: StepState) -> Suspicion:
     call, suspects = step.future.call, step.session.history.suspects
     found = suspects.get(step.future.owner.start.agent, {}).get(call.index)
     return found.suspicion if found and found.fingerprint == call.fingerprint else Suspicion()
 
 
-def _note_holder(step: Step, instance: str) -> None:
+def _note_holder(step: StepState, instance: str) -> None:
     if not step.attempt and step.instance not in (None, instance):
         step.attempt = NO_ATTEMPT
 
 
-def _serves(session: Session, instance: str) -> bool:
+def _serves(session: SessionState, instance: str) -> bool:
     history = session.history
     bound = history.binding is not None and history.binding.instance == instance
     return bound and not history.revoked and not session.lease.changing

@@ -4,7 +4,7 @@ from collections import deque
 
 from msgspec import Struct
 
-from stoker.host.core.state import Caller, Session
+from stoker.host.core.state import DirectCaller, SessionState
 from stoker.host.execution.interface import FeedAgent, StartAgent, StopAgent
 from stoker.host.storage.records import Item
 from stoker.protocol.messages import Message
@@ -13,7 +13,7 @@ from stoker.protocol.requests import Span
 from stoker.protocol.steps import Tokens
 
 
-class Send(Struct, gc=False):
+class SendToNode(Struct, gc=False):
     address: str
     message: Message
 
@@ -36,7 +36,7 @@ class Notify(Struct, gc=False):
 class Defer(Struct, gc=False):
     """Give the session a `Resume` when its tenant's turn comes."""
 
-    session: Session
+    session: SessionState
 
 
 class WakeAt(Struct, gc=False):
@@ -46,7 +46,7 @@ class WakeAt(Struct, gc=False):
 
 
 class TurnEnded(Struct, gc=False):
-    session: Session
+    session: SessionState
     spans: list[Span]
     length_s: float
     """Both are since the session last waited."""
@@ -55,19 +55,19 @@ class TurnEnded(Struct, gc=False):
 
 
 class Show(Struct, gc=False):
-    caller: Caller
+    caller: DirectCaller
     tokens: Tokens
 
 
-class Answer(Struct, gc=False):
-    caller: Caller
+class AnswerCaller(Struct, gc=False):
+    caller: DirectCaller
     result: Result
 
 
 Effect = (
     Show
-    | Answer
-    | Send
+    | AnswerCaller
+    | SendToNode
     | Append
     | Notify
     | Defer
@@ -80,6 +80,6 @@ Effect = (
 Outbox = deque[Effect]
 
 
-def notify(outbox: Outbox, session: Session) -> None:
+def notify(outbox: Outbox, session: SessionState) -> None:
     if session.shard.owned:
         outbox.append(Notify(session.shard.number, session.id))

@@ -8,15 +8,15 @@ from collections.abc import Iterator, Mapping
 
 from msgspec import json
 
-from stoker.host.core.fleet import Server
-from stoker.host.core.state import Step, Tried
+from stoker.host.core.fleet import InstanceState
+from stoker.host.core.state import StepState, Tried
 from stoker.protocol.outcomes import OK, Failure, Result
 from stoker.protocol.signals import Instance
 
 _NAMED_MAX = 8
 
 
-def candidates(step: Step, servers: Mapping[str, Server]) -> list[Server]:
+def candidates(step: StepState, servers: Mapping[str, InstanceState]) -> list[InstanceState]:
     """Those that are not ruled out, and of those the ones that have not failed it, if any."""
     tried = step.tried or Tried()
     able = [
@@ -30,7 +30,9 @@ def candidates(step: Step, servers: Mapping[str, Server]) -> list[Server]:
     return [server for server in able if server.instance.name not in tried.failed] or able
 
 
-def rule_out(step: Step, result: Result, name: str, servers: Mapping[str, Server]) -> bool:
+def rule_out(
+    step: StepState, result: Result, name: str, servers: Mapping[str, InstanceState]
+) -> bool:
     """Note a failure or a cut reply. True: its server is to blame, and another may do better."""
     tokens = servers[name].instance.context_tokens if name in servers else 0
     outgrew = tokens > 0 and _outgrew(result, tokens)
@@ -52,7 +54,7 @@ def _outgrew(result: Result, tokens: int) -> bool:
     return result.timing.prompt_tokens + result.timing.output_tokens >= tokens - 2
 
 
-def context_warnings(servers: Mapping[str, Server]) -> Iterator[str]:
+def context_warnings(servers: Mapping[str, InstanceState]) -> Iterator[str]:
     pools: defaultdict[str, list[Instance]] = defaultdict(list)
     for server in servers.values():
         if server.instance.context_tokens and server.usable:

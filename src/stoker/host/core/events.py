@@ -4,12 +4,12 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from stoker.host.core.state import Caller, Future, Session, ShardState
+from stoker.host.core.state import DirectCaller, FutureState, SessionState, ShardState
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Item, Opened, Record, Row
 from stoker.host.storage.stored import Stored
-from stoker.membership import Member
+from stoker.membership import EnrolledNode
 from stoker.protocol.direct import DirectCall
 from stoker.protocol.signals import Directive
 from stoker.protocol.steps import Done, Kept, Moved, Need, Released, Report, Returned, Tokens, Trial
@@ -44,7 +44,7 @@ class Unload(Struct):
     count: float
 
 
-class Committed(Struct):
+class RecordsCommitted(Struct):
     """The records of one transaction, and the weights that their `Append`s gave."""
 
     batches: list[tuple[ShardState, list[Item], list[int]]]
@@ -53,7 +53,7 @@ class Committed(Struct):
 # Sessions come into memory, and leave it
 
 
-class Open(Struct):
+class OpenRequested(Struct):
     shard: ShardState
     id: str
     opened: Opened
@@ -80,7 +80,7 @@ class Recovered(Struct):
 class Replay(Struct):
     """Of a recovered session's agents: all, or for now only those that cannot wait."""
 
-    session: Session
+    session: SessionState
     whole: bool
 
 
@@ -92,10 +92,10 @@ class ReadFailed(Struct):
     error: Exception
 
 
-class Evict(Struct):
+class EvictRequested(Struct):
     """Every record of it must be in its chunks."""
 
-    session: Session
+    session: SessionState
 
 
 class Deleted(Struct):
@@ -109,62 +109,62 @@ class Deleted(Struct):
 
 
 class Wake(Struct):
-    session: Session
+    session: SessionState
 
 
 class Post(Struct):
-    session: Session
+    session: SessionState
     message_id: str
     value: bytes
     digest: int
 
 
-class Answer(Struct):
+class AnswerRequested(Struct):
     """The question must be open, and `future` its unsettled call."""
 
-    future: Future
+    future: FutureState
     question: int
     value: bytes
     digest: int
 
 
-class Cancel(Struct):
-    session: Session
+class CancelRequested(Struct):
+    session: SessionState
 
 
-class Close(Struct):
+class CloseRequested(Struct):
     """End it without running any more of its code."""
 
-    session: Session
+    session: SessionState
 
 
 class Unpark(Struct):
     """Nothing of it may be on the way to the ledger."""
 
-    session: Session
+    session: SessionState
 
 
-class DropEvents(Struct):
+class DropEventsRequested(Struct):
     """If it is parked, nothing of it may be on the way to the ledger."""
 
-    session: Session
+    session: SessionState
     through: int
 
 
 class Listen(Struct):
     """A client wants its provisional output."""
 
-    session: Session
+    session: SessionState
 
 
 class ReleaseSandbox(Struct):
-    session: Session
+    session: SessionState
 
 
-class Resume(Struct):
+class ResumeDeferred(Struct):
     """The answer to `Defer`."""
 
-    session: Session
+    session: SessionState
 
 
 # The fleet
@@ -188,7 +188,7 @@ class RoundBegan(Struct):
 
 
 class MembershipChanged(Struct):
-    members: Mapping[str, Member]
+    members: Mapping[str, EnrolledNode]
     draining: frozenset[str]
 
 
@@ -219,7 +219,7 @@ class TimeUp(Struct):
 
 class DirectCalled(Struct, gc=False):
     shard: ShardState
-    caller: Caller
+    caller: DirectCaller
     call: DirectCall
     session: str
     first: bool
@@ -231,7 +231,7 @@ class DirectCalled(Struct, gc=False):
 
 
 class CallerLeft(Struct, gc=False):
-    caller: Caller
+    caller: DirectCaller
 
 
 class Flush(Struct):
@@ -239,9 +239,10 @@ class Flush(Struct):
 
 
 Event = (
-    ShardTaken | ShardRead | ShardLost | Unload | Committed
-    | Open | Loaded | Recovered | Replay | ReadFailed | Evict | Deleted
-    | Wake | Post | Cancel | Close | Unpark | DropEvents | Listen | ReleaseSandbox | Resume | Answer
+    ShardTaken | ShardRead | ShardLost | Unload | RecordsCommitted
+    | OpenRequested | Loaded | Recovered | Replay | ReadFailed | EvictRequested | Deleted
+    | Wake | Post | CancelRequested | CloseRequested | Unpark | DropEventsRequested | Listen
+    | ReleaseSandbox | ResumeDeferred | AnswerRequested
     | AgentRan | AgentParked
     | Done | Kept | Need | Returned | Moved | Tokens | Trial | Released
     | Reported | Claimed | RoundBegan | MembershipChanged | Directed | TenantsPaused

@@ -14,7 +14,7 @@ NEAR_MISS_S = 1.0
 """A late beat that still comes within this is how starvation begins. One may be an election."""
 
 
-class Strain:
+class OverloadDetector:
     """Whether a host is short of CPU or of a quick ledger, as its heartbeats show.
 
     One that is starved is late again and again. One that is paused or cut off is late once, and

@@ -7,8 +7,8 @@ results are fetched a few at a time, since the first few may use up the room aga
 from collections import OrderedDict
 from dataclasses import dataclass, field
 
-from stoker.host.core.effects import Outbox, Send
-from stoker.host.core.state import SETTLED, HostState, Step
+from stoker.host.core.effects import Outbox, SendToNode
+from stoker.host.core.state import SETTLED, HostState, StepState
 from stoker.limits import MIB
 from stoker.protocol.steps import Fetch, Kept
 
@@ -18,13 +18,13 @@ LOST_AFTER_S = 4.0
 
 
 @dataclass(slots=True)
-class _Window:
-    waiting: OrderedDict[Step, Kept] = field(default_factory=OrderedDict)
-    asked: dict[Step, tuple[Kept, float]] = field(default_factory=dict)
+class _FetchWindow:
+    waiting: OrderedDict[StepState, Kept] = field(default_factory=OrderedDict)
+    asked: dict[StepState, tuple[Kept, float]] = field(default_factory=dict)
     """Each with the time of asking."""
     asked_bytes: int = 0
 
-    def forget(self, step: Step) -> None:
+    def forget(self, step: StepState) -> None:
         self.waiting.pop(step, None)
         if asked := self.asked.pop(step, None):
             self.asked_bytes -= asked[0].size
@@ -32,19 +32,19 @@ class _Window:
 
 class Fetcher:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
-        self.windows: dict[str, _Window] = {}
+        self.windows: dict[str, _FetchWindow] = {}
         """By tenant."""
         self._state = state
         self._outbox = outbox
 
-    def on_kept(self, step: Step, kept: Kept) -> None:
+    def on_kept(self, step: StepState, kept: Kept) -> None:
         if self._is_wanted(step, kept):
-            window = self.windows.setdefault(step.session.tenant, _Window())
+            window = self.windows.setdefault(step.session.tenant, _FetchWindow())
             if step not in window.asked:
                 window.waiting[step] = kept
                 self._ask(window)
 
-    def on_result(self, step: Step) -> None:
+    def on_result(self, step: StepState) -> None:
         if (window := self.windows.get(step.session.tenant)) is not None:
             window.forget(step)
             self._ask(window)
@@ -59,13 +59,13 @@ class Fetcher:
             if not window.asked:
                 del self.windows[tenant]
 
-    def _is_wanted(self, step: Step, kept: Kept) -> bool:
+    def _is_wanted(self, step: StepState, kept: Kept) -> bool:
         state, session = self._state, step.session
         if step.phase >= SETTLED or not session.shard.owned:
             return False
         return state.may_store_result(step, kept.size) or state.may_hold(kept.instance, kept.size)
 
-    def _ask(self, window: _Window) -> None:
+    def _ask(self, window: _FetchWindow) -> None:
         state = self._state
         while window.waiting and window.asked_bytes < WINDOW_BYTES:
             step, kept = window.waiting.popitem(last=False)
@@ -75,4 +75,4 @@ class Fetcher:
                 window.asked_bytes += kept.size
                 state.counters["results_fetched"] += 1
                 fetch = Fetch(kept.instance, kept.key, shard.number, shard.epoch)
-                self._outbox.append(Send(server.node.member.address, fetch))
+                self._outbox.append(SendToNode(server.node.member.address, fetch))

@@ -9,7 +9,7 @@ from stoker.config import SANDBOX_POOL
 from stoker.host.core.failure_detector import FailureDetector
 from stoker.host.core.grace import Promises
 from stoker.limits import SILENCE_S
-from stoker.membership import POLL_S, Member
+from stoker.membership import POLL_S, EnrolledNode
 from stoker.policy.interface import Dispatcher
 from stoker.protocol.signals import Instance, Load
 from stoker.protocol.steps import Report
@@ -25,12 +25,12 @@ ENROLMENT_S = 8 * POLL_S
 
 
 @dataclass(slots=True, eq=False)
-class Node:
-    member: Member
+class NodeState:
+    member: EnrolledNode
     joined_s: float
     answered_s: float
     answered_round: int = 0
-    servers: list["Server"] = field(default_factory=list)
+    servers: list["InstanceState"] = field(default_factory=list)
     warnings: list[str] = field(default_factory=list)
     reported_s: float = -inf
 
@@ -44,11 +44,11 @@ class Node:
 
 
 @dataclass(slots=True, eq=False)
-class Server:
+class InstanceState:
     """An instance in one incarnation of its node."""
 
     instance: Instance
-    node: Node
+    node: NodeState
     heard_s: float
     load: Load | None = None
     """None if the node's last report left it out."""
@@ -68,10 +68,10 @@ class Server:
         return version in versions or not versions or self.instance.pool != SANDBOX_POOL
 
 
-class Fleet:
+class FleetHealth:
     def __init__(self, policy: Dispatcher) -> None:
-        self.servers: dict[str, Server] = {}
-        self.nodes: dict[str, Node] = {}
+        self.servers: dict[str, InstanceState] = {}
+        self.nodes: dict[str, NodeState] = {}
         """By address."""
         self.pools: set[str] = set()
         self.slots: Counter[str] = Counter()
@@ -81,7 +81,7 @@ class Fleet:
         self._policy = policy
         self._patience = FailureDetector(SILENCE_S)
         self._newly_lost: set[str] = set()
-        self._last_resorts: list[Server] = []
+        self._last_resorts: list[InstanceState] = []
         self._excused_s = -inf
         self._forgotten_s: dict[str, float] = {}
         """When a node of each pool was forgotten."""
@@ -89,11 +89,11 @@ class Fleet:
         """When a call last found no sandbox with its version of the app."""
         self._refusing_s: dict[str, float] = {}
         """Since when all the servers of a pool that this host reaches have refused work."""
-        self._missed: dict[str, list[Server]] = {}
+        self._missed: dict[str, list[InstanceState]] = {}
         """For each pool that has done so for long, the servers that were out of reach."""
 
     def on_membership(
-        self, members: Mapping[str, Member], draining: frozenset[str], now: float
+        self, members: Mapping[str, EnrolledNode], draining: frozenset[str], now: float
     ) -> None:
         current = {m.address: m for m in members.values() if m.role == "instances"}
         for address, node in list(self.nodes.items()):
@@ -103,7 +103,7 @@ class Fleet:
                     self._forgotten_s |= {server.instance.pool: now for server in node.servers}
                 self._remove(self.nodes.pop(address).servers[:], now)
         for address, member in current.items():
-            node = self.nodes.setdefault(address, Node(member, now, now))
+            node = self.nodes.setdefault(address, NodeState(member, now, now))
             node.member, listed = member, {instance.name for instance in member.instances}
             if gone := [server for server in node.servers if server.instance.name not in listed]:
                 self._forgotten_s |= {server.instance.pool: now for server in gone}
@@ -123,7 +123,7 @@ class Fleet:
         self._expected = pools
         self.pools |= pools
 
-    def running(self, now: float) -> list[Member]:
+    def running(self, now: float) -> list[EnrolledNode]:
         """The nodes that report, or have not had the time to."""
         since_s = now - UNANSWERED_S
         nodes = self.nodes.values()
@@ -216,7 +216,7 @@ class Fleet:
                 del self._missed[pool]
         return list(self._missed)
 
-    def _absent_pools(self) -> dict[str, Node]:
+    def _absent_pools(self) -> dict[str, NodeState]:
         """Those whose every instance is lost, and a node that had each."""
         servers = self.servers.values()
         heard = {
@@ -242,13 +242,13 @@ class Fleet:
             if now - wanted_s < UNANSWERED_S
         ]
 
-    def sandboxes_with(self, version: str, now: float) -> list[Server]:
+    def sandboxes_with(self, version: str, now: float) -> list[InstanceState]:
         sandboxes = (s for s in self.servers.values() if s.up and s.instance.pool == SANDBOX_POOL)
         if not (found := [server for server in sandboxes if server.can_run(version)]):
             self._wanted_s[version] = now
         return found
 
-    def last_resorts(self, version: str) -> list[Server]:
+    def last_resorts(self, version: str) -> list[InstanceState]:
         """The sandboxes for a stateless call when all are lost or drained."""
         able = (s for s in self._last_resorts if self.servers.get(s.instance.name) is s)
         return [s for s in able if s.stateless_only and not s.draining and s.can_run(version)]
@@ -256,7 +256,7 @@ class Fleet:
     def serves(self, pool: str) -> bool:
         return any(s.up and s.instance.pool == pool for s in self.servers.values())
 
-    def _server(self, node: Node, instance: Instance, now: float) -> Server:
+    def _server(self, node: NodeState, instance: Instance, now: float) -> InstanceState:
         server = self.servers.get(instance.name)
         if server is not None and server.node is node and server.instance == instance:
             return server
@@ -264,11 +264,11 @@ class Fleet:
             server.load = None
             self._tell(server, now)
             server.node.servers.remove(server)
-        server = self.servers[instance.name] = Server(instance, node, now)
+        server = self.servers[instance.name] = InstanceState(instance, node, now)
         node.servers.append(server)
         return server
 
-    def _remove(self, servers: list[Server], now: float) -> None:
+    def _remove(self, servers: list[InstanceState], now: float) -> None:
         for server in servers:
             server.lost = True
             self._tell(server, now)
@@ -276,7 +276,7 @@ class Fleet:
             del self.servers[server.instance.name]
             server.node.servers.remove(server)
 
-    def _tell(self, server: Server, now: float) -> None:
+    def _tell(self, server: InstanceState, now: float) -> None:
         willing = server.load is not None and not server.load.refusing
         up = willing and server.usable
         if up != server.up:

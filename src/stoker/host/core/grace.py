@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from math import inf
 
-from stoker.membership import Member
+from stoker.membership import EnrolledNode
 from stoker.protocol.bindings import Binding
 from stoker.protocol.grace import CLOCK_MARGIN, COUNTED_S, Contact, Counted, Moment
 
@@ -34,7 +34,7 @@ class Promises:
         self._needed_s = -inf
 
     def tick(
-        self, host: str, members: Iterable[Member], ledger_is_silent: bool, now: float
+        self, host: str, members: Iterable[EnrolledNode], ledger_is_silent: bool, now: float
     ) -> Iterator[tuple[str, Contact]]:
         """What to send, and to which address."""
         for name, node in list(self._nodes.items()):

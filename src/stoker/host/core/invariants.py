@@ -10,11 +10,11 @@ from stoker.host.core.state import (
     SETTLED,
     UNBOUND,
     UNPLACED,
-    Agent,
+    AgentState,
+    AgentTree,
     HostState,
-    Session,
-    Step,
-    Tree,
+    SessionState,
+    StepState,
 )
 
 
@@ -37,7 +37,7 @@ def check(state: HostState) -> None:
             assert not session.shard.owned or session.shard.sessions[session.id] is session
 
 
-def _check_session(state: HostState, session: Session) -> int:
+def _check_session(state: HostState, session: SessionState) -> int:
     """Returns how many steps it has."""
     history, lease, tree = session.history, session.lease, session.tree
     assert session.unsettled >= len(session.posting) and session.unclaimed_messages >= 0
@@ -65,7 +65,7 @@ def _check_session(state: HostState, session: Session) -> int:
     return len(steps)
 
 
-def _check_tree(state: HostState, session: Session, tree: Tree) -> None:
+def _check_tree(state: HostState, session: SessionState, tree: AgentTree) -> None:
     agents = tree.live.values()
     assert tree.unfed == sum(agent.unfed for agent in agents)
     assert tree.starting == sum(a.launched and a.replayed_spans is not None for a in agents)
@@ -98,11 +98,11 @@ def _check_tree(state: HostState, session: Session, tree: Tree) -> None:
                 assert future.settled or under_way or future in waiting, "a call was forgotten"
 
 
-def _child(tree: Tree, agent: Agent, index: int) -> Agent | None:
+def _child(tree: AgentTree, agent: AgentState, index: int) -> AgentState | None:
     return tree.live.get(f"{agent.start.agent}.{index}")
 
 
-def _check_step(state: HostState, step: Step) -> None:
+def _check_step(state: HostState, step: StepState) -> None:
     phase = step.phase
     assert state.steps.get(step.key) is step and phase is not OVER
     assert (phase is SETTLED) == step.future.settled

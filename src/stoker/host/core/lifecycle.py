@@ -10,15 +10,15 @@ from stoker.host.core.state import (
     UNBOUND,
     UNPLACED,
     HostState,
-    Phase,
-    Step,
+    StepPhase,
+    StepState,
 )
 
 _ROUTED = (SENT, UNPLACED, UNBOUND)
 _ENDS = (SETTLED, OVER)
 """At any time an earlier attempt may succeed, the call be cancelled, or its session leave."""
 
-MOVES: dict[Phase, tuple[Phase, ...]] = {
+MOVES: dict[StepPhase, tuple[StepPhase, ...]] = {
     NEW: (*_ROUTED, GATED, *_ENDS),
     GATED: (*_ROUTED, *_ENDS),
     UNPLACED: (SENT, *_ENDS),
@@ -35,12 +35,12 @@ class InvalidMove(AssertionError):
     pass
 
 
-def story(step: Step) -> list[Phase]:
+def story(step: StepState) -> list[StepPhase]:
     """Its latest phases, ending with the present one."""
-    return [*(Phase(int(digit, 16)) for digit in f"{step.story:x}".lstrip("0")), step.phase]
+    return [*(StepPhase(int(digit, 16)) for digit in f"{step.story:x}".lstrip("0")), step.phase]
 
 
-def move(state: HostState, step: Step, phase: Phase) -> None:
+def move(state: HostState, step: StepState, phase: StepPhase) -> None:
     old = step.phase
     if phase not in MOVES[old]:
         past = " > ".join(earlier.name for earlier in story(step))
@@ -61,7 +61,7 @@ def move(state: HostState, step: Step, phase: Phase) -> None:
         state.unplaced[step] = None
 
 
-def _index_by_lease(state: HostState, step: Step, old: Phase, phase: Phase) -> None:
+def _index_by_lease(state: HostState, step: StepState, old: StepPhase, phase: StepPhase) -> None:
     lease = step.session.lease
     if old is SENT:
         del lease.running[step]

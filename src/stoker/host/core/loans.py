@@ -7,7 +7,7 @@ See journal/lending-objects.md.
 """
 
 from stoker.host.core.proposals import Proposals
-from stoker.host.core.state import Borrowers, Future, HostState, Session, Tree
+from stoker.host.core.state import AgentTree, Borrowers, FutureState, HostState, SessionState
 from stoker.host.storage.records import Lent
 from stoker.protocol.outcomes import Entry
 
@@ -17,7 +17,7 @@ class Loans:
         self._state = state
         self._proposals = proposals
 
-    def admits(self, session: Session, tree: Tree, future: Future) -> bool:
+    def admits(self, session: SessionState, tree: AgentTree, future: FutureState) -> bool:
         """If not, the call is put back in `todo` when its turn comes."""
         assert future.call.lent is not None
         borrowers = tree.loans.setdefault(future.call.lent, Borrowers())
@@ -27,16 +27,16 @@ class Loans:
         self._pass_on(session, tree, future.call.lent)
         return False
 
-    def advance(self, session: Session, tree: Tree) -> None:
+    def advance(self, session: SessionState, tree: AgentTree) -> None:
         for object in list(tree.loans):
             self._pass_on(session, tree, object)
 
-    def on_lent(self, session: Session, tree: Tree, record: Lent) -> None:
+    def on_lent(self, session: SessionState, tree: AgentTree, record: Lent) -> None:
         if (borrowers := tree.loans.get(record.object)) is not None:
             borrowers.changing = False
             self._pass_on(session, tree, record.object)
 
-    def on_settled(self, session: Session, tree: Tree, entry: Entry) -> None:
+    def on_settled(self, session: SessionState, tree: AgentTree, entry: Entry) -> None:
         future = tree.live[entry.agent].futures.get(entry.index)
         if future and future.call.lent and (borrowers := tree.loans.get(future.call.lent)):
             borrowers.waiting.pop(future, None)
@@ -44,7 +44,7 @@ class Loans:
                 borrowers.running = None
             self._pass_on(session, tree, future.call.lent)
 
-    def _pass_on(self, session: Session, tree: Tree, object: tuple[str, int]) -> None:
+    def _pass_on(self, session: SessionState, tree: AgentTree, object: tuple[str, int]) -> None:
         borrowers, loan = tree.loans[object], session.history.loan(object)
         if borrowers.running is not None or borrowers.changing:
             return
@@ -69,5 +69,5 @@ class Loans:
         self._state.stirred[session] = None
 
 
-def _path(future: Future) -> str:
+def _path(future: FutureState) -> str:
     return future.owner.start.agent

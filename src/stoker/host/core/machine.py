@@ -10,14 +10,21 @@ from stoker.host.core import events as ev
 from stoker.host.core import invariants
 from stoker.host.core.agents import Agents
 from stoker.host.core.bindings import Bindings
-from stoker.host.core.calls import Calls
+from stoker.host.core.calls import CallHandler
 from stoker.host.core.direct import DirectSteps
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.effects import Outbox, Show, WakeAt
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.salts import Salts
-from stoker.host.core.sessions import Sessions
-from stoker.host.core.state import UNJUDGED_BYTES_MAX, Agent, Future, HostState, Session, Step
+from stoker.host.core.sessions import SessionHandler
+from stoker.host.core.state import (
+    UNJUDGED_BYTES_MAX,
+    AgentState,
+    FutureState,
+    HostState,
+    SessionState,
+    StepState,
+)
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.files import warm_until
@@ -49,9 +56,9 @@ class HostCore:
         self._proposals, self._timelines = proposals, turns.timelines
         self._dispatch = dispatch = Dispatch(state, outbox, proposals)
         self._bindings = bindings = Bindings(state, outbox, proposals, dispatch)
-        self._calls = calls = Calls(state, proposals, dispatch, turns)
+        self._calls = calls = CallHandler(state, proposals, dispatch, turns)
         self._agents = agents = Agents(state, outbox, proposals, bindings, turns, calls)
-        self._sessions = sessions = Sessions(
+        self._sessions = sessions = SessionHandler(
             state, outbox, proposals, bindings, turns, calls, agents, salts
         )
         self._direct = direct = DirectSteps(state, outbox, dispatch, salts)
@@ -60,24 +67,24 @@ class HostCore:
             ev.ShardRead: self._on_shard_read,
             ev.ShardLost: self._on_shard_lost,
             ev.Unload: self._on_unload,
-            ev.Committed: self._on_committed,
-            ev.Open: lambda e: sessions.open(e.shard, e.id, e.opened),
+            ev.RecordsCommitted: self._on_committed,
+            ev.OpenRequested: lambda e: sessions.open(e.shard, e.id, e.opened),
             ev.Loaded: lambda e: sessions.load(e.shard, e.id, e.history),
             ev.Recovered: self._on_recovered,
             ev.Replay: lambda e: sessions.replay(e.session, e.whole),
             ev.ReadFailed: lambda e: sessions.park_unreadable(e.shard, e.id, e.error),
-            ev.Evict: lambda e: sessions.evict(e.session),
+            ev.EvictRequested: lambda e: sessions.evict(e.session),
             ev.Deleted: lambda e: sessions.delete(e.shard, e.id),
             ev.Wake: self._on_wake,
             ev.Post: lambda e: sessions.post(e.session, e.message_id, e.value, e.digest),
-            ev.Answer: lambda e: calls.answer(e.future, e.question, e.value, e.digest),
-            ev.Cancel: lambda e: sessions.cancel(e.session),
-            ev.Close: lambda e: sessions.close(e.session, "closed"),
+            ev.AnswerRequested: lambda e: calls.answer(e.future, e.question, e.value, e.digest),
+            ev.CancelRequested: lambda e: sessions.cancel(e.session),
+            ev.CloseRequested: lambda e: sessions.close(e.session, "closed"),
             ev.Unpark: lambda e: sessions.unpark(e.session),
-            ev.DropEvents: lambda e: sessions.drop_events(e.session, e.through),
+            ev.DropEventsRequested: lambda e: sessions.drop_events(e.session, e.through),
             ev.Listen: lambda e: sessions.listen(e.session),
             ev.ReleaseSandbox: lambda e: bindings.release(e.session),
-            ev.Resume: self._on_resume,
+            ev.ResumeDeferred: self._on_resume,
             ev.DirectCalled: direct.begin,
             ev.CallerLeft: direct.leave,
             AgentRan: self._on_ran,
@@ -118,7 +125,7 @@ class HostCore:
         assert not self.state.counters["sessions_broken"], "a session was parked for a bug"
         invariants.check(self.state)
 
-    def _set_aside(self, session: Session) -> None:
+    def _set_aside(self, session: SessionState) -> None:
         """Running this session has raised. What has committed is sound, so it is parked, and the
         host's other sessions go on. A failure in what they share, such as applying a commit, is
         not caught: then memory cannot be trusted, and another host must take over."""
@@ -127,7 +134,7 @@ class HostCore:
         if not session.finishing and session.shard.sessions.get(session.id) is session:
             self._sessions.park(session, Parked("Stoker failed to run it: see the host's log"))
 
-    def _advance(self, session: Session, its_turn: bool = False) -> None:
+    def _advance(self, session: SessionState, its_turn: bool = False) -> None:
         try:
             self._sessions.advance(session, its_turn)
         except Exception:
@@ -174,9 +181,9 @@ class HostCore:
             count -= 1 if session.turn else IDLE_SESSION_SHARE
             self._sessions.forget(session)
 
-    def _on_committed(self, event: ev.Committed) -> None:
-        records: list[tuple[Session, Record, int]] = []
-        answered: list[Step] = []
+    def _on_committed(self, event: ev.RecordsCommitted) -> None:
+        records: list[tuple[SessionState, Record, int]] = []
+        answered: list[StepState] = []
         for shard, items, weights in event.batches:
             for number, (id, record) in enumerate(items if shard.owned else ()):
                 session = shard.sessions[id]
@@ -209,7 +216,7 @@ class HostCore:
 
     def _on_ran(self, ran: AgentRan) -> None:
         agent = ran.task
-        assert type(agent) is Agent
+        assert type(agent) is AgentState
         session = agent.session
         tree = session.tree
         assert tree is not None and agent.launched
@@ -222,11 +229,11 @@ class HostCore:
                 self._advance(session)
 
     def _on_parked(self, parked: AgentParked) -> None:
-        session = cast(Agent, parked.task).session
+        session = cast(AgentState, parked.task).session
         if not session.finishing:
             self._sessions.park(session, parked.reason)
 
-    def _on_resume(self, event: ev.Resume) -> None:
+    def _on_resume(self, event: ev.ResumeDeferred) -> None:
         self._advance(event.session, its_turn=True)
         self._dispatch.flush()
 
@@ -300,9 +307,9 @@ class HostCore:
             match state.timers.take_due(max(state.now, event.at_s)):
                 case None:
                     return
-                case Step() as step:
+                case StepState() as step:
                     self._dispatch.route(step)
-                case Future() as future:
+                case FutureState() as future:
                     self._calls.ring(future)
                 case session:
                     self._bindings.on_waited_out(session)

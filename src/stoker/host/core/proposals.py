@@ -6,11 +6,18 @@ from msgspec.structs import replace
 
 from stoker.host.core.effects import Append, Outbox
 from stoker.host.core.lifecycle import move
-from stoker.host.core.state import SETTLED, Future, HostState, Session, Step, Tree
+from stoker.host.core.state import (
+    SETTLED,
+    AgentTree,
+    FutureState,
+    HostState,
+    SessionState,
+    StepState,
+)
 from stoker.host.storage.history import weight
-from stoker.host.storage.records import Emitted, Rebound, Record
+from stoker.host.storage.records import EventEmitted, Rebound, Record
 from stoker.limits import MIB, SESSION_BLOBS_MAX, SESSION_BYTES_MAX
-from stoker.protocol.outcomes import Entry, Result, Status, failed
+from stoker.protocol.outcomes import Entry, OutcomeStatus, Result, failed
 
 logger = logging.getLogger(__name__)
 
@@ -25,13 +32,13 @@ class Proposals:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
         self._state = state
         self._outbox = outbox
-        self._deadlines_s: dict[Session, float] = {}
+        self._deadlines_s: dict[SessionState, float] = {}
         """Of the cancelled sessions that wait for room."""
 
-    def wall(self, session: Session) -> float:
+    def wall(self, session: SessionState) -> float:
         return session.wall(self._state.now, self._state.wall)
 
-    def propose(self, session: Session, record: Record) -> None:
+    def propose(self, session: SessionState, record: Record) -> None:
         """Its weight is worked out here, and comes back with it in `Committed`."""
         if session.caller is not None:
             return
@@ -44,7 +51,9 @@ class Proposals:
         if session.shard.owned:
             self._outbox.append(Append(session.shard.number, (session.id, record), size))
 
-    def offer(self, session: Session, record: Entry | Emitted, withhold: bool = False) -> None:
+    def offer(
+        self, session: SessionState, record: Entry | EventEmitted, withhold: bool = False
+    ) -> None:
         """Propose a result or an event, in order, once there is room for it."""
         tree = session.tree
         assert tree is not None
@@ -56,18 +65,18 @@ class Proposals:
         else:
             self.propose(session, record)
 
-    def release_withheld(self, session: Session, tree: Tree) -> None:
+    def release_withheld(self, session: SessionState, tree: AgentTree) -> None:
         """One that a pause leaves no room for holds up no other, but events keep their order."""
-        passed, events_wait = list[Entry | Emitted](), False
+        passed, events_wait = list[Entry | EventEmitted](), False
         while tree.withheld and session.unsettled_bytes < UNSETTLED_BYTES_MAX:
             record = tree.withheld.popleft()
-            is_event = type(record) is Emitted
+            is_event = type(record) is EventEmitted
             if (is_event and events_wait) or not self._state.may_store(session, weight(record)):
                 future = tree.live[record.agent].futures[record.index]
                 if is_event and self.gives_up(session):
-                    record = _entry(future, Status.FAILED, self.no_room(session).value, 0)
+                    record = _entry(future, OutcomeStatus.FAILED, self.no_room(session).value, 0)
                 elif future.unwanted:  # as if its result had come later
-                    record = _entry(future, Status.CANCELLED, b"", 0)
+                    record = _entry(future, OutcomeStatus.CANCELLED, b"", 0)
                 else:
                     passed.append(record)
                     events_wait |= is_event
@@ -76,14 +85,14 @@ class Proposals:
             self.propose(session, record)
         tree.withheld.extendleft(reversed(passed))
 
-    def gives_up(self, session: Session) -> bool:
+    def gives_up(self, session: SessionState) -> bool:
         """It has a value that there is no room for. Whether it is cancelled, and waited enough."""
         if not session.clean_up_limit:
             return False
         now = self._state.now
         return now >= self._deadlines_s.setdefault(session, now + CANCEL_WAIT_S)
 
-    def overdue(self) -> list[Session]:
+    def overdue(self) -> list[SessionState]:
         """The sessions that should give up what they wait to store."""
         state = self._state
         self._deadlines_s = {
@@ -93,19 +102,21 @@ class Proposals:
         }
         return [session for session, at_s in self._deadlines_s.items() if state.now >= at_s]
 
-    def no_room(self, session: Session) -> Result:
+    def no_room(self, session: SessionState) -> Result:
         """The failure that replaces a value which a cancelled session has given up."""
         logger.warning("cancelled session %s drops a value, as its tenant is paused", session.id)
         message = "the session was cancelled while its tenant was paused, so this was not stored"
         return failed("Paused", message)
 
-    def settle(self, future: Future, status: Status, value: bytes, not_before: float = 0) -> None:
+    def settle(
+        self, future: FutureState, status: OutcomeStatus, value: bytes, not_before: float = 0
+    ) -> None:
         if not self.refuse_if_full(future, len(value)):
             session = future.owner.session
             at = max(self.wall(session), not_before)
             self.propose(session, _entry(future, status, value, at))
 
-    def resolve(self, step: Step, result: Result, withhold: bool = False) -> None:
+    def resolve(self, step: StepState, result: Result, withhold: bool = False) -> None:
         state, session, future = self._state, step.session, step.future
         move(state, step, SETTLED)
         if session.caller is not None:
@@ -132,7 +143,7 @@ class Proposals:
             session.clean_up_limit += size
         self.offer(session, entry, withhold)
 
-    def refuse_if_full(self, future: Future, size: int) -> bool:
+    def refuse_if_full(self, future: FutureState, size: int) -> bool:
         """Fail the call if its value would take the session past its limit."""
         session = future.owner.session
         if not size or not session.exceeds(SESSION_BYTES_MAX, size):
@@ -143,11 +154,11 @@ class Proposals:
         if ignored:  # The agent goes on making calls in spite of these failures.
             session.doom = value
             self._state.stirred[session] = None
-        self.propose(session, _entry(future, Status.FAILED, value, self.wall(session)))
+        self.propose(session, _entry(future, OutcomeStatus.FAILED, value, self.wall(session)))
         return True
 
 
-def _blobs_with(step: Step, result: Result) -> int:
+def _blobs_with(step: StepState, result: Result) -> int:
     """How many the session's directories would have with this result."""
     session, item = step.session, step.future.call.object
     assert session.tree is not None and item is not None and result.holds is not None
@@ -159,7 +170,7 @@ def _blobs_with(step: Step, result: Result) -> int:
     )
 
 
-def _entry(future: Future, status: Status, value: bytes, at: float) -> Entry:
+def _entry(future: FutureState, status: OutcomeStatus, value: bytes, at: float) -> Entry:
     """Settle the call with this outcome."""
     future.settled, call = True, future.call
     return Entry(future.owner.start.agent, call.index, call.fingerprint, status, value, at)

@@ -8,28 +8,28 @@ from stoker.host.core import unread, upgrades
 from stoker.host.core.agents import Agents
 from stoker.host.core.backlog import Heard
 from stoker.host.core.bindings import Bindings
-from stoker.host.core.calls import STEP_KINDS, Calls
+from stoker.host.core.calls import STEP_KINDS, CallHandler
 from stoker.host.core.effects import Defer, Notify, Outbox, notify
 from stoker.host.core.loans import Loans
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.salts import Salts
-from stoker.host.core.state import Future, HostState, Session, ShardState, Tree
+from stoker.host.core.state import AgentTree, FutureState, HostState, SessionState, ShardState
 from stoker.host.core.turns import Turns
 from stoker.host.storage.history import History
 from stoker.host.storage.records import (
     ROOT,
     Adopted,
-    Answered,
     Delivered,
     Dropped,
-    Emitted,
     Ending,
+    EventEmitted,
     Finished,
     Halted,
     Left,
     Lent,
     Opened,
     Posted,
+    QuestionAnswered,
     Rebound,
     Record,
     Restarted,
@@ -41,7 +41,7 @@ from stoker.host.storage.stored import Stored
 from stoker.protocol.outcomes import Entry, Failure
 from stoker.protocol.requests import Provisional
 from stoker.protocol.sharding import id_in
-from stoker.workflow.calls import Blocking, Kind, Parked, Unconfirmed
+from stoker.workflow.calls import Blocking, CallKind, Parked, Unconfirmed
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +55,7 @@ PROVISIONAL_MAX, PROVISIONAL_CHARS_MAX = 4096, 2_000_000
 """A client that falls further behind than this misses some provisional output."""
 
 
-class Sessions:
+class SessionHandler:
     def __init__(
         self,
         state: HostState,
@@ -63,7 +63,7 @@ class Sessions:
         proposals: Proposals,
         bindings: Bindings,
         turns: Turns,
-        calls: Calls,
+        calls: CallHandler,
         agents: Agents,
         salts: Salts,
     ) -> None:
@@ -125,7 +125,7 @@ class Sessions:
         shard.unreadable[id], shard.rows[id] = found, found.parked_row()
         self._outbox.append(Notify(shard.number, id))
 
-    def evict(self, session: Session) -> None:
+    def evict(self, session: SessionState) -> None:
         assert session.row is not None and not session.uncompacted and not session.unsettled
         self._state.counters["sessions_evicted"] += 1
         self.forget(session)
@@ -140,15 +140,15 @@ class Sessions:
         shard.unreadable.pop(id, None)
         self._state.counters["sessions_expired"] += 1
 
-    def forget(self, session: Session) -> None:
+    def forget(self, session: SessionState) -> None:
         self._unload(session)
         self._bindings.forget(session)
 
-    def _admit(self, shard: ShardState, id: str, history: History, row: Row | None) -> Session:
+    def _admit(self, shard: ShardState, id: str, history: History, row: Row | None) -> SessionState:
         opened = history.opened
         was_private = opened.private or opened.tenant in self._state.ever_private
         shard.rows.pop(id, None)
-        session = shard.sessions[id] = Session(
+        session = shard.sessions[id] = SessionState(
             id, opened.uid, opened.tenant, shard, history, row, self._state.now,
             salt=self._salts.of(opened.tenant, was_private),
             unclaimed_messages=len(history.inbox),
@@ -161,7 +161,7 @@ class Sessions:
             session.holding[ROOT] = row.held
         return session
 
-    def _unload(self, session: Session, for_good: bool = False) -> None:
+    def _unload(self, session: SessionState, for_good: bool = False) -> None:
         """Stop running here. Whatever has committed can be replayed."""
         if session.tree is not None:
             self._agents.abandon(session.tree, for_good)
@@ -172,7 +172,7 @@ class Sessions:
 
     def wake(
         self,
-        session: Session,
+        session: SessionState,
         in_turn: bool = False,
         heard: Heard | None = None,
         first: bool = False,
@@ -190,7 +190,7 @@ class Sessions:
         if reason := upgrades.why_unknown(history, self._state.versions):
             self.park(session, Parked(reason))
             return
-        tree = session.tree = Tree(heard=heard, first=first, in_doubt=in_doubt)
+        tree = session.tree = AgentTree(heard=heard, first=first, in_doubt=in_doubt)
         tree.unread = session.held().unread
         session.holding.clear()
         tree.cancelled_unseen = tree.unheeded = history.unheeded
@@ -201,14 +201,14 @@ class Sessions:
             self._allow_clean_up(session)
         self._state.stirred[session] = None
 
-    def replay(self, session: Session, whole: bool) -> None:
+    def replay(self, session: SessionState, whole: bool) -> None:
         if (tree := session.tree) is not None and tree.heard is not None:
             ask = partial(session.shard.backlog.ask_for, session.id)
             tree.heard.on_result = None if whole else ask
             self._agents.rouse(tree)
             self._state.stirred[session] = None
 
-    def advance(self, session: Session, its_turn: bool = False) -> None:
+    def advance(self, session: SessionState, its_turn: bool = False) -> None:
         """Do what has become possible. A long queue is worked off only in `its_turn`."""
         if session.doom is not None:
             self.close(session, "failed", session.doom)
@@ -247,13 +247,13 @@ class Sessions:
         elif not tree.steps:
             self._review(session, tree, finished=True)
 
-    def defer(self, session: Session, tree: Tree) -> None:
+    def defer(self, session: SessionState, tree: AgentTree) -> None:
         """Advance it in an event of its own, when its tenant's turn comes."""
         if not tree.deferred:
             tree.deferred = True
             self._outbox.append(Defer(session))
 
-    def _act(self, session: Session, tree: Tree, future: Future) -> None:
+    def _act(self, session: SessionState, tree: AgentTree, future: FutureState) -> None:
         if future.settled:
             return
         if future.unwanted:
@@ -267,28 +267,28 @@ class Sessions:
         elif future.call.kind in STEP_KINDS:
             self._calls.offer(tree, future)
             return
-        if future.call.kind is Kind.AGENT:
+        if future.call.kind is CallKind.AGENT:
             self._agents.call(tree, future)
         else:
             self._calls.act(tree, future)
 
-    def _must_pause(self, session: Session, tree: Tree, future: Future) -> bool:
+    def _must_pause(self, session: SessionState, tree: AgentTree, future: FutureState) -> bool:
         """A step that an earlier owner sent is adopted, or it would be dropped and run again."""
         sent = tree.heard is not None and future.owner.key(".", future.call.index) in tree.heard
         too_soon = tree.unheeded and future.call.kind in STEP_KINDS
         return not sent and (too_soon or self._calls.must_pause(session, tree, future.call))
 
-    def _heed(self, session: Session, tree: Tree) -> None:
+    def _heed(self, session: SessionState, tree: AgentTree) -> None:
         if tree.unheeded and not tree.heeding:
             tree.heeding = True
             self._proposals.propose(session, Unheeded(False))
 
-    def _adopt(self, session: Session, tree: Tree) -> None:
+    def _adopt(self, session: SessionState, tree: AgentTree) -> None:
         if tree.in_doubt:
             tree.in_doubt = False
             self._proposals.propose(session, Adopted())
 
-    def _review(self, session: Session, tree: Tree, finished: bool) -> None:
+    def _review(self, session: SessionState, tree: AgentTree, finished: bool) -> None:
         """End the turn if all that the agents wait for is a person, or a distant time."""
         if session.turn is None or session.unsettled or tree.busy:
             return
@@ -299,13 +299,13 @@ class Sessions:
             if not (has_objects or session.history.loans):
                 self._bindings.release(session)
 
-    def unpause(self, session: Session) -> None:
+    def unpause(self, session: SessionState) -> None:
         if (tree := session.tree) is not None:
             tree.todo.extendleft(reversed(tree.paused))
             tree.paused.clear()
             self._state.stirred[session] = None
 
-    def park(self, session: Session, reason: Parked) -> None:
+    def park(self, session: SessionState, reason: Parked) -> None:
         tree, blocking = session.tree, isinstance(reason, Blocking)
         # Any other clean-up can still be finished, once its code has been mended.
         hopeless = blocking or (tree and tree.waking and tree.cancelled_unseen)
@@ -319,13 +319,13 @@ class Sessions:
         else:
             self._stop_running(session, str(reason))
 
-    def _halt(self, session: Session, reason: str) -> None:
+    def _halt(self, session: SessionState, reason: str) -> None:
         """Park it so that only a resume, and no takeover, runs it again."""
         unrun = self._agents.unrun(session, session.tree) if session.tree else {}
         self._stop_running(session, reason)
         self._proposals.propose(session, Halted(reason, unrun))
 
-    def _stop_running(self, session: Session, reason: str) -> None:
+    def _stop_running(self, session: SessionState, reason: str) -> None:
         logger.warning("session %s is parked: %s", session.id, reason)
         self._state.counters["parked"] += 1
         session.parked = Failure("Parked", reason)
@@ -340,14 +340,14 @@ class Sessions:
 
     # Clients' requests
 
-    def unpark(self, session: Session) -> None:
+    def unpark(self, session: SessionState) -> None:
         if session.history.halted:  # The replay must see the times that this record sets.
             self._proposals.propose(session, Halted("", at=self._proposals.wall(session)))
         else:
             session.parked = None
             self.wake(session, in_turn=True)
 
-    def post(self, session: Session, message_id: str, value: bytes, digest: int) -> None:
+    def post(self, session: SessionState, message_id: str, value: bytes, digest: int) -> None:
         self.wake(session)
         session.posting[message_id] = digest
         self._proposals.propose(session, Posted(message_id, value, digest))
@@ -355,7 +355,7 @@ class Sessions:
         if session.tree is not None:
             self._calls.hand_out_messages(session, session.tree)  # in the same commit
 
-    def cancel(self, session: Session) -> None:
+    def cancel(self, session: SessionState) -> None:
         self.wake(session)
         if (tree := session.tree) is not None and not session.finishing:
             tree.cancelled_unseen = True
@@ -367,13 +367,13 @@ class Sessions:
         else:
             self.close(session, "cancelled")
 
-    def _allow_clean_up(self, session: Session) -> None:
+    def _allow_clean_up(self, session: SessionState) -> None:
         if not session.clean_up_limit:
             session.clean_up_limit = session.history.size + session.unsettled_bytes + CLEAN_UP_BYTES
             session.earlier_room = CLEAN_UP_BYTES
         self.unpause(session)  # It cannot end before the events that a pause has held back.
 
-    def close(self, session: Session, state: Ending, value: bytes = b"") -> None:
+    def close(self, session: SessionState, state: Ending, value: bytes = b"") -> None:
         """End it without running any more of its code, so with no replay either."""
         session.doom = None
         if not session.finishing:
@@ -387,20 +387,20 @@ class Sessions:
             self._proposals.propose(session, Finished(state, value, self._proposals.wall(session)))
             session.finishing = True
 
-    def drop_events(self, session: Session, through: int) -> None:
+    def drop_events(self, session: SessionState, through: int) -> None:
         if through > session.history.events_dropped:
             self.wake(session)  # No replay may begin while a record is on its way.
             if not session.finishing:
                 self._proposals.propose(session, Dropped(through))
 
-    def listen(self, session: Session) -> None:
+    def listen(self, session: SessionState) -> None:
         session.listened_s = self._state.now
         if session.provisional is None:
             session.provisional = deque()
             # Cursors rise across owners and evictions, so an old one never hides new text.
             session.provisional_cursor = int(self._state.wall * 1e6)
 
-    def on_tokens(self, session: Session, piece: Provisional) -> None:
+    def on_tokens(self, session: SessionState, piece: Provisional) -> None:
         if (kept := session.provisional) is not None:
             kept.append(piece)
             session.provisional_chars += len(piece.text)
@@ -411,7 +411,7 @@ class Sessions:
 
     # After the commit
 
-    def on_committed(self, session: Session, record: Record, size: int) -> None:
+    def on_committed(self, session: SessionState, record: Record, size: int) -> None:
         unrun = session.history.unrun
         entry = session.history.apply(record, size)
         session.uncompacted.append(record)
@@ -439,14 +439,14 @@ class Sessions:
                 # Otherwise its agent stirs it, once that has had the entry.
                 self._state.stirred[session] = None
 
-    def _on_resumed(self, session: Session, unrun: dict[str, int]) -> None:
+    def _on_resumed(self, session: SessionState, unrun: dict[str, int]) -> None:
         session.touched_s, session.parked = self._state.now, None
         self.wake(session, in_turn=True)
         if session.tree is not None:
             session.tree.unrun |= unrun  # in case it blocks again
         notify(self._outbox, session)
 
-    def _on_other(self, session: Session, record: Record) -> None:
+    def _on_other(self, session: SessionState, record: Record) -> None:
         session.touched_s = self._state.now
         match record:
             case Opened():
@@ -454,11 +454,11 @@ class Sessions:
                 self.wake(session, in_turn=True, first=True)
             case Posted(message_id):
                 del session.posting[message_id]
-            case Delivered() | Answered() if session.tree is not None:
+            case Delivered() | QuestionAnswered() if session.tree is not None:
                 self._turns.begin(session)
             case Lent() if session.tree is not None:
                 self._loans.on_lent(session, session.tree, record)
-            case Emitted():
+            case EventEmitted():
                 notify(self._outbox, session)
             case Restarted() if session.tree is not None and not session.finishing:
                 self._agents.restart(session.tree, record)

@@ -14,13 +14,21 @@ from msgspec import Struct
 
 from stoker.config import SANDBOX_POOL, ClusterConfig, TenantConfig
 from stoker.host.core.backlog import Backlog, Heard
-from stoker.host.core.fleet import Fleet
+from stoker.host.core.fleet import FleetHealth
 from stoker.host.core.timers import Timer, Timers
 from stoker.host.execution.interface import AgentTask
-from stoker.host.storage.bills import Tally
+from stoker.host.storage.bills import UsageCounts
 from stoker.host.storage.files import warm_until
 from stoker.host.storage.history import History
-from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Emitted, LooseEnds, Record, Row, Traced
+from stoker.host.storage.records import (
+    NO_LOOSE_ENDS,
+    ROOT,
+    EventEmitted,
+    LooseEnds,
+    Record,
+    Row,
+    Traced,
+)
 from stoker.host.storage.stored import Stored
 from stoker.limits import MIB
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
@@ -28,7 +36,7 @@ from stoker.protocol.direct import Listener
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
 from stoker.protocol.requests import GATEWAY_AGENT, Provisional, Span, State
 from stoker.protocol.sharding import id_in
-from stoker.workflow.calls import Call, ChatState, Ended
+from stoker.workflow.calls import Call, ChatState, RunEnded
 
 SKEW_S = 1.0
 """A record from further in the future than this was made on a clock that is ahead of ours."""
@@ -37,11 +45,11 @@ UNJUDGED_BYTES_MAX = 128_000
 HELD_RESULT_BYTES_MAX = 256 * MIB
 """Of paused tenants' results that a host takes from draining instances. Then a drain waits."""
 
-Timed: TypeAlias = "Step | Future | Session"
+Timed: TypeAlias = "StepState | FutureState | SessionState"
 """What a timer can be for: a step's backoff, a sleep, or a session's revoked lease."""
 
 
-class Phase(IntEnum):
+class StepPhase(IntEnum):
     """Where a step is in its life. `lifecycle` has the moves between them."""
 
     NEW = 1
@@ -59,7 +67,7 @@ class Phase(IntEnum):
     OVER = 8
 
 
-NEW, GATED, UNPLACED, UNBOUND, BACKOFF, SENT, SETTLED, OVER = Phase
+NEW, GATED, UNPLACED, UNBOUND, BACKOFF, SENT, SETTLED, OVER = StepPhase
 """Reading a member from its class takes four times as long, and each step does it many times."""
 
 
@@ -70,7 +78,7 @@ class ShardState:
     owned: bool = True
     leaving: bool = False
     """The shell wants to move it to another cell, so its sessions must hold no sandbox."""
-    sessions: dict[str, Session] = field(default_factory=dict)
+    sessions: dict[str, SessionState] = field(default_factory=dict)
     rows: dict[str, Row] = field(default_factory=dict)
     """Of the sessions that are neither in memory nor in the backlog."""
     backlog: Backlog = field(default_factory=Backlog)
@@ -78,9 +86,9 @@ class ShardState:
     """The sessions that could not be read. `rows` has a stand-in for each."""
     live: int = 0
     """How many of its sessions have not ended."""
-    unbilled: Tally = field(default_factory=Tally)
+    unbilled: UsageCounts = field(default_factory=UsageCounts)
     """Of the steps that have committed since its last bill was made."""
-    abandoned: list[Session] = field(default_factory=list)
+    abandoned: list[SessionState] = field(default_factory=list)
     """Once it is not owned: the sessions that have yet to be unloaded."""
 
 
@@ -88,49 +96,49 @@ class ShardState:
 class Borrowers:
     """The calls on an object that several agents hold."""
 
-    waiting: dict[Future, None] = field(default_factory=dict)
-    running: Future | None = None
+    waiting: dict[FutureState, None] = field(default_factory=dict)
+    running: FutureState | None = None
     changing: bool = False
     """A new holder is on the way to the ledger."""
 
 
 @dataclass(slots=True, eq=False)
-class Tree:
+class AgentTree:
     """A session's agents while they are in memory, and the calls that they have made."""
 
-    live: dict[str, Agent] = field(default_factory=dict)
+    live: dict[str, AgentState] = field(default_factory=dict)
     """By path."""
-    unlaunched: deque[Agent] = field(default_factory=deque)
-    dormant: dict[Agent, None] = field(default_factory=dict)
+    unlaunched: deque[AgentState] = field(default_factory=deque)
+    dormant: dict[AgentState, None] = field(default_factory=dict)
     """After a takeover: agents whose replay is put off, since a controller still has their step."""
     starting: int = 0
     """Agents that were launched, and have yet to reach the end of their journals."""
     unfed: int = 0
     """The sum of the agents' own."""
-    todo: deque[Future] = field(default_factory=deque)
+    todo: deque[FutureState] = field(default_factory=deque)
     """Calls that were made or cancelled, and have yet to be acted on."""
-    held: dict[str, OrderedDict[Future, None]] = field(default_factory=dict)
+    held: dict[str, OrderedDict[FutureState, None]] = field(default_factory=dict)
     """Calls that wait for room in their pool, by its name. No queue here is empty."""
-    paused: dict[Future, None] = field(default_factory=dict)
+    paused: dict[FutureState, None] = field(default_factory=dict)
     """Calls that wait for their tenant's pause to end, or for `unheeded` to be lifted."""
-    withheld: deque[Entry | Emitted] = field(default_factory=deque)
+    withheld: deque[Entry | EventEmitted] = field(default_factory=deque)
     """Results and events that wait for the session's earlier records to commit."""
-    ends: dict[Agent, Ended] = field(default_factory=dict)
+    ends: dict[AgentState, RunEnded] = field(default_factory=dict)
     """Agents that have ended, and wait for room for their results."""
     in_flight: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
     """Its steps in the table, by pool."""
     steps: int = 0
     narrowed: bool = False
     """Its tool calls are so brief that it may have only a few in flight."""
-    receivers: deque[Future] = field(default_factory=deque)
-    questions: dict[tuple[str, int], Future] = field(default_factory=dict)
+    receivers: deque[FutureState] = field(default_factory=deque)
+    questions: dict[tuple[str, int], FutureState] = field(default_factory=dict)
     """By agent and index."""
     loans: dict[tuple[str, int], Borrowers] = field(default_factory=dict)
     last_receive: int | None = None
     """The index of the latest call that was handed a message."""
     unread: int = 0
     """How many unread messages the first agent was known to hold before this replay."""
-    sleeps: dict[Future, None] = field(default_factory=dict)
+    sleeps: dict[FutureState, None] = field(default_factory=dict)
     waking: bool = True
     """The agents are still being replayed, so the rest of this is incomplete."""
     first: bool = False
@@ -169,11 +177,11 @@ class Tree:
 
 
 @dataclass(slots=True, eq=False)
-class Lease:
+class BindingState:
     """The work in hand on a session's binding to a sandbox. The binding is in its history."""
 
-    waiting: dict[Step, None] = field(default_factory=dict)
-    running: dict[Step, None] = field(default_factory=dict)
+    waiting: dict[StepState, None] = field(default_factory=dict)
+    running: dict[StepState, None] = field(default_factory=dict)
     changing: bool = False
     """A change is on the way to the ledger."""
     releasing: bool = False
@@ -182,25 +190,25 @@ class Lease:
     """Since when new calls have been held back, so that the binding can be given up."""
     holds: int = 0
     """How often that has failed, because other calls ran on."""
-    stragglers: set[Step] = field(default_factory=set)
+    stragglers: set[StepState] = field(default_factory=set)
     """Those calls. Nothing is held back again until they have ended."""
     timer: Timer[Timed] | None = None
 
 
 @dataclass(slots=True, eq=False)
-class Caller:
+class DirectCaller:
     """A client that waits for a direct call. Only the shell calls its functions."""
 
     on_piece: Listener | None
     on_result: Callable[[Result], None]
-    step: Step | None = None
+    step: StepState | None = None
     """Until the call has ended."""
     instance: str | None = None
     """From then on, where it was last sent."""
 
 
 @dataclass(slots=True, eq=False)
-class Session:
+class SessionState:
     id: str
     uid: str
     tenant: str
@@ -234,8 +242,8 @@ class Session:
     """By the path of each agent that has any. Until a replay, the row's sum is under `ROOT`."""
     doom: bytes | None = None
     """A failure that it must end with, whatever its agents do."""
-    tree: Tree | None = None
-    lease: Lease = field(default_factory=Lease)
+    tree: AgentTree | None = None
+    lease: BindingState = field(default_factory=BindingState)
     turn: TurnInfo | None = None
     turn_began_s: float = 0.0
     """With its last message. `turn` begins anew after each question or long sleep."""
@@ -250,7 +258,7 @@ class Session:
     listened_s: float = 0.0
     clock_origin: float = -inf
     """What its own clock would have shown when the host's monotonic one showed 0."""
-    caller: Caller | None = None
+    caller: DirectCaller | None = None
     """With one, the session stands for a direct call, and is never stored."""
 
     @property
@@ -342,13 +350,13 @@ class Session:
 
 
 @dataclass(slots=True, eq=False)
-class Agent(AgentTask):
-    session: Session
+class AgentState(AgentTask):
+    session: SessionState
     name: str
     """Unique in the cluster."""
-    caller: Future | None
+    caller: FutureState | None
     """The parent's future that this agent's result resolves."""
-    futures: dict[int, Future] = field(default_factory=dict)
+    futures: dict[int, FutureState] = field(default_factory=dict)
     info: AgentInfo | None = None
     steps_done: int = 0
     launched: bool = False
@@ -363,7 +371,7 @@ class Agent(AgentTask):
     """The index and the time of the last entry that it has had."""
     cancelled: bool = False
     """A cancellation is in its journal, or on the way there."""
-    ended: Ended | None = None
+    ended: RunEnded | None = None
     ending: bool = False
     """Its result or restart is on the way to the ledger."""
     results: list[Entry] = field(default_factory=list)
@@ -381,15 +389,15 @@ class Agent(AgentTask):
         return "" if self.caller is None else self.caller.call.label or self.caller.owner.label
 
 
-class Future(Struct, eq=False):
-    owner: Agent
+class FutureState(Struct, eq=False):
+    owner: AgentState
     call: Call
     span: Span
     ready_s: float
     settled: bool = False
     """An outcome is on the way to the ledger, or has committed. The first one wins."""
     unwanted: bool = False
-    step: Step | None = None
+    step: StepState | None = None
     timer: Timer[Timed] | None = None
     due_s: float = 0.0
     """When a sleep ends, if its timer rings before that."""
@@ -407,7 +415,7 @@ class Tried:
     """It has outgrown every shorter context."""
 
 
-class Step(StepInfo):
+class StepState(StepInfo):
     __slots__ = (
         "announced",
         "attempt",
@@ -431,7 +439,7 @@ class Step(StepInfo):
         "tried",
     )  # fmt: skip
 
-    def __init__(self, info: AgentInfo, future: Future) -> None:
+    def __init__(self, info: AgentInfo, future: FutureState) -> None:
         owner, call = future.owner, future.call
         self.agent, self.name, self.ready_s = info, call.name, future.ready_s
         self.stateful, self.args = call.object is not None, call.args
@@ -477,7 +485,7 @@ class HostState:
     versions: list[str]
     """Of the app, and of Stoker's own agents."""
     policy: Dispatcher
-    fleet: Fleet
+    fleet: FleetHealth
     rng: Random
     counters: Counter[str]
     tenants: Mapping[str, TenantConfig] = field(default_factory=dict)
@@ -492,39 +500,39 @@ class HostState:
     wall: float = 0.0
     """Both are those of the event in hand."""
     shards: dict[int, ShardState] = field(default_factory=dict)
-    working: dict[str, Session] = field(default_factory=dict)
+    working: dict[str, SessionState] = field(default_factory=dict)
     """Sessions in a turn, by uid."""
-    bound: dict[str, Session] = field(default_factory=dict)
+    bound: dict[str, SessionState] = field(default_factory=dict)
     """Sessions that have a binding, by uid."""
-    steps: dict[str, Step] = field(default_factory=dict)
+    steps: dict[str, StepState] = field(default_factory=dict)
     """By key."""
-    unplaced: dict[Step, None] = field(default_factory=dict)
-    chats: dict[str, tuple[ChatState, Session]] = field(default_factory=dict)
+    unplaced: dict[StepState, None] = field(default_factory=dict)
+    chats: dict[str, tuple[ChatState, SessionState]] = field(default_factory=dict)
     timers: Timers[Timed] = field(default_factory=Timers)
     paused: dict[str, str] = field(default_factory=dict)
     """The tenants that may store nothing more, and why."""
     overdrawn: frozenset[str] = frozenset()
     """Those of them that are so far past their shares that their agents' results wait too."""
-    held_results: dict[Step, int] = field(default_factory=dict)
+    held_results: dict[StepState, int] = field(default_factory=dict)
     """The sizes of the results that wait here for room, so that their instances can drain."""
     held_result_bytes: int = 0
     proposed_bytes: int = 0
     """By the event in hand."""
     round: int = 0
-    stirred: dict[Session, None] = field(default_factory=dict)
+    stirred: dict[SessionState, None] = field(default_factory=dict)
     """Sessions to look at before the event in hand ends."""
-    leases_due: dict[Session, None] = field(default_factory=dict)
+    leases_due: dict[SessionState, None] = field(default_factory=dict)
     """The same, for their bindings."""
-    leases_stuck: dict[Session, None] = field(default_factory=dict)
+    leases_stuck: dict[SessionState, None] = field(default_factory=dict)
     """Sessions whose bindings wait for something that sends no event. Each tick tries again."""
 
-    def may_store(self, session: Session, size: int) -> bool:
+    def may_store(self, session: SessionState, size: int) -> bool:
         """While its tenant is paused, a session may store only what it needs to clean up."""
         if session.tenant not in self.paused or session.caller is not None:
             return True
         return session.history.size + session.unsettled_bytes + size < session.clean_up_limit
 
-    def may_store_result(self, step: Step, size: int) -> bool:
+    def may_store_result(self, step: StepState, size: int) -> bool:
         session = step.session
         if session.tenant in self.paused and step.future.call.at < session.cancelled_at:
             return size < session.earlier_room

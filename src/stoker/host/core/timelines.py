@@ -7,7 +7,7 @@ drops its journal, and otherwise wait for a quiet moment. See journal/true-cause
 from collections.abc import Iterable
 
 from stoker.host.core.effects import Append, Outbox
-from stoker.host.core.state import Agent, HostState, Session
+from stoker.host.core.state import AgentState, HostState, SessionState
 from stoker.host.storage.history import weight
 from stoker.host.storage.log import is_large
 from stoker.host.storage.packing import pack, unpack
@@ -23,9 +23,9 @@ class Timelines:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
         self._state = state
         self._outbox = outbox
-        self._due_s: dict[Session, float] = {}
+        self._due_s: dict[SessionState, float] = {}
 
-    def store_soon(self, session: Session) -> None:
+    def store_soon(self, session: SessionState) -> None:
         session.touched_s = self._state.now  # It must not leave memory first.
         self._due_s.setdefault(session, self._state.now + STORE_AFTER_S)
 
@@ -36,7 +36,7 @@ class Timelines:
             del self._due_s[session]
             self.store_all(session, stopped=False)
 
-    def store_all(self, session: Session, stopped: bool) -> None:
+    def store_all(self, session: SessionState, stopped: bool) -> None:
         """Unless it is being `stopped`, its open calls alone are not worth a record."""
         if (tree := session.tree) is None or not self._may_store(session):
             return
@@ -44,16 +44,16 @@ class Timelines:
         if stopped or any(span.status is not None for agent in agents for span in agent.spans):
             self._store(session, _take(agents), through, session.turn_age(self._state.now))
 
-    def store_agent(self, agent: Agent) -> None:
+    def store_agent(self, agent: AgentState) -> None:
         if self._may_store(agent.session):
             self._store(agent.session, _take([agent]))
 
-    def _may_store(self, session: Session) -> bool:
+    def _may_store(self, session: SessionState) -> bool:
         paused = session.tenant in self._state.paused
         return session.shard.owned and not (session.finishing or paused)
 
     def _store(
-        self, session: Session, spans: list[Span], through: float = 0.0, turn_s: float = 0.0
+        self, session: SessionState, spans: list[Span], through: float = 0.0, turn_s: float = 0.0
     ) -> None:
         state = self._state
         runs = [spans[at : at + SPANS_A_RECORD] for at in range(0, len(spans), SPANS_A_RECORD)]
@@ -69,7 +69,7 @@ class Timelines:
             self._outbox.append(Append(session.shard.number, (session.id, record), weight(record)))
 
 
-def _take(agents: Iterable[Agent]) -> list[Span]:
+def _take(agents: Iterable[AgentState]) -> list[Span]:
     taken: list[Span] = []
     for agent in agents:
         taken += agent.spans
@@ -77,7 +77,7 @@ def _take(agents: Iterable[Agent]) -> list[Span]:
     return taken
 
 
-def spans_between(session: Session, since: float, until: float) -> list[Span]:
+def spans_between(session: SessionState, since: float, until: float) -> list[Span]:
     """Those of the calls that were open at some time in between, in the order made."""
     found: dict[tuple[str, int], Span] = {}
     records = [*session.history.traces, *session.tracing]

@@ -3,7 +3,7 @@
 from collections import OrderedDict
 
 from stoker.host.core.effects import Outbox, TurnEnded
-from stoker.host.core.state import Agent, HostState, Session
+from stoker.host.core.state import AgentState, HostState, SessionState
 from stoker.host.core.timelines import Timelines
 from stoker.policy.interface import AgentInfo, TurnInfo
 
@@ -19,7 +19,7 @@ class Turns:
         self._unloaded: OrderedDict[str, dict[str, str]] = OrderedDict()
         """The home of each chat, by session. A session that is closed is not replayed first."""
 
-    def begin(self, session: Session, since: float | None = None) -> TurnInfo:
+    def begin(self, session: SessionState, since: float | None = None) -> TurnInfo:
         """`since` is the wall time at which it began, if that was before now."""
         state, history = self._state, session.history
         now, wall = state.now, session.wall(state.now, state.wall)
@@ -38,7 +38,7 @@ class Turns:
             state.policy.turn_began(session.turn, now)
         return session.turn
 
-    def end(self, session: Session, finished: bool) -> None:
+    def end(self, session: SessionState, finished: bool) -> None:
         state = self._state
         if session.history.finished is not None:
             for chat, home in self._unloaded.pop(session.uid, {}).items():
@@ -60,12 +60,12 @@ class Turns:
             self.timelines.store_soon(session)
         session.spans = []
 
-    def prolong(self, session: Session) -> None:
+    def prolong(self, session: SessionState) -> None:
         """A long sleep, or an event after one, has ended. The policy need not know of that."""
         session.turn_s = session.history.updated_at - session.history.turn_times[-1]
         self.timelines.store_soon(session)
 
-    def join(self, agent: Agent) -> AgentInfo:
+    def join(self, agent: AgentState) -> AgentInfo:
         """Make the agent part of the turn, and begin one if there is none."""
         if agent.info is None:
             parent = self.join(agent.caller.owner) if agent.caller is not None else None
@@ -74,12 +74,12 @@ class Turns:
             self._state.policy.agent_began(agent.info, self._state.now)
         return agent.info
 
-    def leave(self, agent: Agent, finished: bool) -> None:
+    def leave(self, agent: AgentState, finished: bool) -> None:
         if agent.info is not None:
             self._state.policy.agent_ended(agent.info, finished, self._state.now)
             agent.info = None
 
-    def drop_chat(self, session: Session, chat: str, home: str, for_good: bool) -> None:
+    def drop_chat(self, session: SessionState, chat: str, home: str, for_good: bool) -> None:
         """Its server keeps a chat warm until it hears that the chat has ended."""
         if for_good:
             self._state.policy.chat_ended(chat, home, self._state.now)

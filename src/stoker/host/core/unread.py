@@ -4,13 +4,13 @@ An agent reports its count after each whole step. A step that parks, or that a c
 has no effect, so it has read nothing. Only the first agent receives, one message at a time.
 """
 
-from stoker.host.core.state import Session, Tree
+from stoker.host.core.state import AgentTree, SessionState
 from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Delivered, LooseEnds
 from stoker.protocol.outcomes import CANCEL_INDEX
 from stoker.workflow.calls import handed_on
 
 
-def count_at_stop(session: Session, tree: Tree) -> None:
+def count_at_stop(session: SessionState, tree: AgentTree) -> None:
     root = tree.live[ROOT]
     if root.replayed_spans is not None:
         steps = len(session.history.journals.get(ROOT, ())) + 1
@@ -21,7 +21,7 @@ def count_at_stop(session: Session, tree: Tree) -> None:
         _set(session, session.held().unread + 1)
 
 
-def count_without_replay(session: Session, steps: int, known: int) -> None:
+def count_without_replay(session: SessionState, steps: int, known: int) -> None:
     """Only the run's first `steps` have been seen, and `known` is the count from before them.
 
     A message in a later step that came since the row was stored may have been read or not. It is
@@ -36,7 +36,7 @@ def count_without_replay(session: Session, steps: int, known: int) -> None:
     _set(session, max(known, session.held().unread, int(doubtful)))
 
 
-def _set(session: Session, unread: int) -> None:
+def _set(session: SessionState, unread: int) -> None:
     if unread:
         unhandled = session.holding.get(ROOT, NO_LOOSE_ENDS).unhandled
         session.holding[ROOT] = LooseEnds(unread, unhandled)

@@ -11,9 +11,9 @@ import msgspec
 
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Rebound, Record, Row, Traced
-from stoker.protocol.outcomes import Failure, Status
+from stoker.protocol.outcomes import Failure, OutcomeStatus
 from stoker.protocol.requests import GATEWAY_AGENT
-from stoker.workflow.calls import KNOWN_LOOP_RULES, Ended, Start
+from stoker.workflow.calls import KNOWN_LOOP_RULES, RunEnded, RunStart
 from stoker.workflow.rules import CONTRACT_RULES
 
 
@@ -29,12 +29,12 @@ def why_unknown(history: History, versions: Collection[str]) -> str:
     )
 
 
-def why_ends(start: Start, ended: Ended | None) -> str:
+def why_ends(start: RunStart, ended: RunEnded | None) -> str:
     """Of an agent that was waiting. Empty unless its replay has taken it to an end."""
-    if ended is None or ended.status is Status.RESTARTED:
+    if ended is None or ended.status is OutcomeStatus.RESTARTED:
         return ""
     how = "end"
-    if ended.status is Status.FAILED:
+    if ended.status is OutcomeStatus.FAILED:
         failure = msgspec.json.decode(ended.value, type=Failure)
         how = f"fail with {failure.kind}: {failure.message}"
     return f"the agent {start.name} is waiting, but as soon as it woke it would {how}"
@@ -52,7 +52,7 @@ def was_at_rest(row: Row | None, tail: list[Record]) -> bool:
     return row is not None and row.state == "waiting" and is_current
 
 
-def why_in_doubt(start: Start) -> str:
+def why_in_doubt(start: RunStart) -> str:
     """For a session that was not at rest, and whose agent is not plain after its replay."""
     return (
         f"an earlier release was running the agent {start.name} when Stoker was upgraded. Its "

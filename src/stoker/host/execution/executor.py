@@ -18,11 +18,11 @@ from stoker.host.execution.interface import (
     StopAgent,
 )
 from stoker.host.execution.local import LocalExecutor
-from stoker.host.execution.pool import WorkerPool, WorkerSpec
+from stoker.host.execution.pool import AgentWorkerPool, WorkerSpec
 from stoker.host.execution.process import Loss
 from stoker.host.execution.remote import LOSSES_MAX, RemoteCheck, RemoteRun, place_for
 from stoker.host.execution.slices import Slices
-from stoker.host.execution.wire import Place
+from stoker.host.execution.wire import WorkerKind
 from stoker.workflow.calls import Program
 
 __all__ = ["WorkerSpec", "open_executor"]
@@ -55,7 +55,7 @@ class AgentExecutor(Slices):
         super().__init__(time.perf_counter, time.thread_time)  # uvloop's clock is too coarse.
         self._programs, self._on_event, self._counters = programs, on_event, counters
         self.incidents = Incidents(self._loop.time)
-        self.pool = WorkerPool(workers, self.incidents, counters, self.run_slice)
+        self.pool = AgentWorkerPool(workers, self.incidents, counters, self.run_slice)
         self._runs: dict[AgentTask, RemoteRun] = {}
 
     @property
@@ -68,7 +68,7 @@ class AgentExecutor(Slices):
             self._counters["entries_replayed"] += len(order.journal)
         program = self._programs[order.task.version]
         heavy = program.is_heavy(start.name) or self.incidents.is_heavy(start)
-        place = Place.HEAVY if heavy else place_for(start.args)
+        place = WorkerKind.HEAVY if heavy else place_for(start.args)
         self._runs[order.task] = RemoteRun(order, place, self.pool, self._queue, self._on_event)
 
     def feed(self, order: FeedAgent) -> None:
@@ -84,7 +84,7 @@ class AgentExecutor(Slices):
         super().run_slice()
 
     def is_behind(self) -> bool:
-        ordinary = (each for each in self.pool.workers if each.place is Place.ORDINARY)
+        ordinary = (each for each in self.pool.workers if each.place is WorkerKind.ORDINARY)
         return sum(each.is_behind() for each in ordinary) > 0
 
     async def run(self) -> None:
@@ -100,7 +100,7 @@ class AgentExecutor(Slices):
         if agent not in program.agent_names():
             return program.check_args(agent, args)
 
-        async def attempt(place: Place) -> wire.Report | Loss:
+        async def attempt(place: WorkerKind) -> wire.Report | Loss:
             return await RemoteCheck(self.pool, tenant, agent).run(
                 self.pool.choose(tenant, agent, place),
                 lambda job: wire.CheckArgs(job, tenant, version, agent, args),
@@ -112,7 +112,7 @@ class AgentExecutor(Slices):
         """Only the run knows the message's type."""
         tenant, agent = task.start.tenant, task.start.name
 
-        async def attempt(place: Place) -> wire.Report | Loss:
+        async def attempt(place: WorkerKind) -> wire.Report | Loss:
             if (run := self._runs.get(task)) is None or run.halted:
                 return wire.Checked(0)
             if (worker := await run.reach(place)) is None:
@@ -124,7 +124,9 @@ class AgentExecutor(Slices):
         await _check(attempt, place_for(value))
 
 
-async def _check(attempt: Callable[[Place], Awaitable[wire.Report | Loss]], place: Place) -> None:
+async def _check(
+    attempt: Callable[[WorkerKind], Awaitable[wire.Report | Loss]], place: WorkerKind
+) -> None:
     deaths = 0
     for _ in range(_CHECK_TRIES_MAX):
         outcome = await attempt(place)
@@ -135,7 +137,7 @@ async def _check(attempt: Callable[[Place], Awaitable[wire.Report | Loss]], plac
         if outcome is Loss.STUCK:
             raise BadRequest("checking the value against its type did not end")
         if outcome in (Loss.RUNNING, Loss.INTERRUPTED):
-            place, deaths = Place.HEAVY, deaths + (outcome is Loss.RUNNING)
+            place, deaths = WorkerKind.HEAVY, deaths + (outcome is Loss.RUNNING)
             if deaths == LOSSES_MAX:
                 raise BadRequest("checking the value against its type crashed its process")
     raise Unavailable("the worker processes that check values keep failing: see the host's log")

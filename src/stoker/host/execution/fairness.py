@@ -28,7 +28,7 @@ _BULK_EVERY_S = 3 * QUANTUM_S
 """Bulk sessions get a quantum whenever the others have had this much, so that they never starve."""
 
 
-class _Tenant:
+class _TenantQueue:
     __slots__ = ("bulk", "floor_s", "name", "queued", "quick", "quick_s", "sessions", "used_s")
 
     def __init__(self, name: str) -> None:
@@ -49,7 +49,7 @@ class SessionQueue:
 
     __slots__ = ("holders", "pieces", "queued", "stretch_s", "tenant", "uid", "used_s", "work")
 
-    def __init__(self, tenant: _Tenant, uid: str) -> None:
+    def __init__(self, tenant: _TenantQueue, uid: str) -> None:
         self.tenant = tenant
         self.uid = uid
         self.work: deque[Work] = deque()
@@ -75,8 +75,8 @@ class FairQueue:
         self._slice_s = slice_s
         self._clock = clock
         self._wake = wake
-        self._tenants: dict[str, _Tenant] = {}
-        self._waiting: list[tuple[float, int, _Tenant]] = []
+        self._tenants: dict[str, _TenantQueue] = {}
+        self._waiting: list[tuple[float, int, _TenantQueue]] = []
         self._floor_s = 0.0
         self._order = count()
 
@@ -86,7 +86,7 @@ class FairQueue:
     def hold(self, tenant: str, uid: str) -> SessionQueue:
         """The session's queue, which remembers the time it has used until `release`."""
         if (owner := self._tenants.get(tenant)) is None:
-            owner = self._tenants[tenant] = _Tenant(tenant)
+            owner = self._tenants[tenant] = _TenantQueue(tenant)
         if (session := owner.sessions.get(uid)) is None:
             session = owner.sessions[uid] = SessionQueue(owner, uid)
         session.holders += 1
@@ -140,7 +140,7 @@ class FairQueue:
         for turn in passed_over:
             heappush(waiting, turn)
 
-    def _serve_quick(self, tenant: _Tenant) -> float:
+    def _serve_quick(self, tenant: _TenantQueue) -> float:
         quick, clock = tenant.quick, self._clock
         spent_s, now = 0.0, clock()
         while quick and spent_s < QUANTUM_S:
@@ -164,7 +164,7 @@ class FairQueue:
             tenant.quick_s += spent_s
         return spent_s
 
-    def _serve_bulk(self, tenant: _Tenant) -> float:
+    def _serve_bulk(self, tenant: _TenantQueue) -> float:
         tenant.floor_s, _, session = heappop(tenant.bulk)
         tenant.quick_s = 0.0
         work, clock = session.work, self._clock

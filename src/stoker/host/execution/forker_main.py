@@ -23,8 +23,8 @@ from xxhash import xxh3_64_hexdigest
 from stoker.errors import StokerError
 from stoker.host.execution import wire
 from stoker.host.execution.priority import give_way
-from stoker.host.execution.wire import Place
-from stoker.host.execution.worker import Apps, Worker
+from stoker.host.execution.wire import WorkerKind
+from stoker.host.execution.worker import AgentWorker, Apps
 from stoker.observe import logs
 from stoker.system.hiding import Covers
 from stoker.system.parent_death import die_with
@@ -57,15 +57,15 @@ def _digest_of(apps: Apps) -> str:
     return xxh3_64_hexdigest(repr(sorted(apps.programs)).encode())
 
 
-async def _serve(connection: socket.socket, slot: mmap.mmap, place: Place, apps: Apps) -> None:
-    await Worker(connection, slot, place, apps).serve()
+async def _serve(connection: socket.socket, slot: mmap.mmap, place: WorkerKind, apps: Apps) -> None:
+    await AgentWorker(connection, slot, place, apps).serve()
 
 
-def _work(forker: int, fds: list[int], place: Place, apps: Apps, covers: Covers) -> NoReturn:
+def _work(forker: int, fds: list[int], place: WorkerKind, apps: Apps, covers: Covers) -> NoReturn:
     try:
         covers.seal()
         die_with(forker)
-        if place is not Place.ORDINARY:
+        if place is not WorkerKind.ORDINARY:
             give_way(place)
         connection, slot = socket.socket(fileno=fds[0]), mmap.mmap(fds[1], wire.SLOT.size)
         connection.set_inheritable(False)
@@ -129,7 +129,7 @@ def main(
                 pids[number] = os.fork()
                 if not pids[number]:
                     control.close()
-                    _work(forker, fds, Place(place), apps, covers)
+                    _work(forker, fds, WorkerKind(place), apps, covers)
         else:
             _reap(pids.pop(number, 0), fds)
         for fd in fds:

@@ -6,7 +6,7 @@ See journal/agents-in-workers.md.
 from collections.abc import Callable
 from math import inf
 
-from stoker.workflow.calls import Start
+from stoker.workflow.calls import RunStart
 
 SEVERE_S = 0.25
 """An incident is severe if it held up a thread for this long, or ended a worker."""
@@ -40,11 +40,11 @@ class Incidents:
     def is_suspect(self, tenant: str, agent: str) -> bool:
         return self._agents_until_s.get((tenant, agent), -inf) > self._clock()
 
-    def remember_heavy(self, start: Start) -> None:
+    def remember_heavy(self, start: RunStart) -> None:
         """So that the run goes straight to a heavy worker when its session wakes or comes back."""
         self._heavy[start.uid, start.agent, start.first_index] = None
         if len(self._heavy) > _HEAVY_RUNS_MAX:
             del self._heavy[next(iter(self._heavy))]
 
-    def is_heavy(self, start: Start) -> bool:
+    def is_heavy(self, start: RunStart) -> bool:
         return (start.uid, start.agent, start.first_index) in self._heavy

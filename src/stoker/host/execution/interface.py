@@ -12,14 +12,14 @@ from typing import Protocol
 from msgspec import Struct
 
 from stoker.protocol.outcomes import Entry, Failure
-from stoker.workflow.calls import Call, Ended, Parked, Start
+from stoker.workflow.calls import Call, Parked, RunEnded, RunStart
 
 
 @dataclass(slots=True, eq=False)
 class AgentTask:
     """One run of one agent, from its first line to its end or its restart."""
 
-    start: Start
+    start: RunStart
     version: str
     """Of the app."""
 
@@ -58,7 +58,7 @@ class AgentRan(Struct, gc=False):
     calls: Sequence[Call]
     cancels: Sequence[int]
     """Only in the last piece, as are `ended` and all that follows `more`."""
-    ended: Ended | None
+    ended: RunEnded | None
     more: bool = False
     """Another piece follows for the same start or entry."""
     unhandled: Sequence[Failure] | None = None

@@ -27,7 +27,7 @@ class Reporter:
         "_sent", "_size", "_sweep_at",
     )  # fmt: skip
 
-    def __init__(self, job: int, keep_messages: bool, send: Callable[[wire.Part], None]) -> None:
+    def __init__(self, job: int, keep_messages: bool, send: Callable[[wire.RanPart], None]) -> None:
         self._job, self._keep_messages, self._send = job, keep_messages, send
         self._open: dict[int, ChatState | ObjectState] = {}
         self._sent: dict[ChatState, int] = {}
@@ -113,7 +113,7 @@ class Reporter:
     def _grow(self, size: int) -> None:
         self._size += size
         if self._size > wire.BATCH_BYTES:
-            part = wire.Part(self._job, self._changes, self._calls)
+            part = wire.RanPart(self._job, self._changes, self._calls)
             self._changes, self._calls, self._size = [], [], 0
             self._send(part)
 

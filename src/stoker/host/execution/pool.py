@@ -22,15 +22,19 @@ from operator import attrgetter
 
 from stoker.errors import StokerError
 from stoker.host.execution.incidents import Incidents
-from stoker.host.execution.process import LOOK_S, ForkerProcess, Job, Loss, WorkerProcess
-from stoker.host.execution.wire import Place
+from stoker.host.execution.process import LOOK_S, ForkerProcess, Loss, WorkerJob, WorkerProcess
+from stoker.host.execution.wire import WorkerKind
 from stoker.system.parent_death import dying_with_parent
 from stoker.workflow.filestore import nameless_file
 
 log = logging.getLogger(__name__)
 
 _CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
-WORKERS_A_TENANT = {Place.ORDINARY: 4, Place.DOUBTFUL: 4, Place.HEAVY: min(max(_CORES // 2, 2), 4)}
+WORKERS_A_TENANT = {
+    WorkerKind.ORDINARY: 4,
+    WorkerKind.DOUBTFUL: 4,
+    WorkerKind.HEAVY: min(max(_CORES // 2, 2), 4),
+}
 """A tenant gets a further ordinary worker while those are stalled, and others while busy."""
 WORKERS_MAX = 32
 """Beyond this, tenants that would have workers of their own share them."""
@@ -61,7 +65,7 @@ class WorkerSpec:
     """The folders that they must not read."""
 
 
-class _Forker:
+class _AgentForker:
     """The host's end of `forker_main`."""
 
     def __init__(self, spec: WorkerSpec) -> None:
@@ -113,7 +117,7 @@ class _Forker:
             self.started.get_nowait().control.close()
 
 
-class WorkerPool:
+class AgentWorkerPool:
     """`on_reports` is called after jobs have been given a batch of reports."""
 
     def __init__(
@@ -130,9 +134,9 @@ class WorkerPool:
         self.chat_readers: set[str] = set()
         """The agents that have been seen to read their chats, and so keep their messages."""
         self._numbers = count(1)
-        self._forker = _Forker(spec)
+        self._forker = _AgentForker(spec)
         self._on_reports = on_reports
-        self._stranded: dict[Job, None] = {}
+        self._stranded: dict[WorkerJob, None] = {}
         self._alarm: asyncio.TimerHandle | None = None
         """Set while an answer is due. Most come in time, and then the host never wakes to look."""
         self._overdue = asyncio.Event()
@@ -140,16 +144,16 @@ class WorkerPool:
         self._unstarted: asyncio.Queue[WorkerProcess] = asyncio.Queue()
 
     def choose(
-        self, tenant: str, agent: str, place: Place, rescue: bool = False, replay: bool = False
+        self, tenant: str, agent: str, place: WorkerKind, rescue: bool = False, replay: bool = False
     ) -> WorkerProcess:
         """A worker at this place or beyond. `replay`: for a run that has a journal. `rescue`: for
         a long one whose worker is held up or lost."""
         owner: str | None = tenant
-        if place is Place.ORDINARY:
+        if place is WorkerKind.ORDINARY:
             if tenant not in self.incidents.suspects:
                 owner = None
             elif self.incidents.is_suspect(tenant, agent):
-                place = Place.DOUBTFUL
+                place = WorkerKind.DOUBTFUL
         alike = [worker for worker in self.workers if worker.place is place]
         own = [worker for worker in alike if worker.tenant == owner]
         if rescue and owner is None:
@@ -158,7 +162,7 @@ class WorkerPool:
                 return self._add(owner, place)
             return min(free, key=lambda worker: (worker.busy, len(worker.jobs)))
         for worker in reversed(own):  # The older ones empty, and end.
-            if not (worker.stalled if place is Place.ORDINARY else worker.busy):
+            if not (worker.stalled if place is WorkerKind.ORDINARY else worker.busy):
                 crowded = replay and owner is None and worker.replay_entries >= REPLAY_ENTRIES
                 return self._choose_for_replay(own) if crowded else worker
         if owner is None:
@@ -179,11 +183,11 @@ class WorkerPool:
         if least.replay_entries < REPLAY_ENTRIES or len(shared) >= REPLAY_WORKERS:
             helpers = [worker for worker in shared[:-1] if not worker.stalled]
             return min(helpers, key=attrgetter("replay_entries"), default=least)
-        self._add(None, Place.ORDINARY)
+        self._add(None, WorkerKind.ORDINARY)
         self.workers.insert(0, self.workers.pop())
         return self.workers[0]
 
-    def has_free(self, tenant: str, agent: str, place: Place) -> bool:
+    def has_free(self, tenant: str, agent: str, place: WorkerKind) -> bool:
         return not self.choose(tenant, agent, place).stalled
 
     def flush(self) -> None:
@@ -191,7 +195,7 @@ class WorkerPool:
             for worker in self.workers:
                 worker.pipe.flush()
 
-    def strand(self, job: Job) -> None:
+    def strand(self, job: WorkerJob) -> None:
         """It has work and no worker, and gets `on_stall` in its turn."""
         self._stranded[job] = None
         self._overdue.set()
@@ -212,7 +216,7 @@ class WorkerPool:
         shared = [each for each in self.workers if each.tenant is None]
         return shared[-1] if shared else None
 
-    def _add(self, tenant: str | None, place: Place) -> WorkerProcess:
+    def _add(self, tenant: str | None, place: WorkerKind) -> WorkerProcess:
         worker = WorkerProcess(tenant, place, self._numbers, self._on_order, self._on_read)
         self.workers.append(worker)
         self._unstarted.put_nowait(worker)
@@ -253,14 +257,14 @@ class WorkerPool:
                 )
             forker.code, self.ready = forker.code or code, True
             if code and not self.workers:
-                self._add(None, Place.ORDINARY)
+                self._add(None, WorkerKind.ORDINARY)
 
     async def _watch(self) -> None:
         while await self._overdue.wait():
             waiting = list(self._stranded)
             for worker in self.workers:
                 worker.look()
-                if worker.stalled and worker.place is not Place.HEAVY:
+                if worker.stalled and worker.place is not WorkerKind.HEAVY:
                     # Its step goes on: one that is cut off could leave a shared table half full.
                     if (culprit := worker.culprit) is not None:
                         self.incidents.add(culprit.tenant, culprit.agent, worker.held_s)
@@ -278,9 +282,9 @@ class WorkerPool:
     def _is_needed(self, worker: WorkerProcess) -> bool:
         """Whether a stalled worker must make way, since its tenant may have no more of its kind.
         Its culprit is then replayed in a heavy worker, and holds up only others like itself."""
-        kind = worker.tenant, Place.DOUBTFUL
+        kind = worker.tenant, WorkerKind.DOUBTFUL
         alike = [each for each in self.workers if (each.tenant, each.place) == kind]
-        return worker in alike and len(alike) >= WORKERS_A_TENANT[Place.DOUBTFUL]
+        return worker in alike and len(alike) >= WORKERS_A_TENANT[WorkerKind.DOUBTFUL]
 
     async def _end_idle(self) -> None:
         while True:
@@ -293,7 +297,7 @@ class WorkerPool:
                     self.workers.remove(worker)
                     worker.end()
 
-    def _rescue(self, jobs: list[Job]) -> None:
+    def _rescue(self, jobs: list[WorkerJob]) -> None:
         left, move_cost = RESCUE_WORKERS * RESCUE_ENTRIES, attrgetter("move_cost")
         self._stranded = dict.fromkeys(filter(move_cost, self._stranded))
         for job in sorted(filter(move_cost, jobs), key=move_cost):

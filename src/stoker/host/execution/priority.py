@@ -3,14 +3,14 @@
 import os
 import sys
 
-from stoker.host.execution.wire import Place
+from stoker.host.execution.wire import WorkerKind
 
-NICENESS = {Place.DOUBTFUL: 5, Place.HEAVY: 10}
+NICENESS = {WorkerKind.DOUBTFUL: 5, WorkerKind.HEAVY: 10}
 CORES_LEFT_MAX = 4
 """Such workers keep off half of the cores, or this many."""
 
 
-def give_way(place: Place) -> None:
+def give_way(place: WorkerKind) -> None:
     """For good. A priority is not enough: whoever wakes still waits for the end of a time slice."""
     os.nice(NICENESS[place])
     confine(os.getpid(), True)

@@ -23,7 +23,11 @@ from stoker.workflow.replay import watchdog
 log = logging.getLogger(__name__)
 
 LOOK_S = 0.01
-STALL_S = {wire.Place.ORDINARY: 0.03, wire.Place.DOUBTFUL: 0.25, wire.Place.HEAVY: 1.0}
+STALL_S = {
+    wire.WorkerKind.ORDINARY: 0.03,
+    wire.WorkerKind.DOUBTFUL: 0.25,
+    wire.WorkerKind.HEAVY: 1.0,
+}
 """Once a step has taken this long, the runs that wait behind it go elsewhere if they can."""
 FROZEN_S = 1.0
 """The same, for a worker that is in no step and takes no orders."""
@@ -84,7 +88,7 @@ class _Slot(NamedTuple):
     pid: int = 0
 
 
-class Job(Protocol):
+class WorkerJob(Protocol):
     tenant: str
     agent: str
 
@@ -131,7 +135,7 @@ class WorkerProcess:
     def __init__(
         self,
         tenant: str | None,
-        place: wire.Place,
+        place: wire.WorkerKind,
         numbers: Iterator[int],
         on_order: Callable[[], None],
         on_reports: Callable[[], None],
@@ -139,7 +143,7 @@ class WorkerProcess:
         self.tenant = tenant
         """None if all tenants share it."""
         self.place = place
-        self.jobs: dict[int, Job] = {}
+        self.jobs: dict[int, WorkerJob] = {}
         self.replay_entries = 0
         """Of the journals that it is replaying."""
         self.held_s = 0.0
@@ -167,13 +171,13 @@ class WorkerProcess:
         self.pipe.send(order)
         self._on_order()
 
-    def add(self, job: Job) -> int:
+    def add(self, job: WorkerJob) -> int:
         self.jobs[number := next(self._numbers)] = job
         return number
 
     def remove(self, number: int) -> None:
         del self.jobs[number]
-        self.send(wire.Stop(number))
+        self.send(wire.StopJob(number))
 
     def _receive(self, report: wire.Report) -> None:
         if (job := self.jobs.get(report.job)) is not None:
@@ -202,7 +206,7 @@ class WorkerProcess:
         return self.held_s >= limit_s and self._seen.pid > 0
 
     @property
-    def culprit(self) -> Job | None:
+    def culprit(self) -> WorkerJob | None:
         return self.jobs.get(self._seen.job)
 
     async def run(self, connect: Callable[[], ForkerProcess]) -> None:
@@ -240,7 +244,7 @@ class WorkerProcess:
             forker.control.send(request)  # If it has had this already, it does nothing.
 
     def _confine(self, confined: bool) -> None:
-        if confined != self._confined and self.place is wire.Place.ORDINARY:
+        if confined != self._confined and self.place is wire.WorkerKind.ORDINARY:
             self._confined = confined
             with suppress(OSError):
                 confine(self.pid, confined)
@@ -288,7 +292,7 @@ class WorkerProcess:
                 self._end = _End.KILLED
             self.end()
 
-    def losses(self) -> list[tuple[Job, Loss, int]]:
+    def losses(self) -> list[tuple[WorkerJob, Loss, int]]:
         slot, end = self._read_slot(), self._end or _End.FAILED
         others = Loss.UNEXPLAINED if end is _End.FAILED and not slot.job else Loss.BYSTANDER
         culprit = Loss.STUCK if self._stuck else Loss.RUNNING

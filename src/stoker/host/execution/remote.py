@@ -10,12 +10,12 @@ from stoker.host.execution import wire
 from stoker.host.execution.fairness import FairQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, OnEvent, StartAgent
 from stoker.host.execution.mirror import Mirror
-from stoker.host.execution.pool import WorkerPool
+from stoker.host.execution.pool import AgentWorkerPool
 from stoker.host.execution.process import Loss, WorkerProcess
-from stoker.host.execution.wire import Place
+from stoker.host.execution.wire import WorkerKind
 from stoker.limits import MIB
 from stoker.protocol.outcomes import Entry
-from stoker.workflow.calls import Blocking, Call, Ended, Parked, strayed
+from stoker.workflow.calls import Blocking, Call, Parked, RunEnded, strayed
 from stoker.workflow.replay import watchdog
 
 LOSSES_MAX = 3
@@ -29,8 +29,8 @@ ENTRIES_A_BATCH = 128
 LONG_REPLAY_ENTRIES = 16
 
 
-def place_for(value: bytes) -> Place:
-    return Place.DOUBTFUL if len(value) > LARGE_BYTES else Place.ORDINARY
+def place_for(value: bytes) -> WorkerKind:
+    return WorkerKind.DOUBTFUL if len(value) > LARGE_BYTES else WorkerKind.ORDINARY
 
 
 def _sendable(entry: Entry) -> Entry:
@@ -50,7 +50,12 @@ class RemoteRun:
     )  # fmt: skip
 
     def __init__(
-        self, order: StartAgent, place: Place, pool: WorkerPool, work: FairQueue, emit: OnEvent
+        self,
+        order: StartAgent,
+        place: WorkerKind,
+        pool: AgentWorkerPool,
+        work: FairQueue,
+        emit: OnEvent,
     ) -> None:
         self.task, self.journal, start = order.task, order.journal, order.task.start
         self.tenant, self.agent = start.tenant, start.name
@@ -90,7 +95,7 @@ class RemoteRun:
         self.halted = True
         self._leave()
 
-    async def reach(self, place: Place) -> WorkerProcess | None:
+    async def reach(self, place: WorkerKind) -> WorkerProcess | None:
         """Its worker, at this place or beyond, once that has been sent all the entries."""
         while not self.halted:
             worker = self.worker
@@ -112,7 +117,7 @@ class RemoteRun:
         self._weigh(max(weight, 0))
         self.number = worker.add(self)
         self._calls, self._sent = [], 0
-        begin = wire.Begin(
+        begin = wire.BeginRun(
             self.number, start._replace(args=b""), start.args, version,
             self._replaying or self._events > 0, max(self._replay_count, self._fed),
             self._events, self._calls_made, self.agent in pool.chat_readers,
@@ -134,10 +139,10 @@ class RemoteRun:
         if self._waiters:
             self._wake_waiters()
 
-    def _move(self, place: Place) -> None:
+    def _move(self, place: WorkerKind) -> None:
         self._pool.counters["agents_moved"] += 1
         self._place = max(self._place, place)
-        if place is Place.HEAVY:
+        if place is WorkerKind.HEAVY:
             self._pool.incidents.remember_heavy(self.task.start)
         self._leave()
         self._begin()
@@ -173,7 +178,9 @@ class RemoteRun:
         return shared and self._pool.incidents.is_suspect(self.tenant, self.agent)
 
     def _should_leave(self, worker: WorkerProcess) -> bool:
-        held_up = worker.stalled and worker.culprit is not self and worker.place is not Place.HEAVY
+        held_up = (
+            worker.stalled and worker.culprit is not self and worker.place is not WorkerKind.HEAVY
+        )
         return held_up and self._pool.has_free(self.tenant, self.agent, self._place)
 
     def on_lost(self, loss: Loss, fed: int) -> None:
@@ -195,9 +202,9 @@ class RemoteRun:
                 )
             )
         elif times < limit and loss is not Loss.UNEXPLAINED:
-            self._move(Place.HEAVY)
+            self._move(WorkerKind.HEAVY)
         elif times < limit:  # The last try is among its own tenant's runs.
-            self._move(Place.ORDINARY if times == 1 else Place.DOUBTFUL)
+            self._move(WorkerKind.ORDINARY if times == 1 else WorkerKind.DOUBTFUL)
         elif loss is Loss.UNEXPLAINED:
             why = f"no worker process would start and last for {self.agent}: see the host's log"
             self._give_up(Parked(why))
@@ -223,22 +230,22 @@ class RemoteRun:
     def _take(self, report: wire.Report) -> None:
         if report.job != self.number:
             return
-        if isinstance(report, wire.Part):  # Nearly all are, and `match` is slow.
+        if isinstance(report, wire.RanPart):  # Nearly all are, and `match` is slow.
             return self._take_part(report)
         match report:
-            case wire.Fetch():
+            case wire.FetchJournal():
                 assert self.worker is not None
                 self._send_entries(self.worker)
-            case wire.TooHeavy():
+            case wire.RunTooHeavy():
                 self._pool.incidents.add(self.tenant, self.agent)
-                self._move(Place.HEAVY)
+                self._move(WorkerKind.HEAVY)
             case wire.NeedsMessages():
                 self._pool.chat_readers.add(self.agent)
                 self._move(self._place)
-            case wire.Halted():
+            case wire.RunHalted():
                 self._park(report.parked())
 
-    def _take_part(self, part: wire.Part) -> None:
+    def _take_part(self, part: wire.RanPart) -> None:
         mirror, journal = self._mirror, self.journal
         entry = journal[self._fed] if self._fed < len(journal) else None
         for change in part.changes:
@@ -263,7 +270,7 @@ class RemoteRun:
             self._losses = ()
             if self._weight:
                 self._weigh(0)
-        ended = None if part.ended is None else Ended(*part.ended)
+        ended = None if part.ended is None else RunEnded(*part.ended)
         news = part.more, part.unhandled, part.plain, part.unread
         self._emit(AgentRan(self.task, entry, calls, part.cancels, ended, *news))
 
@@ -277,11 +284,11 @@ class RemoteCheck:
 
     move_cost = 1
 
-    def __init__(self, pool: WorkerPool, tenant: str, agent: str) -> None:
+    def __init__(self, pool: AgentWorkerPool, tenant: str, agent: str) -> None:
         self.tenant, self.agent = tenant, agent
         self._pool = pool
         self._outcome: asyncio.Future[wire.Report | Loss] = asyncio.Future()
-        self._place = Place.ORDINARY
+        self._place = WorkerKind.ORDINARY
 
     async def run(
         self, worker: WorkerProcess, order: Callable[[int], wire.Order]

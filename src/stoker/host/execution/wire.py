@@ -9,8 +9,8 @@ from enum import IntEnum
 from msgspec import Struct
 
 from stoker.net.bulk import Weighers
-from stoker.protocol.outcomes import Entry, Failure, Status
-from stoker.workflow.calls import Blocking, Call, Parked, Start, Unconfirmed
+from stoker.protocol.outcomes import Entry, Failure, OutcomeStatus
+from stoker.workflow.calls import Blocking, Call, Parked, RunStart, Unconfirmed
 
 BATCH_BYTES = 1 << 17
 """Journals and reports are cut into messages of about this size, which take little time each."""
@@ -19,7 +19,7 @@ SLOT = struct.Struct("5Q")
 rising, how many orders it had taken when it last had no work, the job that is running (or 0), how
 many entries that has had, and the worker's process id."""
 TO_FORKER = struct.Struct("!QB")
-"""A worker's number, and its `Place`, sent with its connection and its slot. Or 0, to kill it,
+"""A worker's number, and its `WorkerKind`, sent with its connection and its slot. Or 0, to kill it,
 perhaps with a socket on which the forker then says `KILLED` or `FAILED`."""
 KILLED, FAILED = b"k", b"f"
 """A worker was ended by one of `KILLS`, or there was no room for it. Or it ended by itself."""
@@ -29,7 +29,7 @@ NO_ROOM = os.EX_TEMPFAIL
 """The exit code of a worker whose machine had no room for its thread."""
 
 
-class Place(IntEnum):
+class WorkerKind(IntEnum):
     """A kind of worker. A run only ever moves down this list."""
 
     ORDINARY = 1
@@ -43,8 +43,8 @@ class _Wire(Struct, array_like=True, gc=False):
     job: int
 
 
-class Begin(_Wire, tag=1):
-    start: Start
+class BeginRun(_Wire, tag=1):
+    start: RunStart
     args: bytes
     """Those of `start`. Here a large value is sent without a copy."""
     version: str
@@ -61,10 +61,10 @@ class Begin(_Wire, tag=1):
 class Feed(_Wire, tag=2):
     entries: list[Entry]
     more: bool = False
-    """The host sends the next ones when it gets `Fetch`."""
+    """The host sends the next ones when it gets `FetchJournal`."""
 
 
-class Stop(_Wire, tag=3):
+class StopJob(_Wire, tag=3):
     pass
 
 
@@ -81,7 +81,7 @@ class CheckMessage(_Wire, tag=5):
     value: bytes
 
 
-Order = Begin | Feed | Stop | CheckArgs | CheckMessage
+Order = BeginRun | Feed | StopJob | CheckArgs | CheckMessage
 
 
 class ChatChange(Struct, array_like=True, gc=False):
@@ -102,35 +102,35 @@ class CallMade(Struct, array_like=True, gc=False):
     """With the first call of an object."""
 
 
-class Part(_Wire, tag=0):
+class RanPart(_Wire, tag=0):
     """Some of the next `Ran`, which would be too large with it."""
 
     changes: list[ChatChange]
     calls: list[CallMade]
 
 
-class Ran(Part, tag=1):
+class Ran(RanPart, tag=1):
     """An `AgentRan`."""
 
     had_entry: bool
     accepted: int | None
     """This object now has the state that is in the entry."""
     cancels: list[int]
-    ended: tuple[Status, bytes, int, tuple[str, ...]] | None
+    ended: tuple[OutcomeStatus, bytes, int, tuple[str, ...]] | None
     more: bool
     unhandled: Sequence[Failure] | None
     plain: bool
     unread: int
 
 
-class Fetch(_Wire, tag=2):
+class FetchJournal(_Wire, tag=2):
     pass
 
 
 _PARKS = {kind.__name__: kind for kind in (Blocking, Unconfirmed)}
 
 
-class Halted(_Wire, tag=3):
+class RunHalted(_Wire, tag=3):
     reason: str
     kind: str = ""
     """The name of the `Parked` class."""
@@ -139,7 +139,7 @@ class Halted(_Wire, tag=3):
         return _PARKS.get(self.kind, Parked)(self.reason)
 
 
-class TooHeavy(_Wire, tag=4):
+class RunTooHeavy(_Wire, tag=4):
     """The run has halted, to go on in a heavy worker."""
 
 
@@ -156,10 +156,10 @@ class NotHere(_Wire, tag=7):
     """The run that was to check a message has halted."""
 
 
-Report = Part | Ran | Fetch | Halted | TooHeavy | NeedsMessages | Checked | NotHere
+Report = RanPart | Ran | FetchJournal | RunHalted | RunTooHeavy | NeedsMessages | Checked | NotHere
 
 
-def _part_bytes(part: Part) -> int:
+def _part_bytes(part: RanPart) -> int:
     size = 0
     for made in part.calls:
         size += len(made.call.args) + len(made.init_args or b"")
@@ -169,12 +169,12 @@ def _part_bytes(part: Part) -> int:
 
 
 WEIGHERS: Weighers = {
-    Begin: lambda begin: len(begin.args),
+    BeginRun: lambda begin: len(begin.args),
     Feed: lambda feed: len(feed.entries[-1].value),  # A large one ends its batch.
     CheckArgs: lambda check: len(check.value),
     CheckMessage: lambda check: len(check.value),
-    Part: _part_bytes,
-    Ran: lambda ran: len(ran.ended[1]) if ran.ended else 0,  # Other large values go in a `Part`.
+    RanPart: _part_bytes,
+    Ran: lambda ran: len(ran.ended[1]) if ran.ended else 0,  # Other large values go in a `RanPart`.
 }
 
 

@@ -22,7 +22,7 @@ from stoker.host.execution.mirror import Reporter
 from stoker.host.execution.pipe import WorkerPipe
 from stoker.host.execution.playback import Playback
 from stoker.observe.garbage import collect_garbage
-from stoker.protocol.outcomes import Entry, Status
+from stoker.protocol.outcomes import Entry, OutcomeStatus
 from stoker.workflow.calls import MessagesDropped, Parked, Program, strayed
 from stoker.workflow.replay import watchdog
 from stoker.workflow.replay.loop import run_watched
@@ -32,7 +32,7 @@ log = logging.getLogger(__name__)
 _QUICKLY_CHECKED_BYTES_MAX = 256 << 10
 SLEEP_TICK_S = 0.25
 """The host notices a sleeping step sooner, so the watchdog's thread can look seldom."""
-_FED = Entry("", 0, 0, Status.OK, b"", 0.0)
+_FED = Entry("", 0, 0, OutcomeStatus.OK, b"", 0.0)
 """Takes the place of each entry that a run has had."""
 
 
@@ -43,19 +43,19 @@ class Apps(NamedTuple):
     """Why a version may be missing."""
 
 
-class _Job:
+class _HostedRun:
     """One run, with what the host has already had of it."""
 
     __slots__ = ("_begin", "_reporter", "_worker", "playback")
 
-    def __init__(self, worker: "Worker", begin: wire.Begin, program: Program) -> None:
+    def __init__(self, worker: "AgentWorker", begin: wire.BeginRun, program: Program) -> None:
         self._worker, self._begin = worker, begin
         send = self._send_unless_seen if begin.events_seen else worker.send
         self._reporter = Reporter(begin.job, begin.keep_messages, send)
         start = begin.start._replace(args=begin.args)
         order = StartAgent(AgentTask(start, begin.version), [], begin.replaying)
         queue = worker.queue.hold(start.tenant, start.uid)
-        kind = Playback if worker.place is wire.Place.HEAVY else MeteredPlayback
+        kind = Playback if worker.place is wire.WorkerKind.HEAVY else MeteredPlayback
         self.playback = kind(order, program, queue, self._on_ran, self._on_parked)
         self.playback.replay_count = begin.replay_count
 
@@ -82,7 +82,7 @@ class _Job:
             playback.halted = True
             self._on_parked(AgentParked(playback.task, strayed(begin.start.name, how)))
 
-    def _send_unless_seen(self, part: wire.Part) -> None:
+    def _send_unless_seen(self, part: wire.RanPart) -> None:
         if self.playback.events > self._begin.events_seen:
             self._worker.send(part)
 
@@ -90,16 +90,16 @@ class _Job:
         job, send = self._begin.job, self._worker.send
         match reason := parked.reason:
             case TooHeavy():
-                send(wire.TooHeavy(job))
+                send(wire.RunTooHeavy(job))
             case MessagesDropped():
                 send(wire.NeedsMessages(job))
             case _:
-                send(wire.Halted(job, wire.text(reason), type(reason).__name__))
+                send(wire.RunHalted(job, wire.text(reason), type(reason).__name__))
 
 
-class Worker:
+class AgentWorker:
     def __init__(
-        self, connection: socket.socket, slot: mmap.mmap, place: wire.Place, apps: Apps
+        self, connection: socket.socket, slot: mmap.mmap, place: wire.WorkerKind, apps: Apps
     ) -> None:
         self.place = place
         self._has_work = asyncio.Event()
@@ -110,7 +110,7 @@ class Worker:
         self._slot = slot
         self._programs, self._load_error = apps
         self._pid = os.getpid()
-        self._jobs: dict[int, _Job] = {}
+        self._jobs: dict[int, _HostedRun] = {}
         self._pulses = self._orders = self._orders_done = 0
         self._at = 0, 0
 
@@ -154,9 +154,9 @@ class Worker:
                 self._feed(job, order)
             return
         match order:
-            case wire.Begin():
+            case wire.BeginRun():
                 self._begin(order)
-            case wire.Stop():
+            case wire.StopJob():
                 if (job := self._jobs.pop(order.job, None)) is not None:
                     job.playback.halted = True
                     self.queue.add(job.playback.queue, job.close)
@@ -172,10 +172,10 @@ class Worker:
                     check = partial(self._check_message, job, order)
                     self._add_check(job.playback.queue, order, check)
 
-    def _feed(self, job: _Job, feed: wire.Feed) -> None:
+    def _feed(self, job: _HostedRun, feed: wire.Feed) -> None:
         playback = job.playback
         if feed.more:
-            self.queue.add(playback.queue, partial(self.send, wire.Fetch(feed.job)))
+            self.queue.add(playback.queue, partial(self.send, wire.FetchJournal(feed.job)))
         for entry in feed.entries:
             entry.state = b""  # Snapshots stay on the host. This shows where one would go.
             playback.journal.append(entry)
@@ -187,11 +187,11 @@ class Worker:
             f"runs: {self._load_error}. Restart the host, or put the app's files back"
         )
 
-    def _begin(self, begin: wire.Begin) -> None:
+    def _begin(self, begin: wire.BeginRun) -> None:
         if (program := self._programs.get(begin.version)) is None:
-            self.send(wire.Halted(begin.job, self._missing(begin.version)))
+            self.send(wire.RunHalted(begin.job, self._missing(begin.version)))
             return
-        job = self._jobs[begin.job] = _Job(self, begin, program)
+        job = self._jobs[begin.job] = _HostedRun(self, begin, program)
         self.queue.add(job.playback.queue, job.advance)
 
     def _check_args(self, order: wire.CheckArgs) -> None:
@@ -199,7 +199,7 @@ class Worker:
             raise Unavailable(self._missing(order.version))
         self._programs[order.version].check_args(order.agent, order.value)
 
-    def _check_message(self, job: _Job, order: wire.CheckMessage) -> None:
+    def _check_message(self, job: _HostedRun, order: wire.CheckMessage) -> None:
         if job.playback.run is None or job.playback.halted:
             raise Parked
         job.playback.program.check_message(job.playback.run, order.index, order.value)

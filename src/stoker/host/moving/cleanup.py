@@ -10,8 +10,8 @@ from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.cluster.peers import Peers
 from stoker.host.moving.exporter import OpenLedger
-from stoker.host.moving.plan import Plan
-from stoker.host.moving.transfer import SHARDS_MAX, Transfer, clear, sweep
+from stoker.host.moving.plan import CellPlan
+from stoker.host.moving.transfer import SHARDS_MAX, ShardTransfer, clear, sweep
 from stoker.host.runtime import Runtime
 from stoker.host.storage.records import Head, HeadState
 from stoker.protocol import stored
@@ -58,7 +58,7 @@ class Cleanup:
         if departed and not self._rank():
             self._tell_nodes(departed)
 
-    async def run(self, plan: Callable[[], Plan | None]) -> None:
+    async def run(self, plan: Callable[[], CellPlan | None]) -> None:
         await self._needed.wait()
         async with asyncio.TaskGroup() as group:
             group.create_task(self._keep_sweeping(plan))
@@ -83,12 +83,14 @@ class Cleanup:
     async def _finish(self, shards: list[int], cell: int) -> None:
         try:
             async with self._open_ledger(cell) as ledger:
-                await Transfer(self._ctx.ledger, self._ctx.node.cell, ledger, cell).finish(shards)
+                await ShardTransfer(self._ctx.ledger, self._ctx.node.cell, ledger, cell).finish(
+                    shards
+                )
             self._ctx.counters["moves_finished_late"] += 1
         except Unavailable as error:
             self._ctx.warnings["sealed"] = f"Sessions wait on their way to cell {cell}: {error}."
 
-    async def _keep_sweeping(self, plan: Callable[[], Plan | None]) -> None:
+    async def _keep_sweeping(self, plan: Callable[[], CellPlan | None]) -> None:
         for look in count():
             await asyncio.sleep(LOOK_S)
             if self._rank():
@@ -106,7 +108,7 @@ class Cleanup:
                         del self._unswept[shard]
                     await sweep(self._ctx.ledger, shards)
 
-    async def _abandon(self, plan: Plan | None) -> None:
+    async def _abandon(self, plan: CellPlan | None) -> None:
         """It is safe even after the seal, since an import can begin again."""
         old = self._older("importing", ABANDON_AFTER_S).items()
         here = self._ctx.node.cell

@@ -12,9 +12,9 @@ from functools import partial
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.core.events import ReleaseSandbox
-from stoker.host.moving.plan import Plan
-from stoker.host.moving.target import TROUBLES, Target, Unfit
-from stoker.host.moving.transfer import SHARDS_MAX, Transfer
+from stoker.host.moving.plan import CellPlan
+from stoker.host.moving.target import TROUBLES, TargetCell, Unfit
+from stoker.host.moving.transfer import SHARDS_MAX, ShardTransfer
 from stoker.host.moving.turns import turn
 from stoker.host.runtime import Runtime
 from stoker.host.shards.manager import ShardManager
@@ -88,7 +88,7 @@ class Exporter:
         self._owned = owned
         self._open_ledger = open_ledger
 
-    async def run(self, plan: Callable[[], Plan | None]) -> None:
+    async def run(self, plan: Callable[[], CellPlan | None]) -> None:
         moved = False
         while True:
             await asyncio.sleep(POLL_S if moved else LOOK_S)
@@ -113,7 +113,7 @@ class Exporter:
         if not trouble:
             ctx.warnings.pop("moving", None)
 
-    def _misplaced(self, plan: Plan | None) -> dict[int, list[Shard]]:
+    def _misplaced(self, plan: CellPlan | None) -> dict[int, list[Shard]]:
         found: dict[int, list[Shard]] = {}
         for number, shard in self._rt.shards.items() if plan else ():
             assert plan is not None
@@ -122,11 +122,11 @@ class Exporter:
         return found
 
     async def _send_batch(self, shards: list[Shard], ledger: Ledger, cell: int) -> None:
-        ctx, target = self._ctx, Target(ledger)
+        ctx, target = self._ctx, TargetCell(ledger)
         await target.look()
         batch = list(_first(await self._movable(shards, target), _blob_bytes, BATCH_BYTES))
         await target.require_room(sum(map(_blob_bytes, batch)))
-        transfer = Transfer(ctx.ledger, ctx.node.cell, ledger, cell)
+        transfer = ShardTransfer(ctx.ledger, ctx.node.cell, ledger, cell)
         batch = await self._prepare(batch, transfer)
         room = ROUND_BYTES_AN_HEIR * min(len(target.hosts), HEIRS_MAX)
         while leaving := list(_first(batch, _replay_bytes, room)):
@@ -137,7 +137,7 @@ class Exporter:
                 sealed = await self._seal(leaving, target, cell)
                 await patiently(partial(transfer.finish, sealed))
 
-    async def _movable(self, shards: list[Shard], target: Target) -> list[Shard]:
+    async def _movable(self, shards: list[Shard], target: TargetCell) -> list[Shard]:
         """Those whose sessions would run in the other cell as here. Raises if none would."""
         target.require_pools(self._rt.fleet.reach())
         causes = {shard: await self._obstacle(shard, target) for shard in shards}
@@ -145,19 +145,19 @@ class Exporter:
             raise Unfit(causes[shards[0]])
         return [shard for shard in shards if not causes[shard]]
 
-    async def _obstacle(self, shard: Shard, target: Target) -> str:
+    async def _obstacle(self, shard: Shard, target: TargetCell) -> str:
         for id in list(shard.unreadable):
             if (await self._ctx.ledger.read([Range.prefix(binding_key(f"{id}~"))]))[0]:
                 return f"session {id} cannot be read, and so cannot give its sandbox up"
         return shard.damage or self._lacking(shard, target)
 
-    def _lacking(self, shard: Shard, target: Target) -> str:
+    def _lacking(self, shard: Shard, target: TargetCell) -> str:
         lacking = target.lacks(self._app_versions)
         for version in sorted(_versions(shard).intersection(lacking)) if lacking else ():
             return f"sessions need version {version} of the app, which a host there lacks"
         return ""
 
-    async def _prepare(self, shards: list[Shard], transfer: Transfer) -> list[Shard]:
+    async def _prepare(self, shards: list[Shard], transfer: ShardTransfer) -> list[Shard]:
         """Empty their logs into blobs, and copy those. Returns the shards that may be sealed."""
         compacted = [manager.compact_soon() for manager in self._managers(shards)]
         await self._until(lambda: all(done() for done in compacted), COMPACT_WAIT_S)
@@ -166,7 +166,7 @@ class Exporter:
         expected = await transfer.prepare(epochs, COPY_BYTES_PER_S / hosts)
         return [shard for shard in shards if shard.owned and shard.number in expected]
 
-    async def _seal(self, shards: list[Shard], target: Target, cell: int) -> list[int]:
+    async def _seal(self, shards: list[Shard], target: TargetCell, cell: int) -> list[int]:
         """A sandbox reads only its own cell's revocations, so no binding may outlast the seal."""
         for manager in self._managers(shards):
             for id in _kept_warm(manager.shard):

@@ -21,7 +21,7 @@ RUN_SHARDS = 8
 RUNS_MIN = 32
 
 
-class Plan(Struct, frozen=True):
+class CellPlan(Struct, frozen=True):
     stored_format: ClassVar[int] = 4
     cells: tuple[int, ...]
     """By shard."""
@@ -29,14 +29,14 @@ class Plan(Struct, frozen=True):
     """Of the cells for which an operator has given one."""
 
 
-def plan_in(settings: Replica) -> Plan | None:
+def plan_in(settings: Replica) -> CellPlan | None:
     entry = settings.entries.get(PLAN_SETTING)
     return _decode(entry.value) if entry and entry.value else None
 
 
 @lru_cache(maxsize=2)
-def _decode(value: bytes) -> Plan:
-    return stored.decode(value, Plan)
+def _decode(value: bytes) -> CellPlan:
+    return stored.decode(value, CellPlan)
 
 
 def shares(shards: int, capacities: Mapping[int, float]) -> dict[int, int]:

@@ -20,7 +20,7 @@ class Unfit(Unavailable):
     """The text says why, for an operator."""
 
 
-class Target:
+class TargetCell:
     """Its calls raise `Unavailable`."""
 
     def __init__(self, ledger: Ledger) -> None:

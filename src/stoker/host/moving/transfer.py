@@ -47,7 +47,7 @@ class Overtaken(Unavailable):
     """A head has changed since it was read."""
 
 
-class Transfer:
+class ShardTransfer:
     """Up to `SHARDS_MAX` shards on their way. Its calls raise `Unavailable`, to be repeated."""
 
     def __init__(self, source: Ledger, source_cell: int, target: Ledger, target_cell: int) -> None:

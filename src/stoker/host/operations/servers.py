@@ -16,8 +16,8 @@ from yarl import URL
 from stoker.config import SANDBOX_POOL, InstanceConfig
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, Conflict, NotFound
-from stoker.host.core.fleet import Fleet
-from stoker.membership import Member, Membership
+from stoker.host.core.fleet import FleetHealth
+from stoker.membership import EnrolledNode, Membership
 from stoker.protocol import stored
 from stoker.protocol.operations import (
     AddServer,
@@ -27,7 +27,7 @@ from stoker.protocol.operations import (
     ServerList,
     ServerView,
 )
-from stoker.settings import DNS_SCHEME, PLACEMENT, SERVER, AddedServer, Placement
+from stoker.settings import DNS_SCHEME, PLACEMENT, SERVER, AddedServer, InstancePlacement
 
 LOOK_UP_S = 5.0
 ADDRESSES_MAX = 1000
@@ -52,7 +52,7 @@ def _dns_url(config: InstanceConfig) -> URL | None:
 
 
 class ServerAdmin:
-    def __init__(self, ctx: NodeContext, membership: Membership, fleet: Fleet) -> None:
+    def __init__(self, ctx: NodeContext, membership: Membership, fleet: FleetHealth) -> None:
         self._ctx = ctx
         self._membership = membership
         self._fleet = fleet
@@ -120,7 +120,7 @@ class ServerAdmin:
         own = [found[name] for name in sorted(found) if _server_of(name) == server.config.name]
         return ServerView(server.config, server.removing, own)
 
-    async def _set(self, values: dict[str, AddedServer | Placement | None]) -> None:
+    async def _set(self, values: dict[str, AddedServer | InstancePlacement | None]) -> None:
         if values:
             encoded = {name: stored.encode(it) if it else None for name, it in values.items()}
             await self._membership.change_settings(encoded, self._ctx.wall())
@@ -161,7 +161,7 @@ class ServerAdmin:
         carried = {name for member in running for name in member.added}
         placed = {name: it for name, it in membership.placements.items() if it.cell == cell}
         wanted = {it.name: it for server in own.values() for it in self._instances(server, placed)}
-        changes: dict[str, AddedServer | Placement | None] = {}
+        changes: dict[str, AddedServer | InstancePlacement | None] = {}
         for name, placement in placed.items():
             if placement.config != wanted.get(name) or (
                 carriers and placement.node not in carriers
@@ -170,7 +170,7 @@ class ServerAdmin:
         counts = Counter(each.node for each in placed.values())
         for name in sorted(wanted.keys() - placed.keys() - carried) if carriers else ():
             node = min(carriers.values(), key=lambda member: _burden(member, counts)).name
-            changes[PLACEMENT + name] = Placement(cell, node, wanted[name])
+            changes[PLACEMENT + name] = InstancePlacement(cell, node, wanted[name])
             counts[node] += 1
         in_use = set(map(_server_of, (*placed, *carried)))
         changes |= {SERVER + n: None for n, it in own.items() if it.removing and n not in in_use}
@@ -181,7 +181,9 @@ class ServerAdmin:
         if wanted and not carriers:
             self._ctx.warnings["carriers"] = "Added servers need an instance node that is serving."
 
-    def _instances(self, server: AddedServer, placed: dict[str, Placement]) -> list[InstanceConfig]:
+    def _instances(
+        self, server: AddedServer, placed: dict[str, InstancePlacement]
+    ) -> list[InstanceConfig]:
         config = server.config
         if server.removing or (url := _dns_url(config)) is None:
             return [] if server.removing else [config]
@@ -197,7 +199,7 @@ def _server_of(instance: str) -> str:
     return instance.partition("@")[0]
 
 
-def _burden(member: Member, placed: Counter[str]) -> tuple[bool, int, str]:
+def _burden(member: EnrolledNode, placed: Counter[str]) -> tuple[bool, int, str]:
     """A node that runs tools comes last, since they compete with it for its machine."""
     in_file = [each for each in member.instances if each.name not in member.added]
     runs_tools = any(each.pool == SANDBOX_POOL for each in in_file)

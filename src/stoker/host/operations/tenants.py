@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from stoker.config import TenantConfig
 from stoker.context import NodeContext
 from stoker.errors import Conflict, TooLarge
-from stoker.host.core.fleet import Fleet
+from stoker.host.core.fleet import FleetHealth
 from stoker.membership import Membership
 from stoker.protocol import stored
 from stoker.protocol.operations import OfTenants, ReadTenants, SetTenant, TenantList, TenantView
@@ -19,7 +19,7 @@ TENANTS_MAX = 5000
 
 
 class TenantAdmin:
-    def __init__(self, ctx: NodeContext, membership: Membership, fleet: Fleet) -> None:
+    def __init__(self, ctx: NodeContext, membership: Membership, fleet: FleetHealth) -> None:
         self._ctx = ctx
         self._tenants = ctx.tenants
         self._membership = membership

@@ -15,7 +15,7 @@ from itertools import groupby
 from msgspec import Struct
 
 from stoker.errors import BadRequest, TooLarge
-from stoker.host.storage.bills import BILLS, Tally, pack, unpack
+from stoker.host.storage.bills import BILLS, UsageCounts, pack, unpack
 from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, Guard, Ledger, Put, Range, Write
 from stoker.protocol import stored
 from stoker.protocol.operations import Used
@@ -85,7 +85,7 @@ class Adder:
 
     async def _merge_some(self, bills: dict[bytes, bytes]) -> bool:
         """A tenant's total is then written once, however many shards have billed it."""
-        keys, tally, size = list[bytes](), Tally(), 0
+        keys, tally, size = list[bytes](), UsageCounts(), 0
         for key, value in bills.items():
             if len(keys) == _KEYS_MAX or (size := size + len(value)) > _BYTES_MAX:
                 break
@@ -111,7 +111,7 @@ class Adder:
             found = await self._ledger.read([*map(Range.key, keys)])
             writes, size = list[Write](), 0
             for total_key, items, (_, lines) in zip(keys, found, batch, strict=True):
-                total = Tally(unpack(items[0][1]) if items else ())
+                total = UsageCounts(unpack(items[0][1]) if items else ())
                 total.merge(((day, pool), counts) for (_, pool), counts in lines)
                 writes.append(Put(total_key, value := pack(total.items())))
                 if (size := size + len(value)) > _BYTES_MAX:
@@ -132,7 +132,7 @@ class Adder:
 class DirectBiller:
     """Bills a host's direct calls, which are in no log."""
 
-    def __init__(self, ledger: Ledger, host: str, incarnation: str, unbilled: Tally) -> None:
+    def __init__(self, ledger: Ledger, host: str, incarnation: str, unbilled: UsageCounts) -> None:
         self._ledger = ledger
         self._key = b"%b/%b" % (PROGRESS, host.encode())
         self._incarnation = incarnation
@@ -168,7 +168,7 @@ async def read_totals(
     for month in months:
         prefix = _prefix(f"{month // 12:04d}-{month % 12 + 1:02d}", tenant)
         for key, value in (await ledger.read([Range.prefix(prefix)]))[0]:
-            name, lines, tally = key.split(b"/")[2].decode(), unpack(value), Tally()
+            name, lines, tally = key.split(b"/")[2].decode(), unpack(value), UsageCounts()
             tally.merge(((d * by_day, pool), it) for (d, pool), it in lines if first <= d <= last)
             for (day, pool), (steps, prompt, cached, output, microseconds) in tally.items():
                 dated = date.fromisoformat(day) if by_day else None

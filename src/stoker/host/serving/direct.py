@@ -11,10 +11,10 @@ from stoker.config import SANDBOX_POOL
 from stoker.errors import OverBudget, Refused, Unavailable
 from stoker.host.core.direct import root_of
 from stoker.host.core.events import CallerLeft, DirectCalled
-from stoker.host.core.state import Caller
+from stoker.host.core.state import DirectCaller
 from stoker.host.operations.budgets import Budgets
 from stoker.host.runtime import Runtime
-from stoker.host.serving.door import REFUSALS_MAX, Door
+from stoker.host.serving.door import REFUSALS_MAX, AdmissionControl
 from stoker.host.serving.homes import Homes, Keys
 from stoker.host.serving.spreading import Call, Spreader
 from stoker.protocol.direct import DirectCall, Home
@@ -33,7 +33,7 @@ class DirectService:
     def __init__(
         self,
         runtime: Runtime,
-        door: Door,
+        door: AdmissionControl,
         peers: Callable[[], Collection[str]],
         draining: Callable[[], bool],
         spreader: Callable[[Call], Spreader],
@@ -85,7 +85,7 @@ class DirectService:
         chat = ChatState(0, transcript, home.instance if home else None, count)
         made = sum([len(call.messages[at]) for at in call.replies if at > call.turn_from])
         answer: asyncio.Future[Result] = rt.clock.create_future()
-        caller = Caller(call.listener, partial(_resolve, answer))
+        caller = DirectCaller(call.listener, partial(_resolve, answer))
         rt.handle(
             DirectCalled(
                 rt.private_shard, caller, call, f"{tenant} {keys.session or number:x}", first,

@@ -17,7 +17,7 @@ FULL = "the cluster is at capacity, so it opens no new session now"
 SHORT_OF_CPU = "the session's host is short of CPU, so it opens no new session now"
 
 
-class Door:
+class AdmissionControl:
     def __init__(self, runtime: Runtime, quotas: Quotas) -> None:
         self.secret = b""
         self._rt = runtime

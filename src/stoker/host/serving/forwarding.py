@@ -17,7 +17,7 @@ from stoker.net.interface import Endpoint
 from stoker.protocol import requests as rq
 from stoker.protocol.direct import CallFor
 from stoker.protocol.pinning import generation_in
-from stoker.protocol.requests import Answer, Ask, Chase, Chased, Question, Told
+from stoker.protocol.requests import Answer, Chase, Chased, Forwarded, Question, Told
 from stoker.timeshare import SLICE_MAX_S, SLICE_S, TimeShare
 
 logger = logging.getLogger(__name__)
@@ -53,13 +53,13 @@ class _Asked:
 
 
 @dataclass
-class _Window:
+class _ReplyWindow:
     places: asyncio.Semaphore
     last_took_s: float = 0.0
 
 
 @dataclass(slots=True)
-class _Peer:
+class _PeerHost:
     asked: dict[int, _Asked] = field(default_factory=dict)
     chased_id: int = 0
     """Requests up to this one have been out for a whole period."""
@@ -90,11 +90,11 @@ class Forwarder:
         """`shared`: the cluster has several tenants."""
         self._endpoint = endpoint
         self._last_id = first_id
-        self._peers: defaultdict[str, _Peer] = defaultdict(_Peer)
+        self._peers: defaultdict[str, _PeerHost] = defaultdict(_PeerHost)
         self._serving: set[int] = set()
         self._polls: defaultdict[str, dict[int, asyncio.Timeout]] = defaultdict(dict)
         """The long polls being served, by their asker's address and their id."""
-        self._windows: WeakValueDictionary[Hashable, _Window] = WeakValueDictionary()
+        self._windows: WeakValueDictionary[Hashable, _ReplyWindow] = WeakValueDictionary()
         # The loop's clock stands still within a turn, but keeps a simulation repeatable.
         clock, slice_s = asyncio.get_running_loop().time, SLICE_S if shared else SLICE_MAX_S
         self._timeshare = TimeShare(clock, slice_s, least_s=STRETCH_S)
@@ -111,7 +111,7 @@ class Forwarder:
             return await self._ask(address, request, shard, 0, of_cell)
         assert isinstance(request, rq.SessionRequest)
         huge = size > HUGE_BYTES
-        window = _Window(asyncio.Semaphore(1 if huge else LARGE_IN_FLIGHT_MAX))
+        window = _ReplyWindow(asyncio.Semaphore(1 if huge else LARGE_IN_FLIGHT_MAX))
         window = self._windows.setdefault((address, request.tenant, huge), window)
         moves, now = self._moves[shard], asyncio.get_running_loop().time
         async with window.places:
@@ -136,7 +136,7 @@ class Forwarder:
         self._last_id = id = self._last_id + 1
         answer: asyncio.Future[Told] = asyncio.get_running_loop().create_future()
         peer.asked[id] = _Asked(shard, answer, misses_allowed)
-        self._endpoint.send(address, Ask(id, request, of_cell))
+        self._endpoint.send(address, Forwarded(id, request, of_cell))
         try:
             told = await answer
         finally:
@@ -196,17 +196,17 @@ class Forwarder:
             ids = [id for id, asked in peer.asked.items() if asked.shard in moved]
             peer.fail(ids, ShardMoved, "the shard has moved")
 
-    def answer(self, address: str, ask: Ask, serve: Serve) -> Coroutine[None, None, None]:
+    def answer(self, address: str, ask: Forwarded, serve: Serve) -> Coroutine[None, None, None]:
         """The request counts as held from now: after a stall, its chase is in the same read."""
         self._serving.add(ask.id)
         return self._answer_in_turn(address, ask, serve)
 
-    async def _answer_in_turn(self, address: str, ask: Ask, serve: Serve) -> None:
+    async def _answer_in_turn(self, address: str, ask: Forwarded, serve: Serve) -> None:
         """Every other host may be passing on one tenant's flood, each at its own full pace."""
         tenant = getattr(ask.request, "tenant", None) or ""
         await self._timeshare.run(tenant, self._answer(address, ask, serve))
 
-    async def _answer(self, address: str, ask: Ask, serve: Serve) -> None:
+    async def _answer(self, address: str, ask: Forwarded, serve: Serve) -> None:
         id = ask.id
         try:
             told = _told(ask, await self._serve(address, ask, serve))
@@ -220,7 +220,7 @@ class Forwarder:
         self._serving.discard(id)
         self._endpoint.send(address, told)
 
-    async def _serve(self, address: str, ask: Ask, serve: Serve) -> Answer:
+    async def _serve(self, address: str, ask: Forwarded, serve: Serve) -> Answer:
         request = ask.request
         polls = isinstance(request, rq.Describe | rq.ReadEvents) and request.wait_s
         if not (polls or isinstance(request, CallFor)):
@@ -234,7 +234,7 @@ class Forwarder:
             self._polls[address].pop(ask.id, None)
 
 
-def _told(ask: Ask, reply: Answer) -> Told:
+def _told(ask: Forwarded, reply: Answer) -> Told:
     if isinstance(ask.request, rq.SessionRequest) and isinstance(
         reply, rq.SessionStatus | rq.Events
     ):

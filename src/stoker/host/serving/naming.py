@@ -1,7 +1,7 @@
 """Which of a shard's sessions a request means, from its id, its tenant and its generation."""
 
 from stoker.errors import Conflict, GenerationRequired, Gone
-from stoker.host.core.state import Session
+from stoker.host.core.state import SessionState
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of, uid_of
 from stoker.host.storage.records import Row
@@ -9,11 +9,11 @@ from stoker.protocol import requests as rq
 from stoker.protocol.sharding import id_in, own_key
 
 
-def generation_in(found: Session | Row) -> str:
+def generation_in(found: SessionState | Row) -> str:
     return found.generation if isinstance(found, Row) else generation_of(found.uid)
 
 
-def is_meant(found: Session | Row, request: rq.SessionRequest) -> bool:
+def is_meant(found: SessionState | Row, request: rq.SessionRequest) -> bool:
     return request.generation in ("", generation_in(found))
 
 

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Mapping
 from math import inf
 
-from stoker.host.core.state import Session
+from stoker.host.core.state import SessionState
 from stoker.limits import RETRY_AFTER_MAX_S
 
 REVIEW_S, TICKS_MIN = 1.0, 3
@@ -18,7 +18,7 @@ RETRIES_PER_S = 50
 
 
 class ConcurrencyLimit:
-    def __init__(self, working: Mapping[str, Session]) -> None:
+    def __init__(self, working: Mapping[str, SessionState]) -> None:
         self.limit = inf
         self._working = working
         self._late: list[bool] = []

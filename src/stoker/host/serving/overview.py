@@ -28,7 +28,7 @@ async def list_sessions(
     """Of the shards that prove to be ours, which the reply names."""
     shards = accounted_for(runtime)
     proved = await ownership.prove(LIST_WAIT_S)
-    listing, reply, looked_at = views.Listing(runtime, query), rq.SessionList([]), 0
+    listing, reply, looked_at = views.PageBuilder(runtime, query), rq.SessionList([]), 0
     for shard in shards:
         if shard.owned and proved:
             reply.shards.append(shard.number)

@@ -16,7 +16,7 @@ from stoker.host.cluster.peers import Peers
 from stoker.host.runtime import Runtime
 from stoker.host.serving import overview
 from stoker.host.serving.forwarding import CHASE_S, Forwarder
-from stoker.host.serving.service import Service, ShardMoved
+from stoker.host.serving.service import SessionService, ShardMoved
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
 from stoker.ledger.interface import Health
@@ -51,7 +51,7 @@ class RequestRouter:
         ctx: NodeContext,
         runtime: Runtime,
         *,
-        service: Service,
+        service: SessionService,
         owned_shards: OwnedShards,
         ownership: Ownership,
         peers: Peers,

@@ -21,11 +21,11 @@ from stoker.errors import (
 )
 from stoker.host.cluster.peers import Peers
 from stoker.host.core import events
-from stoker.host.core.state import Session
+from stoker.host.core.state import SessionState
 from stoker.host.dry_replay import replay_dry
 from stoker.host.runtime import Runtime
 from stoker.host.serving import naming
-from stoker.host.serving.door import Door
+from stoker.host.serving.door import AdmissionControl
 from stoker.host.serving.views import (
     as_output,
     chat_messages,
@@ -64,11 +64,11 @@ class ShardMoved(StokerError):
     code, http_status = "moved", 503
 
 
-class Service:
+class SessionService:
     def __init__(
         self,
         runtime: Runtime,
-        door: Door,
+        door: AdmissionControl,
         program_for: Callable[[str], Program],
         peers: Peers,
     ) -> None:
@@ -85,7 +85,7 @@ class Service:
         except StokerError:
             await self._barrier(manager.shard, naming.key_of(manager.shard, request))
             raise
-        status = reply.status if isinstance(reply, rq.Events | rq.Timeline) else reply
+        status = reply.status if isinstance(reply, rq.Events | rq.TimelineReply) else reply
         if isinstance(status, rq.SessionStatus):
             status.id = request.session
         return reply
@@ -110,9 +110,9 @@ class Service:
             case rq.Cancel():
                 self._rt.handle(events.Wake(session))
                 await self._await_replay(shard, session)  # If it parks, it is ended as it is.
-                self._rt.handle(events.Cancel(session))
+                self._rt.handle(events.CancelRequested(session))
             case rq.Close():
-                self._rt.handle(events.Close(session))
+                self._rt.handle(events.CloseRequested(session))
             case rq.Resume():
                 await self._resume(shard, session)
             case rq.DropEvents():
@@ -122,7 +122,7 @@ class Service:
         await self._barrier(shard, session.id)
         if isinstance(request, rq.ReadMessages):
             held = islice(enumerate(messages_of(session), 1), max(request.after, 0), None)
-            page = _page_of(rq.Event(seq, at, as_output(value)) for seq, (at, value) in held)
+            page = _page_of(rq.SessionEvent(seq, at, as_output(value)) for seq, (at, value) in held)
             return rq.Events(page, self._status(session))
         if isinstance(request, rq.ReadChats):
             page = _page_of(chat_messages(await self._chats_of(session), request.after))
@@ -137,7 +137,7 @@ class Service:
             await self._delete(manager, session)
         return self._status(session)
 
-    def _status(self, session: Session) -> rq.SessionStatus:
+    def _status(self, session: SessionState) -> rq.SessionStatus:
         return status_of(self._rt, session.id, session)
 
     # Waiting
@@ -160,7 +160,7 @@ class Service:
             raise Unavailable(heartbeat.trouble)
 
     async def _await_replay(
-        self, shard: Shard, session: Session, wait_s: float = STATUS_WAIT_S
+        self, shard: Shard, session: SessionState, wait_s: float = STATUS_WAIT_S
     ) -> None:
         """Until the session's first agent has replayed, and for a short while the others too."""
         if session.waking or not session.root_replayed:  # as after a restart
@@ -175,7 +175,7 @@ class Service:
 
     # Finding
 
-    async def _find(self, manager: ShardManager, id: str, load: bool) -> Session | Row | None:
+    async def _find(self, manager: ShardManager, id: str, load: bool) -> SessionState | Row | None:
         shard = manager.shard
         while id in shard.backlog:
             if shard.damage:
@@ -187,17 +187,17 @@ class Service:
         if id in shard.unreadable and not shard.rows[id].agent:  # It may be any tenant's.
             raise Unreadable(shard.unreadable[id].failure)
         while True:
-            found: Session | Row | None = shard.rows.get(id) or shard.sessions.get(id)
+            found: SessionState | Row | None = shard.rows.get(id) or shard.sessions.get(id)
             if load:
                 found = await manager.load(id)
             _require_owned(shard)
-            if not isinstance(found, Session) or found.opened:
+            if not isinstance(found, SessionState) or found.opened:
                 return found
             await self._barrier(shard, id)
 
     async def _find_own(
         self, manager: ShardManager, request: rq.SessionRequest, load: bool
-    ) -> Session | Row | None:
+    ) -> SessionState | Row | None:
         """The tenant's session of this id. It is under `_key_of` until the next await."""
         while True:
             key = naming.key_of(manager.shard, request)
@@ -207,14 +207,14 @@ class Service:
             elif isinstance(found, Row) and (load or not found.generation):
                 await self._find(manager, key, load=True)
                 continue
-            elif load and isinstance(found, Session):
+            elif load and isinstance(found, SessionState):
                 found.touched_s = self._rt.now()
             if key == naming.key_of(manager.shard, request):
                 return found
 
     async def _look_up(
         self, manager: ShardManager, request: rq.SessionRequest, load: bool
-    ) -> Session | Row:
+    ) -> SessionState | Row:
         if (found := await self._find_own(manager, request, load)) is None:
             raise NotFound(f"there is no session {request.session!r}")
         naming.require_unambiguous(manager.shard, request)
@@ -222,12 +222,14 @@ class Service:
             raise NotFound(f"session {request.session!r} was deleted, and another now has its id")
         return found
 
-    async def _session(self, manager: ShardManager, request: rq.SessionRequest) -> Session:
+    async def _session(self, manager: ShardManager, request: rq.SessionRequest) -> SessionState:
         session = await self._look_up(manager, request, load=True)
-        assert isinstance(session, Session)
+        assert isinstance(session, SessionState)
         return session
 
-    async def _generation(self, manager: ShardManager, request: rq.ReadGeneration) -> rq.Generation:
+    async def _generation(
+        self, manager: ShardManager, request: rq.ReadGeneration
+    ) -> rq.SessionGeneration:
         """For an id with no known past it needs no proof, since `_open` checks it anyway."""
         shard = manager.shard
         try:
@@ -238,11 +240,11 @@ class Service:
             generation = shard.tombstones.new_generation(self._rt.rng)
             used = any(map(shard.tombstones.was_deleted, naming.tombstone_names(request)))
             if not (request.for_change or used):
-                return rq.Generation(generation)
+                return rq.SessionGeneration(generation)
         if request.for_change:
             naming.require_first_use(shard, request)
         await self._barrier(shard, naming.key_of(shard, request))
-        return rq.Generation(generation)
+        return rq.SessionGeneration(generation)
 
     # Writing
 
@@ -274,9 +276,9 @@ class Service:
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall(),
                 request.private,
             )  # fmt: skip
-            rt.handle(events.Open(manager.shard.state, key, opened))
+            rt.handle(events.OpenRequested(manager.shard.state, key, opened))
             session = manager.shard.sessions[key]
-        assert isinstance(session, Session)
+        assert isinstance(session, SessionState)
         if not naming.is_meant(session, request):
             naming.require_unused(manager.shard, request)
         opened = session.history.opened
@@ -292,7 +294,7 @@ class Service:
         await self._await_replay(manager.shard, session)
         return self._status(session)
 
-    async def _send(self, shard: Shard, session: Session, request: rq.Send) -> None:
+    async def _send(self, shard: Shard, session: SessionState, request: rq.Send) -> None:
         rt, value = self._rt, request.value
         _check_size(value)
         digest = message_digest(value)
@@ -313,7 +315,7 @@ class Service:
             self._check_room(session, request)
             rt.handle(events.Post(session, request.message_id, value, digest))
 
-    async def _answer(self, shard: Shard, session: Session, request: rq.Send) -> None:
+    async def _answer(self, shard: Shard, session: SessionState, request: rq.Send) -> None:
         rt, history, number = self._rt, session.history, request.question
         _check_size(request.value)
         digest, what = message_digest(request.value), f"question {number} of {session.name!r}"
@@ -340,12 +342,12 @@ class Service:
                 await rt.executor.check_message(future.owner, asked.index, request.value)
                 checked = future
             else:
-                rt.handle(events.Answer(future, number, request.value, digest))
+                rt.handle(events.AnswerRequested(future, number, request.value, digest))
                 return
         if not is_same_message(first, digest):
             raise Conflict(f"{what} already has another answer, and only the first counts")
 
-    def _check_room(self, session: Session, request: rq.Send) -> None:
+    def _check_room(self, session: SessionState, request: rq.Send) -> None:
         value = request.value
         if session.finishing:
             raise Conflict(f"session {session.name!r} has ended")
@@ -370,7 +372,7 @@ class Service:
             manager.bar([*names, uid], since)
             await self._barrier(shard, BARRIER)
 
-    async def _delete(self, manager: ShardManager, session: Session) -> None:
+    async def _delete(self, manager: ShardManager, session: SessionState) -> None:
         shard, deadline_s = manager.shard, self._rt.now() + DELETE_WAIT_S
         manager.delete(session)
         while manager.is_deleting(session):
@@ -379,18 +381,18 @@ class Service:
             await self._await_news(shard, session.id, left_s)
         await self._barrier(shard, session.id)
 
-    async def _settle_if_parked(self, shard: Shard, session: Session) -> None:
+    async def _settle_if_parked(self, shard: Shard, session: SessionState) -> None:
         while session.parked and session.unsettled:
             await self._barrier(shard, session.id)
         _require_resident(shard, session)
 
-    async def _drop_events(self, shard: Shard, session: Session, through: int) -> None:
+    async def _drop_events(self, shard: Shard, session: SessionState, through: int) -> None:
         await self._settle_if_parked(shard, session)
         if through > (count := session.history.event_count):
             raise Conflict(f"session {session.name!r} has no event {through}: its last is {count}")
-        self._rt.handle(events.DropEvents(session, through))
+        self._rt.handle(events.DropEventsRequested(session, through))
 
-    async def _resume(self, shard: Shard, session: Session) -> None:
+    async def _resume(self, shard: Shard, session: SessionState) -> None:
         await self._settle_if_parked(shard, session)
         if session.parked:
             self._rt.handle(events.Unpark(session))
@@ -398,7 +400,7 @@ class Service:
 
     # Reading
 
-    async def _chats_of(self, session: Session) -> list[tuple[str, ChatState]]:
+    async def _chats_of(self, session: SessionState) -> list[tuple[str, ChatState]]:
         """Looking wakes no session. One that is halted might block a worker again."""
         if session.tree is None and not (session.finishing or session.history.halted):
             replay = await replay_dry(self._rt, session.id, session.history)
@@ -435,17 +437,21 @@ class Service:
             if isinstance(found, Row) and (found.events > request.after or found.state in _OVER):
                 found = await self._session(manager, request)
             id = naming.key_of(shard, request)
-            if isinstance(found, Session) and found.waking and deadline_s < now() + STATUS_WAIT_S:
+            if (
+                isinstance(found, SessionState)
+                and found.waking
+                and deadline_s < now() + STATUS_WAIT_S
+            ):
                 await self._await_replay(shard, found)
             page = rq.Events([], status_of(self._rt, id, found), [], request.tokens_after or 0)
-            if isinstance(found, Session):
+            if isinstance(found, SessionState):
                 page.events = _events_of(found, request.after)
                 self._add_tokens(page, found, request)
             left_s, parked = deadline_s - now(), found.state == "parked"
             over = found.state in _OVER  # Even an end needs proof: its id may have been reused.
             if page.provisional and not over and not page.events:
                 return page
-            parking = parked and isinstance(found, Session) and found.unsettled
+            parking = parked and isinstance(found, SessionState) and found.unsettled
             if not page.events and not over and left_s > 0.002:
                 await self._await_news(shard, id, left_s)
             elif shard.log.applied >= fresh_seq and not parking:
@@ -453,7 +459,7 @@ class Service:
             else:
                 await self._barrier(shard, id)
 
-    def _add_tokens(self, page: rq.Events, session: Session, request: rq.ReadEvents) -> None:
+    def _add_tokens(self, page: rq.Events, session: SessionState, request: rq.ReadEvents) -> None:
         if request.tokens_after is None:
             return
         self._rt.handle(events.Listen(session))
@@ -471,12 +477,12 @@ def _require_owned(shard: Shard) -> None:
         raise ShardMoved(f"shard {shard.number} has moved")
 
 
-def _require_resident(shard: Shard, session: Session) -> None:
+def _require_resident(shard: Shard, session: SessionState) -> None:
     if shard.sessions.get(session.id) is not session:
         raise ShardMoved(f"session {session.name!r} has left this host's memory")
 
 
-def _is_crowded(session: Session, more: int) -> bool:
+def _is_crowded(session: SessionState, more: int) -> bool:
     """Whether the room that is left should be kept for results. That is so only if some are to
     come, and messages take enough of the session for its agent to shed them."""
     history, pending = session.history, session.unsettled_bytes
@@ -487,7 +493,7 @@ def _is_crowded(session: Session, more: int) -> bool:
     return pending + sum(map(len, chain(history.inbox, read))) >= SESSION_BYTES_MAX // 4
 
 
-def _is_repeat(session: Session, request: rq.Send, digest: int) -> bool:
+def _is_repeat(session: SessionState, request: rq.Send, digest: int) -> bool:
     message_id = request.message_id
     for known in (session.history.message_ids, session.posting):
         if message_id in known:
@@ -517,7 +523,7 @@ def _check_size(value: bytes) -> None:
         raise TooLarge(f"a value may have {VALUE_BYTES_MAX} bytes, and this has {len(value)}")
 
 
-def _events_of(session: Session, after: int) -> list[rq.Event]:
+def _events_of(session: SessionState, after: int) -> list[rq.SessionEvent]:
     if max(after, 0) < (dropped := session.history.events_dropped):
         raise Conflict(
             f"session {session.name!r} has dropped its first events: read with `after={dropped}`"
@@ -526,8 +532,8 @@ def _events_of(session: Session, after: int) -> list[rq.Event]:
     return _page_of(event_of(session.history, seq) for seq in numbers) if numbers else []
 
 
-def _page_of(found: Iterable[rq.Event]) -> list[rq.Event]:
-    page, size = list[rq.Event](), 0
+def _page_of(found: Iterable[rq.SessionEvent]) -> list[rq.SessionEvent]:
+    page, size = list[rq.SessionEvent](), 0
     for event in islice(found, PAGE_EVENTS_MAX):
         page.append(event)
         if (size := size + len(event.value) + len(event.schema)) > PAGE_BYTES:

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from stoker.errors import NotFound
-from stoker.host.core.state import GATED, Session
+from stoker.host.core.state import GATED, SessionState
 from stoker.host.core.timelines import spans_between
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
@@ -22,7 +22,7 @@ from stoker.host.storage.history import History
 from stoker.host.storage.records import ENDINGS, NO_LOOSE_ENDS, ROOT, Row
 from stoker.protocol.outcomes import OK, Failure, Timing
 from stoker.protocol.outputs import ENVELOPE_OPENING, NOTES_MARK, split_output
-from stoker.protocol.requests import Event, ListSessions, SessionStatus, Span, Timeline
+from stoker.protocol.requests import ListSessions, SessionEvent, SessionStatus, Span, TimelineReply
 from stoker.protocol.sharding import id_in
 from stoker.workflow.calls import ChatState, handed_on
 from stoker.workflow.replay.receives import receive_call
@@ -31,7 +31,7 @@ ARGS_BYTES_MAX = 4000
 
 
 def status_of(
-    runtime: Runtime, id: str, found: Session | Row, brief: bool = False
+    runtime: Runtime, id: str, found: SessionState | Row, brief: bool = False
 ) -> SessionStatus:
     """A row, or a brief status, has no result."""
     if isinstance(found, Row):
@@ -60,7 +60,7 @@ def status_of(
     return status
 
 
-def listed(runtime: Runtime, shard: Shard, key: str, found: Session | Row) -> SessionStatus:
+def listed(runtime: Runtime, shard: Shard, key: str, found: SessionState | Row) -> SessionStatus:
     """The brief status, which even a session that cannot be read has."""
     status = status_of(runtime, key, found, brief=True)
     if (unreadable := shard.unreadable.get(key)) is not None:
@@ -75,7 +75,7 @@ def _failure_in(value: bytes) -> Failure:
         return Failure("Unreadable", f"the session's failure cannot be decoded: {error}")
 
 
-def messages_of(session: Session) -> list[tuple[float, bytes]]:
+def messages_of(session: SessionState) -> list[tuple[float, bytes]]:
     """Those of its first agent's current run, then those that wait, as `ReadMessages` says."""
     history, mark = session.history, receive_call().fingerprint
     found: list[tuple[float, bytes]] = []
@@ -86,10 +86,10 @@ def messages_of(session: Session) -> list[tuple[float, bytes]]:
     return found + [(0.0, value) for value in history.inbox]
 
 
-def event_of(history: History, seq: int) -> Event:
+def event_of(history: History, seq: int) -> SessionEvent:
     asked = history.questions.get(seq)
     at, value = history.events[seq - history.events_dropped - 1]
-    return Event(seq, at, value, asked.schema if asked else b"")
+    return SessionEvent(seq, at, value, asked.schema if asked else b"")
 
 
 def as_output(message: bytes) -> bytes:
@@ -104,7 +104,7 @@ def as_output(message: bytes) -> bytes:
     return message
 
 
-def timeline_of(runtime: Runtime, session: Session, turn: int) -> Timeline:
+def timeline_of(runtime: Runtime, session: SessionState, turn: int) -> TimelineReply:
     """Of the turn with this number, or with 0 the latest."""
     history = session.history
     times, turn = [*history.turn_times, inf], turn or history.turns
@@ -122,7 +122,7 @@ def timeline_of(runtime: Runtime, session: Session, turn: int) -> Timeline:
             future.span.timing = Timing()
     since, until = times[turn - first : turn - first + 2]
     args = _without_notes(history.opened.args)
-    return Timeline(
+    return TimelineReply(
         status_of(runtime, session.id, session), runtime.wall_of(session),
         spans_between(session, since, until), since, turn, first,
         args[:ARGS_BYTES_MAX].decode(errors="ignore") + "…" * (len(args) > ARGS_BYTES_MAX),
@@ -140,25 +140,25 @@ def _without_notes(args: bytes) -> bytes:
 
 
 def timeline_with(
-    runtime: Runtime, session: Session, spans: list[Span], length_s: float
-) -> Timeline:
+    runtime: Runtime, session: SessionState, spans: list[Span], length_s: float
+) -> TimelineReply:
     """Of the work that it has done since it last waited."""
     status = status_of(runtime, session.id, session)
     status.turn_s = length_s
-    return Timeline(status, runtime.wall_of(session), spans)
+    return TimelineReply(status, runtime.wall_of(session), spans)
 
 
-def chat_messages(chats: Iterable[tuple[str, ChatState]], after: int) -> Iterator[Event]:
+def chat_messages(chats: Iterable[tuple[str, ChatState]], after: int) -> Iterator[SessionEvent]:
     """As `ReadChats` says. `chats` are by their agents' paths."""
     found = ((path, chat.number, it) for path, chat in chats for it in chat.transcript.messages)
     for seq, (path, number, message) in islice(enumerate(found, 1), max(after, 0), None):
-        yield Event(
+        yield SessionEvent(
             seq, 0, b'{"agent":"%b","chat":%d,"message":%b}' % (path.encode(), number, message)
         )
 
 
-def _turn_s(found: Session | Row, now: float) -> float:
-    return found.turn_age(now) if isinstance(found, Session) else found.turn_s
+def _turn_s(found: SessionState | Row, now: float) -> float:
+    return found.turn_age(now) if isinstance(found, SessionState) else found.turn_s
 
 
 def session_counts(runtime: Runtime) -> dict[str, int]:
@@ -181,7 +181,7 @@ def loose_end_counts(runtime: Runtime) -> tuple[int, int]:
     return unhandled, unread
 
 
-class Listing:
+class PageBuilder:
     """One page of sessions, gathered a shard at a time."""
 
     def __init__(self, runtime: Runtime, query: ListSessions) -> None:
@@ -198,7 +198,7 @@ class Listing:
             after = query.after
             last = self.page[-1].id if len(self.page) == query.limit else "\x7f"
             ids = sorted([id for id in ids if after < shown(id) < last], key=shown)
-        entries: Iterable[tuple[str, Session | Row]] = (
+        entries: Iterable[tuple[str, SessionState | Row]] = (
             (id, found)
             for id in ids
             if query.tenant in (None, (found := rows.get(id) or sessions[id]).tenant)

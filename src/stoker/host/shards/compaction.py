@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from stoker.blobs.names import LAYER_KIND, session_mark
 from stoker.errors import ConfigError
-from stoker.host.core.state import Session
+from stoker.host.core.state import SessionState
 from stoker.host.shards.contents import Contents
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of
@@ -76,7 +76,7 @@ SESSION_BYTES, SWEPT_ROW_BYTES = 2000, 200
 class _Chunk:
     """What a pass stores of a session. It has neither parts nor data if only the row changes."""
 
-    session: Session
+    session: SessionState
     through: int
     records: int
     """How many of the session's `uncompacted` it covers."""
@@ -125,7 +125,7 @@ def _if_any(loose_ends: LooseEnds) -> LooseEnds | None:
     return None if loose_ends == NO_LOOSE_ENDS else loose_ends
 
 
-def _row_is_stale(session: Session) -> bool:
+def _row_is_stale(session: SessionState) -> bool:
     row = session.row
     return row is None or (row.state, row.wake_at) != (session.state, session.wake_at())
 
@@ -190,7 +190,7 @@ class Compactor:
         grown = self._shard.log.grown_bytes
         return grown > OVERDUE_BYTES_MIN and grown > self._working_bytes // 3
 
-    def is_compacted(self, session: Session) -> bool:
+    def is_compacted(self, session: SessionState) -> bool:
         """Whether its row and chunks say all that there is to say of it."""
         return not (session.uncompacted or _row_is_stale(session))
 
@@ -261,7 +261,7 @@ class Compactor:
         spans = (*copies, *pairwise([log_prefix(number), *ends]))
         return [BackgroundWrite([Range(*span)], BACKGROUND_WRITE_BYTES) for span in spans]
 
-    async def _write(self, session: Session, breathe: Breathe, pressed: bool) -> None:
+    async def _write(self, session: SessionState, breathe: Breathe, pressed: bool) -> None:
         """Make a session's next chunk. Later records commit while this goes on."""
         log, history, row = self._shard.log, session.history, session.row
         chunk = _Chunk(session, log.applied, len(session.uncompacted))
@@ -335,7 +335,7 @@ class Compactor:
         row.blob_bytes += size_of((*chunk.parts, *chunk.spilled))
         self._replace_row(session.id, old, row, writes)
 
-    def _take_logged(self, session: Session, count: int, through: int) -> tuple[str, ...]:
+    def _take_logged(self, session: SessionState, count: int, through: int) -> tuple[str, ...]:
         """Forget its first records that were in no chunk, and return the blobs that they name."""
         records = session.uncompacted[:count]
         named = spilled_in(records) + files_in(self._shard.number, records)

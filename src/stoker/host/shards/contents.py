@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from msgspec import Raw
 
 from stoker.host.storage import aside, chunks
-from stoker.host.storage.bills import Tally
+from stoker.host.storage.bills import UsageCounts
 from stoker.host.storage.blobs import size_of
 from stoker.host.storage.files import files_in
 from stoker.host.storage.history import History, weight
@@ -58,7 +58,7 @@ class Contents:
     def __init__(self, billed: int = 0) -> None:
         self._billed = billed
         self._tenants: dict[str, str] = {}
-        self.unbilled = Tally()
+        self.unbilled = UsageCounts()
         """Of the log's steps after the sequence number `billed`."""
         self.idle: dict[str, Row] = {}
         self.active: dict[str, Stored] = {}

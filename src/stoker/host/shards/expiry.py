@@ -7,7 +7,7 @@ that its session has done, so an age is never too high.
 from math import inf
 
 from stoker.config import ClusterConfig
-from stoker.host.core.state import Session
+from stoker.host.core.state import SessionState
 from stoker.host.storage.records import ENDINGS, Row
 
 
@@ -29,7 +29,7 @@ def seems_idle(row: Row, uptime_s: float, config: ClusterConfig) -> bool:
     return row.state not in ENDINGS and uptime_s > due_s(row, config)
 
 
-def is_idle(session: Session, row: Row) -> bool:
+def is_idle(session: SessionState, row: Row) -> bool:
     """Whether a session that seemed idle by its row is so, now that it is in memory."""
     untouched = session.row is row and not session.uncompacted and session.tree is None
     return untouched and session.state == "waiting" and not session.history.inbox

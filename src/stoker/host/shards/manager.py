@@ -11,8 +11,16 @@ from math import inf
 from msgspec.structs import replace
 
 from stoker.errors import Unavailable
-from stoker.host.core.events import Close, Deleted, Evict, Loaded, ReadFailed, ReleaseSandbox, Wake
-from stoker.host.core.state import SKEW_S, Session
+from stoker.host.core.events import (
+    CloseRequested,
+    Deleted,
+    EvictRequested,
+    Loaded,
+    ReadFailed,
+    ReleaseSandbox,
+    Wake,
+)
+from stoker.host.core.state import SKEW_S, SessionState
 from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor, commit_background_writes
 from stoker.host.shards.contents import rebuilding
@@ -20,7 +28,7 @@ from stoker.host.shards.expiry import due_s, is_idle
 from stoker.host.shards.recovery import RETRY_S, Recovery, Unreadable
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of, names_of
-from stoker.host.shards.upkeep import Upkeep
+from stoker.host.shards.upkeep import ShardMaintenance
 from stoker.host.storage import chunks
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.log import BackgroundWrite, Spill
@@ -70,7 +78,7 @@ class ShardManager:
         shard: Shard,
         ledger: Ledger,
         spawn: Callable[[Coroutine[None, None, None]], object],
-        upkeep: Upkeep,
+        upkeep: ShardMaintenance,
     ) -> None:
         self.shard = shard
         shard.reader = SessionReader(ledger, shard.number)
@@ -158,7 +166,7 @@ class ShardManager:
         finally:
             del self._rt.warnings[topic]
 
-    async def load(self, id: str) -> Session | None:
+    async def load(self, id: str) -> SessionState | None:
         """The session, read from the ledger if need be. None if there is none.
         It must not be in the backlog. One that could not be read before is tried again."""
         shard = self.shard
@@ -172,7 +180,7 @@ class ShardManager:
             session.touched_s = self._rt.now()
         return session
 
-    def delete(self, session: Session) -> None:
+    def delete(self, session: SessionState) -> None:
         """Delete an ended session soon, without waiting for it to expire."""
         shard, id = self.shard, session.id
         is_here = id in shard.sessions or id in shard.rows
@@ -187,7 +195,7 @@ class ShardManager:
             self._barred[names[0], generation] = names
         self._poked.set()
 
-    def is_deleting(self, session: Session) -> bool:
+    def is_deleting(self, session: SessionState) -> bool:
         return self._doomed.get(session.id) == session.uid
 
     def _spill(self, spill: Spill) -> None:
@@ -352,7 +360,7 @@ class ShardManager:
             if not (session.unbound or session.stays_bound(self._rt.wall())):
                 self._rt.handle(ReleaseSandbox(session))
             elif self._compactor.is_compacted(session):
-                self._rt.handle(Evict(session))
+                self._rt.handle(EvictRequested(session))
                 self._set_alarm(session.id, row := shard.rows[session.id])
                 self._expires_s = min(self._expires_s, due_s(row, self._rt.config))
                 await self._breathe(EVICTION_BYTES)
@@ -433,7 +441,7 @@ class ShardManager:
         with suppress(Unavailable, Unreadable):
             session = await self.load(id)
             if session is not None and is_idle(session, row):
-                self._rt.handle(Close(session))
+                self._rt.handle(CloseRequested(session))
             elif session is not None and session.row is row:
                 session.row = replace(row, since_s=self._date_s())  # or each pass would load it
 

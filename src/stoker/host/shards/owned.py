@@ -12,7 +12,7 @@ from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.reconciler import Reconciler
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.takeover import Takeovers
-from stoker.host.shards.upkeep import Upkeep
+from stoker.host.shards.upkeep import ShardMaintenance
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head
@@ -33,7 +33,7 @@ class OwnedShards:
         spawn: Spawn,
         draining: Callable[[], bool],
         poke_hosts: Callable[[], None],
-        upkeep: Upkeep,
+        upkeep: ShardMaintenance,
     ) -> None:
         self.managers: dict[int, ShardManager] = {}
         self._commit_tick = CommitTick(ctx.cluster.tick_s)

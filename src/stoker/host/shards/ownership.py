@@ -36,7 +36,7 @@ TAKES_AT_ONCE = 12
 """Transactions. What is left waits for the next beat, and a new plan."""
 
 
-class Holder(Protocol):
+class ShardHolder(Protocol):
     """The host, as `Ownership` sees it."""
 
     def draining(self) -> bool: ...
@@ -61,7 +61,7 @@ class Ownership:
         self,
         ctx: NodeContext,
         peers: Peers,
-        holder: Holder,
+        holder: ShardHolder,
         on_moved: Callable[[dict[int, Head]], None],
     ) -> None:
         self._ctx = ctx

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 from stoker.host.core.events import Claimed, RoundBegan
-from stoker.host.core.fleet import Node
+from stoker.host.core.fleet import NodeState
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
 from stoker.protocol.steps import Holding, Sync
@@ -27,7 +27,7 @@ class Reconciler:
     def __init__(self, runtime: Runtime) -> None:
         self.membership_version: Callable[[], bytes | None] = lambda: None
         self._rt = runtime
-        self._unread: dict[Node, Holding] = {}
+        self._unread: dict[NodeState, Holding] = {}
         self._arrived = asyncio.Event()
         self._unheard: dict[int, set[str]] = {}
         """For each takeover, the nodes that have yet to say which of its steps they hold."""

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from stoker.errors import StokerError, Unavailable
 from stoker.host.core.backlog import ReplayQueue
 from stoker.host.core.events import ReadFailed, Recovered, Replay
-from stoker.host.core.state import Session
+from stoker.host.core.state import SessionState
 from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor
 from stoker.host.shards.contents import rebuilding
@@ -62,7 +62,7 @@ class Recovery:
         return stored.decode(value, Head).epoch == self.shard.epoch
 
 
-def _is_divisible(session: Session) -> bool:
+def _is_divisible(session: SessionState) -> bool:
     """Whether its agents can go on apart. A borrowed object or an answer may wait for any."""
     history, tree = session.history, session.tree
     if tree is None or not session.waking or history.questions or history.loans or tree.loans:
@@ -72,7 +72,7 @@ def _is_divisible(session: Session) -> bool:
 
 class _Waking(NamedTuple):
     shard: Shard
-    session: Session
+    session: SessionState
     share: float
     """Of the window."""
     until_s: float
@@ -206,7 +206,7 @@ class Replayer:
             self._rt.handle(Recovered(shard.state, id, history, found.row, found.tail))
             yield self._replay(shard, shard.sessions[id])
 
-    def _replay(self, shard: Shard, session: Session) -> int:
+    def _replay(self, shard: Shard, session: SessionState) -> int:
         """Of the agents that results wait for, or of all. Returns about the size of that work."""
         id, tree = session.id, session.tree
         whole = not (_is_divisible(session) and self._queue.has_only_results(shard, id))

@@ -28,7 +28,7 @@ class Tended(Protocol):
     def tick(self, now: float, pressed: bool) -> None: ...
 
 
-class Upkeep:
+class ShardMaintenance:
     def __init__(self, ctx: NodeContext, space: SpaceMonitor) -> None:
         self.space = space
         self.spiller = Spiller(ctx.counters)

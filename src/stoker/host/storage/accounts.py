@@ -13,10 +13,10 @@ from operator import itemgetter
 from msgspec import DecodeError, Struct
 
 from stoker.errors import ConfigError
-from stoker.host.storage.log import Growth
+from stoker.host.storage.log import LogGrowth
 from stoker.host.storage.quotas import BLOB_STORE, Space
 from stoker.host.storage.records import HOLDINGS, OLD_USAGES
-from stoker.host.storage.usage import NOTHING, Held, Usage, UsageMeter
+from stoker.host.storage.usage import NOTHING, BytesByTenant, StoredBytes, UsageMeter
 from stoker.ledger.interface import TXN_OPS_MAX, Items, Put, Range, Write
 from stoker.protocol import stored
 
@@ -26,10 +26,10 @@ TENANTS_MAX = 500
 """A host reports only its largest. What the others hold counts as overhead."""
 
 
-class Holdings(Struct, array_like=True):
+class HostStorageUsage(Struct, array_like=True):
     """One host's sum."""
 
-    held: Held
+    held: StoredBytes
     epochs: dict[int, int]
     sizes: dict[int, int]
     """The bytes of each shard that has any."""
@@ -39,16 +39,16 @@ def _largest(sizes: dict[str, int]) -> dict[str, int]:
     return dict(nlargest(TENANTS_MAX, sizes.items(), itemgetter(1)))
 
 
-def _scaled(usage: Usage, share: float) -> Usage:
+def _scaled(usage: BytesByTenant, share: float) -> BytesByTenant:
     chunks, log = ({k: int(v * share) for k, v in it.items()} for it in (usage.chunks, usage.log))
-    return Usage(chunks, log, usage.paused, usage.full)
+    return BytesByTenant(chunks, log, usage.paused, usage.full)
 
 
 class Accounts:
     def __init__(self, incarnation: str, waiting_times: int) -> None:
         """This host judges its records that have yet to commit as if it had them so many times."""
         self.ledger, self.blobs = self.spaces = Space(), Space(kind=BLOB_STORE)
-        self.growth = Growth()
+        self.growth = LogGrowth()
         self._key = HOLDINGS + incarnation.encode()
         self._waiting_times = waiting_times
         self._meters: dict[int, UsageMeter] = {}
@@ -58,7 +58,7 @@ class Accounts:
         """Of those shards, and of the ones that it had and that no other host has reported yet."""
         self._sizes: dict[int, int] = {}
         self._published = b""
-        self._others: dict[bytes, Holdings] = {}
+        self._others: dict[bytes, HostStorageUsage] = {}
         self._compared: list[tuple[bytes, dict[int, int]]] = []
         self._moved: dict[bytes, list[int]] = {}
         """For each sum, its shards that have been reported at a later epoch."""
@@ -98,7 +98,7 @@ class Accounts:
             if moved := self._moved[key]:
                 gone = sum(other.sizes.get(shard, 0) for shard in moved)
                 share = 1 - gone / (sum(other.sizes.values()) or 1)
-                held = Held(*(_scaled(usage, share) for usage in held))
+                held = StoredBytes(*(_scaled(usage, share) for usage in held))
             self._judge_by(key, held)
 
     def on_read(self, found: Items) -> None:
@@ -114,13 +114,13 @@ class Accounts:
         spent = [key for key, it in self._others.items() if len(self._moved[key]) == len(it.epochs)]
         writes: list[Write] = [*map(Range.key, spent[: TXN_OPS_MAX // 2])]
         usages = (
-            Usage(
+            BytesByTenant(
                 _largest(own.chunks.by_tenant), _largest(own.log.by_tenant),
                 space.verdict.paused[:TENANTS_MAX], space.verdict.full,
             )
             for own, space in zip(self._own, self.spaces, strict=True)
         )  # fmt: skip
-        value = stored.encode(Holdings(Held(*usages), self._epochs, self._sizes))
+        value = stored.encode(HostStorageUsage(StoredBytes(*usages), self._epochs, self._sizes))
         if self._epochs and value != self._published:
             writes += [] if self._published else [Range.prefix(OLD_USAGES)]
             writes.append(Put(self._key, value))
@@ -130,7 +130,7 @@ class Accounts:
         if isinstance(writes[-1], Put):
             self._published = writes[-1].value
 
-    def _count(self, shard: int, held: Held, judged: Held) -> None:
+    def _count(self, shard: int, held: StoredBytes, judged: StoredBytes) -> None:
         self._judge_by(shard, judged)
         for own, usage in zip(self._own, held, strict=True):
             own.update(shard, usage)
@@ -139,7 +139,7 @@ class Accounts:
         else:
             self._sizes.pop(shard, None)
 
-    def _judge_by(self, source: int | bytes, held: Held) -> None:
+    def _judge_by(self, source: int | bytes, held: StoredBytes) -> None:
         for space, usage in zip(self.spaces, held, strict=True):
             space.update(source, usage)
 
@@ -156,9 +156,9 @@ class Accounts:
             self._compared = epochs
 
 
-def _decode(key: bytes, value: bytes) -> Holdings:
+def _decode(key: bytes, value: bytes) -> HostStorageUsage:
     try:
-        return stored.decode(value, Holdings)
+        return stored.decode(value, HostStorageUsage)
     except (DecodeError, ConfigError, IndexError, ValueError) as error:
         logger.warning("%s cannot be read, so its host must store it again: %r", key, error)
-        return Holdings(NOTHING, {}, {})
+        return HostStorageUsage(NOTHING, {}, {})

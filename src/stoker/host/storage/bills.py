@@ -19,7 +19,7 @@ STEPS, PROMPT_TOKENS, CACHED_TOKENS, OUTPUT_TOKENS, MICROSECONDS = range(5)
 Line = tuple[tuple[str, str], list[int]]
 
 
-class Tally(dict[tuple[str, str], list[int]]):
+class UsageCounts(dict[tuple[str, str], list[int]]):
     """The five counts above, by tenant and pool. In a tenant's totals, by day and pool."""
 
     def count(self, tenant: str, pool: str, timing: Timing) -> None:

@@ -14,10 +14,9 @@ from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     ROOT,
     Adopted,
-    Answered,
     Delivered,
     Dropped,
-    Emitted,
+    EventEmitted,
     Finished,
     Halted,
     Left,
@@ -25,6 +24,7 @@ from stoker.host.storage.records import (
     LooseEnds,
     Opened,
     Posted,
+    QuestionAnswered,
     Rebound,
     Record,
     Restarted,
@@ -35,9 +35,9 @@ from stoker.host.storage.records import (
     Unheeded,
 )
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, OutcomeStatus
 from stoker.protocol.outputs import ENVELOPE_OPENING
-from stoker.workflow.calls import Call, Start
+from stoker.workflow.calls import Call, RunStart
 
 RECORD_BYTES = 96
 """What a record is taken to weigh besides its values."""
@@ -61,7 +61,7 @@ def weight(record: Record) -> int:
         return RECORD_BYTES + len(record.value) + len(record.state or b"")
     if isinstance(record, Opened | Restarted):
         return RECORD_BYTES + len(record.args)
-    if isinstance(record, Posted | Emitted | Finished | Answered | Traced):
+    if isinstance(record, Posted | EventEmitted | Finished | QuestionAnswered | Traced):
         return RECORD_BYTES + len(record.value)
     return record.weight if type(record) is Spilled else RECORD_BYTES
 
@@ -90,7 +90,7 @@ def _digest(value: bytes) -> int:
     return xxh3_64_intdigest(value)
 
 
-def child_start(parent: Start, call: Call) -> Start:
+def child_start(parent: RunStart, call: Call) -> RunStart:
     path = f"{parent.agent}.{call.index}"
     return parent._replace(agent=path, name=call.name, args=call.args, at=call.at, first_index=0)
 
@@ -147,7 +147,7 @@ class History(Struct):
     """By the runs that have ended."""
     events_dropped: int = 0
     """How many came before `events`."""
-    questions: dict[int, Emitted] = {}
+    questions: dict[int, EventEmitted] = {}
     """The open ones, without their values, by the number of their event."""
     loans: dict[str, dict[int, Loan]] = {}
     """By the agent that made the object, and its number there."""
@@ -177,12 +177,12 @@ class History(Struct):
         again = self.restarts.get(ROOT)
         return (again and again.loop_rules) or self.opened.loop_rules
 
-    def first_start(self, name: str) -> Start:
+    def first_start(self, name: str) -> RunStart:
         """That of the first agent's first run. `name` is the id that the tenant knows."""
         opened = self.opened
-        return Start(name, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at)
+        return RunStart(name, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at)
 
-    def current_start(self, start: Start) -> Start:
+    def current_start(self, start: RunStart) -> RunStart:
         """From the start of any run of an agent, that of the run whose journal this holds."""
         confirmed = self.adopted is not None and self.adopted.confirmed
         start = start._replace(loop_rules=self.loop_rules, args_rules=0, confirmed=confirmed)
@@ -201,14 +201,16 @@ class History(Struct):
         if type(record) is Entry:
             return self._journal(record, size) if record.lent is None else self._save(record)
         match record:
-            case Emitted(agent, index, fingerprint, at, value, schema):
+            case EventEmitted(agent, index, fingerprint, at, value, schema):
                 self.events.append((at, value))
                 self.size += weight(record)
                 if not schema:
-                    return self._journal(Entry(agent, index, fingerprint, Status.OK, b"null", at))
+                    return self._journal(
+                        Entry(agent, index, fingerprint, OutcomeStatus.OK, b"null", at)
+                    )
                 self._close_questions(agent, index)  # Changed code may have asked another here.
                 self.questions[self.event_count], self.updated_at = replace(record, value=b""), at
-            case Answered(question, value, digest, at):
+            case QuestionAnswered(question, value, digest, at):
                 asked = self.questions[question]
                 self.message_ids[answer_id(question)] = digest
                 self.size += RECORD_BYTES
@@ -288,9 +290,11 @@ class History(Struct):
             old.saved.state = b""  # The log's tail may name it for minutes yet.
         return self._journal(replace(entry, state=None, state_version="", lent=None))
 
-    def _from_user(self, call: Emitted | Delivered, value: bytes, at: float) -> Entry:
+    def _from_user(self, call: EventEmitted | Delivered, value: bytes, at: float) -> Entry:
         self.turn_at, self.turn_s = at, 0.0
-        return self._journal(Entry(call.agent, call.index, call.fingerprint, Status.OK, value, at))
+        return self._journal(
+            Entry(call.agent, call.index, call.fingerprint, OutcomeStatus.OK, value, at)
+        )
 
     def _trace(self, record: Traced) -> None:
         self.traces.append(record)

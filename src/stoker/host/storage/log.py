@@ -16,8 +16,7 @@ from stoker.host.storage.files import files_in
 from stoker.host.storage.history import RECORD_BYTES, weight
 from stoker.host.storage.queues import RecordBatch, RecordQueues
 from stoker.host.storage.records import (
-    Answered,
-    Emitted,
+    EventEmitted,
     Finished,
     Head,
     Item,
@@ -25,6 +24,7 @@ from stoker.host.storage.records import (
     Piece,
     Posted,
     Purged,
+    QuestionAnswered,
     Rebound,
     Record,
     Restarted,
@@ -108,7 +108,7 @@ def _stub_for(record: Record, size: int) -> Spilled:
         return Spilled(replace(record, value=b"", state=None), size)
     if isinstance(record, Opened | Restarted):
         return Spilled(replace(record, args=b""), size)
-    assert isinstance(record, Posted | Emitted | Finished | Answered)
+    assert isinstance(record, Posted | EventEmitted | Finished | QuestionAnswered)
     return Spilled(replace(record, value=b""), size)
 
 
@@ -126,7 +126,7 @@ class Spill:
 
 
 @dataclass(slots=True)
-class Growth:
+class LogGrowth:
     """Shared by the logs of a host's shards in one ledger."""
 
     bytes_left: float = inf
@@ -150,7 +150,7 @@ class ShardLog:
         """The same, for the blobs of its large records and its directories."""
         self.spills: dict[str, list[Spill]] = {}
         """By session: those that have committed, until a chunk has them."""
-        self.growth = Growth()
+        self.growth = LogGrowth()
         self.on_large: Callable[[Spill], None] = lambda spill: None
         """Must write the record to blobs, and then call `on_spilled`."""
         self.on_items: Callable[[list[Item], list[int]], None] = lambda items, weights: None

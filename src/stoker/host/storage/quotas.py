@@ -11,7 +11,7 @@ from collections.abc import Collection, Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from stoker.host.storage.usage import Totals, Usage
+from stoker.host.storage.usage import BytesByTenant, Totals
 
 
 class Thresholds(NamedTuple):
@@ -46,7 +46,7 @@ _STILL_WORKS = "They can be closed, or cancelled if they have little left to sto
 
 
 @dataclass(slots=True)
-class Verdict:
+class QuotaVerdict:
     """Whom one ledger holds back."""
 
     refused: list[str] = field(default_factory=list)
@@ -69,14 +69,14 @@ class Space:
         self.used_bytes = used_bytes
         """As the ledger reports it: with its overhead, and with history until that is compacted."""
         self.chunks, self.log = Totals(), Totals()
-        self.verdict = Verdict()
-        self._parts: dict[Hashable, Usage] = {}
-        self._pausing: dict[Hashable, Usage] = {}
+        self.verdict = QuotaVerdict()
+        self._parts: dict[Hashable, BytesByTenant] = {}
+        self._pausing: dict[Hashable, BytesByTenant] = {}
         """The parts of the hosts that have paused a tenant."""
 
-    def update(self, part: Hashable, usage: Usage) -> None:
+    def update(self, part: Hashable, usage: BytesByTenant) -> None:
         """A part is a shard of this host, or another host."""
-        old = self._parts.pop(part, None) or Usage({}, {})
+        old = self._parts.pop(part, None) or BytesByTenant({}, {})
         if usage.chunks or usage.log:
             self._parts[part] = usage
         self.chunks.replace(old.chunks, usage.chunks)
@@ -88,13 +88,13 @@ class Space:
     def holders(self) -> set[str]:
         return self.chunks.by_tenant.keys() | self.log.by_tenant.keys()
 
-    def judge(self, limits: Thresholds, tenants: int) -> Verdict:
+    def judge(self, limits: Thresholds, tenants: int) -> QuotaVerdict:
         """A pause that any host has begun lasts on all of them until usage is at `RESUME`."""
         quota, used, chunks, log = self.quota_bytes, self.used_bytes, self.chunks, self.log
-        earlier: list[Verdict | Usage] = [self.verdict, *self._pausing.values()]
+        earlier: list[QuotaVerdict | BytesByTenant] = [self.verdict, *self._pausing.values()]
         was_paused = {tenant for each in earlier for tenant in each.paused}
         slack = RESUME if any(each.full for each in earlier) else 1.0
-        self.verdict = verdict = Verdict(
+        self.verdict = verdict = QuotaVerdict(
             crowded=used > limits.refuse_all * quota, full=used > slack * PAUSE_ALL * quota
         )
         # The sizes of format 1 are upper bounds.

@@ -74,7 +74,7 @@ class Delivered(_Record, tag=3):
     at: float
 
 
-class Emitted(_Record, tag=4):
+class EventEmitted(_Record, tag=4):
     """An emit call resolves, and its value becomes the session's next event."""
 
     agent: str
@@ -177,7 +177,7 @@ class Left(_Record, tag=14):
     loose_ends: LooseEnds
 
 
-class Answered(_Record, tag=17):
+class QuestionAnswered(_Record, tag=17):
     """A client's value resolves the call that asked this question."""
 
     question: int
@@ -196,7 +196,7 @@ class Lent(_Record, tag=18):
 class Spilled(_Record, tag=15):
     """Stands for a large record, in the log and in chunks. The core never applies one."""
 
-    outline: Entry | Opened | Posted | Emitted | Restarted | Finished | Answered
+    outline: Entry | Opened | Posted | EventEmitted | Restarted | Finished | QuestionAnswered
     """The record without its values."""
     weight: int
     blobs: tuple[str, ...] = ()
@@ -223,8 +223,9 @@ class Traced(_Record, tag=19):
 
 
 Record = (
-    Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound | Halted | Purged
-    | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | Answered | Lent | Traced
+    Entry | Opened | Posted | Delivered | EventEmitted | Restarted | Finished | Rebound | Halted
+    | Purged | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | QuestionAnswered
+    | Lent | Traced
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""

@@ -16,7 +16,7 @@ NAME_BYTES = 70
 _FORMAT_1_PART_BYTES = 400_000
 
 
-class Usage(Struct, array_like=True):
+class BytesByTenant(Struct, array_like=True):
     """Of a ledger or a blob store: bytes by tenant, after compression."""
 
     chunks: dict[str, int]
@@ -29,13 +29,13 @@ class Usage(Struct, array_like=True):
     """Whether it has paused all tenants because that is full."""
 
 
-class Held(NamedTuple):
-    ledger: Usage
-    blobs: Usage
+class StoredBytes(NamedTuple):
+    ledger: BytesByTenant
+    blobs: BytesByTenant
     """The ledger's log counts here too, since it is on its way."""
 
 
-NOTHING = Held(Usage({}, {}), Usage({}, {}))
+NOTHING = StoredBytes(BytesByTenant({}, {}), BytesByTenant({}, {}))
 Sealed = tuple[dict[str, int], dict[str, int]]
 """The bytes in the log when a compaction began, and those of the blobs that it named."""
 
@@ -85,7 +85,7 @@ class UsageMeter:
         changed, self._changed = self._changed or busy or bool(self.log.written), busy
         return changed
 
-    def read(self, waiting_times: int = 1) -> Held:
+    def read(self, waiting_times: int = 1) -> StoredBytes:
         """Records that have yet to commit count `waiting_times`."""
         self._collect()
         log, coming = Counter(self._log.by_tenant), Counter(self._spilled.by_tenant)
@@ -94,7 +94,7 @@ class UsageMeter:
                 if (tenant := self._tenant_of(id)) is not None:
                     sizes[tenant] += waiting_times * round(size)
         rows, blobs = self._rows.by_tenant.copy(), self._blobs.by_tenant.copy()
-        return Held(Usage(rows, dict(log)), Usage(blobs, dict(log + coming)))
+        return StoredBytes(BytesByTenant(rows, dict(log)), BytesByTenant(blobs, dict(log + coming)))
 
     def inherit_row(self, row: Row) -> None:
         self._add_row(row, 1)

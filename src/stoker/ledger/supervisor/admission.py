@@ -65,7 +65,7 @@ UNREADABLE = Log(0, 0, 2, 0, 0)
 """A log whose head is damaged. Unlike an empty disk, it is a reason not to found a new ledger."""
 
 
-class Report(Struct, frozen=True):
+class SupervisorReport(Struct, frozen=True):
     """What a supervisor tells the others."""
 
     log: Log | None
@@ -112,7 +112,7 @@ class Barrier(NamedTuple):
     """The members of the file that the cluster does not have."""
 
 
-class Start(Enum):
+class StartMode(Enum):
     FOUND = auto()
     """As one of a new cluster's first members."""
     RESUME = auto()
@@ -125,50 +125,54 @@ class Start(Enum):
     """On its disk, as the only member. Only an operator asks for this."""
 
 
-class Wait(NamedTuple):
+class NotYet(NamedTuple):
     reason: str
 
 
-def after_barrier(me: Report, barrier: Barrier) -> Start | Wait:
+def after_barrier(me: SupervisorReport, barrier: Barrier) -> StartMode | NotYet:
     log, seat = me.log, barrier.seat
     if log is None:
         if seat is None or seat.taken:
-            return Start.REJOIN
+            return StartMode.REJOIN
         # A late founder must not join: two members that join at once wait for each other for ever.
-        return Start.TAKE_SEAT if seat.learner else Start.FOUND
+        return StartMode.TAKE_SEAT if seat.learner else StartMode.FOUND
     if not log.readable:
-        return Start.REJOIN
+        return StartMode.REJOIN
     if log.cluster_id == barrier.cluster_id and supersedes(barrier.founding, log.founding):
-        return Start.REJOIN
+        return StartMode.REJOIN
     if log.used and _of_several_clusters([log, barrier]):
-        return Wait(
+        return NotYet(
             "its disk belongs to another cluster. Move its data folder away to join this one"
         )
     seated = seat is not None and seat.member_id == log.member_id
     # An unstamped disk may be from an earlier ledger at these addresses.
     known = log.founding == barrier.founding or not log.used
     intact = seated and known and log.index >= barrier.recorded_index and not me.unfit
-    return Start.RESUME if intact else Start.REJOIN
+    return StartMode.RESUME if intact else StartMode.REJOIN
 
 
-def without_majority(name: str, reports: Mapping[str, Report | None]) -> Start | Wait:
+def without_majority(
+    name: str, reports: Mapping[str, SupervisorReport | None]
+) -> StartMode | NotYet:
     """`reports` has every member, this one included; None for those that did not answer."""
     chosen = starters(reports)
-    if isinstance(chosen, Wait):
+    if isinstance(chosen, NotYet):
         return chosen
     if name not in chosen:
-        return Wait(f"{', '.join(chosen)} start first")
+        return NotYet(f"{', '.join(chosen)} start first")
     me = reports[name]
-    return Start.RESUME if me and me.log else Start.FOUND
+    return StartMode.RESUME if me and me.log else StartMode.FOUND
 
 
-def by_override(word: Start, reports: Mapping[str, Report | None]) -> Start | Wait | None:
+def by_override(
+    word: StartMode, reports: Mapping[str, SupervisorReport | None]
+) -> StartMode | NotYet | None:
     """What comes of an operator's word. None if the ledger can do without it."""
     running = _voting(reports)
-    if majority_runs(reports) or not isinstance(starters(reports), Wait):
+    if majority_runs(reports) or not isinstance(starters(reports), NotYet):
         return None
-    if word is Start.ALONE and running:
-        return Wait(f"it cannot start alone beside {', '.join(running)}. Stop the others first")
+    if word is StartMode.ALONE and running:
+        return NotYet(f"it cannot start alone beside {', '.join(running)}. Stop the others first")
     return word
 
 
@@ -177,7 +181,7 @@ def supersedes(founding: str, earlier: str) -> bool:
     return bool(earlier) and founding.startswith(earlier + RESCUE)
 
 
-def rescuers(log: Log | None, reports: Mapping[str, Report | None]) -> list[str]:
+def rescuers(log: Log | None, reports: Mapping[str, SupervisorReport | None]) -> list[str]:
     """The members whose disks have left this one's history behind."""
     return [
         member
@@ -186,18 +190,18 @@ def rescuers(log: Log | None, reports: Mapping[str, Report | None]) -> list[str]
     ]
 
 
-def majority_runs(reports: Mapping[str, Report | None]) -> bool:
+def majority_runs(reports: Mapping[str, SupervisorReport | None]) -> bool:
     return len(_voting(reports)) > len(reports) // 2
 
 
-def starters(reports: Mapping[str, Report | None]) -> list[str] | Wait:
+def starters(reports: Mapping[str, SupervisorReport | None]) -> list[str] | NotYet:
     """The members that are to run so that a majority forms, if it is safe for any to start."""
     majority, running = len(reports) // 2 + 1, _voting(reports)
     known = {member: report for member, report in reports.items() if report}
     if majority_runs(reports):
-        return Wait("a majority is running, and must commit without it first")
+        return NotYet("a majority is running, and must commit without it first")
     if silent := [member for member in reports if member not in known]:
-        return Wait(
+        return NotYet(
             f"no majority is running, and {', '.join(silent)} may hold the newest writes. Start "
             "every member. If one is lost for good, see `stoker ledger force-start --help`"
         )
@@ -213,20 +217,20 @@ def starters(reports: Mapping[str, Report | None]) -> list[str] | Wait:
     stopped.sort(key=lambda member: (fit[member].term, fit[member].index, member), reverse=True)
     chosen = running + stopped[: majority - len(running)]
     if len(chosen) < majority and superseded:
-        return Wait(
+        return NotYet(
             f"the disks of {', '.join(sorted(superseded))} are from before a start alone, which "
             f"leaves no majority. Run `stoker ledger force-start --alone` for the newest of "
             f"{', '.join(logs)}"
         )
     if len(chosen) < majority:
-        return Wait(
+        return NotYet(
             f"only {len(chosen)} of {len(reports)} members have a usable disk, so confirmed writes "
             "may be lost. Restore a backup, or see `stoker ledger force-start --help`"
         )
     voters = {member: log for member, log in logs.items() if member in fit or known[member].delayed}
     if _of_several_clusters(voters.values()):
         owners = (f"{member} to {_ledger_of(log)}" for member, log in voters.items())
-        return Wait(
+        return NotYet(
             f"the members' disks belong to different clusters: {', '.join(owners)}. "
             "Move the stray one away"
         )
@@ -234,27 +238,27 @@ def starters(reports: Mapping[str, Report | None]) -> list[str] | Wait:
     for member, log in logs.items():
         if log.alone and member in chosen and any(each.commit > log.index for each in ours):
             # It would elect itself, whatever the others hold.
-            return Wait(
+            return NotYet(
                 f"the disk of {member} is from when it ran alone, and lacks later writes. "
                 "See `stoker ledger force-start --help`"
             )
         if member in voters and member not in fit:
             # Its last entries may be confirmed ones, whose other copies were on an old disk.
             if not any(each.holds(log.term, log.index) for each in ours):
-                return Wait(f"{member} has the newest log, and cannot start yet")
+                return NotYet(f"{member} has the newest log, and cannot start yet")
         elif not any(e.holds(log.commit_term, log.commit) and e.index >= log.commit for e in ours):
-            return Wait(
+            return NotYet(
                 f"{member} cannot vote, and has seen writes that the others lack. "
                 "See `stoker ledger force-start --help`"
             )
     return chosen
 
 
-def _voting(reports: Mapping[str, Report | None]) -> list[str]:
+def _voting(reports: Mapping[str, SupervisorReport | None]) -> list[str]:
     return [member for member, each in reports.items() if each and each.running and not each.unfit]
 
 
-def _attributable(reports: Mapping[str, Report], majority: int) -> dict[str, Log]:
+def _attributable(reports: Mapping[str, SupervisorReport], majority: int) -> dict[str, Log]:
     """The logs that say which ledger they are of. Where most do not, the ledger has only just been
     founded, or has never run under a release that stamps its disks."""
     logs = {member: each.log for member, each in reports.items() if each.log and each.log.readable}

@@ -25,19 +25,19 @@ Group = list[Channel]
 """Members that hold the same data."""
 
 
-class Verdict(Enum):
+class DataVerdict(Enum):
     SOUND = auto()
     WRONG = auto()
     DISPUTED = auto()
     """Members differ, and nothing shows which is right."""
 
 
-async def examine(ledger: EtcdLedger, own: Channel) -> tuple[Verdict, bool]:
+async def examine(ledger: EtcdLedger, own: Channel) -> tuple[DataVerdict, bool]:
     """Also says whether any member differs. Raises `LedgerUnavailable` if it cannot tell yet."""
     listing = await own.call("Cluster/MemberList", pb.Empty(), pb.MemberListResponse, _TIMEOUT_S)
     majority = sum(not member.is_learner for member in listing.members) // 2 + 1
     if majority == 1:
-        return Verdict.SOUND, False
+        return DataVerdict.SOUND, False
     statuses = zip(ledger.channels, await ledger.statuses(), strict=True)
     voters = {channel: status for channel, status in statuses if status and not status.is_learner}
     size = max((status.db_size for status in voters.values()), default=0)
@@ -50,27 +50,27 @@ async def examine(ledger: EtcdLedger, own: Channel) -> tuple[Verdict, bool]:
             groups, complete = await _compare(own, asked, timeout_s)
         except LedgerUnavailable:
             if await _skips_entries(own, {each: voters[each] for each in peers}, majority):
-                return Verdict.WRONG, True
+                return DataVerdict.WRONG, True
             raise
         if len(groups[0]) >= majority and len(groups) == 1:
-            return Verdict.SOUND, False
+            return DataVerdict.SOUND, False
     if len(groups) == 1:
         raise LedgerUnavailable("too few members answer to compare data with")
     damaged = await asyncio.gather(*(_fails_checksums(group[0]) for group in groups))
     verdict = judge([len(group) for group in groups], damaged, majority)
-    if verdict is Verdict.DISPUTED and not complete:
+    if verdict is DataVerdict.DISPUTED and not complete:
         raise LedgerUnavailable("the members could not hash the same revisions")
     return verdict, True
 
 
-def judge(sizes: Sequence[int], damaged: Sequence[bool], majority: int) -> Verdict:
+def judge(sizes: Sequence[int], damaged: Sequence[bool], majority: int) -> DataVerdict:
     """Of the first of several groups that differ. Damage may have been copied to a majority."""
     right = [n for n, bad in enumerate(damaged) if not bad or all(damaged)]
     if 0 not in right:
-        return Verdict.WRONG
+        return DataVerdict.WRONG
     if len(right) == 1 or sizes[0] >= majority:
-        return Verdict.SOUND
-    return Verdict.WRONG if any(sizes[n] >= majority for n in right) else Verdict.DISPUTED
+        return DataVerdict.SOUND
+    return DataVerdict.WRONG if any(sizes[n] >= majority for n in right) else DataVerdict.DISPUTED
 
 
 async def _skips_entries(

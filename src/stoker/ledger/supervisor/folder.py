@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from stoker.errors import ConfigError
 from stoker.ledger.binary import Version
-from stoker.ledger.supervisor.admission import RESCUE, Log, Start
+from stoker.ledger.supervisor.admission import RESCUE, Log, StartMode
 from stoker.ledger.supervisor.wal import digest, read_log, segments
 from stoker.protocol import stored
 from stoker.system.durable import durable_file
@@ -28,7 +28,7 @@ OVERRIDE_S = 600
 _PEER_URL = re.compile(rb'"peerURLs":\["(https?://[\w.:\[\]-]+)"')
 
 
-class Stamp(Struct, frozen=True):
+class DiskStamp(Struct, frozen=True):
     """What etcd's own files do not say of a disk."""
 
     etcd: Version | None = None
@@ -44,12 +44,12 @@ class Stamp(Struct, frozen=True):
     checksum: int = 0
     """Of the rest. Earlier releases wrote none."""
 
-    def sealed(self) -> "Stamp":
+    def sealed(self) -> "DiskStamp":
         rest = stored.encode(replace(self, checksum=0))
         return replace(self, checksum=xxhash.xxh3_64_intdigest(rest))
 
 
-class Folder:
+class MemberFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.data = path / "etcd"
@@ -86,15 +86,15 @@ class Folder:
         paths = [self._stamp, self.data / "member/snap/db", *segments(self.data)]
         return [(self.path.is_dir(),), *map(_version, paths)]
 
-    def read_stamp(self) -> Stamp:
+    def read_stamp(self) -> DiskStamp:
         """A blank one if the disk has none that can be read."""
         try:
-            stamp = stored.decode(self._stamp.read_bytes(), Stamp)
+            stamp = stored.decode(self._stamp.read_bytes(), DiskStamp)
         except (OSError, IndexError, ValueError, ConfigError, msgspec.DecodeError) as error:
             if is_shortage(error):
                 raise
-            return Stamp()
-        return stamp if not stamp.checksum or stamp == stamp.sealed() else Stamp()
+            return DiskStamp()
+        return stamp if not stamp.checksum or stamp == stamp.sealed() else DiskStamp()
 
     def moved_from_elsewhere(self, peer_url: str) -> bool:
         """Whether the disk last served at another address. Its etcd would then call the members
@@ -117,7 +117,7 @@ class Folder:
                 raise
             return set()
 
-    def amend_stamp(self, **facts: object) -> Stamp:
+    def amend_stamp(self, **facts: object) -> DiskStamp:
         before = self.read_stamp()
         if (stamp := replace(before, **facts).sealed()) != before:
             with durable_file(self._stamp) as file:
@@ -129,18 +129,18 @@ class Folder:
         founding = self.read_stamp().founding + RESCUE + secrets.token_hex(8)
         self.amend_stamp(founding=founding, alone=True, members=members)
 
-    def leave_override(self, start: Start) -> None:
+    def leave_override(self, start: StartMode) -> None:
         draft = self._override.with_suffix(".draft")
         draft.write_text(start.name)
         draft.replace(self._override)
 
-    def override(self) -> Start | None:
+    def override(self) -> StartMode | None:
         """An operator's word, while it is fresh."""
         try:
             word, given = self._override.read_bytes(), self._override.stat().st_mtime
         except FileNotFoundError:
             return None
-        starts = {start.name.encode(): start for start in (Start.RESUME, Start.ALONE)}
+        starts = {start.name.encode(): start for start in (StartMode.RESUME, StartMode.ALONE)}
         return starts.get(word) if abs(time.time() - given) < OVERRIDE_S else None
 
     def drop_override(self) -> None:

@@ -14,7 +14,7 @@ from aiohttp import web
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.errors import ConfigError
-from stoker.ledger.supervisor.admission import Report
+from stoker.ledger.supervisor.admission import SupervisorReport
 from stoker.ledger.supervisor.member import url
 from stoker.ledger.supervisor.port import sharing
 from stoker.ledger.tls import member_context
@@ -34,7 +34,7 @@ _KEPT = b"kept"
 async def serving(
     member: LedgerMember,
     tls: TlsConfig | None,
-    report: Callable[[], Report | None],
+    report: Callable[[], SupervisorReport | None],
     check_soon: Callable[[], None],
     tokens: Callable[[], dict[str, bytes] | None],
     serve_blobs: Callable[[socket.socket], None] = lambda accepted: None,
@@ -84,11 +84,11 @@ async def gather(
     ledger: LedgerConfig,
     tls: TlsConfig | None,
     on_stranger: Callable[[LedgerMember], None] = lambda member: None,
-) -> dict[str, Report | None]:
+) -> dict[str, SupervisorReport | None]:
     """Every member's report, or None where none came from this ledger's supervisor."""
     peers = [member.peer for member in ledger.members]
 
-    async def ask(member: LedgerMember) -> Report | None:
+    async def ask(member: LedgerMember) -> SupervisorReport | None:
         try:
             report = await _report_of(member, tls, 2.0)
         except NO_ANSWER:
@@ -132,8 +132,12 @@ async def take_token(witness: LedgerMember, tls: TlsConfig | None, name: str) ->
     return None
 
 
-async def _report_of(member: LedgerMember, tls: TlsConfig | None, timeout_s: float) -> Report:
-    return msgspec.json.decode(await fetch(member.supervisor, _PATH, tls, timeout_s), type=Report)
+async def _report_of(
+    member: LedgerMember, tls: TlsConfig | None, timeout_s: float
+) -> SupervisorReport:
+    return msgspec.json.decode(
+        await fetch(member.supervisor, _PATH, tls, timeout_s), type=SupervisorReport
+    )
 
 
 async def fetch(

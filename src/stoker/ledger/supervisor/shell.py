@@ -20,19 +20,19 @@ from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import (
     Barrier,
     Log,
-    Report,
-    Start,
-    Wait,
+    NotYet,
+    StartMode,
+    SupervisorReport,
     after_barrier,
     by_override,
     majority_runs,
     rescuers,
     without_majority,
 )
-from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.member import check_ports, coarsen_timers, etcd_command, url
 from stoker.ledger.supervisor.raft_membership import RaftMembership
-from stoker.ledger.supervisor.tending import MAINTENANCE_S, POLL_S, Run, Setting
+from stoker.ledger.supervisor.tending import MAINTENANCE_S, POLL_S, EtcdProcess, MemberSetting
 from stoker.ledger.supervisor.wal import commit_whole_log
 from stoker.ledger.supervisor.witnesses import Witnesses
 from stoker.net.tls import server_context
@@ -62,16 +62,16 @@ class Supervisor:
         self._shards = shards
         self._ledger = ledger
         self._member = member
-        self._folder = Folder(folder)
+        self._folder = MemberFolder(folder)
         self._tls = tls
-        self._setting = Setting(ledger, member, self._folder, tls)
+        self._setting = MemberSetting(ledger, member, self._folder, tls)
         self._witnesses = Witnesses(self._setting)
         self._peer_url = url(member.peer, tls)
         self._fingerprint: object = None
         """Of the disk as it was when the next two were read."""
         self._log: Log | None = None
         self._moved = False
-        self._run: Run | None = None
+        self._run: EtcdProcess | None = None
         self._waiting = ""
         self._vouching = False
         """It may be about to start on a proof, so no other must count it as stopped."""
@@ -161,23 +161,25 @@ class Supervisor:
         """Until a member has caught up since its start, its own disk may be an old one."""
         return self._run.tokens if self._run and self._run.checked else None
 
-    def _report(self) -> Report | None:
+    def _report(self) -> SupervisorReport | None:
         peers = tuple(member.peer for member in self._ledger.members)
         if run := self._run:
             learner = self._folder.is_learner(run.log)
             starting = not (run.served if learner else run.checked)
             unchecked, steady = not run.checked, run.links.steady
-            return Report(run.log, True, learner, "", starting, peers, False, unchecked, steady)
+            return SupervisorReport(
+                run.log, True, learner, "", starting, peers, False, unchecked, steady
+            )
         if self._vouching or self._fingerprint != self._folder.fingerprint():
             return None
         return self._as_stopped(peers)
 
-    def _as_stopped(self, peers: tuple[str, ...] = ()) -> Report:
+    def _as_stopped(self, peers: tuple[str, ...] = ()) -> SupervisorReport:
         barred = self._folder.is_learner(self._log) or self._distrusted or self._moved
         giving_way = asyncio.get_running_loop().time() < self._giving_way_until
         delayed = not barred and (giving_way or bool(self._hindrance))
         unfit = barred or delayed
-        report = Report(self._log, False, unfit, self._waiting, False, peers, delayed)
+        report = SupervisorReport(self._log, False, unfit, self._waiting, False, peers, delayed)
         return replace(report, unchecked=True, stop=self._stop)
 
     @property
@@ -205,41 +207,41 @@ class Supervisor:
             await self._read_disk()
             try:
                 verdict = await self._decide(membership)
-                if isinstance(verdict, Start):
+                if isinstance(verdict, StartMode):
                     return await self._prepare(verdict, membership)
             except LedgerUnavailable as error:
-                verdict = Wait(str(error))
+                verdict = NotYet(str(error))
             self._waiting, self._vouching = verdict.reason, False
             if clock() - complained_at >= _COMPLAINT_GAP_S:
                 log.warning("not starting yet: %s", verdict.reason)
                 complained_at = clock()
             await asyncio.sleep(POLL_S)
 
-    async def _decide(self, membership: RaftMembership) -> Start | Wait:
+    async def _decide(self, membership: RaftMembership) -> StartMode | NotYet:
         if self._proof and await self._may_carry_on():
             self._proof = ""
-            return Start.RESUME
+            return StartMode.RESUME
         await self._pass_proof_on()
         barrier: Barrier | None = None
         with contextlib.suppress(LedgerUnavailable):
             barrier = await membership.barrier()
             self._folder.drop_override()
         if hindrance := self._hindrance:
-            return Wait(hindrance)
+            return NotYet(hindrance)
         if barrier is None:
             return await self._decide_without_majority(membership)
         counted = self._folder.read_stamp().members
         if wait := self._miscounted({} if counted else await self._gather()):
             return wait
-        me = Report(self._log, unfit=self._distrusted or self._wrong)
+        me = SupervisorReport(self._log, unfit=self._distrusted or self._wrong)
         verdict = after_barrier(me, barrier)
-        if verdict is not Start.RESUME and me.log and not me.unfit:
+        if verdict is not StartMode.RESUME and me.log and not me.unfit:
             verdicts = [after_barrier(me, each) for each in await membership.second_opinions()]
-            verdict = Start.RESUME if Start.RESUME in verdicts else verdict
-        if verdict is Start.RESUME:
+            verdict = StartMode.RESUME if StartMode.RESUME in verdicts else verdict
+        if verdict is StartMode.RESUME:
             if not await self._witnesses.spend():
                 await self._witnesses.dismiss(self._member.name, barrier.unseated)
-        elif verdict in (Start.REJOIN, Start.TAKE_SEAT):
+        elif verdict in (StartMode.REJOIN, StartMode.TAKE_SEAT):
             # It votes under a new id, so what a token says of the old one stays true.
             with contextlib.suppress(LedgerUnavailable):
                 await self._witnesses.dismiss(self._member.name)
@@ -261,69 +263,69 @@ class Supervisor:
             await self._witnesses.tell(self._proof)
         self._proof, self._vouching = "", False
 
-    async def _decide_without_majority(self, membership: RaftMembership) -> Start | Wait:
+    async def _decide_without_majority(self, membership: RaftMembership) -> StartMode | NotYet:
         name, strangers = self._member.name, list[LedgerMember]()
         gathered = await self._gather(strangers.append)
         if rescued := ", ".join(rescuers(self._log, gathered)):
-            return Wait(
+            return NotYet(
                 f"its disk is from before a start alone, and it copies {rescued} once that runs. "
                 "To give up all that was written since, move those data folders away"
             )
         word = self._folder.override() if self._log and self._log.readable else None
         # `force-start --alone` has made sure that the members which a moved disk names are down.
-        applies = word is Start.ALONE or not self._moved
+        applies = word is StartMode.ALONE or not self._moved
         if word and applies and (forced := by_override(word, gathered)):
-            if isinstance(forced, Start):
+            if isinstance(forced, StartMode):
                 log.warning("starting on an operator's word: confirmed writes may be lost")
                 with contextlib.suppress(LedgerUnavailable):
                     await self._witnesses.dismiss(name)
             return forced
         if self._moved:
-            return Wait(
+            return NotYet(
                 f"its disk served at another address than {self._peer_url}, so it may be a copy of "
                 "another cluster's. To copy or move a cluster, back it up and restore it"
             )
         if strangers:
-            return Wait(f"the supervisor at {strangers[0].supervisor} belongs to another cluster")
+            return NotYet(f"the supervisor at {strangers[0].supervisor} belongs to another cluster")
         if wait := self._miscounted(gathered):
             return wait
-        if (verdict := without_majority(name, gathered)) is Start.RESUME:
+        if (verdict := without_majority(name, gathered)) is StartMode.RESUME:
             # A member that has spent its tokens by now shows in the second reports.
             await self._witnesses.dismiss(reports.EVERYONE)
             again = await self._gather()
             if _stops(again) != _stops(gathered):
-                return Wait("another member has just started or stopped")
+                return NotYet("another member has just started or stopped")
             return without_majority(name, again)
         # The barrier has failed, so a majority that is said to run cannot commit without it.
         stuck = None in gathered.values() or majority_runs(gathered)
         fit = (me := gathered[name]) and not me.unfit
         if stuck and fit and (stop := self._witnesses.at_hand(gathered)):
             self._vouching = True
-            return Start.RESUME if await self._witnesses.vouch(stop) else verdict
-        if fit and verdict is not Start.FOUND and await self._has_partner(membership, gathered):
-            return Start.RESUME
+            return StartMode.RESUME if await self._witnesses.vouch(stop) else verdict
+        if fit and verdict is not StartMode.FOUND and await self._has_partner(membership, gathered):
+            return StartMode.RESUME
         return verdict
 
     async def _has_partner(
-        self, membership: RaftMembership, gathered: Mapping[str, Report | None]
+        self, membership: RaftMembership, gathered: Mapping[str, SupervisorReport | None]
     ) -> bool:
         """Whether it may resume as one of only two voters, as after a rescue or a replacement."""
         for name, report in gathered.items():
             if not report or report.unchecked:
                 continue
             barrier = await membership.partners_word(name)
-            if barrier and after_barrier(Report(self._log), barrier) is Start.RESUME:
+            if barrier and after_barrier(SupervisorReport(self._log), barrier) is StartMode.RESUME:
                 await self._witnesses.dismiss(self._member.name, barrier.unseated)
                 return True
         return False
 
     async def _gather(
         self, on_stranger: Callable[[LedgerMember], None] = lambda member: None
-    ) -> dict[str, Report | None]:
+    ) -> dict[str, SupervisorReport | None]:
         gathered = await reports.gather(self._ledger, self._tls, on_stranger)
         return gathered | {self._member.name: self._report()}
 
-    def _miscounted(self, gathered: Mapping[str, Report | None]) -> Wait | None:
+    def _miscounted(self, gathered: Mapping[str, SupervisorReport | None]) -> NotYet | None:
         """With another number of members in its file, it would count another majority than etcd."""
         counts = {len(each.peers) for each in gathered.values() if each and each.used}
         stamped, count = self._folder.read_stamp().members, len(self._ledger.members)
@@ -335,35 +337,39 @@ class Supervisor:
         )
         if stamped:
             raise ConfigError(cause)
-        return Wait(cause)  # It may be the other member's file that is wrong.
+        return NotYet(cause)  # It may be the other member's file that is wrong.
 
-    async def _prepare(self, start: Start, membership: RaftMembership) -> tuple[Version, list[str]]:
+    async def _prepare(
+        self, start: StartMode, membership: RaftMembership
+    ) -> tuple[Version, list[str]]:
         version, peers = self._vet_etcd(), None
         settings = self._ledger, self._member, self._folder.data, self._tls, self._shards
         command = partial(etcd_command, version, *settings)
         check_flags(command())
-        if start in (Start.REJOIN, Start.TAKE_SEAT):
+        if start in (StartMode.REJOIN, StartMode.TAKE_SEAT):
             await membership.check_joinable(version)
             self._folder.mark_learner(self._log)
-            peers = await (membership.reseat() if start is Start.REJOIN else membership.peers())
+            peers = await (membership.reseat() if start is StartMode.REJOIN else membership.peers())
             self._log = self._fingerprint = None
             await asyncio.to_thread(self._folder.discard_data)
         elif self._fingerprint != self._folder.fingerprint():
             raise LedgerUnavailable("its disk has just changed")
         self._folder.drop_override()
-        if start is Start.ALONE:
+        if start is StartMode.ALONE:
             self._folder.mark_rescue(len(self._ledger.members))
             await asyncio.to_thread(commit_whole_log, self._folder.data)
             await self._read_disk()
         self._witnesses.reserve_room()
         log.info("starting etcd", extra={"how": start.name.lower()})
-        return version, command(peers) + (["--force-new-cluster"] if start is Start.ALONE else [])
+        return version, command(peers) + (
+            ["--force-new-cluster"] if start is StartMode.ALONE else []
+        )
 
     async def _run_etcd(
         self, version: Version, command: list[str], membership: RaftMembership
     ) -> bool:
         """Returns whether it ever answered."""
-        self._run = run = Run(self._setting, membership, self._log, self._patience_s)
+        self._run = run = EtcdProcess(self._setting, membership, self._log, self._patience_s)
         run.proven, self._vouching = self._vouching, False
         try:
             code = await run.until_exit(version, command)
@@ -383,7 +389,7 @@ class Supervisor:
         self._patience_s = min(2 * self._patience_s, _PATIENCE_MAX_S) if run.hung else _PATIENCE_S
         return run.served
 
-    async def _keep_proof(self, run: Run) -> None:
+    async def _keep_proof(self, run: EtcdProcess) -> None:
         """A log forgets nothing if it has caught up since the start, or was `proven` at it."""
         if run.wrong and run.stopped:  # The majority can spare it, so it must copy the ledger.
             return
@@ -394,5 +400,5 @@ class Supervisor:
                     self._proof, self._vouching = run.digest, True
 
 
-def _stops(gathered: Mapping[str, Report | None]) -> dict[str, str]:
+def _stops(gathered: Mapping[str, SupervisorReport | None]) -> dict[str, str]:
     return {name: report.stop for name, report in gathered.items() if report}

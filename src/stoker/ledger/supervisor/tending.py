@@ -15,10 +15,10 @@ from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.history import mark_term
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
-from stoker.ledger.supervisor.admission import Log, Report, Wait, starters
+from stoker.ledger.supervisor.admission import Log, NotYet, SupervisorReport, starters
 from stoker.ledger.supervisor.blob_process import BlobProcess, BlobSpec
-from stoker.ledger.supervisor.comparison import Verdict, examine
-from stoker.ledger.supervisor.folder import Folder, OpenLog
+from stoker.ledger.supervisor.comparison import DataVerdict, examine
+from stoker.ledger.supervisor.folder import MemberFolder, OpenLog
 from stoker.ledger.supervisor.leadership import Leadership
 from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.maintenance import Maintenance
@@ -43,16 +43,20 @@ _ALERT_GAP_S = 30.0
 _SLOWEST_LOAD_BYTES_PER_S = 20e6
 
 
-class Setting(NamedTuple):
+class MemberSetting(NamedTuple):
     ledger: LedgerConfig
     member: LedgerMember
-    folder: Folder
+    folder: MemberFolder
     tls: TlsConfig | None
 
 
-class Run:
+class EtcdProcess:
     def __init__(
-        self, setting: Setting, membership: RaftMembership, disk: Log | None, patience_s: float
+        self,
+        setting: MemberSetting,
+        membership: RaftMembership,
+        disk: Log | None,
+        patience_s: float,
     ) -> None:
         self._ledger, self._member, self._folder, self._tls = setting
         self._membership = membership
@@ -331,9 +335,9 @@ class Run:
             verdict, differ = await examine(ledger, own)
             if differ and not self.checked:
                 await reports.ask_to_check(self._ledger, self._tls)
-            self.wrong = verdict is Verdict.WRONG
+            self.wrong = verdict is DataVerdict.WRONG
             # In a dispute, a member that has been right since its start stays in use.
-            self.checked = verdict is Verdict.SOUND or (self.checked and not self.wrong)
+            self.checked = verdict is DataVerdict.SOUND or (self.checked and not self.wrong)
             if self.checked:
                 return
         why = "its data differs from the other members'"
@@ -375,8 +379,8 @@ class Run:
     async def _in_the_way(self) -> bool:
         """Whether a waiting member could start in this one's place."""
         gathered = await reports.gather(self._ledger, self._tls)
-        gathered[self._member.name] = Report(self.log, unfit=True, delayed=True)
-        return not isinstance(starters(gathered), Wait)
+        gathered[self._member.name] = SupervisorReport(self.log, unfit=True, delayed=True)
+        return not isinstance(starters(gathered), NotYet)
 
     async def _reclaim_wal(self) -> None:
         with contextlib.closing(WalReclaimer(self._folder.data)) as wal_reclaimer:

@@ -23,27 +23,27 @@ from msgspec import Struct
 
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
-from stoker.ledger.supervisor.admission import Report
-from stoker.ledger.supervisor.tending import Setting
+from stoker.ledger.supervisor.admission import SupervisorReport
+from stoker.ledger.supervisor.tending import MemberSetting
 from stoker.system.durable import durable_file
 
 _ROOM_BYTES = 1 << 16
 
 
-class Stop(Struct):
+class WitnessedStop(Struct):
     nonce: str
     witnesses: list[str]
 
 
 class Witnesses:
-    def __init__(self, setting: Setting) -> None:
+    def __init__(self, setting: MemberSetting) -> None:
         ledger, member, self._folder, self._tls = setting
         self._name = member.name
         self._peers = {each.name: each for each in ledger.members if each != member}
         self._needed = len(ledger.members) // 2
         self._file = self._folder.data / "stop"
         self._room = self._folder.path / "reserved"
-        self._told: Stop | None = None
+        self._told: WitnessedStop | None = None
         """What the file is to hold, in case the disk did not take it."""
 
     def reserve_room(self) -> None:
@@ -60,20 +60,20 @@ class Witnesses:
         )
         keeping = zip(self._peers, await asyncio.gather(*told), strict=True)
         witnesses = [name for name, keeps in keeping if keeps][: self._needed]
-        self._told = Stop(nonce, witnesses)
+        self._told = WitnessedStop(nonce, witnesses)
         with contextlib.suppress(OSError):
             self._room.unlink(missing_ok=True)
             with durable_file(self._file) as file:
                 file.write(msgspec.json.encode(self._told))
 
-    def at_hand(self, gathered: Mapping[str, Report | None]) -> Stop | None:
+    def at_hand(self, gathered: Mapping[str, SupervisorReport | None]) -> WitnessedStop | None:
         """The member's last stop, if all of its witnesses run."""
         if (stop := self._last_stop()) is None:
             return None
         running = {name for name in self._peers if (each := gathered[name]) and each.running}
         return stop if len(running.intersection(stop.witnesses)) == self._needed > 0 else None
 
-    async def vouch(self, stop: Stop) -> bool:
+    async def vouch(self, stop: WitnessedStop) -> bool:
         """Whether the member may start now. This spends the proof."""
         digest = await asyncio.to_thread(self._folder.digest_log)
         tokens = await self._take(stop.witnesses, self._name)
@@ -101,9 +101,9 @@ class Witnesses:
         with contextlib.suppress(OSError):
             self._file.unlink()
 
-    def _last_stop(self) -> Stop | None:
+    def _last_stop(self) -> WitnessedStop | None:
         try:
-            return self._told or msgspec.json.decode(self._file.read_bytes(), type=Stop)
+            return self._told or msgspec.json.decode(self._file.read_bytes(), type=WitnessedStop)
         except (OSError, ValueError, msgspec.DecodeError):
             return None
 

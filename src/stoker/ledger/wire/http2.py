@@ -23,11 +23,11 @@ _SETTING = struct.Struct(">HI")
 _WORD = struct.Struct(">I")
 
 
-class Broken(Exception):
+class ConnectionBroken(Exception):
     """The connection cannot be used any more."""
 
 
-class Response(NamedTuple):
+class Http2Response(NamedTuple):
     stream: int
     headers: dict[str, str]
     """With the trailers. Empty if the server reset the stream."""
@@ -95,7 +95,7 @@ class Http2:
             self._frame(_PING, _ACK, 0, payload)
         self.pings.clear()
 
-    def receive(self, data: bytes) -> list[Response]:
+    def receive(self, data: bytes) -> list[Http2Response]:
         """Returns the responses that these bytes complete."""
         buffer, offset, responses = self._in, 0, []
         buffer += data
@@ -109,7 +109,7 @@ class Http2:
                 if self._handle(word & 0xFF, flags, number, bytes(buffer[start:end])):
                     responses += self._finish(number)
         except (struct.error, hpack.HPACKError, IndexError, UnicodeDecodeError) as error:
-            raise Broken(f"it does not speak HTTP/2: {error}") from None
+            raise ConnectionBroken(f"it does not speak HTTP/2: {error}") from None
         del buffer[:offset]
         return responses
 
@@ -137,7 +137,7 @@ class Http2:
         elif kind == _PING and not flags & _ACK:
             self.pings.append(payload)
         elif kind == _GOAWAY:
-            raise Broken("it is shutting down")
+            raise ConnectionBroken("it is shutting down")
         return False
 
     def _on_headers(self, kind: int, flags: int, number: int, payload: bytes) -> bool:
@@ -175,14 +175,14 @@ class Http2:
             stream.window += more
         self._send_bodies()
 
-    def _finish(self, number: int) -> list[Response]:
+    def _finish(self, number: int) -> list[Http2Response]:
         if (stream := self.streams.get(number)) is None:
             return []
         if stream.unsent:
             self.cancel(number)
         else:
             del self.streams[number]
-        return [Response(number, stream.headers, b"".join(stream.body))]
+        return [Http2Response(number, stream.headers, b"".join(stream.body))]
 
     def _count(self, size: int) -> None:
         """Only the connection's window needs topping up: no one response is as large as its own."""

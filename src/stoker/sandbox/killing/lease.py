@@ -9,7 +9,7 @@ import threading
 from stoker.sandbox.killing.timer import KernelTimer, watchdog_clock
 
 
-class Lease:
+class WorkerLease:
     """Puts this worker, which leads its group, under the lease. It dies if that cannot be done.
 
     The worker has a timer of its own as well. A suspended machine's alarms stand still, and its

@@ -19,7 +19,7 @@ from .kill_switch import KillSwitch, exists
 from .timer import KernelTimer, watchdog_clock
 
 
-class _Group:
+class _ProcessGroup:
     """The kill switch kills it when the lease watchdog dies. The alarm does if the lease watchdog
     is frozen, and cannot."""
 
@@ -42,7 +42,7 @@ class _LeaseWatchdog:
     def __init__(self, published: "memoryview[float]") -> None:
         self._published = published
         self._timer = KernelTimer(signal.SIGKILL)
-        self._groups: list[_Group] = []
+        self._groups: list[_ProcessGroup] = []
         self._askers: list[socket.socket] = []
         self._port: socket.socket | None = None
         self._warned = False
@@ -58,7 +58,7 @@ class _LeaseWatchdog:
 
     def take(self, number: int, asker: socket.socket) -> None:
         try:
-            group = _Group(number)
+            group = _ProcessGroup(number)
         except OSError:
             return asker.close()
         self._groups.append(group)

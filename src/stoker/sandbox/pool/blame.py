@@ -4,8 +4,8 @@ import signal
 from typing import TypeVar
 
 from stoker.protocol.outcomes import Result, Retry, failed
-from stoker.sandbox.jobs import Job
-from stoker.sandbox.pool.process import Caller, Worker
+from stoker.sandbox.jobs import SandboxJob
+from stoker.sandbox.pool.process import ToolUser, ToolWorker
 
 STRIKES_TO_ISOLATE = 2
 SUSPECTS_MAX = 100_000
@@ -26,17 +26,17 @@ class Suspects:
         self._strikes: dict[str, int] = {}
         self._sigkilled: dict[str, None] = {}
         """Calls whose worker has had SIGKILL from outside. A strike can have other causes."""
-        self._guilty: dict[Caller, None] = {}
-        self._alone: list[Job] = []
+        self._guilty: dict[ToolUser, None] = {}
+        self._alone: list[SandboxJob] = []
 
-    def convict(self, caller: Caller) -> None:
+    def convict(self, caller: ToolUser) -> None:
         _remember(self._guilty, caller)
 
-    def includes(self, job: Job) -> bool:
+    def includes(self, job: SandboxJob) -> bool:
         is_struck = self._strikes.get(job.run.key, 0) >= STRIKES_TO_ISOLATE
         return is_struck or caller_of(job) in self._guilty
 
-    def sets_apart(self, job: Job) -> bool:
+    def sets_apart(self, job: SandboxJob) -> bool:
         """Whether a job that is about to begin gets a worker of its own."""
         if self._guilty and caller_of(job) in self._guilty:
             return True
@@ -47,15 +47,15 @@ class Suspects:
             self._alone.append(job)
         return has_room
 
-    def strike(self, job: Job, strikes: int = 1) -> None:
+    def strike(self, job: SandboxJob, strikes: int = 1) -> None:
         self._strikes[job.run.key] = self._strikes.pop(job.run.key, 0) + strikes
         if len(self._strikes) > SUSPECTS_MAX:
             self._strikes = dict(list(self._strikes.items())[-SUSPECTS_MAX // 2 :])
 
-    def had_sigkill(self, job: Job) -> bool:
+    def had_sigkill(self, job: SandboxJob) -> bool:
         return job.run.key in self._sigkilled
 
-    def culprit(self, worker: Worker, exit_code: int) -> Job | None:
+    def culprit(self, worker: ToolWorker, exit_code: int) -> SandboxJob | None:
         """SIGKILL comes from outside, from an operator or for memory, so once proves nothing.
         Nor does twice, if the second worker died before it had read the call."""
         jobs, on_loop = worker.jobs.values(), worker.on_loop
@@ -78,12 +78,12 @@ def _remember(suspects: dict[T, None], suspect: T) -> None:
         del suspects[next(iter(suspects))]
 
 
-def caller_of(job: Job) -> Caller:
+def caller_of(job: SandboxJob) -> ToolUser:
     name = job.invoke.name
-    return Caller(job.run.session, name.rpartition(".")[0] if job.invoke.target else name)
+    return ToolUser(job.run.session, name.rpartition(".")[0] if job.invoke.target else name)
 
 
-def crashed(job: Job, exit_code: int) -> Result:
+def crashed(job: SandboxJob, exit_code: int) -> Result:
     how = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
     return failed("Crashed", f"{job.invoke.name} ended its worker ({how})", Retry.COUNTED)
 

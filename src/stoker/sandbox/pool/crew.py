@@ -9,8 +9,8 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from itertools import chain, islice
 
-from stoker.sandbox.jobs import Job
-from stoker.sandbox.pool.process import Worker
+from stoker.sandbox.jobs import SandboxJob
+from stoker.sandbox.pool.process import ToolWorker
 
 SPARES, SHARED_SPARES = 4, 2
 """New workers that are kept warm, if the app has routines of that crew."""
@@ -25,7 +25,7 @@ KEPT_IDLE_S = 600.0
 TIGHT_IDLE_S = 10.0
 """When room is tight, kept workers that have been idle this long go, a tenth at a time."""
 
-Handed = Iterable[tuple[Job, Worker]]
+Handed = Iterable[tuple[SandboxJob, ToolWorker]]
 """Waiting jobs that can now begin."""
 
 
@@ -40,25 +40,25 @@ class Crew(ABC):
         self.wanted = 0
         """How many new workers should be ready for the next job."""
         self.starting = 0
-        self.workers: dict[Worker, None] = {}
-        self.waiting: dict[int, Job] = {}
-        self._new: dict[Worker, None] = {}
+        self.workers: dict[ToolWorker, None] = {}
+        self.waiting: dict[int, SandboxJob] = {}
+        self._new: dict[ToolWorker, None] = {}
         """These have run nothing, so they can serve any tenant."""
-        self._spare: dict[Worker, None] = {}
+        self._spare: dict[ToolWorker, None] = {}
         """These belong to a tenant, and hold nothing that would be missed."""
-        self._kept: dict[Worker, None] = {}
+        self._kept: dict[ToolWorker, None] = {}
         """These hold an object, or something that runs. All are in the order of falling idle."""
 
     @abstractmethod
-    def take(self, job: Job, tenant: str) -> Worker | None:
+    def take(self, job: SandboxJob, tenant: str) -> ToolWorker | None:
         """A worker that is ready for it. If there is none, the job is put in `waiting`."""
 
     @abstractmethod
-    def joined(self, worker: Worker) -> Handed:
+    def joined(self, worker: ToolWorker) -> Handed:
         """Take in a new worker."""
 
     @abstractmethod
-    def finished(self, worker: Worker, job: Job, now: float) -> Handed:
+    def finished(self, worker: ToolWorker, job: SandboxJob, now: float) -> Handed:
         """Its last call has ended, and it lives on."""
 
     @abstractmethod
@@ -75,26 +75,26 @@ class Crew(ABC):
         """Its jobs need a new worker, or would."""
         return bool(self.waiting or (self.wanted and self.starting == len(self.workers)))
 
-    def occupy(self, worker: Worker) -> None:
+    def occupy(self, worker: ToolWorker) -> None:
         """It is idle no more."""
         for idle in (self._new, self._spare, self._kept):
             idle.pop(worker, None)
 
-    def retire(self, worker: Worker) -> None:
+    def retire(self, worker: ToolWorker) -> None:
         """Give it no more work."""
         self.occupy(worker)
 
-    def dismiss(self, worker: Worker) -> None:
+    def dismiss(self, worker: ToolWorker) -> None:
         self.retire(worker)
         worker.kill()
 
-    def left(self, worker: Worker) -> None:
+    def left(self, worker: ToolWorker) -> None:
         self.dismiss(worker)
         worker.close()
         del self.workers[worker]
         self.starting -= not worker.ready
 
-    def surplus(self, now: float, tight: bool) -> list[Worker]:
+    def surplus(self, now: float, tight: bool) -> list[ToolWorker]:
         """Idle workers that should end. Objects that run nothing go first: a restore undoes it."""
         stay, idle_s = (0, SHARED_IDLE_S) if self.shared else (self.wanted, SPARE_IDLE_S)
         extra = chain(_oldest(self._spare, stay), _oldest(self._new, self.wanted))
@@ -112,7 +112,7 @@ class Crew(ABC):
     def _kept_since(self, then: float) -> int:
         return sum(worker.idle_since < then for worker in self._kept)
 
-    def _rest(self, worker: Worker, now: float, keep: bool) -> None:
+    def _rest(self, worker: ToolWorker, now: float, keep: bool) -> None:
         worker.idle_since = now
         (self._kept if keep else self._spare)[worker] = None
         self._dismiss_spares(len(self._spare) - self._slots)
@@ -122,5 +122,5 @@ class Crew(ABC):
             self.dismiss(worker)
 
 
-def _oldest(idle: dict[Worker, None], but: int) -> Iterable[Worker]:
+def _oldest(idle: dict[ToolWorker, None], but: int) -> Iterable[ToolWorker]:
     return islice(idle, max(0, len(idle) - but))

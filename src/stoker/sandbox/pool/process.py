@@ -14,7 +14,7 @@ from typing import NamedTuple
 import psutil
 
 from stoker.protocol.outcomes import Result
-from stoker.sandbox.jobs import Job
+from stoker.sandbox.jobs import SandboxJob
 from stoker.sandbox.killing.kill_switch import KillSwitch
 from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.killing.trees import children_of, kill_tree
@@ -27,27 +27,27 @@ from stoker.sandbox.pipe import (
     SLOT_BYTES,
     WAKE_MS,
     FromWorker,
-    Pipe,
+    ToolPipe,
     ToWorker,
 )
 from stoker.sandbox.pool.forker import Forker
 
 
-class Caller(NamedTuple):
+class ToolUser(NamedTuple):
     """One session's use of one tool or class."""
 
     session: str
     code: str
 
 
-class Worker:
+class ToolWorker:
     def __init__(
         self,
         forker: Forker,
         stateful: bool,
         shared: bool,
         watchdog: LeaseWatchdog | None,
-        receive: Callable[["Worker", FromWorker], None],
+        receive: Callable[["ToolWorker", FromWorker], None],
     ) -> None:
         self.stateful, self.shared, self._forker = stateful, shared, forker
         self.ready = False
@@ -68,10 +68,10 @@ class Worker:
         self._progress = -1
         self._pid = 0
         self._cpu_s: float | None = None
-        self.jobs: dict[int, Job] = {}
+        self.jobs: dict[int, SandboxJob] = {}
         self.acknowledged: set[int] = set()
         """The numbers of the calls for which it has sent `Received`."""
-        self.objects: dict[str, Caller] = {}
+        self.objects: dict[str, ToolUser] = {}
         self.forgetting: set[str] = set()
         self.remove_temporary: Callable[[], object] = bool
         self._ending = asyncio.Event()
@@ -87,12 +87,12 @@ class Worker:
             self._reaper = forker.fork(
                 shared, [*given, *(watchdog.for_workers if watchdog else ())]
             )
-        self.pipe: Pipe[FromWorker] = Pipe(
+        self.pipe: ToolPipe[FromWorker] = ToolPipe(
             pipe, FromWorker, partial(receive, self), self._ending.set
         )
 
     @property
-    def on_loop(self) -> Job | None:
+    def on_loop(self) -> SandboxJob | None:
         """The job whose code is running at this instant, or was when the worker died."""
         return self.jobs.get(self._slot[RUNNING])
 

@@ -29,7 +29,7 @@ _CGROUPS = {
 }
 
 
-class Room:
+class Headroom:
     def __init__(self) -> None:
         files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._workers_max = inf if files_max < 0 else files_max // DESCRIPTORS_EACH

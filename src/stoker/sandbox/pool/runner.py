@@ -8,31 +8,31 @@ from functools import partial
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import ConfigError
-from stoker.protocol.outcomes import Result, Retry, Status, failed
-from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
+from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, failed
+from stoker.sandbox.jobs import Prepare, RunnerEvents, SandboxJob
 from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES
 from stoker.sandbox.killing.timer import watchdog_clock
 from stoker.sandbox.pipe import (
     GRACE_S,
-    Begin,
-    Broken,
+    AppBroken,
+    BeginCall,
+    CallEnded,
     Catalog,
-    Ended,
-    Forget,
+    ForgetObject,
     FromWorker,
-    Gone,
+    ObjectGone,
     Prepared,
     Received,
     Saving,
     Shown,
-    Stop,
+    StopCall,
     Stopped,
     Traits,
     Unstoppable,
 )
 from stoker.sandbox.pool.blame import STRIKES_TO_ISOLATE, Suspects, caller_of, crashed, worker_lost
 from stoker.sandbox.pool.crew import CORES, SHARED_SPARES, SPARES, Crew, Handed
-from stoker.sandbox.pool.process import Caller, Worker
+from stoker.sandbox.pool.process import ToolUser, ToolWorker
 from stoker.sandbox.pool.shared import EVERYONE, SharedCrew
 from stoker.sandbox.pool.snapshots import Snapshots
 from stoker.sandbox.pool.solo import SoloCrew
@@ -53,7 +53,7 @@ _UNKNOWN = Traits()
 log = logging.getLogger(__name__)
 
 
-class WorkerPool:
+class ToolWorkerPool:
     def __init__(self, ctx: NodeContext) -> None:
         self._ctx = ctx
         slots = sum(each.slots for each in ctx.node.instances if each.pool == SANDBOX_POOL)
@@ -68,13 +68,13 @@ class WorkerPool:
         self._snapshots = Snapshots()
         self._temporary = TemporaryFolders(ctx.cluster.directories)
         self._routines: dict[str, dict[str, Traits]] = {}
-        self._early: dict[int, Job] = {}
+        self._early: dict[int, SandboxJob] = {}
         """Jobs that came before the first worker had said what the app's routines are, or
         before workers had a new mount."""
-        self._after_death: dict[int, Job] = {}
+        self._after_death: dict[int, SandboxJob] = {}
         """Jobs whose object's last worker is still being killed."""
-        self._placed: dict[int, Worker] = {}
-        self._homes: dict[str, Worker] = {}
+        self._placed: dict[int, ToolWorker] = {}
+        self._homes: dict[str, ToolWorker] = {}
         self._suspects = Suspects()
         self._logged: set[str] = set()
         """Advice, and the tools that leave something. Each is logged once."""
@@ -107,7 +107,7 @@ class WorkerPool:
             await self._spawner.stop()
             await self._temporary.close()
 
-    def keeping(self, job: Job) -> Keeping | None:
+    def keeping(self, job: SandboxJob) -> Keeping | None:
         return self._traits(job).keeping
 
     def programs(self, object_id: str) -> Programs:
@@ -127,7 +127,7 @@ class WorkerPool:
 
     # What the sandbox state asks for.
 
-    def begin(self, job: Job) -> None:
+    def begin(self, job: SandboxJob) -> None:
         if not self._routines:
             self._early[job.number] = job
             return
@@ -163,28 +163,28 @@ class WorkerPool:
         if not worker or len(worker.jobs) == 1:
             self._spawner.replenish(crew)
 
-    def _is_of_a_second_tenant(self, job: Job) -> bool:
+    def _is_of_a_second_tenant(self, job: SandboxJob) -> bool:
         """An operator can name tenants that the cluster's file does not have."""
         if self._first_tenant is None:
             self._first_tenant = job.invoke.tenant
         return job.invoke.tenant != self._first_tenant
 
-    def stop(self, job: Job) -> None:
+    def stop(self, job: SandboxJob) -> None:
         worker, target = self._placed.get(job.number), job.invoke.target
         if worker is None:
             queues = (self._early, self._after_death, *(crew.waiting for crew in self._crews))
             if any(queue.pop(job.number, None) for queue in queues):
                 self._soon(self._events.ended, job, worker_lost())
         elif job.keeps and target:
-            worker.send(Stop(job.number, target.object, keeps=True))
+            worker.send(StopCall(job.number, target.object, keeps=True))
             self._insist(worker, partial(self._interrupt, worker, job), caller_of(job))
         elif self._traits(job).isolated:
             self._dismiss(worker)
         elif job.number not in worker.results:
-            worker.send(Stop(job.number, target.object if target else None))
+            worker.send(StopCall(job.number, target.object if target else None))
             self._insist(worker, lambda: job.number in worker.jobs, caller_of(job))
 
-    def _interrupt(self, worker: Worker, job: Job) -> bool:
+    def _interrupt(self, worker: ToolWorker, job: SandboxJob) -> bool:
         """False if it has ended."""
         if (runs := job.number in worker.jobs) and self._traits(job).isolated:
             worker.interrupt()
@@ -199,22 +199,24 @@ class WorkerPool:
             if not worker.shared:
                 self._crew_of[worker].retire(worker)
             worker.forgetting.add(object_id)
-            worker.send(Forget(object_id))
+            worker.send(ForgetObject(object_id))
             self._insist(worker, lambda: object_id in worker.forgetting, worker.objects[object_id])
 
-    def _traits(self, job: Job) -> Traits:
+    def _traits(self, job: SandboxJob) -> Traits:
         routines = self._routines.get(job.invoke.version)
         return routines.get(job.invoke.name, _UNKNOWN) if routines else _UNKNOWN
 
     def _soon(self, event: Callable[..., None], *args: object) -> None:
         asyncio.get_running_loop().call_soon(event, *args)
 
-    def _hand(self, job: Job, worker: Worker) -> None:
+    def _hand(self, job: SandboxJob, worker: ToolWorker) -> None:
         if not worker.jobs:
             self._crew_of[worker].occupy(worker)
         worker.jobs[job.number], self._placed[job.number] = job, worker
         asks = self._suspects.had_sigkill(job)
-        begin = Begin(job.number, job.prepare, job.run, job.saved, asks, job.directory, job.keeps)
+        begin = BeginCall(
+            job.number, job.prepare, job.run, job.saved, asks, job.directory, job.keeps
+        )
         if job.prepare is Prepare.REUSE:
             worker.send(begin)
             return self._events.started(job)
@@ -235,11 +237,15 @@ class WorkerPool:
 
     # Ending workers.
 
-    def _dismiss(self, worker: Worker) -> None:
+    def _dismiss(self, worker: ToolWorker) -> None:
         self._crew_of[worker].dismiss(worker)
 
     def _insist(
-        self, worker: Worker, pending: Callable[[], bool], caller: Caller, steps: int = GRACE_STEPS
+        self,
+        worker: ToolWorker,
+        pending: Callable[[], bool],
+        caller: ToolUser,
+        steps: int = GRACE_STEPS,
     ) -> None:
         """A shared worker may be behind with its work, so it counts the grace itself while its
         loop turns, and answers `Unstoppable`."""
@@ -253,7 +259,7 @@ class WorkerPool:
         else:
             self._dismiss(worker)
 
-    def _kill_shared(self, worker: Worker, caller: Caller | None) -> None:
+    def _kill_shared(self, worker: ToolWorker, caller: ToolUser | None) -> None:
         """That caller is blamed, unless another is seen to block the loop."""
         if worker.blocked_rounds and (blocker := worker.on_loop):
             caller = caller_of(blocker)
@@ -263,7 +269,9 @@ class WorkerPool:
         self._ctx.counters["sandbox_workers_killed"] += 1
         self._dismiss(worker)
 
-    def _blame(self, worker: Worker, caller: Caller | None, strikes: int, warning: str) -> None:
+    def _blame(
+        self, worker: ToolWorker, caller: ToolUser | None, strikes: int, warning: str
+    ) -> None:
         """Bystanders get strikes too, or a series of such callers could keep them from ending."""
         for job in worker.jobs.values():
             self._suspects.strike(job, strikes)
@@ -292,10 +300,10 @@ class WorkerPool:
 
     # What workers report.
 
-    def receive(self, worker: Worker, message: FromWorker) -> None:
+    def receive(self, worker: ToolWorker, message: FromWorker) -> None:
         if worker.killed:
             return
-        if isinstance(message, Ended):
+        if isinstance(message, CallEnded):
             self._ended(worker, message)
         elif isinstance(message, Prepared):
             self._events.started(worker.jobs[message.number])
@@ -309,7 +317,7 @@ class WorkerPool:
             worker.acknowledged.add(message.number)
         elif isinstance(message, Catalog):
             self._joined(worker, message)
-        elif isinstance(message, Broken):
+        elif isinstance(message, AppBroken):
             self._spawner.cannot_start(message.reason)
             self._dismiss(worker)
         elif isinstance(message, Stopped) and message.intact:
@@ -320,7 +328,7 @@ class WorkerPool:
         elif isinstance(message, Stopped):
             result = worker.results.pop(message.number, None) or worker_lost()
             self._finish(worker, worker.jobs[message.number], result)
-        elif isinstance(message, Gone):
+        elif isinstance(message, ObjectGone):
             worker.forgetting.remove(message.object)
             del worker.objects[message.object], self._homes[message.object]
             if not (worker.jobs or worker.objects):
@@ -332,7 +340,7 @@ class WorkerPool:
             else:
                 self._kill_shared(worker, worker.objects[message.object])
 
-    def _ended(self, worker: Worker, ended: Ended) -> None:
+    def _ended(self, worker: ToolWorker, ended: CallEnded) -> None:
         job = worker.jobs.get(ended.number)
         if job is None or job.verdict is not None:
             return  # It has been told to stop, and is over only when the worker says so.
@@ -343,7 +351,9 @@ class WorkerPool:
             worker.results[job.number] = ended.result
             return self._dismiss(worker)  # Nothing but the snapshot outlives the call.
         if ended.left and not worker.stateful:
-            if ended.result.status is not Status.OK:  # No retry may run beside what it has left.
+            if (
+                ended.result.status is not OutcomeStatus.OK
+            ):  # No retry may run beside what it has left.
                 if worker.shared:
                     self.stop(job)
                 else:
@@ -357,7 +367,7 @@ class WorkerPool:
             worker.quiet, job.intact = not ended.left, ended.intact
         self._finish(worker, job, ended.result)
 
-    def _finish(self, worker: Worker, job: Job, result: Result) -> None:
+    def _finish(self, worker: ToolWorker, job: SandboxJob, result: Result) -> None:
         """The worker lives on."""
         del worker.jobs[job.number], self._placed[job.number]
         if worker.stateful and worker.tenant != EVERYONE:
@@ -366,14 +376,14 @@ class WorkerPool:
             self.hand_all(self._crew_of[worker].finished(worker, job, self._now()))
         self._events.ended(job, result)
 
-    def _keep_snapshot(self, job: Job, result: Result) -> None:
+    def _keep_snapshot(self, job: SandboxJob, result: Result) -> None:
         if (target := job.invoke.target) and result.state and self._traits(job).rebuilt:
             for object_id in self._snapshots.keep(target.object, result.state):
                 if object_id not in self._homes:
                     self._ctx.counters["sandbox_objects_evicted"] += 1
                     self._events.gone(object_id)
 
-    def _joined(self, worker: Worker, catalog: Catalog) -> None:
+    def _joined(self, worker: ToolWorker, catalog: Catalog) -> None:
         if lacking := [version for version in self._routines if version not in catalog.routines]:
             self._spawner.cannot_start(f"the app has lost version {lacking[0]}: restart this node")
             return self._dismiss(worker)
@@ -407,7 +417,7 @@ class WorkerPool:
         for job in early.values():
             self.begin(job)
 
-    def died(self, worker: Worker, exit_code: int) -> None:
+    def died(self, worker: ToolWorker, exit_code: int) -> None:
         crew, culprit = self._crew_of[worker], None
         if exit_code == CANNOT_SHARE and worker.ready and worker.shared and worker.stateful:
             self._set_apart(worker)
@@ -440,14 +450,14 @@ class WorkerPool:
             if job.invoke.target and job.invoke.target.object in worker.objects:
                 self.begin(self._after_death.pop(job.number))
 
-    def _set_apart(self, dead: Worker) -> None:
+    def _set_apart(self, dead: ToolWorker) -> None:
         """It ended so that no object could read another's data. Its calls run again, alone, where
         the one that changes the app is refused."""
         changed = "ended because {} changed a global or a setting. The node's log names it."
         caller = caller_of(dead.on_loop) if dead.on_loop else None
         self._blame(dead, caller, STRIKES_TO_ISOLATE, changed)
 
-    def _is_suspect_to_keep(self, job: Job, dead: Worker) -> bool:
+    def _is_suspect_to_keep(self, job: SandboxJob, dead: ToolWorker) -> bool:
         """Sent back, it could go to a node that does not suspect it, and stall a worker there.
 
         A stateful call comes back to this node anyway, with its object's state.

@@ -5,9 +5,9 @@ from collections import deque
 from dataclasses import dataclass, field
 from math import ceil
 
-from stoker.sandbox.jobs import Job
+from stoker.sandbox.jobs import SandboxJob
 from stoker.sandbox.pool.crew import Crew, Handed
-from stoker.sandbox.pool.process import Worker
+from stoker.sandbox.pool.process import ToolWorker
 
 EVERYONE = "*"
 """Stands for the tenant of a `shared="all"` call. No tenant can have this name."""
@@ -20,12 +20,12 @@ log = logging.getLogger(__name__)
 
 
 @dataclass(slots=True, eq=False)
-class _Tenant:
+class _TenantWorkers:
     """It exists only while it has a worker or a waiting job."""
 
     name: str
     wanted: int
-    ready: deque[Worker] = field(default_factory=deque)
+    ready: deque[ToolWorker] = field(default_factory=deque)
     waiting: list[int] = field(default_factory=list)
 
 
@@ -36,15 +36,15 @@ class SharedCrew(Crew):
         """`width` is how many workers a tenant gets that has all the calls."""
         super().__init__(stateful, slots)
         self._width = width
-        self._tenants: dict[str, _Tenant] = {}
-        self._short: dict[_Tenant, None] = {}
+        self._tenants: dict[str, _TenantWorkers] = {}
+        self._short: dict[_TenantWorkers, None] = {}
         """Those whose jobs wait for a new worker, in the order of asking."""
 
-    def take(self, job: Job, tenant: str) -> Worker | None:
+    def take(self, job: SandboxJob, tenant: str) -> ToolWorker | None:
         """One worker gets all of a loop turn's jobs, which makes them one write."""
         if (own := self._tenants.get(tenant)) is None:
             is_all = tenant == EVERYONE or not self._tenants
-            own = self._tenants[tenant] = _Tenant(tenant, self._width if is_all else 1)
+            own = self._tenants[tenant] = _TenantWorkers(tenant, self._width if is_all else 1)
         ready = own.ready
         if ready and ready[0].pipe.batch_bytes and ready[0].blocked_rounds < BLOCKED_ROUNDS:
             return ready[0]
@@ -62,13 +62,13 @@ class SharedCrew(Crew):
         own.waiting.append(job.number)
         return None
 
-    def _enlist(self, tenant: _Tenant) -> Worker:
+    def _enlist(self, tenant: _TenantWorkers) -> ToolWorker:
         worker = self._new.popitem()[0]
         worker.tenant = tenant.name
         tenant.ready.appendleft(worker)
         return worker
 
-    def joined(self, worker: Worker) -> Handed:
+    def joined(self, worker: ToolWorker) -> Handed:
         self._new[worker] = None
         while self._new and self._short:
             yield from self._resume(next(iter(self._short)))
@@ -78,18 +78,18 @@ class SharedCrew(Crew):
         for tenant in [each for each in self._tenants.values() if each.waiting and each.ready]:
             yield from self._resume(tenant)
 
-    def _resume(self, tenant: _Tenant) -> Handed:
+    def _resume(self, tenant: _TenantWorkers) -> Handed:
         self._short.pop(tenant, None)
         numbers, tenant.waiting = tenant.waiting, []
         for number in numbers:
             if (job := self.waiting.pop(number, None)) and (worker := self.take(job, tenant.name)):
                 yield job, worker
 
-    def finished(self, worker: Worker, job: Job, now: float) -> Handed:
+    def finished(self, worker: ToolWorker, job: SandboxJob, now: float) -> Handed:
         self.rest(worker, now)
         return ()
 
-    def rest(self, worker: Worker, now: float) -> None:
+    def rest(self, worker: ToolWorker, now: float) -> None:
         """It has no call. The few workers that serve every tenant stay."""
         own = self._tenants.get(worker.tenant)
         if own and own.name == EVERYONE and len(own.ready) <= self._width and worker in own.ready:
@@ -101,7 +101,7 @@ class SharedCrew(Crew):
         self._dismiss_spares(len(self._short))
         return ()
 
-    def retire(self, worker: Worker) -> None:
+    def retire(self, worker: ToolWorker) -> None:
         self.occupy(worker)
         if (own := self._tenants.get(worker.tenant)) and worker in own.ready:
             own.ready.remove(worker)
@@ -112,7 +112,7 @@ class SharedCrew(Crew):
     def lacking(self) -> int:
         return len(self._short) + max(0, self.wanted - len(self._new))
 
-    def tend(self, round_s: float) -> list[Worker]:
+    def tend(self, round_s: float) -> list[ToolWorker]:
         """Gives the workers that have long kept calls waiting for a loop that does not turn."""
         self._tenants = {
             name: own for name, own in self._tenants.items() if own.ready or own.waiting

@@ -1,8 +1,8 @@
 """Workers that run one call at a time."""
 
-from stoker.sandbox.jobs import Job
+from stoker.sandbox.jobs import SandboxJob
 from stoker.sandbox.pool.crew import Crew, Handed
-from stoker.sandbox.pool.process import Worker
+from stoker.sandbox.pool.process import ToolWorker
 
 COSTLY_MAX = 10_000
 
@@ -16,16 +16,16 @@ class SoloCrew(Crew):
 
     def __init__(self, stateful: bool, slots: int) -> None:
         super().__init__(stateful, slots)
-        self._by_tenant: dict[str, dict[Worker, None]] = {}
+        self._by_tenant: dict[str, dict[ToolWorker, None]] = {}
         """The spares again."""
-        self._by_session: dict[str, dict[Worker, None]] = {}
+        self._by_session: dict[str, dict[ToolWorker, None]] = {}
         """The kept workers of stateless calls again."""
         self._cramped = False
         """Jobs wait, and no worker could be added for them."""
         self._costly: dict[str, None] = {}
         """Sessions whose last call cost a worker. They wait for a new one, and take no spare."""
 
-    def take(self, job: Job, tenant: str) -> Worker | None:
+    def take(self, job: SandboxJob, tenant: str) -> ToolWorker | None:
         session = job.run.session
         if own := self._by_session.get(session):
             return next(iter(own))
@@ -34,17 +34,17 @@ class SoloCrew(Crew):
         self.waiting[job.number] = job
         return None
 
-    def _spare_for(self, tenant: str) -> Worker | None:
+    def _spare_for(self, tenant: str) -> ToolWorker | None:
         return next(reversed(self._by_tenant.get(tenant) or self._new), None)
 
-    def joined(self, worker: Worker) -> Handed:
+    def joined(self, worker: ToolWorker) -> Handed:
         self._cramped = False
         if job := self._next_job(None) or next(iter(self.waiting.values()), None):
             return [(self.waiting.pop(job.number), worker)]
         self._new[worker] = None
         return ()
 
-    def finished(self, worker: Worker, job: Job, now: float) -> Handed:
+    def finished(self, worker: ToolWorker, job: SandboxJob, now: float) -> Handed:
         self._costly.pop(job.run.session, None)
         worker.tenant = tenant = job.invoke.tenant
         if self.stateful or not worker.quiet:
@@ -61,7 +61,7 @@ class SoloCrew(Crew):
             self._rest(worker, now, keep=False)
         return ()
 
-    def cost_a_worker(self, job: Job, did: bool) -> None:
+    def cost_a_worker(self, job: SandboxJob, did: bool) -> None:
         self._costly.pop(job.run.session, None)
         if did:
             self._costly[job.run.session] = None
@@ -76,7 +76,7 @@ class SoloCrew(Crew):
         self._dismiss_spares(len(self.waiting))
         self._cramped = bool(self.waiting)
 
-    def occupy(self, worker: Worker) -> None:
+    def occupy(self, worker: ToolWorker) -> None:
         super().occupy(worker)
         for index, key in (self._by_tenant, worker.tenant), (self._by_session, worker.session):
             if own := index.get(key):
@@ -88,7 +88,7 @@ class SoloCrew(Crew):
     def lacking(self) -> int:
         return len(self.waiting) + max(0, self.wanted - len(self._new))
 
-    def _next_job(self, tenant: str | None) -> Job | None:
+    def _next_job(self, tenant: str | None) -> SandboxJob | None:
         for job in self.waiting.values():
             if job.run.session not in self._costly and tenant in (None, job.invoke.tenant):
                 return job

@@ -16,8 +16,8 @@ from stoker.sandbox.pipe import (
 )
 from stoker.sandbox.pool.crew import STARTING_MAX, Crew, Handed
 from stoker.sandbox.pool.forker import Forker
-from stoker.sandbox.pool.process import Worker
-from stoker.sandbox.pool.room import Room
+from stoker.sandbox.pool.process import ToolWorker
+from stoker.sandbox.pool.room import Headroom
 
 LOAD_KILLS_MAX = 5
 """SIGKILL comes from outside, so it shows an app to be unloadable only this often in a row."""
@@ -27,9 +27,9 @@ START_LEAST_S, START_FACTOR = 60.0, 10
 log = logging.getLogger(__name__)
 
 
-class Pool(Protocol):
-    def receive(self, worker: Worker, message: FromWorker) -> None: ...
-    def died(self, worker: Worker, exit_code: int) -> None: ...
+class SpawnerClient(Protocol):
+    def receive(self, worker: ToolWorker, message: FromWorker) -> None: ...
+    def died(self, worker: ToolWorker, exit_code: int) -> None: ...
     def hand_all(self, pairs: Handed) -> None: ...
     def watchdog_fired(self) -> None: ...
 
@@ -37,12 +37,12 @@ class Pool(Protocol):
 class Spawner:
     """It owns the forker, and the lease watchdog without which no stateful worker starts."""
 
-    def __init__(self, ctx: NodeContext, crews: list[Crew], pool: Pool) -> None:
+    def __init__(self, ctx: NodeContext, crews: list[Crew], pool: SpawnerClient) -> None:
         self._ctx, self._crews, self._pool = ctx, crews, pool
-        self.crew_of: dict[Worker, Crew] = {}
-        self._lives: dict[Worker, asyncio.Task[int]] = {}
+        self.crew_of: dict[ToolWorker, Crew] = {}
+        self._lives: dict[ToolWorker, asyncio.Task[int]] = {}
         self._forker = Forker(ctx.cluster, ctx.hidden)
-        self._room = Room()
+        self._room = Headroom()
         self._watchdog: LeaseWatchdog | None = None
         self._watchdog_program = program()
         self._allowed_until = 0.0
@@ -169,7 +169,9 @@ class Spawner:
             return False
         self._may_retry = False
         try:
-            worker = Worker(self._forker, crew.stateful, crew.shared, watchdog, self._pool.receive)
+            worker = ToolWorker(
+                self._forker, crew.stateful, crew.shared, watchdog, self._pool.receive
+            )
         except OSError as error:
             if isinstance(error, FileNotFoundError) and error.filename == sys.executable:
                 self.fatal = (
@@ -191,13 +193,13 @@ class Spawner:
             self._ctx.warnings["import"] = f"On this node, {reason.rstrip('.')}."
         self.broken = reason
 
-    def started(self, worker: Worker, now: float) -> None:
+    def started(self, worker: ToolWorker, now: float) -> None:
         self.broken, self._load_kills, worker.ready = "", 0, True
         self._ctx.warnings.pop("import", None)
         self.crew_of[worker].starting -= 1
         self._first_start_s = self._first_start_s or max(now - worker.idle_since, 1e-3)
 
-    def _died(self, worker: Worker, life: asyncio.Task[int]) -> None:
+    def _died(self, worker: ToolWorker, life: asyncio.Task[int]) -> None:
         del self._lives[worker]
         if not self._running or life.cancelled():
             del self.crew_of[worker]
@@ -210,7 +212,7 @@ class Spawner:
         del self.crew_of[worker]
         self.replenish_all()
 
-    def _died_loading(self, worker: Worker, exit_code: int) -> None:
+    def _died_loading(self, worker: ToolWorker, exit_code: int) -> None:
         if worker.killed and not self.broken:
             return
         # The next forker will import the app again. What that needs may be back by then.

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from stoker.workspace.disk import Cursor
-from stoker.workspace.folders import Folder, path_for, sweep
+from stoker.workspace.folders import OwnedFolder, path_for, sweep
 
 SWEEP_S = 30.0
 
@@ -18,7 +18,7 @@ class TemporaryFolders:
 
     def __init__(self, directories: str) -> None:
         self._bases = {tempfile.gettempdir(), directories}
-        self._all: Folder | None = None
+        self._all: OwnedFolder | None = None
         self._thread = ThreadPoolExecutor(1, "stoker-temporary")
         self._sweep_at = 0.0
 
@@ -28,7 +28,7 @@ class TemporaryFolders:
             if self._all and not self._all.is_in_place:
                 self._thread.submit(self._all.remove)
                 self._all = None
-            folder = self._all = self._all or Folder(path_for(tempfile.gettempdir()))
+            folder = self._all = self._all or OwnedFolder(path_for(tempfile.gettempdir()))
             os.mkdir(name, dir_fd=folder.descriptor)
         except OSError:
             return "", bool
@@ -46,7 +46,7 @@ class TemporaryFolders:
             await asyncio.wrap_future(self._thread.submit(folder.remove))
 
 
-def _remove(folder: Folder, name: str) -> None:
+def _remove(folder: OwnedFolder, name: str) -> None:
     if folder.is_in_place:
         with suppress(OSError), Cursor(folder.descriptor, writes=True) as cursor:
             cursor.remove(name.encode())

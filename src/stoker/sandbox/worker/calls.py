@@ -22,31 +22,31 @@ from stoker.net.commit_tick import CommitTick
 from stoker.protocol.outcomes import OK, Retry, failed
 from stoker.protocol.steps import Invoke
 from stoker.sandbox.execution import execute
-from stoker.sandbox.killing.lease import Lease
+from stoker.sandbox.killing.lease import WorkerLease
 from stoker.sandbox.pipe import (
     GRACE_S,
     SLOT_BYTES,
-    Begin,
-    Broken,
-    Ended,
-    Gone,
-    Pipe,
+    AppBroken,
+    BeginCall,
+    CallEnded,
+    ObjectGone,
     Prepared,
     Received,
     Saving,
     Shown,
-    Stop,
+    StopCall,
     Stopped,
+    ToolPipe,
     ToWorker,
     Unstoppable,
 )
 from stoker.sandbox.worker import children, quiet, scopes, sigterm
 from stoker.sandbox.worker.catalog import Import, catalog
-from stoker.sandbox.worker.cycles import Collector
+from stoker.sandbox.worker.cycles import CycleCollector
 from stoker.sandbox.worker.offloop import OffLoop
 from stoker.sandbox.worker.pace import PacedLoop
-from stoker.sandbox.worker.scopes import UNOWNED, Scope, Watched
-from stoker.sandbox.worker.settings import Settings
+from stoker.sandbox.worker.scopes import UNOWNED, Scope, ScopedCoroutine
+from stoker.sandbox.worker.settings import SharedSettings
 from stoker.workflow.app import App
 from stoker.workflow.objects.commons import share_process
 from stoker.workflow.objects.lifecycle import advice, claim_process
@@ -56,21 +56,21 @@ TIDY_S = 0.1
 SETTLE_TURNS = 3
 """Turns of the loop for what a finished call has set going to end, such as closing a socket."""
 LINGER_S = 4.0
-"""For at least this long a finished call's scope is kept, in case its `Stop` is on the way."""
+"""For at least this long a finished call's scope is kept, in case its `StopCall` is on the way."""
 TEND_S = 0.4
 GRACE_TURNS = 20
 """A shared worker counts its grace in this many timers. So the busier its loop, the longer."""
 
 
-class Link(NamedTuple):
+class NodeLink(NamedTuple):
     """A worker's connections to its node. Only a shared worker has a slot."""
 
     node: socket.socket
     slot: memoryview | None
 
 
-class _Worker:
-    def __init__(self, app: App, loop: PacedLoop, link: Link, off_loop: OffLoop) -> None:
+class _CallServer:
+    def __init__(self, app: App, loop: PacedLoop, link: NodeLink, off_loop: OffLoop) -> None:
         self._off_loop = off_loop
         self._app, self._loop, self._pid = app, loop, os.getpid()
         self._slot = link.slot or memoryview(bytearray(SLOT_BYTES)).cast("Q")
@@ -83,15 +83,15 @@ class _Worker:
         self._of_objects: dict[str, Scope] = {}
         self._of_calls: dict[int, Scope] = {}
         self._lingering: tuple[dict[int, Scope], dict[int, Scope]] = ({}, {})
-        self._failures: list[tuple[Ended, Scope]] = []
-        self._collector = Collector() if link.slot else None
+        self._failures: list[tuple[CallEnded, Scope]] = []
+        self._collector = CycleCollector() if link.slot else None
         self._tend_at = self._unlinger_at = 0.0 if link.slot else inf
         self._graces: dict[tuple[int | None, str | None], asyncio.TimerHandle] = {}
         self._chores: set[asyncio.Task[None]] = set()
-        self.pipe: Pipe[ToWorker] = Pipe(link.node, ToWorker, self._receive, _die)
+        self.pipe: ToolPipe[ToWorker] = ToolPipe(link.node, ToWorker, self._receive, _die)
         scopes.install(self._slot)
         self._own_context = copy_context()
-        self._settings = Settings()
+        self._settings = SharedSettings()
 
     def _tend(self, now: float) -> None:
         """Calls bring this about, and no timer, so that an idle worker never wakes."""
@@ -102,15 +102,15 @@ class _Worker:
             self._loop.call_soon(self._collector.tend, self._loop.calls, context=self._own_context)
 
     def _receive(self, message: ToWorker) -> None:
-        if isinstance(message, Begin):
+        if isinstance(message, BeginCall):
             self._begin(message)
-        elif isinstance(message, Stop):
+        elif isinstance(message, StopCall):
             self._stop(message)
         else:
             scope = self._of_objects.get(message.object)
             self._start_ending(scope, None, message.object)
 
-    def _begin(self, begin: Begin) -> None:
+    def _begin(self, begin: BeginCall) -> None:
         work, number = begin.run.work, begin.number
         assert isinstance(work, Invoke)
         if begin.acknowledge:
@@ -131,10 +131,10 @@ class _Worker:
         self._loop.calls += 1
         context = copy_context()
         context.run(scopes.CURRENT.set, scope)
-        call: Watched[None] = Watched(self._call(begin, scope), self._slot, number)
+        call: ScopedCoroutine[None] = ScopedCoroutine(self._call(begin, scope), self._slot, number)
         scope.task = asyncio.Task(call, loop=self._loop, name="call", context=context)
 
-    async def _call(self, begin: Begin, scope: Scope) -> None:
+    async def _call(self, begin: BeginCall, scope: Scope) -> None:
         began_at, left = self._loop.time(), ""
         if began_at > self._tend_at:
             self._tend(began_at)
@@ -176,7 +176,7 @@ class _Worker:
         self._finish(begin.number, scope)
         if scope.stopping:
             return
-        ended = Ended(begin.number, result, left)
+        ended = CallEnded(begin.number, result, left)
         if self._only and self._of_objects:
             ended.advice, ended.intact = tuple(advice()), self._of_body is not None
             _flush_streams()
@@ -200,7 +200,7 @@ class _Worker:
         failures, self._failures = self._failures, []
         untidy = self._baseline.untidy([scope for _, scope in failures])
         for (ended, _), left in zip(failures, untidy, strict=True):
-            self.pipe.send(Ended(ended.number, ended.result, "something" if left else ""))
+            self.pipe.send(CallEnded(ended.number, ended.result, "something" if left else ""))
 
     def _prepared(self, object_id: str) -> None:
         if self._keeps:
@@ -255,7 +255,7 @@ class _Worker:
                 scope.children = []
                 children.prune(UNOWNED.children)
 
-    def _stop(self, stop: Stop) -> None:
+    def _stop(self, stop: StopCall) -> None:
         number, (newer, older) = stop.number, self._lingering
         if stop.object is not None:
             scope = self._of_objects[stop.object]
@@ -312,10 +312,10 @@ class _Worker:
                 gc.collect()  # Its finalizers may have files to delete.
         if grace := self._graces.pop((number, object_id), None):
             grace.cancel()
-        self.pipe.send(Gone(object_id or "") if number is None else Stopped(number))
+        self.pipe.send(ObjectGone(object_id or "") if number is None else Stopped(number))
 
 
-def _is_stateless(begin: Begin) -> bool:
+def _is_stateless(begin: BeginCall) -> bool:
     return isinstance(begin.run.work, Invoke) and begin.run.work.target is None
 
 
@@ -333,15 +333,17 @@ def _die() -> NoReturn:
 
 
 async def _start(
-    app: App | ConfigError, loop: PacedLoop, link: Link, imported: Import, runner: OffLoop
+    app: App | ConfigError, loop: PacedLoop, link: NodeLink, imported: Import, runner: OffLoop
 ) -> None:
-    worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, link, runner)
+    worker = _CallServer(
+        App("unloadable") if isinstance(app, ConfigError) else app, loop, link, runner
+    )
     await worker.pipe.open()
-    hello = Broken(str(app)) if isinstance(app, ConfigError) else catalog(app, imported)
+    hello = AppBroken(str(app)) if isinstance(app, ConfigError) else catalog(app, imported)
     worker.pipe.send(hello)
 
 
-def become_worker(shared: bool, descriptors: list[int]) -> Link:
+def become_worker(shared: bool, descriptors: list[int]) -> NodeLink:
     """The descriptors are the pipe, the slot if `shared`, and the lease watchdog's two if it is
     stateful."""
     sigterm.disregard()
@@ -354,11 +356,11 @@ def become_worker(shared: bool, descriptors: list[int]) -> Link:
         share_process(quiet.deferred)
     elif descriptors:
         claim_process(children.living)
-    children.enter_worker(shared, Lease(*descriptors) if descriptors else None)
-    return Link(node, slot)
+    children.enter_worker(shared, WorkerLease(*descriptors) if descriptors else None)
+    return NodeLink(node, slot)
 
 
-def serve(app: App | ConfigError, tick_s: float, link: Link, imported: Import) -> None:
+def serve(app: App | ConfigError, tick_s: float, link: NodeLink, imported: Import) -> None:
     """Be a worker for the rest of this process's life."""
     runner = OffLoop(loop := PacedLoop(CommitTick(tick_s), link.slot))
     if isinstance(app, App):

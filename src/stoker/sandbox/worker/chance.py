@@ -12,7 +12,7 @@ from weakref import WeakValueDictionary
 from stoker.workflow.objects.generators import copied, has_a_seed, state_of
 
 
-class Generators:
+class RandomGenerators:
     """Make it before the import. Generators that the app gave a seed keep their state."""
 
     def __init__(self) -> None:

@@ -25,7 +25,7 @@ import psutil
 
 from stoker.sandbox.killing.interpreter import PYTHON
 from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES, KillSwitch
-from stoker.sandbox.killing.lease import Lease
+from stoker.sandbox.killing.lease import WorkerLease
 from stoker.sandbox.killing.trees import children_of, kill_tree, may_have_children, only_child_test
 from stoker.sandbox.worker import gate
 
@@ -40,19 +40,21 @@ _reaper = 0
 """Set in a worker."""
 _is_only_child: Callable[[], bool] = bool
 _shared = False
-_lease: Lease | None = None
+_lease: WorkerLease | None = None
 _with_kill_switch: WeakValueDictionary[int, KillSwitch] = WeakValueDictionary()
 on_start: list[Callable[[], None]] = []
 """Called when a tool starts a process by any means."""
 _searcher = ThreadPoolExecutor(4, "stoker-killer")
 
 
-class Child(NamedTuple):
+class Subprocess(NamedTuple):
     process: "subprocess.Popen[Any]"
     kill_switches: list[KillSwitch]
 
 
-def spawn(process: "subprocess.Popen[Any]", call: int, args: Any, options: Any) -> Child | None:
+def spawn(
+    process: "subprocess.Popen[Any]", call: int, args: Any, options: Any
+) -> Subprocess | None:
     """Do what `Popen.__init__` does. None: the caller chose a group that cannot be tethered."""
     options = dict(**dict(zip(_POSITIONAL, args, strict=False)), **options)
     given, chosen = options.get("env"), options.get("process_group")
@@ -66,7 +68,7 @@ def spawn(process: "subprocess.Popen[Any]", call: int, args: Any, options: Any) 
     _started()
     if chosen:
         return None
-    child = Child(process, [KillSwitch(group) for group in (*groups, process.pid)])
+    child = Subprocess(process, [KillSwitch(group) for group in (*groups, process.pid)])
     _with_kill_switch.update(
         {kill_switch.group: kill_switch for kill_switch in child.kill_switches}
     )
@@ -88,7 +90,7 @@ def _new_group() -> Iterator[int]:
             os.waitpid(leader, 0)
 
 
-def prune(children: list[Child]) -> None:
+def prune(children: list[Subprocess]) -> None:
     """Let go of the groups that have ended."""
     for child in list(children):
         if all(kill_switch.slack for kill_switch in child.kill_switches):
@@ -98,11 +100,11 @@ def prune(children: list[Child]) -> None:
                     kill_switch.cut()
 
 
-async def kill_all(call: int, children: list[Child]) -> None:
+async def kill_all(call: int, children: list[Subprocess]) -> None:
     await asyncio.get_running_loop().run_in_executor(_searcher, _kill_all, call, children)
 
 
-def _kill_all(call: int, children: list[Child]) -> None:
+def _kill_all(call: int, children: list[Subprocess]) -> None:
     kill_switches: list[KillSwitch] = []
     while children:
         process, its_kill_switches = children.pop()
@@ -168,7 +170,7 @@ class Patrol(threading.Thread):
     """The worker's own thread, which a tool's cannot be mistaken for."""
 
 
-def enter_worker(shared: bool, lease: Lease | None) -> None:
+def enter_worker(shared: bool, lease: WorkerLease | None) -> None:
     global _reaper, _is_only_child, _shared, _lease
     _reaper, _shared = os.getppid(), shared
     _is_only_child = only_child_test(_reaper)

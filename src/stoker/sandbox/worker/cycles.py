@@ -13,7 +13,7 @@ ROUNDS_BETWEEN_LOOKS = 10
 GROWTH = 1.5
 
 
-class Collector:
+class CycleCollector:
     def __init__(self) -> None:
         gc.freeze()
         gc.set_threshold(*THRESHOLDS)

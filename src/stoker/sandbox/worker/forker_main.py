@@ -27,9 +27,9 @@ from stoker.observe.logs import redact
 from stoker.sandbox.killing.trees import adopt_orphans, children_of, kill_children, resume_tree
 from stoker.sandbox.pipe import FORK_SHARED
 from stoker.sandbox.worker import children
-from stoker.sandbox.worker.calls import Link, become_worker, serve
+from stoker.sandbox.worker.calls import NodeLink, become_worker, serve
 from stoker.sandbox.worker.catalog import Import
-from stoker.sandbox.worker.chance import Generators
+from stoker.sandbox.worker.chance import RandomGenerators
 from stoker.sandbox.worker.draws import Draws
 from stoker.sandbox.worker.hazards import Hazards, descriptors
 from stoker.sandbox.worker.preload import END, START, Preloader
@@ -43,8 +43,8 @@ step needs the nodes on their machine. See journal/brief-steps.md."""
 HUNG_S = 2.0
 
 
-class _Forker:
-    link: Link
+class _ForkServer:
+    link: NodeLink
     drawn: str
     """Both are set in a worker."""
 
@@ -54,7 +54,7 @@ class _Forker:
         self._spared: set[int] = set()
         """Its own children, which are the reapers."""
         self._stopped: dict[int, float] = {}
-        self._generators = Generators()
+        self._generators = RandomGenerators()
         self._command = [sys.executable, *sys.orig_argv[1:]]
         self._environment = dict(os.environ)
 
@@ -242,7 +242,7 @@ def main() -> None:
     sources = Sources(int(sources_fd), checks_data=True)
     sys.path.append(sources.folder)  # Last, so that nothing in it can replace another module.
     load = partial(sources.load, spec)
-    forker = _Forker(node, sources, covers, spec.partition(":")[0].partition(".")[0])
+    forker = _ForkServer(node, sources, covers, spec.partition(":")[0].partition(".")[0])
     if place == END and sys.platform != "linux":
         place = START  # Hazards cannot be looked for there.
     try:

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from stoker.sandbox.killing.interpreter import PYTHON
-from stoker.sandbox.killing.lease import Lease
+from stoker.sandbox.killing.lease import WorkerLease
 
 _GATE = [PYTHON, "-ISc", Path(__file__).with_name("gate_main.py").read_text()]
 
@@ -27,12 +27,12 @@ _ARGS, _PATHS, _KEPT, _ENVIRONMENT, _ERRORS, _RESTORE_SIGNALS, _PREEXEC = 0, 1, 
 _IDENTITY = slice(17, 20)
 
 
-def install(lease: Lease) -> None:
+def install(lease: WorkerLease) -> None:
     module: Any = subprocess
     module._fork_exec = partial(_start, lease, module._fork_exec)
 
 
-def _start(lease: Lease, fork_exec: Callable[..., int], *given: Any) -> int:
+def _start(lease: WorkerLease, fork_exec: Callable[..., int], *given: Any) -> int:
     call = list(given)
     if call[_PREEXEC] or any(each is not None for each in call[_IDENTITY]):
         call[_PREEXEC] = partial(_before_exec, lease, call[_PREEXEC])
@@ -72,7 +72,7 @@ def _copy(descriptor: int, copies: ExitStack) -> int:
     return copy
 
 
-def _before_exec(lease: Lease, then: Callable[[], object] | None) -> None:
+def _before_exec(lease: WorkerLease, then: Callable[[], object] | None) -> None:
     lease.cover(os.getpid())
     if then:
         then()

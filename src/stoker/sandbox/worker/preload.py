@@ -24,7 +24,7 @@ START, END = "start", "end"
 _LOOK_GAP_S = 0.02
 
 
-class Forker(Protocol):
+class AppForker(Protocol):
     def watch_import(self) -> Hazards: ...
     def fork(self) -> None:
         """It returns only in a new worker."""
@@ -33,7 +33,7 @@ class Forker(Protocol):
 
 
 class Preloader:
-    def __init__(self, place: str, forker: Forker) -> None:
+    def __init__(self, place: str, forker: AppForker) -> None:
         self._place, self._forker, self._fork = place, forker, forker.fork
         self._forked = False
         self._last_safe = START

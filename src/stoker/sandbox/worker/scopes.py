@@ -17,8 +17,8 @@ from weakref import WeakSet, ref
 from msgspec import Struct
 
 from stoker.sandbox.pipe import IN_THREADS, PROGRESS, RUNNING
-from stoker.sandbox.relay import Relay
-from stoker.sandbox.worker.children import Child, on_start, prune, spawn
+from stoker.sandbox.relay import CoroutineProxy
+from stoker.sandbox.worker.children import Subprocess, on_start, prune, spawn
 
 THREADS_MAX = 256
 T = TypeVar("T")
@@ -38,7 +38,7 @@ class Scope(Struct, eq=False):
     """Of the call that is running."""
     work: dict[asyncio.Future[Any] | Future[Any], object] = {}
     """A job in a pool of threads has its function here."""
-    children: list[Child] = []
+    children: list[Subprocess] = []
     spawned: bool = False
     """It has started a thread or a process, which may have ended since."""
     forked: bool = False
@@ -76,7 +76,7 @@ UNOWNED = Scope(0)
 """What was started by no known call, and the processes that finished stateless calls left."""
 
 
-class Watched(Relay[T]):
+class ScopedCoroutine(CoroutineProxy[T]):
     """Shows the node, in shared memory, whose code is running, in case it crashes or blocks."""
 
     __slots__ = ("_number", "_slot")
@@ -114,7 +114,7 @@ def _watch_tasks(slot: memoryview) -> None:
         context: Context | None = options.get("context")
         scope = (CURRENT.get() if context is None else context.get(CURRENT)) or UNOWNED
         if asyncio.iscoroutine(inner):
-            inner = Watched(inner, slot, scope.number)
+            inner = ScopedCoroutine(inner, slot, scope.number)
         task: asyncio.Task[Any] = asyncio.Task(inner, loop=loop, **options)
         scope.track(task)
         return task

@@ -29,7 +29,7 @@ _READERS: dict[str, Callable[[], object]] = {
 }
 
 
-class Settings:
+class SharedSettings:
     """As they are when this is made. They cannot all be set back, so they are only compared."""
 
     def __init__(self) -> None:

@@ -17,10 +17,10 @@ from stoker.workflow.calls import Parked
 from stoker.workflow.encoding import records, shapes, values
 from stoker.workflow.encoding.comparing import (
     TEXT_FOR_BYTES,
-    Changed,
     Comparison,
     Number,
     Terms,
+    ValueChanged,
     terms_of_rules,
 )
 from stoker.workflow.encoding.digits import with_long_numbers
@@ -40,13 +40,13 @@ from stoker.workflow.encoding.notes import (
     wrap,
 )
 from stoker.workflow.encoding.places import aliases_within, find
-from stoker.workflow.encoding.reading import Manner, Reader
+from stoker.workflow.encoding.reading import JsonReader, Manner
 from stoker.workflow.encoding.simple import simple_type, spell, write_unannotated
 from stoker.workflow.encoding.splicing import split
 from stoker.workflow.encoding.values import LARGE_BYTES, Owned, check_size, uncollected
 from stoker.workflow.encoding.writing import (
     SIMPLE,
-    Writer,
+    JsonWriter,
     check_depth,
     is_same_data,
     is_spelt_as,
@@ -74,7 +74,7 @@ class _Use(Enum):
 _ARGUMENT, _REPLAYED, _RESULT, _OUTPUT = _Use  # Looking up a member is slow.
 
 
-class _Source(Enum):
+class _Origin(Enum):
     """Where JSON comes from."""
 
     ANYONE = auto()
@@ -101,7 +101,7 @@ def _write_untyped(
     what: str, bare: bool, value: Any, loose: Collection[int], holes: list[Any] | None = None
 ) -> bytes:
     owned: list[Owned] = []
-    writer = Writer(None if holes is None else owned, bare=bare, outward=True)
+    writer = JsonWriter(None if holes is None else owned, bare=bare, outward=True)
     data = writer.write(value, what)
     if holes is None or not owned:
         if bare:
@@ -125,7 +125,7 @@ class CheckedCodec:
     """Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
     def __init__(self, kind: Any) -> None:
-        self.kind, self._reader = kind, Reader(kind)
+        self.kind, self._reader = kind, JsonReader(kind)
         self._simple = simple_type(kind)
         self._has_sets = has_noted_sets(kind)
         self._may_move = self._reader.may_rearrange and may_move_items(kind)
@@ -183,7 +183,7 @@ class CheckedCodec:
                 data = as_output(wrap(data, notes)) if outward else wrap(data, notes)
             return data if len(data) < LARGE_BYTES else check_size(data, what)
         owned: list[Owned] = []
-        writer = Writer(None if holes is None else owned, outward=outward)
+        writer = JsonWriter(None if holes is None else owned, outward=outward)
         data = writer.write(value, what)
         if type(value) in SIMPLE and self.kind in (type(value), Any):
             return data
@@ -298,7 +298,7 @@ class CheckedCodec:
         kind = self.kind if self._reader.has_pydantic else None
         try:
             return back, Comparison(kind, loose).check(value, back, terms | self._terms)
-        except Changed as change:
+        except ValueChanged as change:
             raise BadRequest(f"{what} would not survive as JSON: {change}") from None
 
     def decode(self, data: bytes | msgspec.Raw, what: str, sealed: bool = False) -> Any:
@@ -372,12 +372,12 @@ class CheckedCodec:
             return self._from_client(bytes(data), what)[0]
         data, notes = _unwrap(data, what)
         with suppress(BadRequest):
-            return self.take(data, notes, what, Terms.REPLAYED, _Source.CHECKED)[0]
+            return self.take(data, notes, what, Terms.REPLAYED, _Origin.CHECKED)[0]
         # Another agent wrote it, and its model's serializer may have added keys.
         return self.take(data, notes, what, Terms.PARTIAL | Terms.OWN_CODE | Terms.REPLAYED)[0]
 
     def _from_client(self, data: bytes, what: str) -> tuple[Any, bytes]:
-        source = _Source.PYTHON if data.startswith(ENVELOPE_OPENING) else _Source.ANYONE
+        source = _Origin.PYTHON if data.startswith(ENVELOPE_OPENING) else _Origin.ANYONE
         return self.take(*_unwrap(data, what), what, Terms.REPLAYED, source)
 
     def take(
@@ -386,13 +386,13 @@ class CheckedCodec:
         notes: list[Note],
         what: str,
         terms: Terms,
-        source: _Source = _Source.ANYONE,
+        source: _Origin = _Origin.ANYONE,
     ) -> tuple[Any, bytes]:
         """For JSON that no `encode` has checked: its value, and JSON that `decode` reads so."""
         try:
             with uncollected(data):
                 return self._take(data, notes, what, terms, source)
-        except Changed as change:
+        except ValueChanged as change:
             if self._reader.has_pydantic and _LITERAL not in notes:
                 # Another member of a union may take it whole.
                 with suppress(BadRequest):
@@ -400,12 +400,12 @@ class CheckedCodec:
             raise BadRequest(f"{what} would be changed by its type: {change}") from None
 
     def _take(
-        self, data: bytes, notes: list[Note], what: str, terms: Terms, source: _Source
+        self, data: bytes, notes: list[Note], what: str, terms: Terms, source: _Origin
     ) -> tuple[Any, bytes]:
         value = self._read(data, notes, what, sealed=False, is_new=True)
         if self.kind is Any or self.kind is str:
             return value, wrap(data, notes)
-        has_passed = source is _Source.CHECKED and current_rules() >= CONTRACT_RULES
+        has_passed = source is _Origin.CHECKED and current_rules() >= CONTRACT_RULES
         has_passed = has_passed and self._writes_every_field
         if _is_simply(value, data) if self._simple else has_passed and is_spelt_as(value, data):
             return value, wrap(data, notes)
@@ -414,7 +414,7 @@ class CheckedCodec:
             plain = parse(data)
             if is_same_data(plain, value):
                 return value, wrap(data, notes)
-            has_choice = source is not _Source.CHECKED and self._has_choice
+            has_choice = source is not _Origin.CHECKED and self._has_choice
             found = Comparison(self.kind if has_choice else None).check(plain, value, terms)
             if found.decimals:
                 Comparison().check(spelt := parse(data, Number), value, terms)
@@ -427,7 +427,7 @@ class CheckedCodec:
             self._require_steady(wrap(data, notes), value, what, found.left_out)
         if found.doubt:
             _refuse(what, found.doubt)
-        if source is _Source.PYTHON and (found.decoded or found.undecoded):
+        if source is _Origin.PYTHON and (found.decoded or found.undecoded):
             self._require_same_bytes(found, plain, notes, what)
         return value, wrap(data, notes)
 
@@ -447,7 +447,7 @@ class CheckedCodec:
         """`left_out` is as in a `Comparison`."""
         try:
             Comparison().check(value, self.decode(data, what, sealed=True), Terms.EXACT)
-        except Changed as change:
+        except ValueChanged as change:
             raise _unsteady(what, str(change)) from None
         if left_out:
             refuse(_unsteady(what, f"{left_out} is left out, and its default is made by code"))
@@ -484,12 +484,12 @@ def _unsteady(what: str, why: str) -> BadRequest:
 def write_noted(value: Any, what: str, literal: bool = False, for_host: bool = False) -> bytes:
     """`literal` is as in a `Note`. What a client writes `for_host` always has an envelope, which
     says that only the texts with a `binary` note stand for bytes."""
-    writer = Writer(literal=literal)
+    writer = JsonWriter(literal=literal)
     return _with_notes(writer.write(value, what), writer, value, what, for_host)
 
 
 def _with_notes(
-    data: bytes, writer: Writer, value: Any, what: str, for_host: bool = False
+    data: bytes, writer: JsonWriter, value: Any, what: str, for_host: bool = False
 ) -> bytes:
     notes = [_LITERAL] if writer.literal else []
     if writer.noteworthy:

@@ -25,7 +25,7 @@ from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.notes import label_of, parts_of
 from stoker.workflow.encoding.records import BYTES, SEQUENCES, SETS
 from stoker.workflow.encoding.values import MERGED_KEYS, Owned
-from stoker.workflow.encoding.writing import SIMPLE, Writer, is_mere_text, is_same_data, parse
+from stoker.workflow.encoding.writing import SIMPLE, JsonWriter, is_mere_text, is_same_data, parse
 
 _CONTAINERS = (dict, *SEQUENCES, *SETS)
 _JSON = SIMPLE | {float}
@@ -36,7 +36,7 @@ _Place = tuple[Any, Any, Any] | None
 """The place of a container, the container as it came back, and the step into it."""
 
 
-class Changed(Exception):
+class ValueChanged(Exception):
     """Its message says how."""
 
 
@@ -106,13 +106,13 @@ class Comparison:
         self._clear: dict[tuple[int, ...], list[Any]] = {}
 
     def check(self, sent: Any, back: Any, terms: Terms = Terms.NONE) -> Comparison:
-        """Raises `Changed`."""
+        """Raises `ValueChanged`."""
         try:
             self._walk(sent, back, int(terms), None)
         except RecursionError:
-            raise Changed("it is nested too deep to be checked") from None
+            raise ValueChanged("it is nested too deep to be checked") from None
         except (TypeError, ValueError, AttributeError) as error:  # From a class's own `==`.
-            raise Changed(f"it cannot be compared with its copy: {error}") from None
+            raise ValueChanged(f"it cannot be compared with its copy: {error}") from None
         return self
 
     def _walk(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
@@ -128,9 +128,11 @@ class Comparison:
                 self._container(sent, back, terms, place)
         elif isinstance(sent, Owned):
             if isinstance(sent, asyncio.Future):
-                raise Changed(f"{_where(place)} is no field, but holds a future: await that first")
+                raise ValueChanged(
+                    f"{_where(place)} is no field, but holds a future: await that first"
+                )
             if not isinstance(back, Owned):
-                raise Changed("it holds a chat, which needs the annotation stoker.Chat")
+                raise ValueChanged("it holds a chat, which needs the annotation stoker.Chat")
         elif records.generic_origin(kind) is not records.generic_origin(type(back)):
             self._other_type(sent, back, terms, place)
         elif records.field_names(kind) is not None or _is_opaque(kind):
@@ -146,7 +148,9 @@ class Comparison:
             if sent.is_decimal and str(back) != str(Decimal(sent.text)):
                 sent.quoted = True
             elif sent.quoted and not isinstance(back, Decimal):
-                raise Changed(f"it has {sent.text[:40]}, which would be rounded: send it as text")
+                raise ValueChanged(
+                    f"it has {sent.text[:40]}, which would be rounded: send it as text"
+                )
             return
         if type(sent) is int and type(back) is float and sent == back and self._kind is None:
             self.converted = True
@@ -162,7 +166,7 @@ class Comparison:
             rounded = float(Decimal(sent))
             # JavaScript writes a large float as its shortest digits followed by zeros.
             if back == rounded and not (terms & _FOREIGN and Decimal(repr(rounded)) == sent):
-                raise Changed(f"a float would round {sent}, so it would come back as {back}")
+                raise ValueChanged(f"a float would round {sent}, so it would come back as {back}")
         if type(sent) is str and isinstance(back, BYTES):
             self._note_bytes(sent, back, terms, place)
         self.decimals |= type(sent) is float and isinstance(back, Decimal)
@@ -232,8 +236,8 @@ class Comparison:
         if not terms & _LOOSE or self._is_member(sent, place):
             raise _another_type(sent, back, place)
         if sorted(_bytes_in(sent)) != sorted(_bytes_in(back)):
-            raise Changed("its bytes would come back as text, or as other bytes")
-        plain = parse(Writer().write(sent, "it"))
+            raise ValueChanged("its bytes would come back as text, or as other bytes")
+        plain = parse(JsonWriter().write(sent, "it"))
         return self._walk(plain, back, terms & ~_EXACT | _FOREIGN, place)
 
     def _object(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
@@ -284,15 +288,15 @@ class Comparison:
 
     def _items(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
         if isinstance(sent, deque) and sent.maxlen != back.maxlen:
-            raise Changed("a deque would come back without its `maxlen`")
+            raise ValueChanged("a deque would come back without its `maxlen`")
         ours, theirs = list(sent), back
         if isinstance(back, SETS):
             ours, theirs = _pair_sets(sent, back)
             if len(ours) > len(theirs) and not terms & _VALIDATED:
-                raise Changed("two items of a set would become one")
+                raise ValueChanged("two items of a set would become one")
         if len(ours) != len(theirs):
             if len(ours) > len(theirs) and not terms & (_EXACT | _PARTIAL | _VALIDATED):
-                raise Changed(f"{len(ours)} items would come back as {len(theirs)}")
+                raise ValueChanged(f"{len(ours)} items would come back as {len(theirs)}")
             self._altered(sent, terms, place)
         sources: Iterable[int | None] = range(len(ours) if len(ours) == len(theirs) else 0)
         if terms & _VALIDATED and not terms & _EXACT:
@@ -307,22 +311,22 @@ class Comparison:
         by_name = all(type(key) is str for key in (*sent, *back))
         if by_name and (len(sent) != len(back) or sent.keys() == back.keys()):
             if isinstance(sent, OrderedDict) and [*sent] != [*back] and len(sent) == len(back):
-                raise Changed("an OrderedDict would come back in another order")
+                raise ValueChanged("an OrderedDict would come back in another order")
             if len(sent) != len(back):
                 self._altered(sent, terms, place)
             for key, item in sent.items():
                 if key in back:
                     self._walk(item, back[key], terms, (place, back, key))
                 elif not terms & (_PARTIAL | _OWN_CODE):
-                    raise Changed(f"its type has no key {key[:80]!r}, which would be lost")
+                    raise ValueChanged(f"its type has no key {key[:80]!r}, which would be lost")
         elif len(sent) > len(back):
-            raise Changed(f"{MERGED_KEYS}, or the same key once read")
+            raise ValueChanged(f"{MERGED_KEYS}, or the same key once read")
         elif len(sent) < len(back):
             self._altered(sent, terms, place)
         else:
             for (key, item), (new_key, new_item) in zip(sent.items(), back.items(), strict=True):
                 if type(key) is not str and type(new_key) is str and not terms & _LOOSE:
-                    raise Changed(f"the key {key!r} would come back as a string")
+                    raise ValueChanged(f"the key {key!r} would come back as a string")
                 self._walk(_as_read(key, new_key), new_key, terms, (place, back, _KEY))
                 self._walk(item, new_item, terms, (place, back, new_key))
 
@@ -345,7 +349,7 @@ class Comparison:
                 _require_same_default(back, key, item)
             elif read is not None and key not in read:
                 if not terms & _PARTIAL and not _writes(back, key, item):
-                    raise Changed(f"a {kind.__name__} has no field {str(key)[:80]!r}")
+                    raise ValueChanged(f"a {kind.__name__} has no field {str(key)[:80]!r}")
             elif (name := names.get(key, key)) in has and not _is_same_scalar(item, has[name]):
                 self._walk(item, has[name], inner, (place, back, name))
 
@@ -371,7 +375,7 @@ def _require_same_default(record: Any, name: str, item: Any) -> None:
     """Nothing is lost with a key that says what its field holds anyway."""
     plain = as_json(records.copied(item, lambda p: float(p.text) if type(p) is Number else p))
     if plain != as_json(getattr(record, name, None)):
-        raise Changed(
+        raise ValueChanged(
             f"`{name}` of a {type(record).__name__} is read only by its alias, "
             "and would take its default: use the alias as its key"
         )
@@ -412,9 +416,9 @@ def _is_same_scalar(one: Any, other: Any) -> bool:
 def _require_same_unset(sent: Any, back: Any) -> None:
     before, after = {*records.unset_fields(sent)}, {*records.unset_fields(back)}
     if before - after:
-        raise Changed(f"the unset fields of a {type(sent).__name__} would come back as set")
+        raise ValueChanged(f"the unset fields of a {type(sent).__name__} would come back as set")
     if lost := after - before:
-        raise Changed(
+        raise ValueChanged(
             f"`{min(lost)}` of a {type(sent).__name__} would come back unset, since a serializer "
             "or a validator leaves it out"
         )
@@ -457,7 +461,7 @@ def _set_order(item: Any) -> tuple[Any, ...]:
     if type(item) in (int, float, Decimal) and item == item:
         return 0, item
     try:
-        return 1, Writer().write(item, "it")
+        return 1, JsonWriter().write(item, "it")
     except Exception:
         return 2, repr(item)
 
@@ -549,18 +553,18 @@ def _where(place: _Place) -> str:
     return ""
 
 
-def _another_value(place: _Place, sent: Any) -> Changed:
+def _another_value(place: _Place, sent: Any) -> ValueChanged:
     where = _where(place) or f"a {type(sent).__name__}"
-    return Changed(
+    return ValueChanged(
         f"{where} would come back with another value. Keep it in a field that is written and read "
         "unchanged, or send plain data"
     )
 
 
-def _another_type(sent: Any, back: Any, place: _Place, why: str = _ANNOTATE) -> Changed:
+def _another_type(sent: Any, back: Any, place: _Place, why: str = _ANNOTATE) -> ValueChanged:
     where = f"in {where}, " if (where := _where(place)) else ""
     names = type(sent).__name__, type(back).__name__
-    return Changed(f"{where}a {names[0]} would come back as a {names[1]}{why}")
+    return ValueChanged(f"{where}a {names[0]} would come back as a {names[1]}{why}")
 
 
 def _is_opaque(kind: Any) -> bool:

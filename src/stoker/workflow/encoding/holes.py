@@ -16,7 +16,7 @@ Encode = Callable[[Any, Collection[int]], bytes]
 """Gets a value, and the ids of those of its parts that came from futures."""
 
 
-class Outcome(bytes):
+class FutureJson(bytes):
     """A future's JSON, with the means to read it again. Any other bytes are read as plain JSON."""
 
     read: Callable[[], Any]
@@ -27,8 +27,8 @@ class Outcome(bytes):
     """What has been worked out from it, for each kind of consumer."""
 
 
-def outcome(data: bytes, read: Callable[[], Any], mutable: bool) -> Outcome:
-    made = Outcome(data)
+def outcome(data: bytes, read: Callable[[], Any], mutable: bool) -> FutureJson:
+    made = FutureJson(data)
     made.read, made.mutable = read, mutable
     return made
 
@@ -69,7 +69,7 @@ class Gap:
 
 def once(source: bytes, key: Hashable, make: Callable[[], T]) -> T:
     """All the calls that take a future are filled in one step, so they share the work on it."""
-    if not isinstance(source, Outcome):
+    if not isinstance(source, FutureJson):
         return make()
     source.shared = source.shared or {}
     if key not in source.shared:
@@ -88,7 +88,7 @@ def encode_future(source: bytes, encode: Encode, manner: Hashable) -> bytes:
 
 
 def _value_of(source: bytes) -> Any:
-    return source.read() if isinstance(source, Outcome) else parse(source)
+    return source.read() if isinstance(source, FutureJson) else parse(source)
 
 
 def defer(

@@ -11,7 +11,7 @@ import msgspec
 
 from stoker.errors import StokerError
 from stoker.workflow.encoding import records
-from stoker.workflow.encoding.writing import Writer, parse
+from stoker.workflow.encoding.writing import JsonWriter, parse
 
 _SHAPES_MAX = 32
 _NEVER_NOTED = (str, int, float, bool, Ellipsis)
@@ -21,7 +21,7 @@ _Parts = dict[Any, bytes]
 
 def as_json(item: Any) -> Any:
     try:
-        return parse(Writer().write(item, "it"))
+        return parse(JsonWriter().write(item, "it"))
     except StokerError:  # A validator may make anything.
         return None
 

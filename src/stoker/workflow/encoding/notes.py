@@ -24,7 +24,7 @@ from stoker.workflow.encoding import records
 from stoker.workflow.encoding.matching import as_json, origins
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import BYTES, SEQUENCES, SETS
-from stoker.workflow.encoding.writing import SIMPLE, Writer, is_written_as, key_texts, parse
+from stoker.workflow.encoding.writing import SIMPLE, JsonWriter, is_written_as, key_texts, parse
 
 _MANY_NOTES = 100
 _AT_UTC = re.compile(rb'(:\d\d:[\d.]+)(?:Z|\+00:00)"')
@@ -194,7 +194,7 @@ def parts_of(value: Any) -> dict[str, Any]:
 def _ordered(items: Any) -> list[Any]:
     """A set's items, in the order of their JSON."""
     try:
-        return sorted(items, key=lambda item: msgspec.json.encode(Writer().plain(item)))
+        return sorted(items, key=lambda item: msgspec.json.encode(JsonWriter().plain(item)))
     except TypeError:
         return sorted(items, key=repr)
 

@@ -50,7 +50,7 @@ class Manner(NamedTuple):
 _MANNER = ContextVar("stoker.manner", default=Manner())  # noqa: B039
 
 
-class Reader:
+class JsonReader:
     """Raises `TypeError` or `NameError` for an annotation that cannot be read."""
 
     def __init__(self, kind: Any) -> None:
@@ -213,7 +213,7 @@ def _shadow(kind: Any, zoned: bool = False) -> Any:
         pair = (*args, int) if origin is Counter else args
         return _stand_in(_Built(dict[pair] if args else dict, origin, zoned))  # type: ignore[misc, valid-type]
     if records.field_types(kind):
-        return _stand_in(_Record(kind, zoned))
+        return _stand_in(_RecordReader(kind, zoned))
     return origin[tuple(each if each is Ellipsis else _shadow(each, zoned) for each in args)]
 
 
@@ -225,19 +225,19 @@ def _apart(members: tuple[Any, ...]) -> list[Any]:
     return [*coded, typing.Union[rest]] if rest else coded  # noqa: UP007
 
 
-class _Part(typing.Protocol):
+class _PartReader(typing.Protocol):
     def read(self, plain: Any) -> Any: ...
     def describe(self, definitions: _Schema) -> _Schema: ...
 
 
 class _StandIn(type):
-    part: _Part
+    part: _PartReader
 
     def __instancecheck__(cls, instance: Any) -> bool:
         return True
 
 
-def _stand_in(part: _Part) -> Any:
+def _stand_in(part: _PartReader) -> Any:
     return _StandIn("Part", (), {"part": part})
 
 
@@ -262,7 +262,7 @@ class _Built:
         return _describe(self._shadow, definitions)
 
 
-class _Record(_Built):
+class _RecordReader(_Built):
     """A class with fields, of which some are beyond msgspec."""
 
     def __init__(self, kind: Any, zoned: bool) -> None:

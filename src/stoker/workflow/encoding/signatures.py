@@ -38,7 +38,7 @@ def split_object(data: bytes, name: str) -> dict[str, msgspec.Raw]:
         raise BadRequest(f"the arguments of {name} must be a JSON object: {error}") from None
 
 
-class Result:
+class ResultCodec:
     """The codec of what a function returns."""
 
     __slots__ = ("_codec", "accept")
@@ -72,11 +72,11 @@ class Signature:
         self._required = [p.name for p in parameters if p.default is p.empty]
         self._mutable_defaults = {p.name: p.default for p in parameters if _is_mutable(p.default)}
         self._fields = [p.name for p in parameters if _is_field(p.default)]
-        self._by_rules: dict[bool, tuple[dict[str, _Parameter], Result]] = {}
-        self._results: dict[int, Result] = {}
+        self._by_rules: dict[bool, tuple[dict[str, _Parameter], ResultCodec]] = {}
+        self._results: dict[int, ResultCodec] = {}
         self._writing, self._reading = lru_cache(self._plan_writing), lru_cache(self._plan_reading)
 
-    def _codecs(self) -> tuple[dict[str, _Parameter], Result]:
+    def _codecs(self) -> tuple[dict[str, _Parameter], ResultCodec]:
         if (checked := is_checked()) not in self._by_rules:
             try:
                 hints = typing.get_type_hints(self._function, include_extras=True)
@@ -87,7 +87,7 @@ class Signature:
             except (NameError, TypeError) as error:
                 why = f"the annotations of {self.name} cannot be used: {error}"
                 raise ConfigError(why) from None
-            result = Result(codecs.pop("return"))
+            result = ResultCodec(codecs.pop("return"))
             for name in self._names if self._is_agents else ():
                 codecs[name] = getattr(hints.get(name), OWN_CODEC, codecs[name])
             self._by_rules[checked] = {n: self._parameter(n, c) for n, c in codecs.items()}, result
@@ -97,7 +97,7 @@ class Signature:
         return codec, b",%b:" % msgspec.json.encode(name), f"the argument `{name}` of {self.name}"
 
     @property
-    def result(self) -> Result:
+    def result(self) -> ResultCodec:
         if (rules := current_rules()) not in self._results:
             self._results[rules] = self._codecs()[1]
         return self._results[rules]

@@ -56,7 +56,7 @@ class Simple(Struct):
 
 
 def simple_type(kind: Any) -> Simple | None:
-    source = _Source()
+    source = _GeneratedSource()
     try:
         source.require(kind, _Place("value"))
     except (_NotSimple, TypeError):  # An annotation may not be hashable.
@@ -103,7 +103,7 @@ class _Place(typing.NamedTuple):
     in_model: bool = False
 
 
-class _Source:
+class _GeneratedSource:
     """The body of `Simple.fits`. No text of a user's gets into it, but for the names of fields."""
 
     def __init__(self) -> None:

@@ -21,7 +21,7 @@ from stoker.workflow.encoding.notes import parts_of
 from stoker.workflow.encoding.reading import is_msgspecs
 
 
-class Part(NamedTuple):
+class SplicedPart(NamedTuple):
     at: tuple[str, ...]
     kind: Any
     value: Any
@@ -37,24 +37,24 @@ class _Indivisible(Exception):
     pass
 
 
-def split(kind: Any, value: Any) -> list[Part]:
+def split(kind: Any, value: Any) -> list[SplicedPart]:
     """Empty if only the whole can tell what its parts become."""
     try:
-        parts = list(_parts(Part((), kind, value)))
+        parts = list(_parts(SplicedPart((), kind, value)))
         hash(tuple(part.kind for part in parts))  # Codecs are kept by their annotations.
     except (_Indivisible, TypeError):
         return []
     return parts
 
 
-def _parts(whole: Part) -> Iterator[Part]:
+def _parts(whole: SplicedPart) -> Iterator[SplicedPart]:
     at, kind, value = whole
     if type(value) is Gap or not _has_gap(value):
         yield whole
         return
     items = parts_of(value)
     for (step, item), inner in zip(items.items(), _kinds(_sole_member(kind), value), strict=False):
-        yield from _parts(Part((*at, step), inner, item))
+        yield from _parts(SplicedPart((*at, step), inner, item))
 
 
 def _has_gap(value: Any) -> bool:

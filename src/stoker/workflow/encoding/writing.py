@@ -124,7 +124,7 @@ def _path_text(key: Any) -> str:
     return str(key)
 
 
-class Writer:
+class JsonWriter:
     """With `owned`, each future or chat is appended to it, and leaves a `HOLE`. With `literal`,
     all bytes are marked as such, unset fields are left out, and keys are those that are read.
     With `outward`, it is not for an agent. With `bare`, it is for a model, and has no notes."""

@@ -16,10 +16,10 @@ from functools import cache
 from typing import Any, NoReturn
 
 from stoker.workflow.objects import leftovers
-from stoker.workflow.objects.guard import Guard, left_running, stepwise
+from stoker.workflow.objects.guard import AppGuard, left_running, stepwise
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.leftovers import Running
-from stoker.workflow.objects.settings import Settings
+from stoker.workflow.objects.settings import ProcessSettings
 
 CANNOT_SHARE = 113
 """The exit code of a shared worker that has ended for that reason."""
@@ -45,9 +45,9 @@ def _stop_sharing(complaint: str) -> NoReturn:
     os._exit(CANNOT_SHARE)
 
 
-class Commons(Guard):
+class Commons(AppGuard):
     def __init__(self, imported: Imported) -> None:
-        super().__init__(imported, Settings(only_data=True))
+        super().__init__(imported, ProcessSettings(only_data=True))
         _watch_tasks(asyncio.get_running_loop())
 
     async def watch(self, call: Awaitable[Any]) -> Any:

@@ -15,7 +15,7 @@ from stoker.workflow.objects.graph.layouts import attributes
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.leftovers import Programs, Running
 from stoker.workflow.objects.resources import cookies_in
-from stoker.workflow.objects.settings import Settings, count_seeds
+from stoker.workflow.objects.settings import ProcessSettings, count_seeds
 from stoker.workflow.rules import refuse
 
 ENDING_S, _LOOK_GAP_S = 1.0, 0.01
@@ -29,10 +29,12 @@ def left_running(what: str) -> str:
     )
 
 
-class Guard:
+class AppGuard:
     """For a process that runs one call at a time. Make it before any of the class's code runs."""
 
-    def __init__(self, imported: Imported, settings: Settings, programs: Programs = tuple) -> None:
+    def __init__(
+        self, imported: Imported, settings: ProcessSettings, programs: Programs = tuple
+    ) -> None:
         count_seeds(imported.modules.values())
         settings.watch_draws(self._seeded())
         imported.accept()

@@ -43,7 +43,7 @@ _OF_A_MODULE = frozenset(
 )  # fmt: skip
 
 
-class Holder(NamedTuple):
+class ImportedContainer(NamedTuple):
     """A container, a record or a closure's cell, or the variables of a module or a class."""
 
     value: Any
@@ -77,7 +77,7 @@ class Imported:
         self._roots: list[Any] = []
         self.named: set[str] = set()
         """The names that the app's code uses."""
-        self._holders: list[Holder] = []
+        self._holders: list[ImportedContainer] = []
         self._surfaces = Surfaces()
         self._waiting: deque[tuple[Any, str]] = deque()
         self.add(*roots)
@@ -139,7 +139,7 @@ class Imported:
         return own
 
     def _enter_variables(self, owner: Any, space: dict[str, Any], module: str, path: str) -> None:
-        self._holders.append(Holder(space, f"{module}.{path}", parts_of(space), owner))
+        self._holders.append(ImportedContainer(space, f"{module}.{path}", parts_of(space), owner))
         for name, value in space.items():
             if type(value) is FunctionType or not self._is_a_note(owner, name, value):
                 self._waiting.append((value, f"{module}.{path}{name}"))
@@ -183,7 +183,7 @@ class Imported:
         is_open = cls is CellType or issubclass(cls, dict | list | set | tuple)
         if is_open or (is_transparent(cls, self.package) and not (layout and layout.flat)):
             if cls not in (tuple, frozenset):
-                self._holders.append(Holder(value, title, parts_of(value)))
+                self._holders.append(ImportedContainer(value, title, parts_of(value)))
         elif cls not in _LEAD_ON:
             self._follow([dict.get(space or {}, "__wrapped__")], title)
             if cls is _lru_cache_wrapper:
@@ -201,7 +201,7 @@ class Imported:
         """The variables that are not as they were listed."""
         return [*map(itemgetter(0), self.changed_holders()), *self._surfaces.changed()]
 
-    def changed_holders(self) -> list[tuple[str, Holder]]:
+    def changed_holders(self) -> list[tuple[str, ImportedContainer]]:
         """All are compared at once, by identity. Only a mismatch is looked into."""
         parts = gc.get_referents(*self._values)
         parts += chain.from_iterable(map(dict.keys, self._dicts))
@@ -214,7 +214,7 @@ class Imported:
             self._unchanged = parts, sizes
         return found
 
-    def _changes(self, holder: Holder) -> Iterator[str]:
+    def _changes(self, holder: ImportedContainer) -> Iterator[str]:
         now = parts_of(holder.value)
         if are_same(holder.first, now):
             return

@@ -27,12 +27,12 @@ from stoker.workflow.objects.graph import stored
 from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.objects.graph.stored import OWN_BYTES, OWN_DATA
 from stoker.workflow.objects.graph.writer import Unsavable
-from stoker.workflow.objects.guard import Guard
+from stoker.workflow.objects.guard import AppGuard
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.leftovers import Programs
 from stoker.workflow.objects.older import Older
 from stoker.workflow.objects.resources import Resources
-from stoker.workflow.objects.settings import Settings
+from stoker.workflow.objects.settings import ProcessSettings
 from stoker.workflow.rules import current_rules, refuse
 
 Adopt = Callable[[Any, dict[str, Any]], object]
@@ -44,10 +44,10 @@ OffLoop = Callable[..., Awaitable[Any]]
 UNMARKED = "<unmarked snapshot>"
 """For `adopt`: bytes of format 1, which either Stoker or the class's own `snapshot` wrote."""
 
-_GUARD: ContextVar[Guard | None] = ContextVar("stoker.guard", default=None)
+_GUARD: ContextVar[AppGuard | None] = ContextVar("stoker.guard", default=None)
 guard_with = _GUARD.set
 """Outside a worker, calls are checked only in a task that has called this."""
-_guards: dict[Imported, Guard] = {}
+_guards: dict[Imported, AppGuard] = {}
 _programs: Programs | None = None
 _off_loop: OffLoop | None = None
 
@@ -76,7 +76,7 @@ def public_methods(cls: type) -> dict[str, Any]:
 
 
 @dataclass(slots=True)
-class Held:
+class LiveObject:
     """One object in a process. Between calls only its snapshot is kept, unless it saves itself."""
 
     instance: Any = ABSENT
@@ -106,32 +106,36 @@ class Lifecycle:
 
     async def open(
         self, state: bytes | None, arguments: Arguments, has_files: bool = False
-    ) -> Held:
+    ) -> LiveObject:
         """The object as of `state`, or a new one for None. If it `has_files`, they hold what its
         `__init__` did, so that must not run again."""
         guard = self._guard()
         if state is None:
             held = await self._construct(arguments)
-        elif isinstance(found := self._read(state), Held):
+        elif isinstance(found := self._read(state), LiveObject):
             return found
         elif isinstance(found, Older):
             held = await self._take_over(found, arguments)
         else:
             held = (
-                Held(object.__new__(self._cls)) if has_files else await self._construct(arguments)
+                LiveObject(object.__new__(self._cls))
+                if has_files
+                else await self._construct(arguments)
             )
             await self._run(held, self._hook(held.instance.restore), found)
         if guard:
             guard.check(self._cls, held.instance)
         return held
 
-    async def call(self, held: Held, method: Callable[..., Any], given: dict[str, Any]) -> Any:
+    async def call(
+        self, held: LiveObject, method: Callable[..., Any], given: dict[str, Any]
+    ) -> Any:
         if held.instance is ABSENT:
             found = self._read(held.state)
             held.instance, held.digests = found.instance, found.digests
         return await self._run(held, method, held.instance, **given)
 
-    async def snapshot(self, held: Held) -> bytes:
+    async def snapshot(self, held: LiveObject) -> bytes:
         cls, instance = self._cls, held.instance
         try:
             if self._saves_itself:
@@ -164,17 +168,19 @@ class Lifecycle:
 
     # Running the class's code
 
-    def _guard(self) -> Guard | None:
+    def _guard(self) -> AppGuard | None:
         if self._saves_itself:
             return None
         if not (_programs or _off_loop):
             return _GUARD.get()
         if (imported := self.imported) not in _guards:
-            guard = Guard(imported, Settings(), _programs) if _programs else Commons(imported)
+            guard = (
+                AppGuard(imported, ProcessSettings(), _programs) if _programs else Commons(imported)
+            )
             _guards[imported] = guard
         return _guards[imported]
 
-    async def _run(self, held: Held, function: Any, /, *args: Any, **kwargs: Any) -> Any:
+    async def _run(self, held: LiveObject, function: Any, /, *args: Any, **kwargs: Any) -> Any:
         call: Awaitable[Any] = self._call(function, args, kwargs)
         if not self._saves_itself:
             held.resources.collect(self.imported.package, self.imported.named)
@@ -207,7 +213,7 @@ class Lifecycle:
         is_plain = not inspect.iscoroutinefunction(method)
         return self._plain(is_plain and self._has_plain_methods, method)
 
-    async def _construct(self, arguments: Arguments) -> Held:
+    async def _construct(self, arguments: Arguments) -> LiveObject:
         def make(cls: Any) -> Any:
             given = arguments()
             instance = cls.__new__(cls, **given)
@@ -215,19 +221,21 @@ class Lifecycle:
             return instance
 
         # Code that is written for async methods may need the loop in its `__init__`.
-        held, function = Held(), self._plain(not self._has_async_methods, make)
+        held, function = LiveObject(), self._plain(not self._has_async_methods, make)
         held.instance = await self._run(held, function, self._cls)
         return held
 
     # Reading snapshots
 
     def _read(self, state: bytes) -> Any:
-        """A `Held`, an `Older`, or else what to give to the class's `restore`."""
+        """A `LiveObject`, an `Older`, or else what to give to the class's `restore`."""
         cls, snapshot = self._cls, stored.decode(state)
         if snapshot and snapshot.construction:
             return older.from_format_3(snapshot, cls, self.imported)
         if snapshot and OWN_DATA not in snapshot.state.values:
-            return Held(snapshots.load(snapshot, cls, self.imported), state, snapshot.constructors)
+            return LiveObject(
+                snapshots.load(snapshot, cls, self.imported), state, snapshot.constructors
+            )
         if old := format2.parse(state):
             if old.is_marked or not self._saves_itself:
                 return older.from_format_2(old, cls)
@@ -243,13 +251,13 @@ class Lifecycle:
             return snapshots.load(snapshot, cls, self.imported)
         return state.removeprefix(OWN_BYTES)
 
-    async def _take_over(self, found: Older, arguments: Arguments) -> Held:
+    async def _take_over(self, found: Older, arguments: Arguments) -> LiveObject:
         name = self._cls.__name__
         if self._adopt:
             for secret in set(found.secrets).difference(os.environ):
                 raise Parked(f"a saved {name} needs {secret} in its node's environment")
             is_unmarked = found.instance is ABSENT
-            held = await self._construct(arguments) if is_unmarked else Held(found.instance)
+            held = await self._construct(arguments) if is_unmarked else LiveObject(found.instance)
             try:
                 await self._run(held, self._hook(self._adopt), held.instance, found.outside)
             except Exception as error:
@@ -261,7 +269,7 @@ class Lifecycle:
                 await self._run(held, import_module, module)
         return held
 
-    def _convert(self, found: Older, resources: Resources | None = None) -> Held:
+    def _convert(self, found: Older, resources: Resources | None = None) -> LiveObject:
         saved = f"a {self._cls.__name__} that an earlier release saved"
         fix = "`@app.stateful(adopt=...)`"
         if found.outside:
@@ -270,14 +278,14 @@ class Lifecycle:
                 f"`self` with {fix}"
             )
         if self._saves_itself:
-            return Held(found.instance, b"", UNRECORDED)
+            return LiveObject(found.instance, b"", UNRECORDED)
         try:
             state = snapshots.save(
                 found.instance, self.imported, UNRECORDED, (), resources, copies=True
             )
         except Unsavable as error:
             raise Parked(f"{saved} needs mending with {fix}, since {error}") from None
-        return Held(ABSENT, state)
+        return LiveObject(ABSENT, state)
 
 
 def _caches_of(cls: type) -> list[Any]:

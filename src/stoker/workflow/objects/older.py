@@ -15,8 +15,16 @@ from stoker.workflow.objects.graph import layouts, stored
 from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.objects.graph.lost import Lost
 from stoker.workflow.objects.graph.names import goes_by_name
-from stoker.workflow.objects.graph.reader import Reader, spare_from_finalizers
-from stoker.workflow.objects.graph.stored import CLASS, SELF, Graph, Node, Path, Snapshot, pairs
+from stoker.workflow.objects.graph.reader import GraphReader, spare_from_finalizers
+from stoker.workflow.objects.graph.stored import (
+    CLASS,
+    SELF,
+    Graph,
+    GraphNode,
+    Path,
+    Snapshot,
+    pairs,
+)
 from stoker.workflow.objects.imported import Imported
 
 
@@ -53,7 +61,7 @@ def from_format_3(snapshot: Snapshot, cls: type, imported: Imported) -> Older:
     return Older(instance, outside, secrets, [module for module, *_ in snapshot.imports])
 
 
-class _Reader(Reader):
+class _Reader(GraphReader):
     """A value that the import made has an origin: the paths at which it was."""
 
     def __init__(self, cls: type, imported: Imported, graph: Graph, secrets: list[str]) -> None:
@@ -68,13 +76,13 @@ class _Reader(Reader):
             return False
         return node.kind == stored.SECRET or super()._begin(number)
 
-    def _look_for(self, node: Node, items: list[Any]) -> Any:
+    def _look_for(self, node: GraphNode, items: list[Any]) -> Any:
         if node.kind != stored.IMPORTED or node.origin is None:
             return super()._look_for(node, items)
         found = self._find(node)
         return Lost(self._title(node.origin.paths[0]), node) if found is ABSENT else found
 
-    def _build(self, node: Node) -> Any:
+    def _build(self, node: GraphNode) -> Any:
         if node.kind != stored.SECRET:
             return super()._build(node)
         whole, *rest = self._values(node.items)
@@ -84,7 +92,7 @@ class _Reader(Reader):
             whole += (secret if type(whole) is str else os.fsencode(secret)) + after
         return whole
 
-    def _find(self, node: Node) -> Any:
+    def _find(self, node: GraphNode) -> Any:
         found = map(self._follow, node.origin.paths if node.origin else ())
         return next((each for each in found if each is not ABSENT), ABSENT)
 

@@ -99,7 +99,7 @@ def _counting(seed: Callable[..., Any]) -> Callable[..., Any]:
     return counted
 
 
-class Settings:
+class ProcessSettings:
     """As they are when this is made."""
 
     def __init__(self, only_data: bool = False) -> None:

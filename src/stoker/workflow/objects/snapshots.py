@@ -14,9 +14,9 @@ from stoker.workflow.encoding.values import check_size
 from stoker.workflow.objects import constructors
 from stoker.workflow.objects.format2 import settling
 from stoker.workflow.objects.graph import fitting, layouts, stored
-from stoker.workflow.objects.graph.reader import Reader
+from stoker.workflow.objects.graph.reader import GraphReader
 from stoker.workflow.objects.graph.stored import OWN_BYTES, OWN_DATA, SELF, Graph, Snapshot
-from stoker.workflow.objects.graph.writer import TEMPORARY, Unsavable, Writer
+from stoker.workflow.objects.graph.writer import TEMPORARY, GraphWriter, Unsavable
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.resources import Resources
 from stoker.workflow.rules import current_rules
@@ -33,11 +33,11 @@ def save(
     """`digests` are those of its last snapshot, and `temporary` the paths that it may not name.
     With `copies`, data that the import made is copied and not refused."""
     cls = type(instance)
-    (writer := Writer(imported, copies, resources)).add_object(instance)
+    (writer := GraphWriter(imported, copies, resources)).add_object(instance)
     if current_rules() < 3 and any(map(settling.may_settle, writer.met)):
         for name, value in settling.settled(cls, layouts.attributes(instance)).items():
             layouts.set_attribute(instance, name, value)
-        (writer := Writer(imported, copies, resources)).add_object(instance)
+        (writer := GraphWriter(imported, copies, resources)).add_object(instance)
     graph = writer.finish()
     whole = msgspec.msgpack.encode(graph) if temporary else b""
     if any(os.fsencode(os.path.basename(path)) in whole for path in temporary):
@@ -50,13 +50,13 @@ def save(
 def save_own(value: Any, cls: type, imported: Imported) -> bytes:
     if isinstance(value, bytes):
         return OWN_BYTES + check_size(value, f"the snapshot of {cls.__name__}")
-    writer = Writer(imported, copies=True)
+    writer = GraphWriter(imported, copies=True)
     writer.add(OWN_DATA, value, f"what {cls.__name__}.snapshot returned")
     return _encode(Snapshot(writer.finish()), writer, cls)
 
 
 def load(snapshot: Snapshot, cls: type, imported: Imported) -> Any:
-    values = Reader(cls, imported, snapshot.state).read()
+    values = GraphReader(cls, imported, snapshot.state).read()
     if OWN_DATA in values:
         return values[OWN_DATA]
     if constructors.is_older(cls, snapshot.constructors):
@@ -64,14 +64,14 @@ def load(snapshot: Snapshot, cls: type, imported: Imported) -> Any:
     return values[SELF]
 
 
-def _encode(snapshot: Snapshot, writer: Writer, cls: type) -> bytes:
+def _encode(snapshot: Snapshot, writer: GraphWriter, cls: type) -> bytes:
     if len(data := stored.encode(snapshot)) > VALUE_BYTES_MAX:
         largest = _largest(writer, snapshot.state)
         check_size(data, f"the snapshot of {cls.__name__}, whose largest part is {largest},")
     return data
 
 
-def _largest(writer: Writer, graph: Graph) -> str:
+def _largest(writer: GraphWriter, graph: Graph) -> str:
     def size(values: list[Any]) -> int:
         return sum(len(value) if type(value) in (str, bytes) else 8 for value in values)
 

@@ -7,7 +7,7 @@ around each step costs one entry for each timeout's length, and not two for each
 import asyncio
 from math import inf
 
-from stoker.workflow.calls import OF_A_TIMEOUT, Call, Kind
+from stoker.workflow.calls import OF_A_TIMEOUT, Call, CallKind
 from stoker.workflow.replay.futures import fingerprint
 from stoker.workflow.replay.loop import Callback
 from stoker.workflow.replay.pending import PendingCalls
@@ -31,9 +31,9 @@ class Alarms:
         last = next(reversed(self.out.values()), None)
         if last is not None and last.index >= self._live_from and last.at <= due:
             return None
-        mark = fingerprint(Kind.SLEEP, "sleep", repr(float(due)).encode())
+        mark = fingerprint(CallKind.SLEEP, "sleep", repr(float(due)).encode())
         args = b"{}" if timer.function is _ENDS_A_SLEEP else OF_A_TIMEOUT
-        alarm = Call(pending.take_index(), Kind.SLEEP, "sleep", args, mark, due, timer.cause)
+        alarm = Call(pending.take_index(), CallKind.SLEEP, "sleep", args, mark, due, timer.cause)
         self.out[alarm.index] = alarm
         return alarm
 

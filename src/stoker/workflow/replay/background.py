@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Iterable
 from typing import Any
 
-from stoker.workflow.calls import Call, Kind, Unconfirmed
+from stoker.workflow.calls import Call, CallKind, Unconfirmed
 from stoker.workflow.replay.futures import Work, describe_call
 
 HOLDING_RULES = 3
@@ -33,8 +33,8 @@ class Background:
     def started(self, work: Work) -> bool:
         call = work.call
         if call.index < self._made_before:
-            return call.kind not in (Kind.RECEIVE, Kind.EMIT)
-        return call.kind is not Kind.RECEIVE and self._goes_on(work.maker)
+            return call.kind not in (CallKind.RECEIVE, CallKind.EMIT)
+        return call.kind is not CallKind.RECEIVE and self._goes_on(work.maker)
 
 
 def cancel_with_followers(work: Work, made_before: int, tasks: Iterable[asyncio.Task[Any]]) -> None:

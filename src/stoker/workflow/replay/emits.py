@@ -8,7 +8,7 @@ import msgspec
 
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.outputs import split_output
-from stoker.workflow.calls import Call, Kind
+from stoker.workflow.calls import Call, CallKind
 from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.replay.futures import Future, Work, fingerprint
@@ -18,7 +18,7 @@ class Emit(Work):
     __slots__ = ()
 
     def __init__(self, lane: list[Work], value: bytes, holes: list[Future[Any]]) -> None:
-        super().__init__(Call(-1, Kind.EMIT, "emit", value, 0, 0.0), holes, lane)
+        super().__init__(Call(-1, CallKind.EMIT, "emit", value, 0, 0.0), holes, lane)
 
     def prepare(self, values: list[bytes]) -> None:
         call = self.call
@@ -34,7 +34,7 @@ class Emit(Work):
         return self.waiting > 0 or self.future._run.pending.frozen
 
 
-class Question(Emit):
+class OpenQuestion(Emit):
     """An event whose call stays open until a client answers it. The answer is that call's entry,
     so it never passes through the inbox. See journal/questions-are-events.md."""
 
@@ -45,7 +45,7 @@ class Question(Emit):
     ) -> None:
         super().__init__(lane, value, holes)
         self._codec, call = codec, self.call
-        call.kind, call.name = Kind.QUESTION, "question"
+        call.kind, call.name = CallKind.QUESTION, "question"
         call.schema = msgspec.json.encode(codec.schema())
 
     def check(self, answer: bytes) -> tuple[Any, bytes]:

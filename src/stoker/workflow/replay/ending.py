@@ -15,7 +15,7 @@ from typing import Any
 import msgspec
 
 from stoker.errors import StokerError
-from stoker.protocol.outcomes import Status
+from stoker.protocol.outcomes import OutcomeStatus
 from stoker.workflow.calls import FROM_THE_USER, Parked
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.failures import describe
@@ -26,7 +26,7 @@ from stoker.workflow.rules import CONTRACT_RULES, refuse
 
 _log = logging.getLogger("stoker.workflow")
 
-_RETURNS = Status.OK, Status.RESTARTED
+_RETURNS = OutcomeStatus.OK, OutcomeStatus.RESTARTED
 _STUCK = "the agent waits for something that can never happen"
 _STUCK_ON_A_GENERATOR = (
     f"{_STUCK}. An async generator that it left unfinished may hold what it needs: "
@@ -48,7 +48,7 @@ class Ending:
     """The task that runs the agent's function."""
 
     def __init__(self, run: HostedLoop) -> None:
-        self.status: Status | None = None
+        self.status: OutcomeStatus | None = None
         """The outcome so far. A return or a restart can still become a failure or a cancel."""
         self.asked_to_stop = False
         self.began_at = -1
@@ -75,18 +75,18 @@ class Ending:
         return self.status in _RETURNS
 
     def settle(
-        self, status: Status, value: bytes = b"null", holes: Sequence[Future[Any]] = ()
+        self, status: OutcomeStatus, value: bytes = b"null", holes: Sequence[Future[Any]] = ()
     ) -> None:
         if self.status is None:
             self.status, self._value, self._holes = status, value, holes
 
-    def _overrule(self, status: Status, value: bytes = b"null") -> None:
+    def _overrule(self, status: OutcomeStatus, value: bytes = b"null") -> None:
         self.status, self._value, self._holes, self.only_calls_left = status, value, (), False
 
     def on_raised(self, error: BaseException) -> None:
         """By the agent's function."""
         if self.asked_to_stop and isinstance(error, asyncio.CancelledError):
-            self.settle(Status.CANCELLED)
+            self.settle(OutcomeStatus.CANCELLED)
         elif self.status is None or (
             self.has_returned and not isinstance(error, asyncio.CancelledError | GeneratorExit)
         ):
@@ -101,11 +101,11 @@ class Ending:
         if self.status is None and not self.asked_to_stop:
             self.main.cancel()
         elif self.has_returned:
-            self._overrule(Status.CANCELLED)
+            self._overrule(OutcomeStatus.CANCELLED)
         self.asked_to_stop, self.only_calls_left = True, False
 
     def abandon(self) -> None:
-        self._overrule(Status.CANCELLED)
+        self._overrule(OutcomeStatus.CANCELLED)
 
     def _begin(self) -> None:
         if self.began_at < 0:
@@ -117,9 +117,9 @@ class Ending:
         if "." not in run.origin.agent and not run.replaying:  # Its message may hold users' data.
             session = run.origin.session
             _log.warning("session %s fails with %s: see `stoker show`", session, failure.kind)
-        self._overrule(Status.FAILED, msgspec.json.encode(failure))
+        self._overrule(OutcomeStatus.FAILED, msgspec.json.encode(failure))
 
-    def outcome(self, what: str) -> tuple[Status, bytes]:
+    def outcome(self, what: str) -> tuple[OutcomeStatus, bytes]:
         """Once every call has settled, and with it each future in a restart's arguments."""
         assert self.status is not None
         if not self._holes:
@@ -130,7 +130,7 @@ class Ending:
             values = [hole._data for hole in self._holes]
             return self.status, fill(self._value, values, what)
         except (Exception, asyncio.CancelledError) as error:
-            return Status.FAILED, msgspec.json.encode(describe(error))
+            return OutcomeStatus.FAILED, msgspec.json.encode(describe(error))
 
     # Winding down
 
@@ -189,13 +189,13 @@ class Ending:
             else:
                 self._fail(StokerError(_STUCK))
             self.main.cancel()
-        elif self.status is Status.RESTARTED:  # To fail would drop its unread messages.
+        elif self.status is OutcomeStatus.RESTARTED:  # To fail would drop its unread messages.
             run.abandon_step(Parked(f"after its restart, {_STUCK_CLEAN_UP}"))
         elif self._forced:
             run.close_tasks()
         else:
             self._forced = True
-            if self.status is not Status.FAILED:
+            if self.status is not OutcomeStatus.FAILED:
                 self._fail_by_contract(_STUCK_CLEAN_UP)
             for task in list(run.tasks):
                 task.cancel()

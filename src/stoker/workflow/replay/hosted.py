@@ -2,7 +2,7 @@
 
 from typing import NoReturn
 
-from stoker.workflow.calls import Blocking, Kind, Parked, Start
+from stoker.workflow.calls import Blocking, CallKind, Parked, RunStart
 from stoker.workflow.replay.alarms import Alarms
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.pending import PendingCalls
@@ -12,7 +12,7 @@ from stoker.workflow.replay.watchdog import BLOCKING_S_MAX, Blocked
 class HostedLoop(AgentLoop):
     __slots__ = ("_abandoned", "_alarms", "origin", "pending")
 
-    def __init__(self, start: Start, seed: int) -> None:
+    def __init__(self, start: RunStart, seed: int) -> None:
         super().__init__(start.at, seed, start.loop_rules)
         self.origin = start
         self.pending = PendingCalls(self, start.first_index)
@@ -33,7 +33,7 @@ class HostedLoop(AgentLoop):
         )
 
     def progress(self) -> int:
-        calls = (work for work in self.pending.open.values() if work.call.kind is not Kind.EMIT)
+        calls = (work for work in self.pending.open.values() if work.call.kind is not CallKind.EMIT)
         return sum(1 + (work.started >= 0) for work in calls)
 
     def cancel_receives(self) -> None:

@@ -13,7 +13,7 @@ import msgspec
 from stoker.errors import BadRequest, StokerError, TooLarge
 from stoker.limits import PENDING_CALLS_MAX
 from stoker.protocol.outcomes import OK, Entry
-from stoker.workflow.calls import FROM_THE_USER, Call, Kind
+from stoker.workflow.calls import FROM_THE_USER, Call, CallKind
 from stoker.workflow.failures import CallFailed, Raised, also_original, call_failed, twin
 from stoker.workflow.replay.futures import Future, Work, is_done
 from stoker.workflow.replay.loop import AgentLoop
@@ -22,7 +22,7 @@ from stoker.workflow.replay.unhandled import Unhandled
 from stoker.workflow.rules import CONTRACT_RULES
 
 _FAILURE = msgspec.json.Decoder(Raised)
-_EMIT, _QUESTION = Kind.EMIT, Kind.QUESTION
+_EMIT, _QUESTION = CallKind.EMIT, CallKind.QUESTION
 _MADE_TOO_LATE = -(1 << 62)
 """As `Work.waiting`: a dependency had failed before the call was made. Any below 0 means failed."""
 
@@ -179,14 +179,14 @@ class PendingCalls:
                 value, data = work.accept(entry)
             except StokerError as error:
                 work.abandon(None)
-                kind = "BadReply" if work.call.kind is Kind.MODEL else type(error).__name__
+                kind = "BadReply" if work.call.kind is CallKind.MODEL else type(error).__name__
                 self._fail(work, CallFailed(work.call.name, kind, str(error)))
             else:
                 self._succeed(work, value, data)
         else:
             work.abandon(entry)
             failed = call_failed(work.call.name, _FAILURE.decode(entry.value))
-            for_framework = self._loop.seeding is not None and work.call.kind is not Kind.MODEL
+            for_framework = self._loop.seeding is not None and work.call.kind is not CallKind.MODEL
             self._fail(work, also_original(failed) if for_framework else failed)
         if self._queue:
             self._advance()

@@ -10,7 +10,7 @@ from collections.abc import Generator
 from math import inf
 from typing import Any, Protocol
 
-from stoker.workflow.calls import Call, Kind
+from stoker.workflow.calls import Call, CallKind
 from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.replay.futures import Future, Work, fingerprint, is_done
 
@@ -22,8 +22,8 @@ class _Inbox(Protocol):
 
 
 def receive_call(index: int = -1) -> Call:
-    mark = fingerprint(Kind.RECEIVE, "receive", b"")
-    return Call(index, Kind.RECEIVE, "receive", b"{}", mark, 0.0)
+    mark = fingerprint(CallKind.RECEIVE, "receive", b"")
+    return Call(index, CallKind.RECEIVE, "receive", b"{}", mark, 0.0)
 
 
 def tells_the_agent(callback: Any) -> bool:

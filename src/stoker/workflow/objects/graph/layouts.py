@@ -48,7 +48,7 @@ def per_class(function: F) -> F:
     return cast(F, cache(function))
 
 
-class Layout(NamedTuple):
+class ValueLayout(NamedTuple):
     name: str
     base: Any
     """A class, or the full name of a library's."""
@@ -78,7 +78,7 @@ def _built_in_new(cls: type) -> Any:
     return next(new for new in found if type(new) is BuiltinFunctionType)
 
 
-def _mapping(base: Any) -> Layout:
+def _mapping(base: Any) -> ValueLayout:
     def fill(value: Any, items: list[Any]) -> None:
         base.clear(value)
         for key, item in zip(items[::2], items[1::2], strict=True):
@@ -87,7 +87,7 @@ def _mapping(base: Any) -> Layout:
     def items(value: Any) -> Iterable[Any]:
         return chain.from_iterable(list(base.items(value)))
 
-    return Layout(base.__name__, base, items, fill, keys_from=0)
+    return ValueLayout(base.__name__, base, items, fill, keys_from=0)
 
 
 _DICT = _mapping(dict)
@@ -99,19 +99,21 @@ def _fill_defaults(value: Any, items: list[Any]) -> None:
     _DICT.fill(value, items[1:])
 
 
-def _text(name: str, base: Any, text: Callable[[Any], Any] = str) -> Layout:
-    return Layout(name, base, lambda v: [text(v)], None, lambda c, i: c(*i), flat=True, whole=True)
+def _text(name: str, base: Any, text: Callable[[Any], Any] = str) -> ValueLayout:
+    return ValueLayout(
+        name, base, lambda v: [text(v)], None, lambda c, i: c(*i), flat=True, whole=True
+    )
 
 
-def _fields(base: Any, names: str, build: Any = None, whole: bool = False) -> Layout:
+def _fields(base: Any, names: str, build: Any = None, whole: bool = False) -> ValueLayout:
     def items(value: Any) -> list[Any]:
         return [getattr(base, name).__get__(value) for name in names.split()]
 
     build = build or (lambda cls, items: allocate(cls, *items))
-    return Layout(base.__name__, base, items, None, build, flat=True, whole=whole)
+    return ValueLayout(base.__name__, base, items, None, build, flat=True, whole=whole)
 
 
-def _scalar(base: Any, plain: Callable[[Any], Any]) -> Layout:
+def _scalar(base: Any, plain: Callable[[Any], Any]) -> ValueLayout:
     return _fields(base, "")._replace(items=lambda value: [plain(value)])
 
 
@@ -136,57 +138,57 @@ _CLOCK = "hour minute second microsecond tzinfo fold"
 _INTEGERS = [f"{sign}int{8 << size}" for sign in ("", "u") for size in range(4)]
 _NUMPY_SCALARS = [f"numpy.{name}" for name in ("bool", "str_", "float32", "float64", *_INTEGERS)]
 _ADDRESSES = (getattr(ipaddress, f"IPv{n}{kind}") for n in "46" for kind in ("Address", "Network"))
-OBJECT = Layout("object", object, lambda _: (), lambda *_: None)
+OBJECT = ValueLayout("object", object, lambda _: (), lambda *_: None)
 _LAYOUTS = [
     OBJECT,
-    Layout("list", list, list.copy, list.__init__),
+    ValueLayout("list", list, list.copy, list.__init__),
     _DICT,
     _mapping(OrderedDict),
-    Layout(
+    ValueLayout(
         "defaultdict",
         defaultdict,
         lambda v: [v.default_factory, *_DICT.items(v)],
         _fill_defaults,
         keys_from=1,
     ),
-    Layout(
+    ValueLayout(
         "deque",
         deque,
         lambda v: [v.maxlen, *deque.__iter__(v)],
         lambda v, items: deque.__init__(v, items[1:], items[0]),
     ),
-    Layout("set", set, set.__iter__, set.__init__),
-    Layout("ordered set", OrderedSet, list, OrderedSet.__init__, whole=True),
-    Layout(
+    ValueLayout("set", set, set.__iter__, set.__init__),
+    ValueLayout("ordered set", OrderedSet, list, OrderedSet.__init__, whole=True),
+    ValueLayout(
         "exception",
         BaseException,
         lambda v: v.args,
         lambda v, items: BaseException.__init__(v, *items),
     ),
-    Layout("tuple", tuple, tuple.__iter__, None, allocate),
-    Layout("frozenset", frozenset, frozenset.__iter__, None, allocate),
-    Layout("ordered frozenset", OrderedFrozenSet, list, None, lambda c, i: c(i), whole=True),
-    Layout("view", MappingProxyType, gc.get_referents, None, lambda c, i: c(*i)),
-    Layout(
+    ValueLayout("tuple", tuple, tuple.__iter__, None, allocate),
+    ValueLayout("frozenset", frozenset, frozenset.__iter__, None, allocate),
+    ValueLayout("ordered frozenset", OrderedFrozenSet, list, None, lambda c, i: c(i), whole=True),
+    ValueLayout("view", MappingProxyType, gc.get_referents, None, lambda c, i: c(*i)),
+    ValueLayout(
         "method", MethodType, lambda v: [v.__func__, v.__self__], None, lambda c, i: c(*i),
         whole=True,
     ),
-    Layout(
+    ValueLayout(
         "partial", partial, lambda v: [v.func, v.args, v.keywords], None,
         lambda cls, items: allocate(cls, items[0], *items[1], **items[2]),
     ),
-    Layout(
+    ValueLayout(
         "bytearray", bytearray, lambda v: [bytes(v)], lambda v, i: bytearray.__init__(v, *i),
         flat=True,
     ),
-    Layout(
+    ValueLayout(
         "random",
         _random.Random,
         _random.Random.getstate,
         lambda v, items: _random.Random.setstate(v, tuple(items)),
         flat=True,
     ),
-    Layout(
+    ValueLayout(
         "numpy random",
         "numpy.random._generator.Generator",
         lambda v: [v.bit_generator.state],
@@ -222,14 +224,14 @@ _LAYOUTS = [
 LOGGER = _fields(logging.Logger, "", lambda _, items: logging.getLogger(*items), True)._replace(
     items=lambda logger: [logger.name]
 )
-ZONE = Layout("library's zone", tzinfo, _reduced, None, lambda _, items: items[0](*items[1:]))
+ZONE = ValueLayout("library's zone", tzinfo, _reduced, None, lambda _, items: items[0](*items[1:]))
 """This and `LOGGER` are got from their library again, and not copied."""
 BY_NAME = {layout.name: layout for layout in (*_LAYOUTS, LOGGER, ZONE)}
 _BY_BASE = {layout.base: layout for layout in _LAYOUTS}
 
 
 @per_class
-def layout_of(cls: Any) -> Layout | None:
+def layout_of(cls: Any) -> ValueLayout | None:
     """None if part of its state is kept where only C can see it."""
     for base in cls.__mro__[:-1]:
         layout = _BY_BASE.get(base) or _BY_BASE.get(f"{base.__module__}.{base.__qualname__}")

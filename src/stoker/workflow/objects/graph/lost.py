@@ -5,7 +5,7 @@ from __future__ import annotations
 from typing import Any, NoReturn
 
 from stoker.errors import BadRequest
-from stoker.workflow.objects.graph.stored import Node
+from stoker.workflow.objects.graph.stored import GraphNode
 
 
 class Lost:
@@ -13,7 +13,7 @@ class Lost:
 
     __slots__ = ("_lost_name", "_lost_node")
 
-    def __init__(self, name: str, node: Node) -> None:
+    def __init__(self, name: str, node: GraphNode) -> None:
         """In `node`, values stand for themselves."""
         self._lost_name, self._lost_node = name, node
 

@@ -14,7 +14,7 @@ from stoker.workflow.objects.graph import fitting, layouts, stored
 from stoker.workflow.objects.graph.layouts import ABSENT, BY_NAME, SCALARS
 from stoker.workflow.objects.graph.lost import Lost
 from stoker.workflow.objects.graph.names import Finder
-from stoker.workflow.objects.graph.stored import Graph, Node, pairs
+from stoker.workflow.objects.graph.stored import Graph, GraphNode, pairs
 from stoker.workflow.objects.imported import Imported
 
 _HASHED = {"frozenset": 1, "ordered frozenset": 1, "set": 2, "ordered set": 2}
@@ -27,7 +27,7 @@ def spare_from_finalizers(values: Iterable[Any]) -> None:
     _SPARED.extend(value for value in values if layouts.has_a_finalizer(type(value)))
 
 
-class Reader:
+class GraphReader:
     def __init__(self, cls: type, imported: Imported, graph: Graph) -> None:
         self._cls, self._graph, self._finder = cls, graph, Finder(imported, graph)
         self.made: list[Any] = [ABSENT] * len(graph.nodes)
@@ -80,7 +80,7 @@ class Reader:
             self.made[number] = Lost(self._name(node), node) if found is ABSENT else found
         return self.made[number]
 
-    def _look_for(self, node: Node, items: list[Any]) -> Any:
+    def _look_for(self, node: GraphNode, items: list[Any]) -> Any:
         match node.kind:
             case stored.NAMED:
                 return self._finder.named(*items[:2])
@@ -98,9 +98,11 @@ class Reader:
                 return items[0].decode(errors="surrogatepass")
         raise BadRequest(f"this release cannot read a snapshot's {node.kind}: upgrade Stoker")
 
-    def _name(self, node: Node) -> str:
+    def _name(self, node: GraphNode) -> str:
         parts = (self._graph.nodes[v[0]] if type(v) is list else v for v in node.items[:2])
-        return ".".join(self._name(p) if type(p) is Node else str(p) for p in parts).lstrip(".")
+        return ".".join(self._name(p) if type(p) is GraphNode else str(p) for p in parts).lstrip(
+            "."
+        )
 
     # Then the parts
 
@@ -142,7 +144,7 @@ class Reader:
         for number in late:
             self._set_attributes(number)
 
-    def _build(self, node: Node) -> Any:
+    def _build(self, node: GraphNode) -> Any:
         items = self._values(node.items)
         if node.kind == stored.ADDRESS:
             return id(items[0])
@@ -192,7 +194,7 @@ class Reader:
                     fitting.fit(value, saved.items[2:])
 
 
-def _rank(node: Node) -> int:
+def _rank(node: GraphNode) -> int:
     layout = BY_NAME.get(node.kind)
     if layout and layout.keys_from is not None:
         return 0 if SCALARS.issuperset(map(type, node.items[layout.keys_from :: 2])) else 2

@@ -46,7 +46,7 @@ class Origin(Struct, array_like=True, omit_defaults=True):
     """The node's items replace those that the import gave it."""
 
 
-class Node(Struct, array_like=True, omit_defaults=True):
+class GraphNode(Struct, array_like=True, omit_defaults=True):
     kind: str
     """The name of a layout, or one of the kinds below."""
     items: list[Any] = []
@@ -86,7 +86,7 @@ class Edit(Struct, array_like=True, omit_defaults=True):
 
 class Graph(Struct, omit_defaults=True):
     values: dict[str, Any] = {}
-    nodes: list[Node] = []
+    nodes: list[GraphNode] = []
     edits: list[Edit] = []
     home: str = ""
     """The name that `HOME` had."""

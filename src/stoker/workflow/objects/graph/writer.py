@@ -20,11 +20,11 @@ from msgspec.structs import replace
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.ordered import OrderedSet
 from stoker.workflow.objects.graph import layouts, stored
-from stoker.workflow.objects.graph.layouts import ABSENT, Layout, per_class
+from stoker.workflow.objects.graph.layouts import ABSENT, ValueLayout, per_class
 from stoker.workflow.objects.graph.lost import Lost
 from stoker.workflow.objects.graph.names import goes_by_name, look_up
 from stoker.workflow.objects.graph.records import fields_of
-from stoker.workflow.objects.graph.stored import Graph, Node
+from stoker.workflow.objects.graph.stored import Graph, GraphNode
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.kinds import can_be_copied, is_a_handle, is_standard, is_transparent
 from stoker.workflow.objects.resources import Resources
@@ -55,7 +55,7 @@ class Unsavable(Exception):
         super().__init__(f"{title} cannot be saved: {why}")
 
 
-class Writer:
+class GraphWriter:
     def __init__(
         self,
         imported: Imported,
@@ -75,8 +75,8 @@ class Writer:
         self.ends: list[tuple[str, int, int]] = []
         """Each variable, the number of nodes once it was written, and its size if it is text."""
         self._waiting: deque[tuple[Any, int, bool]] = deque()
-        self._spaces: dict[int, list[tuple[Node, Any]]] = {}
-        self._copied: dict[type, Layout] = {}
+        self._spaces: dict[int, list[tuple[GraphNode, Any]]] = {}
+        self._copied: dict[type, ValueLayout] = {}
         """The classes that have turned out to be data."""
         self._notes: set[int] = set()
         """What libraries keep in the app's values, such as the set of a model's given fields."""
@@ -140,7 +140,7 @@ class Writer:
         if (number := self._numbers.get(key := id(value))) is None:
             number = self._numbers[key] = len(self.met)
             self.met.append(value)
-            self._graph.nodes.append(Node(""))
+            self._graph.nodes.append(GraphNode(""))
             self._waiting.append((value, key, self._inner))
         return [number]
 
@@ -154,22 +154,22 @@ class Writer:
 
     def _extra(self, kind: str, items: list[Any]) -> list[int]:
         self.met.append(None)
-        self._graph.nodes.append(Node(kind, items))
+        self._graph.nodes.append(GraphNode(kind, items))
         return [len(self.met) - 1]
 
     def _values(self, values: Iterable[Any]) -> list[Any]:
         write = self._value
         return [each if type(each) is str and each.isascii() else write(each) for each in values]
 
-    def _node(self, value: Any, key: int) -> Node:
+    def _node(self, value: Any, key: int) -> GraphNode:
         cls, imported = type(value), self._imported
         layout = self._copied.get(cls)
         if layout and not (key in imported.made or key in self._finalized):
             if cls is dict or cls is list:
-                return Node(layout.name, self._values(layout.items(value)))
+                return GraphNode(layout.name, self._values(layout.items(value)))
             return self._copy(value, key, layout)
         if cls is Lost:
-            lost: Node = value._lost_node
+            lost: GraphNode = value._lost_node
             if lost.kind == stored.IMPORTED:
                 raise Unsavable(self._title, f"it held {value._lost_name}, which cannot be found")
             return replace(
@@ -181,8 +181,10 @@ class Writer:
             )
         if issubclass(cls, Enum):
             if issubclass(cls, Flag):
-                return Node(stored.MEMBER, self._values([cls, value._value_]))
-            return Node(stored.MEMBER, self._values([cls, value._name_, stored.mark_of(value)]))
+                return GraphNode(stored.MEMBER, self._values([cls, value._value_]))
+            return GraphNode(
+                stored.MEMBER, self._values([cls, value._name_, stored.mark_of(value)])
+            )
         if node := self._by_name(value):
             return node
         layout, copyable = layouts.layout_of(cls), can_be_copied(cls, imported.package)
@@ -214,7 +216,7 @@ class Writer:
         fix = _FOR_A_HANDLE if is_held_open else _FOR_THE_REST
         return f"it holds a {cls.__name__}, which is not data. {fix}"
 
-    def _check_imported(self, value: Any, layout: Layout) -> None:
+    def _check_imported(self, value: Any, layout: ValueLayout) -> None:
         """A copy of what can change would part from the import's own."""
         cls: Any = type(value)
         is_frozen = not layout.fill or (cls.__hash__ and cls.__eq__ is not object.__eq__)
@@ -231,7 +233,7 @@ class Writer:
             why = f"the finalizer of a {cls.__name__} would run after every call"
             raise Unsavable(self._title, f"{why}. {_KEEP_THE_PROCESS}")
 
-    def _by_name(self, value: Any) -> Node | None:
+    def _by_name(self, value: Any) -> GraphNode | None:
         cls, name = type(value), ""
         if issubclass(cls, ModuleType):
             module = value.__name__
@@ -240,7 +242,9 @@ class Writer:
         elif cls in (FunctionType, BuiltinFunctionType) or issubclass(cls, type):
             module, name = value.__module__, value.__qualname__
             if is_model(value) and (generic := value.__pydantic_generic_metadata__)["origin"]:
-                return Node(stored.GENERIC, self._values([generic["origin"], *generic["args"]]))
+                return GraphNode(
+                    stored.GENERIC, self._values([generic["origin"], *generic["args"]])
+                )
         else:
             return None
         if look_up(sys.modules.get(module, ABSENT), name) is not value:
@@ -254,27 +258,27 @@ class Writer:
         self.classes.append(value)
         return self._named(module, name, fields_of(value))
 
-    def _named(self, module: str, name: str, fields: Iterable[str] = ()) -> Node:
+    def _named(self, module: str, name: str, fields: Iterable[str] = ()) -> GraphNode:
         if module == self._imported.home:
             module = stored.HOME
         elif module in self._imported.modules and module not in self._graph.reached:
             if module not in sys.modules:
                 raise TypeError(f"{module}.{name}, whose module cannot be imported by its name")
             self._graph.reached.append(module)
-        return Node(stored.NAMED, [module, name, *fields])
+        return GraphNode(stored.NAMED, [module, name, *fields])
 
-    def _from_its_library(self, value: Any) -> Node | None:
+    def _from_its_library(self, value: Any) -> GraphNode | None:
         cls = type(value)
         if issubclass(cls, logging.Logger) and logging.getLogger(value.name) is value:
             if any(each not in self._imported.log_handlers for each in value.handlers):
                 why = "it holds a logger with a handler that the import did not add"
                 raise Unsavable(self._title, f"{why}. Add it when the app is imported")
-            return Node(layouts.LOGGER.name, [value.name])
+            return GraphNode(layouts.LOGGER.name, [value.name])
         if issubclass(cls, tzinfo) and id(value) not in self._imported.names:
-            return Node(layouts.ZONE.name, self._values(layouts.ZONE.items(value)))
+            return GraphNode(layouts.ZONE.name, self._values(layouts.ZONE.items(value)))
         if cls.__module__ in ("typing", "types") and (generic := typing.get_origin(value)):
             generic = typing.Union if generic is UnionType else generic
-            return Node(stored.GENERIC, self._values([generic, *typing.get_args(value)]))
+            return GraphNode(stored.GENERIC, self._values([generic, *typing.get_args(value)]))
         if layouts.attributes(value) or is_a_handle(cls, self._imported.package):
             return None
         for module in (cls.__module__, cls.__module__.partition(".")[0]):
@@ -283,7 +287,7 @@ class Writer:
                     return self._named(module, name)
         return None
 
-    def _copy(self, value: Any, key: int, layout: Layout) -> Node:
+    def _copy(self, value: Any, key: int, layout: ValueLayout) -> GraphNode:
         cls = type(value)
         if layout.whole and self._imported.is_the_apps(cls.__module__) and layouts.space_of(value):
             raise TypeError(f"a {cls.__name__} with attributes of its own")
@@ -293,7 +297,7 @@ class Writer:
             self._inner = False
         if cls is OrderedSet:
             value.rehash()
-        node = Node(layout.name, self._values(layout.items(value)))
+        node = GraphNode(layout.name, self._values(layout.items(value)))
         if cls in (set, frozenset) and not self._inner and key not in self._notes:
             node.kind = f"ordered {node.kind}"  # Or its order would depend on the process.
         if cls is not layout.base:
@@ -316,7 +320,7 @@ class Writer:
             found |= {"msg": record.getMessage(), "args": ()}
         return found
 
-    def _note_space(self, node: Node, value: Any) -> None:
+    def _note_space(self, node: GraphNode, value: Any) -> None:
         if (space := layouts.space_of(value)) is not None:
             self._spaces.setdefault(id(space), []).append((node, space))
 
@@ -339,7 +343,7 @@ class Writer:
     def _can_write(self, value: Any) -> bool:
         try:
             if type(value) not in layouts.SCALARS:
-                trial = Writer(self._imported, self._copies, self._resources, self._numbers)
+                trial = GraphWriter(self._imported, self._copies, self._resources, self._numbers)
                 trial.add("", value, "")
         except Unsavable:
             return False
