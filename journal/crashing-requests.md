@@ -36,3 +36,15 @@ This is evidence, not proof. A killer that watches for the request and then stri
 slices, and its neighbours finish. Steps of up to 60 s all finish through 300 s of kills, as often as two a second.
 
 The price: while kills keep coming faster than the wait, a suspect is not sent at all.
+
+## The trials as built
+
+After three servers have gone down with a request, each further attempt is a trial. The server must first stay up without
+the request, for a random 8 to 16 times the longest that any server has lasted with it.
+If it goes down with the request in three trials running, the call fails with `CrashesEngine`. Trials run side by side, but after the first of those three a request has its server's trials to itself. A server that goes down
+during the wait resets that count, so kills and cuts that have nothing to do with the request are very unlikely to fail it.
+
+- The first wait is at most 8 s, and that limit grows fourfold with each crash. A request that takes over half a second to
+  crash a server, or is long enough to be warmed in slices, so causes a few more than six crashes.
+- A crash that also ends the controller's node, or the session's host, is counted from the second one on. A restart of that node looks the same.
+- The count is stored in the ledger. A crash that ends the host before that commit is missed.

@@ -42,7 +42,7 @@ Two nodes on one machine share that path. A lock would let a paused node hold up
 
 ## Results
 
-docs/objects.md has the table. At 1 GB an edit added 12 ms, the worst of 100 took 48 ms in all, and a restore took 12.5 s, or 18.7 s from the kill. The machine's load was 36 to 63 on 32 cores. A second run, at a load of 15, gave 12 ms and 8.0 s. Stoker was ahead of git for edits at every size, while syncing two copies. It was behind tar for every first save and restore, and behind git for restores of the three smaller trees.
+The table is at the end of this entry. At 1 GB an edit added 12 ms, the worst of 100 took 48 ms in all, and a restore took 12.5 s, or 18.7 s from the kill. The machine's load was 36 to 63 on 32 cores. A second run, at a load of 15, gave 12 ms and 8.0 s. Stoker was ahead of git for edits at every size, while syncing two copies. It was behind tar for every first save and restore, and behind git for restores of the three smaller trees.
 
 ## What failed
 
@@ -50,3 +50,21 @@ docs/objects.md has the table. At 1 GB an edit added 12 ms, the worst of 100 too
 - Rewriting a session's history freed every blob that its row named, and so its files. A simulated crash after a compaction found that before it landed.
 - An object that was lent to a child kept the snapshot from before the loan, and with it a whole old copy of its files.
 - A file whose folder was renamed away and back while it was read counted as removed, and nothing marked it as changed. Such a path is now read again.
+
+## The times, beside git and tar
+
+A call pays for what it changes, and hardly for the size of its directory. These times are from one run of `python benchmarks/directories.py --peers`, as a client sees them. A cluster with three ledger members shared one disk and a busy 32-core machine. Git and tar wrote one local copy.
+
+| files, and their size | 20, 1 MB | 400, 4 MB | 7,000, 72 MB | 50,000, 1 GB |
+|---|---|---|---|---|
+| Added to a call that changes nothing (median) | 5 ms | 4 ms | 4 ms | 3 ms |
+| Added to a call that edits one file (median) | 13 ms | 24 ms | 15 ms | 12 ms |
+| `git add` and `git commit` of that edit | 37 ms | 26 ms | 78 ms | 354 ms |
+| The first save | 0.09 s | 0.21 s | 0.85 s | 8.1 s |
+| The same with git; with tar and zstd | 0.08; 0.05 s | 0.31; 0.08 s | 3.1; 0.4 s | 26; 6.5 s |
+| A restore, once the sandbox's loss is settled, which takes about 5.5 s | 0.04 s | 0.10 s | 2.6 s | 12.5 s |
+| The same with git; with tar and zstd | 0.02; 0.02 s | 0.09; 0.04 s | 2.2; 1.5 s | 14; 11 s |
+
+In a directory of 500 files or more, Stoker finds changes with inotify. A node takes at most a quarter of `fs.inotify.max_user_instances` and `max_user_watches`, which is often 32 directories. Past that, or off Linux, a call scans its whole directory, which takes 0.9 s for 50,000 files. So raise those settings on a sandbox with many large directories.
+
+A call that deletes over half of what is stored saves the rest again, so that the space is freed. A file that changes during a save is read up to three times. A sandbox removes what a crashed one has left on its machine within 30 s.

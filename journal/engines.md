@@ -121,3 +121,97 @@ stopped by `ptrace`, `/health` went on saying "ok". The adapter called the serve
 - An engine's `Retry-After` is not read. Each refused step tries again about once a second.
 - A stream that ends with `[DONE]` and no reason is still taken as whole, since some servers never give one.
 - A reply whose content is a list of parts is a `BadReply`, and fields that a server adds to a tool call are dropped.
+
+## What each adapter sends and reads
+
+Stoker adds `/v1` to `url`, unless its path names a version, as Gemini's `/v1beta/openai` does. Such a path is tried with and without `/v1`, and the one that lists models is used, or else the one that gives a reply. For an API under any other path,
+give the whole address, ending in `/chat/completions`. A server needs no `/v1/models`.
+
+Stoker sends slices and refreshes to vLLM and SGLang as token ids, through `/tokenize` and `/v1/completions`, with the chat's own salt.
+If a proxy hides those pages, or a prompt has images, they go as text.
+
+| `engine` | priority | when a chat ends | cache size from | private caches | tested against |
+|---|---|---|---|---|---|
+| `openai` | no | nothing | `cache_tokens` | no | llama.cpp, and mocks |
+| `vllm` | yes | nothing | `/metrics` | from 0.9 | vLLM 0.36.0 on a CPU, and mocks |
+| `sglang` | yes | `/close_session` | `/server_info` | from 0.5.11 | SGLang 1.0.1 on a CPU, and mocks |
+| `llamacpp` | no | nothing | `/props` | no | llama.cpp, and mocks |
+| `standin` | yes | released; ranked while it lives | `/metrics` | yes | the stand-in servers |
+
+`openai` suits any compatible server. It is also used if `engine` is not set. It sends standard fields only, except to check the tool calls and streams of a server that shows which engine it is, and to keep tenants apart. Every adapter passes on a call's options, such as
+`tools`, `response_format` and `temperature`. SGLang's priorities are kept too close together for it to pre-empt a running request.
+
+A tenant with `private_cache = true` is served only where the engine's own adapter knows that salts hold, and its calls fail with `NoPrivateCache` elsewhere.
+The ledger records each tenant that has been private, so its sessions stay private on a host whose file lacks it, as after its token is revoked. Older releases accept
+a salt and ignore it, so Stoker reads the server's version anew before each private request. Private calls wait while the server is down, and for twelve free
+tries if only that page fails. They fail on a server that hides its version, or is a build with no release number. Stoker cannot see an external cache that drops salts, as LMCache has done.
+
+## How a reply's end is checked
+
+| The server says | `Reply.finish_reason` | `reply` | `ask` |
+|---|---|---|---|
+| `stop`, `eos`, `end_turn` and the like | `stop` | gives it | gives the text |
+| `tool_calls`, `tool_use` | `tool_calls` | gives it | gives the text |
+| `length`, `max_tokens`, `model_length` | `length` | gives it | gives the text if it reached the call's own `max_tokens`. Otherwise, and always with `returns=`, it fails with `BadReply` |
+| `content_filter`, `safety`, `recitation` | `content_filter` | gives it | fails with `BadReply`, as it does if the model refuses |
+| `abort`, `cancelled`, `insufficient_system_resource` | | tried again at no cost in `retries`, twelve times. Further aborts use them | the same |
+| any other word, or none | | tried again, using one of the call's `retries` | the same |
+
+Where a proxy adds the provider's own word in `native_finish_reason`, that word must mean a whole reply too. `ask` goes only by the server's own count
+to tell that a reply reached the call's limit. If a reply that ends with `length` has no count, `ask` fails with `BadReply`.
+
+With `openai`, a server whose replies have vLLM's `system_fingerprint` or fields is still treated as one. Stoker checks the reason `tool_calls` as follows:
+
+| A reply with tool calls | Stoker |
+|---|---|
+| used all of `max_tokens` or `max_completion_tokens`, or filled the context whose length `/v1/models` gives | reports `length` |
+| has arguments that stop in mid-JSON, or are empty though some are required | asks again, unstreamed, up to twice. If all three stop short, it reports the last as `length`, and `ToolCall.args` shows the fault |
+| has arguments that are malformed in another way, unstreamed | takes that for the model's own mistake and commits it. `ToolCall.args` shows the fault |
+| comes from a vLLM from 0.10.1 to 0.35, or one that hides its version, and its last token is not one that ends a reply | the same as for arguments that stop short. Stoker has the server list the reply's tokens, and asks it about each new last token with one two-token request |
+| comes from such a server with no list of tokens, or one that has failed that request in the last minute | asks twice and keeps the longer reply, so an abort is missed only if what it left is the longer |
+
+## What goes back with a chat
+
+Empty fields are left out, except `reasoning_content`, which DeepSeek needs. A stream's pieces are joined into the form that the reply has unstreamed.
+A tool call with no arguments gets `{}`, and one with no id of its own gets an id.
+
+Some servers refuse a chat that holds a malformed or empty reply. After a 400 or 422, or after two 500s that name the fault, Stoker sends a repaired copy of the chat:
+
+- Arguments that are not a JSON object become `{"malformed_arguments": "what the model wrote"}`.
+- If the refusal is about a tool's name, characters that OpenAI does not allow there become `_`.
+- If it is about an empty message, an empty reply becomes `(no reply)`.
+- A field of an earlier reply is left out if the refusal names it as unsupported.
+- If it says that roles "must alternate", a workflow's neighbouring messages of one role are sent as one. A gateway client gets the refusal.
+
+Once the copy is answered, Stoker sends the chat as it was again. It commits the copy's answer only if that is refused as before, so a passing fault changes nothing. If a chat needs several repairs, each is checked so.
+The stored chat does not change, and nothing is remembered for other calls. So each later call on it costs two refused requests for each repair, or three if they get 500.
+
+## Each failure, and what follows
+
+| what happens | `CallFailed.kind` | then |
+|---|---|---|
+| it is loading, down, or rejects the key when probed | | it gets no work until a probe succeeds. A page that has never passed may be a proxy's, so a one-token request decides |
+| it serves another model | | its reply is thrown away, and it gets no work until it serves the right one |
+| a probe gets any other error status | | it keeps its work, and its own pages are read again once the probe passes |
+| it is paused, and leaves a probe unanswered for 5 s | | the same, and its requests go elsewhere. They lose about 6 s |
+| it fails every request, or says that it is not ready | | it is passed over while another can serve, at no cost in `retries` |
+| it or one request hangs | | the work is also sent elsewhere, after 15 to 25 s |
+| HTTP 429, 502, 503 or 529 | | tried again, elsewhere if possible, at no cost in `retries`. See below |
+| the connection or the stream breaks, the engine aborts, or its machine is silent for 11 s | | the same; provisional text starts again |
+| it fails a request, and `/health` then says that its engine has died, or its list of models gets 502 or that request's status, as from a proxy that has lost it. Only a page that has passed before is believed, unless the status is 504 or above | | the same, and it gets no work until the page or a one-token request gets another answer |
+| servers keep going down soon after they get this request | `CrashesEngine` | fails, usually at the sixth crash |
+| the quota or the credit is spent, and no other server can take the call | `QuotaSpent` | uses one of the call's `retries` |
+| the call's `timeout` passes. Each request that Stoker sends for an attempt has all of it | `Timeout` | uses one |
+| the call has no `timeout`, its server has no `timeout_s`, and one server has been silent on it for three hours in all | `Timeout` | fails at once |
+| 200 with `null`, no choice, a tool call with no function, or something unreadable | `EmptyReply`, `BadReply` | uses one |
+| 401 or 403, or any other status | `Unauthorized`, `EngineError` | uses one |
+| a 400 in mid-reply, or a finish reason that is missing or unknown | `EngineError` | uses one |
+| the prompt is too long for every server that is up, or over a whole minute's allowance of tokens | `ContextTooLong` | fails at once. If it came as a 500, it uses one |
+| any other 400 or 422 | `BadRequest` | fails at once |
+| the reply is a `function_call` or audio | `BadReply` | fails at once |
+| the reply is compressed with something other than gzip or deflate | `BadReply` | fails at once |
+| the reply passes 16 MiB | `TooLarge` | fails at once |
+
+A call that is cancelled or times out closes its connection, which makes the engine abort it. A model that stops
+with no text has answered `""`. If a reply has no `usage`, its counts are estimated at four bytes a token,
+but `output_tokens` is -1 for one that ends with `length`. A server that refuses `stream_options` gets no more of them.

@@ -47,7 +47,7 @@ Afterwards 50 of the 58 programs gave the same answer as outside Stoker, also af
 
 ## Cost
 
-`docs/frameworks.md` has the table. A plain round costs the agent 0.3 ms, which is the floor. The frameworks cost 4 to 25 ms. In profiles of the 2 MB history, Stoker's client and chats were 4% of the Agents SDK's time, and its chats 8% of LangGraph's. Converting LangChain's messages was another 15%.
+The table is at the end of this entry. A plain round costs the agent 0.3 ms, which is the floor. The frameworks cost 4 to 25 ms. In profiles of the 2 MB history, Stoker's client and chats were 4% of the Agents SDK's time, and its chats 8% of LangGraph's. Converting LangChain's messages was another 15%.
 
 **Starting in a heavy worker** was the gap that Stoker could close. A framework's run passed its CPU budget after a few rounds, and was replayed in a heavy worker. `@durable` now marks it, so it starts there. These are seconds for 20 sessions of 10 rounds at once. They come from three alternating runs of three crowds each, with the `sticky` policy, on a fully busy machine.
 
@@ -62,3 +62,22 @@ With the default policy, Pydantic AI's crowd took 1.9 s on a warm cluster. On on
 **Doing first-use work at import** takes 55 ms of loading certificates out of each worker's first step with the SDK. I also expected it to mend Pydantic AI's slow first crowd, of 3.0 s. One run gave 1.7 s, but the next gave 3.1 s.
 
 **Not mended:** a replay costs as much as the live run, up to 2.3 s for 100 rounds. Pydantic AI spends an eighth of its time breaking special tokens in the whole history. That guards against injected ones, so it stays on.
+
+## The time of a round
+
+A round is one model call and one tool call, both of which answer at once here. The short history has 10 rounds, and the long one grows to 2 MB in 100.
+
+| Milliseconds a round, short / long | On a cluster | The agent's CPU | The same in a replay |
+|---|---|---|---|
+| A plain chat | 17 / 18 | 0.3 / 0.3 | 0.3 / 0.3 |
+| LangGraph | 24 / 26 | 4.0 / 6.2 | 3.3 / 6.3 |
+| OpenAI Agents SDK | 24 / 32 | 6.0 / 10 | 6.3 / 12 |
+| Pydantic AI | 34 / 45 | 11 / 25 | 11 / 23 |
+
+These are medians of five sessions, from `python benchmarks/frameworks.py` with and without `--cluster`, on 32 cores that other work kept fully busy.
+
+Most of that CPU is the framework's own, which goes through its whole history for each request. Three things follow:
+
+- A session that wakes or moves replays all its rounds, which takes one or two seconds for a hundred. Have a long-lived agent call `stoker.restart` with its history every few turns.
+- A `@durable` agent is kept apart from plain ones, in at most four processes for each tenant on a host.
+- The host's worker holds the framework's copy of the history while the session is in memory.

@@ -72,3 +72,24 @@ Scale 0.04 and a drain of 1,500 s, one run each. About 3% of the turns were unfi
 The policy changed a little between these runs, so the rows for seed 7311 do not rank the variants. I had expected knowledge of a turn's progress to help, and it did not.
 In the real run the stand-ins fell behind, and the door refused new sessions 14,000 times, mostly while the fleet was cold. The simulation refused none, and the cause of the difference is not known.
 The gateway's turns are single calls, so the door never sees one that could bear a wait at the gate. That is the first thing to try.
+
+## The final cost, beside `smg`
+
+These are requests with no idempotency key, beside `smg` 1.13.0 on the same four cores of a busy AMD EPYC VM. Stoker's CPU is that of a whole cluster with two hosts and three ledger members,
+which takes 0.3 cores when idle. Figures are medians of `python benchmarks/gateway_calls.py --seconds 3 --repeats 3`, with ranges.
+
+| | Stoker | `smg` | target |
+|---|---|---|---|
+| CPU for a request of 2 KB, with 64 clients, ms | 2.8 (1.5 to 3.6) | 0.53 (0.52 to 0.56) | 3x: **missed** in two runs |
+| 80 KB, with 32 clients | 3.1 (3.0 to 4.3) | 1.6 (1.6 to 1.8) | 3x |
+| 2 MB, with 8 clients | 66 (59 to 158) | 31 (28 to 32) | 3x: **missed** in one run |
+| CPU for a token, with 200 streams, µs | 157 (149 to 157) | 71 (66 to 73) | 2x: **missed** |
+| Added latency at p50 for 2 KB, with one client, ms | 4.2 (4.0 to 4.3) | 0.9 (0.7 to 1.5) | 5 |
+| 80 KB | 5.6 (5.5 to 5.9) | 3.1 (2.5 to 3.1) | 5: **missed** |
+| 2 MB | 44 (36 to 45) | 31 (30 to 31) | 5: **missed** |
+
+The models in the request rows take no time, which misleads the default policy. In the two worse runs at 2 KB it refused some new chats, and at 2 MB the slowest requests took up to 4 s.
+A request of over 64 KiB holds room in its host's budget until it is answered.
+
+The gateway has not shown a gain over `smg` in the slowest turns. On `stoker bench gpu-trace --scale 0.04 --speed 3 --seed 7312 --set run.drain_s=1500 --set load.trace=FILE`, p99 slowdown was 8.5 with `--peer smg`.
+With `--peer gateway` it was 14.1, in a run that was **invalid** because the stand-ins fell behind. Simulated, it was 8.3.

@@ -97,3 +97,7 @@ Looking for other leaks found three. vLLM lets a request name cached media by a 
 documentation, and was not tried on a server. A tenant could open the gateway's agent through the sessions API and send it any options, a priority
 among them. And the router sent a chat to the server that last saw its prefix, whoever's that was, and the timeline names the server. That
 leak needs no timing and salts do not stop it. Each tenant's digests now start from a seed of its own.
+
+## Media in base64
+
+Bare base64 of under 3 KB could be a path on the engine's disk, so it must begin as a common format does, or be a file of text. An empty `tools` is left out, since some servers refuse it.

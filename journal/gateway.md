@@ -88,3 +88,20 @@ So the gain is there if the door stays open. Why it shuts on real processes is n
 may be counted as late short steps. Next: a real run at speed 1, and telling the policy that each chat is an agent.
 
 Since then, only requests with an idempotency key are stored: see [gateway-direct-calls.md](gateway-direct-calls.md).
+
+## The limits of a session of keyed requests
+
+Such a request takes three commits, and is a future of the session `chat:TENANT:ID`, which `stoker show` can explain. Only `X-Session-ID` and
+`X-Agent-ID` count for it, and its chat is found only among that session's other keyed requests. Without `X-Session-ID`, each key is a session of its own.
+
+- Only a request's new messages are stored, and its tool schemas once. A chat whose earlier messages have changed is stored again.
+- A session that is quiet for five to ten minutes drops its chats, and keeps its last 4,096 keys. It is closed after `idle_expiry_s`.
+- If the client disconnects, the call goes on for two more minutes, or for as long again as it has run if that is longer. After that it is aborted
+  as soon as no client waits. That wait doubles each time for one key, so a call that is only slow still ends. If the client's host stops, the call runs to its end.
+- A session sheds its history while none of its calls is under way. If 8,192 requests or 128 MiB pass without such a moment, new requests wait up to 5 s for one.
+- A session holds up to 256 MiB, and has at most 8,192 calls under way. From 192 MiB on, new requests wait until those calls have ended. From 208 MiB on, they get 503
+  after 60 s. A reply is stored twice, and one that finds no room fails only its own request.
+
+A tenant can read, cancel and close its own sessions of keyed requests through the sessions API, but cannot send them messages. An `X-Session-ID` that cannot be part of an id
+is hashed, to `chat:` and 32 hex digits. The sessions API refuses, with 403, to open `chat:TENANT:...` for another tenant, and where there are other tenants it refuses the hashed form too.
+If a session already had such an id, it keeps it, and the gateway uses another.

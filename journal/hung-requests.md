@@ -78,3 +78,34 @@ Telling the source would need a new message from the peer. Instead the server th
 
 - Waits are learned for each server and not for each kind of request, so one long reply slows the detection of a hung short one for 10 to 20 minutes.
 - A gateway stream that hangs after some text ends with an error if its copy says something else.
+
+## The timings as built
+
+**A server** that owes a reply and has been silent for 5 s is asked for a sign of work:
+
+| `engine` | sign of work |
+|---|---|
+| `vllm` | `/metrics` shows new tokens, or a change in the cache's use |
+| `sglang` | `/health_generate` passes |
+| `llamacpp` | `/slots` answers |
+| `openai`, and the others when they lack those | it answers a request for one token, which a hosted API bills |
+
+If it gives none in 10 s, and another server of the pool has no queue, its work goes to the others until it gives one. A pool's
+last server keeps its work. After five minutes with no sign its requests are aborted and sent again, since one of them may be what blocks it.
+That wait doubles each time until the server restarts, so a very slow request still ends.
+
+**A request** that has been silent for 20 s is copied. Any piece of a stream but a keep-alive breaks the silence. First Stoker asks the engine how many
+requests it holds, at vLLM's `/metrics`, SGLang's `/v1/loads` (`/get_load` in older releases) or llama.cpp's `/slots`. While it holds all that it was sent and makes progress, a request gets ten minutes.
+The `openai` adapter cannot ask, so it copies and reports an unusually long reply too. Use the engine's own adapter where there is one.
+
+- Copies go to other servers first, and then to the same one. Each gets twice as long as the last before another is sent. A copy that is refused or aborted is tried four more times over 15 s.
+- A server makes copies for at most an eighth of its slots at a time, and at least two.
+- From its second copy on, a request no longer counts against `slots`.
+- A server that loses two requests to their copies, and answers nothing meanwhile, is passed over for 30 s. That doubles each time, up to 16 minutes.
+- A request that hangs on every attempt is reported. It fails with `Timeout` once one server has been silent on it for three hours in all, unless the call has a `timeout` or the server a `timeout_s`. `stoker init` writes 900 s for that.
+
+Each server's waits grow with what is usual there. If a reply in the last ten minutes took 30 s, the server is asked for a sign after 30 s
+(a minute at most), and a request is copied after 90 s. So a wrong guess costs a second generation of an unusually long reply, and no time.
+
+Some servers answer no probe while they generate. The first time, Stoker takes such a server for paused and aborts its requests.
+After that it treats the server as silent, and leaves them running.

@@ -180,3 +180,77 @@ A test of leftovers failed once on a busy machine: a writer went on after its ca
 In between, the worker looked quiet. A callback that itself went on writing was never seen at all, which gave a test that fails every time. Each callback is now tracked as work of its own, from when it is added until it returns.
 Tracking the future until all its callbacks had run would be simpler, but asyncio's callback wakes the loop first, so every `to_thread` could have looked like a leftover. That was not built.
 A callback that itself wakes the loop can still be running when its call ends, and the call then counts as having left work. That errs on the safe side.
+
+## When a worker is kept for one session
+
+A tool can return and leave something going: a task, a timer, a thread, a process or an alarm. It can also change a setting of its process, such as
+the working directory, the environment, a resource limit, a signal handler or a standard stream. Its worker then serves only that session, until the
+calls there leave nothing or it has been idle for 10 minutes. The node logs the tool's name once. If the call failed, the worker is killed before the
+failure is reported. So is a worker whose import started a thread or process, which may still be working for that call.
+Otherwise idle connections, idle thread pools and whatever the app's import did do not count. So import libraries and start clients'
+background threads at import, and not on first use, or each session may need a new worker.
+
+A worker that a signal has stopped is resumed after 1 s, with all that is below it. To hold one still, stop its whole node
+or attach a debugger.
+
+## The pool of workers as built
+
+One process on each node imports the app, and every worker is a fork of it. A worker starts in a few milliseconds, and takes 5 to 6 MB
+however large the app is. If the app cannot be loaded, the node exits and says why. An import that gets SIGKILL is tried five times. If a later
+import fails, as when a database that it needs is down, the node says why in its log and in `stoker status`, takes no calls and keeps trying. A worker that runs one call at a time
+has a lower priority (nice 5) than the nodes on its machine, and so have the processes that it starts.
+
+| workers of a node | how many | for how long |
+|---|---|---|
+| running a call | up to the node's slots | |
+| new, and ready for any tenant | four for tools and four for objects, and two of each that are shared, if the app has such routines | always |
+| idle, after a tenant's tool | up to the node's slots | 60 s. The latest four stay |
+| idle, with `shared=True` | up to the node's slots for tools, and as many for objects | 10 s |
+| with `shared="all"` | for tools and for objects: one, and another for every 2,048 slots, up to four; or the node's `workers` key | from their first call on |
+| holding idle objects that have `restore` | up to 1,024, or the node's slots if that is more, and as many that are shared | until the objects are dropped, or their sessions have waited for `keep_warm` |
+| kept for what a tool has left running | up to 64, or the node's slots if that is more, and as many that are shared | 10 minutes |
+
+A call that finds no worker waits for a fork. So does a session whose last call cost a worker, which leaves the ready ones to others.
+A node also keeps up to 256 MiB of its idle objects' snapshots. Past that, it asks their hosts for them.
+
+Past a limit, the worker that has been idle longest is ended, and those with something still running go last. Its object is restored on
+its next call. Idle workers are also ended when the machine or the node's cgroup has less than a tenth of its memory free, or 2 GiB if that is less.
+At a quarter of that, or at one worker for every five file descriptors that the node may open, no worker is added. Calls then wait
+for one, and `stoker status` says so. Idle objects' directories are removed at the same shortage of memory, or of room on their disk, and restored when they are needed.
+
+## Shared workers as built
+
+| a call in a shared worker | the others in that worker |
+|---|---|
+| raises | are unaffected if it has left nothing running. The other tasks of its `asyncio.gather` are cancelled, and the timers of installed libraries do not count. Otherwise it is stopped, as in the last row, before its failure is reported |
+| changes a setting of the process | run with that setting |
+| blocks the loop | wait, and their timeouts run. Once it has gone about a second without an `await` that yields, the node logs its name and sends new calls to another worker. After 10 s it kills the worker, and they run again |
+| ends the process | run again. If the cause is unknown, as for a crash in a thread, so does that call |
+| is stopped, or its object is dropped | are unaffected if the worker can be shown quiet within 2 s. Otherwise it is killed, and they run again |
+
+To make the worker quiet, Stoker kills the call's or the object's subprocesses, and cancels an object's tasks and timers. A stateless call's tasks
+may belong to a client that others rely on, so they are only waited for. The worker is quiet once no task, callback or pooled work of that call or object is
+left, an object has no open connection, and there is no timer, alarm, thread or process of unknown ownership. Work that one call hands to another's task counts as that task's.
+
+A worker that is only busy is not taken for blocked. The limits above leave out the time for which the machine gave it no core, and the 2 s begin when the worker reads the request to stop.
+
+When a call costs a shared worker, `stoker status` names its tool or class. On that node, that session's later calls of it get workers of their own, and other sessions go on sharing.
+A call that has lost its worker twice also runs alone, so that it can finish. At most 64 such calls do so on a node at once.
+
+| calls in a shared worker | what changes |
+|---|---|
+| 128 or more | The worker wakes once for most of what is due before the hosts' next commit. A timer of 0.1 s or more, such as `asyncio.sleep`, can ring up to 7 ms late, and the result of a call that long can wait as much. Both figures follow `commit_every_ms`. Shorter timers and calls, and I/O, do not wait |
+| 512 or more, ever | Reference cycles under 0.4 s old are collected as it runs. Older ones are collected when the heap has grown by half with no more calls to explain it, which stops a worker of 15,000 calls for about 0.3 s |
+
+## Reapers
+
+As in a plain program, a process that a tool starts is in its worker's process group. To signal it with its descendants through `os.killpg`, start it with
+`start_new_session=True`. In a shared worker, each process started through `subprocess` or `asyncio` is put in a new group, which it does not lead, so that
+it cannot signal other calls' processes by accident. In any worker, such a process has `STOKER_CALL` in its environment.
+
+Each worker has a parent of its own, its reaper, which adopts the daemons that its tools start and kills them when the worker dies. A reaper that had nothing to kill waits up to a second, in case it can start the node's next worker.
+A worker disregards SIGTERM, since its node decides when it stops. Its children do not.
+
+When a node is killed or a worker crashes, the kernel kills the workers, their groups and any group that a child has made. The reapers kill all other
+descendants, and are woken for it if a signal has stopped them. A descendant that has moved to a group or session of its own, as `setsid` and `timeout`
+do in a script, is also covered by the kernel from about 0.5 s after it did so.

@@ -36,3 +36,7 @@ An `httpx.AsyncClient` that the import made keeps its connections, and each hold
 So a thread has one loop object, and each rehearsal lends it its own attributes: selector, clock, timers and executor. httpx asks to read only when it wants a reply, so that is enough for it. A client on asyncio's streams reads all the time, so its socket joins the current selector at its next write. Carrying every socket over would have made all later rehearsals run in real time.
 
 The first version read `elapsed_s` from whichever rehearsal had run last. The test of two open rehearsals caught that.
+
+## What a rehearsal still misses
+
+The rest of the test's process counts as the outside world, and lasts. That is what a library keeps in its own modules or in compiled code, and what a tool or the test has put in a global list, dict or client. Use `stoker dev` to see a class without those. Off Linux a rehearsal does not see a program that has detached itself. While other calls run beside a method, it misses changes made by that method's threads and tasks. It does not watch the import, so it checks only generators in globals, and numpy's own if that was seeded before the class was declared. Objects share the test's `TMPDIR`.

@@ -38,3 +38,29 @@ A node that had lost its last forker tried for ever to start an interpreter that
 ## What it gained
 
 `edits.py`, `marks.py` and `keeping.py` are gone, 282 lines. A call no longer sets a context variable for them, and a tool's `open` and subprocesses are no longer inspected. The time saved was not measured.
+
+## What is copied, and what is checked
+
+The release is the code that is on disk when the node has first imported the app, including any that the import generates. The node copies it then:
+
+- the source in the app's folders. These are the app's own, the working directory, each editable install, and the others on `sys.path`. The search stops at a virtual environment, and below two folders in a row with no code
+- the whole of any other package, such as an installed library, when the node first imports from it
+
+Agents always import from that copy, and so does any later run of the app's import. Import hooks work on it, and `inspect` and tracebacks show it. A tool may have written a file in order to run it, so it never gets old code in place of new:
+
+| a tool imports a module whose file | what it gets |
+|---|---|
+| is unchanged, or has been deleted | The release's module |
+| has changed, whoever changed it | An `ImportError` that names the file. A session that began on 0.4.0 or earlier parks instead |
+| is no part of the release | What is on disk. But `pkgutil` raises the same error if it would list a new module in one of the release's folders |
+
+So if you copy a release over the old one, or upgrade a library in place, imports inside tools can fail until the node restarts. Compiled code is not copied, so a change to it is an `ImportError` for agents too.
+
+A tool that runs generated code should write it to a new file outside the app's folders, such as in a temporary folder.
+
+Data files are not copied either. A sandbox runs the app's import again if each worker needs its own, or if the process that forks workers is lost. If that run reads a file in the app's folders
+which has changed, the sandbox starts no more workers, and `stoker status` asks you to restart it. So keep files that change outside those folders. The size and the first MiB are compared.
+
+Nothing checks what a tool or its programs read during a call, which includes the children of `multiprocessing` unless they are forked. Nor is the data checked when a host imports the app again, after losing the process that forks its workers. A folder for each release covers both.
+
+A sandbox keeps a copy of the process that forks workers, to replace it. If a node's virtual environment has been deleted and it has no such process left, it exits and says why.

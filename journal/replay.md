@@ -102,3 +102,7 @@ object and a 1 KB prompt holds 6.9 KB, closes in 40 us, and leaves nothing for t
 With the host starting agents 200 at a time, the last row became 1.7 s and 0.9 s, at 339 ms and 420 ms.
 An agent's own step cannot be sliced, so the widest fan-out, the longest replay and a message of several MB
 of small objects still pause a host for over 100 ms.
+
+## Fine points of parking
+
+The limit of 5 s for a step leaves out Stoker's own work on the agent's values, which may take 40 s more for each call. After a resume, the step that blocked takes the time of the resume, so the timers that it starts last as long as they say.

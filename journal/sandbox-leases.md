@@ -139,3 +139,42 @@ a signal can then make `setpgid` fail with `EINTR` in any shell, and a process t
 `test_a_paused_holder_is_dead_before_the_host_stops_waiting[every process]` once hung, and its output was not kept. It did not hang again with eight copies at a time on two cores.
 A reading of the order in which the node, the forker and the reapers stop and kill each other found no state in which one waits for ever.
 A second reading, which also took in the keeper and the test's own clean-up, found none either, and 900 more runs passed, eight at a time on three cores of a busy machine.
+
+## The lease as built
+
+All of a session's objects live on one sandbox, named by a binding in the ledger. The sandbox reads the binding
+before it serves it, and holds a 3.5 s lease, which it renews every 0.4 s by reading its revocations.
+
+| event | what happens | pause for the session |
+|---|---|---|
+| A drain or a planned move | running calls finish, the sandbox confirms that nothing is left, and objects are restored elsewhere | the restore |
+| The sandbox is killed, paused or cut off | the host notices after 1.25 s, commits a revocation and waits 4 s | about 5.5 s and the restore |
+| It reaches the ledger but not the host | it reads the revocation and stops that session's calls | the same |
+| It reaches the hosts but not the ledger | its lease lapses, and its sessions move. If no sandbox has a lease, methods wait, and stateless tools still run | at most about 7 s and the restore, or until the link is back |
+| The ledger has no majority | running calls carry on, and their results wait. After 3 s and the grace, every sandbox kills its stateful work | until the ledger is back; calls that were killed start again |
+
+The **grace** is `lease_grace_s`, which `stoker init` sets to 30 s. For that long, a node that gets no answer from the ledger can renew its lease with the hosts.
+It needs every host that it has heard from in about the last minute, so a node that is merely cut off loses its lease as usual.
+In return, a host that has not heard from a lost sandbox in the last minute waits out the grace too before it moves that sandbox's objects. After every node has restarted at once, that takes 38 s in place of 4.
+
+A stateful method's subprocess waits for its alarm before it runs. That makes a start take 9 to 14 ms in place
+of about 1 ms, and the worker's loop waits for it. So one worker, even a shared one, starts about 100 processes a second.
+Stateless tools do not wait.
+
+When an object whose class has `restore` is dropped, its finalizers have up to 2 s to run. The node then removes its temporary folder, however large.
+
+An alarm is a TCP socket that stays in `SYN-SENT`, connecting to itself on an address from `127.83.0.1` up. A node's alarms share one
+port. Each adds about one SYN every 3 s to the machine's count of retransmissions. Where one cannot be made, as with no loopback
+device, the node prints a warning and goes on without.
+
+## Stress trials
+
+Measured on Linux 7.3 with one to three shared AMD EPYC cores, as `python -m tests.sandbox.stress TRIAL`:
+
+| trial | result |
+|---|---|
+| `freezes --count 96`: cgroup v1, while a method starts writers without a break | no write after any thaw |
+| `freezes --count 48 --cgroup 2` | the same |
+| `healthy --count 2000 --seconds 300` | none of the 2,000 groups was killed. Their alarms cost 4% of a core |
+| `edge --count 30`: the node stalls until within 6 ms of the lease's end | 18 calls were lost, to be run again, and 12 went on. None saw its subprocess killed |
+| `starts --count 500` | medians of 9 to 14 ms, whatever the worker's heap |

@@ -37,3 +37,14 @@ Journals hold digests of arguments, so the short way must give the same bytes. `
 **Keeping the value from a message's first check.** That check runs outside the agent's loop, so a validator could give another value there than in a replay. For simple types it would be sound, but both checks are already cheap.
 
 Models with validators, aliases or `extra="allow"`, and types that hold themselves, still take the whole check.
+
+## Which types are simple
+
+The check only looks at types, and costs a few times as much as writing the JSON, if the annotation is made of these:
+
+- plain JSON, `Literal` texts, enums, UUIDs, dates, and times that are naive or in UTC
+- lists, tuples, dicts with text keys, optional values, and unions of scalars
+- dataclasses, structs, `TypedDict`s and `NamedTuple`s with no `__post_init__`
+- Pydantic models with no validators, serializers, aliases or private attributes. Bounds such as `Field(le=5)` are fine
+
+Any other value is read back and compared, which takes about 50 µs for each record. So is one of a type that holds itself.

@@ -57,3 +57,8 @@ Decoding a prompt of 65 KB takes 20 us and naming its blocks 15, so remembering 
 On aiohttp, `python benchmarks/engine_calls.py` on a busy shared machine gave about 320 us of the server's CPU for a 2 KB request,
 450 us for 80 KB, 1.7 ms for 800 KB. On httptools it gives 130 to 200, 230 to 260, and 1,180 us. In service, with cold caches,
 a request costs twice that or more: see `model-nodes.md`.
+
+## Two fields that no real engine has
+
+They speak vLLM's dialect, with two more request fields that no real engine has: `context` names the request's blocks, and
+`ranks` maps contexts to a rank, or to `null` to release them. The lowest rank is evicted first, from its tail.

@@ -51,3 +51,34 @@ A listener used to get only the answer's text, so 50 s of reasoning looked like 
 **SGLang** has `/parse_function_call`, which turns the detokenized reply into the calls that the stream must equal. I ran 1.0.1's own parsers outside a server, on replies that were cut into random pieces. For each of `qwen`, `hermes`, `qwen3_coder`, `glm` and `glm47`, all 200 sound streams were proved. Of 2,000 with a piece lost or repeated, none was proved with other calls or other trimmed text. The route itself has run only as a mock. If a model's tags are special tokens, the proof fails and the call is asked for again.
 
 **llama.cpp** gave nothing more. With `verbose` and `return_tokens`, a real server's stream had neither the raw text nor its tokens. So its calls with tools or reasoning still need `stream = "trusted"`.
+
+## The evidence, engine by engine
+
+| Engine | Its evidence | Streamed by default |
+|---|---|---|
+| vLLM from 0.36 | Each piece lists its tokens, and they add up to the total | Every call, unless it sets `include_reasoning` to false |
+| vLLM from 0.10.2 | The same, but its parsers leave tokens out | Calls with no `tools` or `stop`, whose replies have no reasoning |
+| SGLang from 1.0.1 | It lists the reply's tokens at the end, and its `/detokenize` and `/parse_function_call` give the same text and tool calls | Calls of plain text, and more with the `sglang` adapter. Reasoning needs the parser `qwen3`, `qwen3-thinking`, `deepseek-r1`, `deepseek-v3` or `glm45`. Tools need the parser `qwen`, `qwen3_coder`, `hermes`, `glm` or `glm47`, and a `tool_choice` of `auto` |
+| llama.cpp | Each piece has its token's number. Its `/tokenize` explains a character of several tokens | Calls with no `tools` or `stop`, whose replies have no reasoning |
+| Any other | None | None |
+
+No call with `n` over 1 is streamed by default. A stream is given up at the first piece that its evidence cannot cover, such as reasoning, which is before any text has been shown.
+On llama.cpp a sound stream can also fail the check at its end, as when `max_tokens` cuts a character in two.
+On SGLang the proof of a reply with tool calls leaves out spaces at the ends of its text and between JSON tokens, which SGLang changes in an unstreamed reply too.
+
+## What counts as a regular stream
+
+Stoker never guesses what a stream meant. Unless all of the following hold, it withdraws the provisional text and asks again unstreamed, which uses no retry:
+
+- It is labelled `text/event-stream`. Each event is one line of JSON, and all are for one choice.
+- Only `usage` and finish reasons follow the finish reason. If the reply has tool calls, or its connection breaks, `[DONE]` follows too.
+- Each tool call has its name once, in its first piece, and an index or an id of its own. Its arguments are a JSON object.
+- The pieces of a text do not each repeat the one before, and the last does not repeat them all.
+- Parts that would be joined come in separate deltas, with one signature at most, and no fields of their own, such as citations.
+- The engine's evidence shows that it is whole. A trusted stream needs none, but its counts must not show a repeated or missing piece.
+- A `message` in the stream is what the deltas add up to.
+- A workflow's reply that ends with `length`, and has a limit of its own, has its tokens counted.
+
+The server is then paid twice, and a gateway client's stream ends with an error if the second reply begins otherwise. After three irregular streams in a row,
+a server is asked for none for ten minutes, and listeners get each reply's text at once.
+An unstreamed reply with several choices is a `BadReply`, unless the call set `n`.

@@ -45,3 +45,28 @@ Routing by an estimate of the prompt's tokens was not built either: the refusal 
 ## Left as it was
 
 429, 502 and 503 still go by `Backoff`: three in a row make other chats prefer the peers for up to 4 s. A canary would pass a limit on tokens that real requests do not, and would spend a limit on requests.
+
+## The timings as built
+
+| A server is unsound if | Stoker notices | It gets work again |
+|---|---|---|
+| it fails the canary too | at its first failure | once it answers a canary, which it is sent every 2 s. Real requests also try it every 30 s |
+| its `/health` says 503, as while it warms up or shuts down | before it gets any work, and then within about 3 s | once the page passes. If that page has never passed, one answered request will do |
+| it goes on with abandoned requests, as some SGLang releases do, and so has no slot for a canary | about 2 s after its slots fill. Requests that wait behind those are copied to a peer | once it has a slot |
+
+A server with a shorter context than its peers keeps its work, and is named too. If it refuses a prompt as too long, or cuts a reply at the end of its context, the call goes to a server that lists a longer one, and the chat stays there.
+A gateway client's stream that was cut so ends with an error if the second reply begins otherwise.
+
+- A bad request waits for the canary before it fails. That usually adds under 0.3 s, and at most 1.25 s plus the time that the request itself took.
+- A server is checked at most four times a second, and a hosted API bills each canary. One that refuses `max_tokens` is asked again without it.
+- A pool's only server is checked after three failures in a row, for the warning's sake. No call waits for that.
+- A server that answers canaries and fails other requests counts as sound. Each retry of a call goes to a server that has not failed it, if there is one.
+- Abandoned requests are seen only through the engine's own adapter, which can ask how many requests it holds.
+
+A server whose API says how long to wait gets no request until then, for an hour at most. Stoker reads `Retry-After` as seconds or a date,
+`retry-after-ms`, and Gemini's `retryDelay`. Meanwhile the server finishes the requests that it has, and new ones go to the pool's other servers or wait.
+A refusal that names no time may be the request's own fault. So after three refusals or aborts in a row, only that chat waits, for 0.25 s, which doubles up to 4 s.
+Other chats prefer the pool's other servers, and are still sent if there are none. No wait is part of a call's `timeout`.
+
+A call may need several requests, as for a repaired chat or an irregular stream. If a later one is refused so, the call waits on that server and keeps what it has been answered.
+If the wait is over 2 s and the pool has other servers, a call's first attempt starts again on one of those. It also starts again after about a minute of refusals that name no time, and it is copied meanwhile like any silent request.
