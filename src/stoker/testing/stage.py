@@ -69,6 +69,8 @@ class Player:
             return
         self._stage.count_entry()
         call = self.out.pop(index, None)
+        if index in self.tasks and self.tasks[index].cancelling():  # Its body has swallowed that.
+            result = _CANCELLED
         mark = 0 if call is None else call.fingerprint
         if call is not None and result.state_version:
             self._stage.saved[_object_of(call, self._start.agent)] = result

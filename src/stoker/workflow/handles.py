@@ -11,11 +11,11 @@ from typing import Any, Generic, Literal, NamedTuple, NoReturn, TypeVar
 
 import msgspec
 
-from stoker.errors import BadRequest, ConfigError, TooLarge
+from stoker.errors import BadRequest, ConfigError, StokerError, TooLarge
 from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.signals import Length
-from stoker.workflow.calls import Call, CallKind
+from stoker.workflow.calls import Call, Kind, Parked
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
@@ -81,7 +81,13 @@ class _Invocation(Work):
         call.fingerprint = fingerprint(call.kind, call.name, call.args, seed)
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
-        outcome = self.signature.result.accept(entry.value, self.signature.result_what)
+        try:
+            outcome = self.signature.result.accept(entry.value, self.signature.result_what)
+        except StokerError as error:
+            if self.call.lent:  # To fail it would say that the object is unchanged.
+                reason = f"{error}, though its shared object has kept the call. Mend that type"
+                self.target._run.abandon_step(Parked(f"{reason}, then resume the session"))
+            raise
         if (target := self.call.object) is not None:
             target.state, target.state_version = entry.state, entry.state_version
         return outcome

@@ -131,7 +131,8 @@ class Agents:
     def restart(self, tree: AgentTree, record: Restarted) -> None:
         agent = tree.live[record.agent]
         self._retire(tree, agent, finished=True)
-        self.add(agent.session, tree, agent.start, agent.caller).cancelled = agent.cancelled
+        again = self.add(agent.session, tree, agent.start, agent.caller)
+        again.cancelled, again.uncommitted = agent.cancelled, agent.uncommitted
 
     def cancel(self, agent: AgentState) -> None:
         restarts = agent.ended is not None and agent.ended.status is OutcomeStatus.RESTARTED
@@ -140,14 +141,15 @@ class Agents:
             at = self._proposals.wall(agent.session)
             if agent.caller is None:
                 agent.session.cancelled_at = at
-            entry = Entry(agent.start.agent, CANCEL_INDEX, 0, OutcomeStatus.CANCELLED, b"", at)
-            self._proposals.propose(agent.session, entry)
+            entry = Entry(agent.start.agent, CANCEL_INDEX, 0, Status.CANCELLED, b"", at)
+            self._proposals.enter(agent, entry)
 
     # Entries go to an agent, and calls come back
 
     def deliver(self, session: SessionState, tree: AgentTree, entry: Entry) -> None:
         """The entry has committed."""
         agent = tree.live[entry.agent]
+        agent.uncommitted -= 1
         if (future := agent.futures.get(entry.index)) is not None:
             span = future.span  # Its agent may be parked before it has had the entry.
             span.finished_at, span.status, span.timing = entry.at, entry.status, entry.timing
@@ -191,6 +193,8 @@ class Agents:
             return
         agent.unfed -= 1
         tree.unfed -= 1
+        if agent.queued and not agent.is_behind:
+            self._proposals.release_queued(agent)
         if ran.unread or ran.unhandled is not None or agent.session.holding:
             _note_loose_ends(agent, ran)
         if replaying and not agent.unfed:

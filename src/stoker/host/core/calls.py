@@ -79,7 +79,7 @@ class CallHandler:
             session.unclaimed_messages -= 1
             call, at = future.call, self._proposals.wall(session)
             record = Delivered(future.owner.start.agent, call.index, call.fingerprint, at)
-            self._proposals.propose(session, record)
+            self._proposals.enter(future.owner, record)
 
     def _set_timer(self, future: FutureState, due_s: float) -> None:
         """A session that is ahead of the cluster's time counts on from its last record. It stores
@@ -116,10 +116,9 @@ class CallHandler:
         else:
             self._emit(future)
 
-    def answer(self, future: FutureState, question: int, value: bytes, digest: int) -> None:
-        future.settled, session = True, future.owner.session
-        record = QuestionAnswered(question, value, digest, self._proposals.wall(session))
-        self._proposals.propose(session, record)
+    def answer(self, future: Future, question: int, value: bytes, digest: int) -> None:
+        future.settled, at = True, self._proposals.wall(future.owner.session)
+        self._proposals.conclude(future, Answered(question, value, digest, at))
 
     def _emit(self, future: FutureState) -> None:
         call, agent = future.call, future.owner

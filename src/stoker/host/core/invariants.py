@@ -91,6 +91,8 @@ def _check_tree(state: HostState, session: SessionState, tree: AgentTree) -> Non
         *(f for q in tree.held.values() for f in q),
     }
     for agent in agents:
+        assert 0 <= agent.uncommitted <= session.unsettled
+        assert agent.is_behind or not agent.queued, "nothing would release these outcomes"
         assert agent.info is None or agent.info.turn is session.turn
         if agent.replayed_spans is None:
             for future in agent.futures.values():

@@ -1,4 +1,9 @@
-"""Outcomes on their way to the ledger. Nothing acts on one until it has committed."""
+"""Outcomes on their way to the ledger. Nothing acts on one until it has committed.
+
+An agent ignores the outcome of a call that it has cancelled. But two outcomes count without it: a
+lent object's new state, and an answer, which is confirmed to its sender. Those are proposed only
+when the agent has had every earlier entry and still wants them. See journal/cancel-races.md.
+"""
 
 import logging
 
@@ -6,16 +11,9 @@ from msgspec.structs import replace
 
 from stoker.host.core.effects import Append, Outbox
 from stoker.host.core.lifecycle import move
-from stoker.host.core.state import (
-    SETTLED,
-    AgentTree,
-    FutureState,
-    HostState,
-    SessionState,
-    StepState,
-)
+from stoker.host.core.state import SETTLED, Agent, Future, HostState, Session, Step, Tree
 from stoker.host.storage.history import weight
-from stoker.host.storage.records import EventEmitted, Rebound, Record
+from stoker.host.storage.records import Answered, Delivered, Emitted, Rebound, Record
 from stoker.limits import MIB, SESSION_BLOBS_MAX, SESSION_BYTES_MAX
 from stoker.protocol.outcomes import Entry, OutcomeStatus, Result, failed
 
@@ -51,9 +49,39 @@ class Proposals:
         if session.shard.owned:
             self._outbox.append(Append(session.shard.number, (session.id, record), size))
 
-    def offer(
-        self, session: SessionState, record: Entry | EventEmitted, withhold: bool = False
-    ) -> None:
+    def enter(self, agent: Agent, record: Entry | Emitted | Delivered | Answered) -> None:
+        """Propose a record of this agent's. Each but a question adds an entry to its journal."""
+        agent.uncommitted += type(record) is not Emitted or not record.schema
+        self.propose(agent.session, record)
+
+    def conclude(self, future: Future, outcome: Entry | Answered) -> None:
+        """Later outcomes queue behind one that waits, or a busy agent might never catch up."""
+        agent, counts_anyway = future.owner, isinstance(outcome, Answered) or outcome.lent
+        if agent.queued or (counts_anyway and agent.is_behind):
+            agent.queued.append((future, outcome))
+        elif counts_anyway and future.unwanted:
+            self.enter(agent, _entry(future, Status.CANCELLED, b"", outcome.at))
+        else:
+            self.enter(agent, outcome)
+
+    def release_queued(self, agent: Agent) -> None:
+        """It is no longer behind."""
+        queued, agent.queued = agent.queued, []
+        for place, (future, outcome) in enumerate(queued):
+            outcome.at = max(outcome.at, self.wall(agent.session))
+            if place and type(outcome) is Entry and outcome.timing is not None:
+                self.offer(agent.session, outcome)  # Together they may not have room.
+            else:
+                self.conclude(future, outcome)
+
+    def _let_out(self, tree: Tree, record: Entry | Emitted) -> None:
+        agent = tree.live[record.agent]
+        if isinstance(record, Entry):
+            self.conclude(agent.futures[record.index], record)
+        else:
+            self.enter(agent, record)
+
+    def offer(self, session: Session, record: Entry | Emitted, withhold: bool = False) -> None:
         """Propose a result or an event, in order, once there is room for it."""
         tree = session.tree
         assert tree is not None
@@ -63,7 +91,7 @@ class Proposals:
             if session.tenant in self._state.paused:
                 self._state.stirred[session] = None
         else:
-            self.propose(session, record)
+            self._let_out(tree, record)
 
     def release_withheld(self, session: SessionState, tree: AgentTree) -> None:
         """One that a pause leaves no room for holds up no other, but events keep their order."""
@@ -82,7 +110,7 @@ class Proposals:
                     events_wait |= is_event
                     continue
             record.at = self.wall(session)
-            self.propose(session, record)
+            self._let_out(tree, record)
         tree.withheld.extendleft(reversed(passed))
 
     def gives_up(self, session: SessionState) -> bool:
@@ -112,9 +140,8 @@ class Proposals:
         self, future: FutureState, status: OutcomeStatus, value: bytes, not_before: float = 0
     ) -> None:
         if not self.refuse_if_full(future, len(value)):
-            session = future.owner.session
-            at = max(self.wall(session), not_before)
-            self.propose(session, _entry(future, status, value, at))
+            at = max(self.wall(future.owner.session), not_before)
+            self.conclude(future, _entry(future, status, value, at))
 
     def resolve(self, step: StepState, result: Result, withhold: bool = False) -> None:
         state, session, future = self._state, step.session, step.future
@@ -154,7 +181,7 @@ class Proposals:
         if ignored:  # The agent goes on making calls in spite of these failures.
             session.doom = value
             self._state.stirred[session] = None
-        self.propose(session, _entry(future, OutcomeStatus.FAILED, value, self.wall(session)))
+        self.conclude(future, _entry(future, Status.FAILED, value, self.wall(session)))
         return True
 
 

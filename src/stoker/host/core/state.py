@@ -23,7 +23,8 @@ from stoker.host.storage.history import History
 from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     ROOT,
-    EventEmitted,
+    Answered,
+    Emitted,
     LooseEnds,
     Record,
     Row,
@@ -362,6 +363,10 @@ class AgentState(AgentTask):
     launched: bool = False
     unfed: int = 0
     """How many of its start and its entries it has been given, and has yet to report on."""
+    uncommitted: int = 0
+    """How many of its entries are on the way to the ledger."""
+    queued: list[tuple[Future, Entry | Answered]] = field(default_factory=list)
+    """An outcome that waits until the agent has had every earlier entry, and those behind it."""
     replayed_spans: list[Span] | None = field(default_factory=list)
     """None once it has reached the end of its journal. None of its calls is acted on before."""
     spans: list[Span] = field(default_factory=list)
@@ -383,6 +388,11 @@ class AgentState(AgentTask):
     def key(self, separator: str, number: int) -> str:
         """A name, unique in the cluster, for one of its calls, chats or objects."""
         return f"{self.name}{separator}{number}"
+
+    @property
+    def is_behind(self) -> bool:
+        """It has yet to act on some entry, and so may yet cancel any of its calls."""
+        return bool(self.uncommitted or self.unfed)
 
     @property
     def label(self) -> str:
