@@ -8,7 +8,7 @@ from random import Random
 import pytest
 
 import stoker
-from stoker.workflow.replay.run import Run
+from stoker.workflow.replay.run import WorkflowRun
 from tests.host import rig
 from tests.host.rig import reach_state, simulated
 
@@ -22,7 +22,7 @@ class Receipt:
     item: str
 
     def __post_init__(self) -> None:
-        if isinstance(asyncio.get_running_loop(), Run) and REFUSED:
+        if isinstance(asyncio.get_running_loop(), WorkflowRun) and REFUSED:
             raise ValueError("no such file on this machine")
 
 

@@ -15,7 +15,7 @@ from stoker.errors import BadRequest, ConfigError, StokerError, TooLarge
 from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.signals import Length
-from stoker.workflow.calls import Call, Kind, Parked
+from stoker.workflow.calls import Call, CallKind, Parked
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned

@@ -141,7 +141,7 @@ class Agents:
             at = self._proposals.wall(agent.session)
             if agent.caller is None:
                 agent.session.cancelled_at = at
-            entry = Entry(agent.start.agent, CANCEL_INDEX, 0, Status.CANCELLED, b"", at)
+            entry = Entry(agent.start.agent, CANCEL_INDEX, 0, OutcomeStatus.CANCELLED, b"", at)
             self._proposals.enter(agent, entry)
 
     # Entries go to an agent, and calls come back

@@ -116,9 +116,9 @@ class CallHandler:
         else:
             self._emit(future)
 
-    def answer(self, future: Future, question: int, value: bytes, digest: int) -> None:
+    def answer(self, future: FutureState, question: int, value: bytes, digest: int) -> None:
         future.settled, at = True, self._proposals.wall(future.owner.session)
-        self._proposals.conclude(future, Answered(question, value, digest, at))
+        self._proposals.conclude(future, QuestionAnswered(question, value, digest, at))
 
     def _emit(self, future: FutureState) -> None:
         call, agent = future.call, future.owner

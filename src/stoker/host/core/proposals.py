@@ -11,9 +11,17 @@ from msgspec.structs import replace
 
 from stoker.host.core.effects import Append, Outbox
 from stoker.host.core.lifecycle import move
-from stoker.host.core.state import SETTLED, Agent, Future, HostState, Session, Step, Tree
+from stoker.host.core.state import (
+    SETTLED,
+    AgentState,
+    AgentTree,
+    FutureState,
+    HostState,
+    SessionState,
+    StepState,
+)
 from stoker.host.storage.history import weight
-from stoker.host.storage.records import Answered, Delivered, Emitted, Rebound, Record
+from stoker.host.storage.records import Delivered, EventEmitted, QuestionAnswered, Rebound, Record
 from stoker.limits import MIB, SESSION_BLOBS_MAX, SESSION_BYTES_MAX
 from stoker.protocol.outcomes import Entry, OutcomeStatus, Result, failed
 
@@ -49,22 +57,24 @@ class Proposals:
         if session.shard.owned:
             self._outbox.append(Append(session.shard.number, (session.id, record), size))
 
-    def enter(self, agent: Agent, record: Entry | Emitted | Delivered | Answered) -> None:
+    def enter(
+        self, agent: AgentState, record: Entry | EventEmitted | Delivered | QuestionAnswered
+    ) -> None:
         """Propose a record of this agent's. Each but a question adds an entry to its journal."""
-        agent.uncommitted += type(record) is not Emitted or not record.schema
+        agent.uncommitted += type(record) is not EventEmitted or not record.schema
         self.propose(agent.session, record)
 
-    def conclude(self, future: Future, outcome: Entry | Answered) -> None:
+    def conclude(self, future: FutureState, outcome: Entry | QuestionAnswered) -> None:
         """Later outcomes queue behind one that waits, or a busy agent might never catch up."""
-        agent, counts_anyway = future.owner, isinstance(outcome, Answered) or outcome.lent
+        agent, counts_anyway = future.owner, isinstance(outcome, QuestionAnswered) or outcome.lent
         if agent.queued or (counts_anyway and agent.is_behind):
             agent.queued.append((future, outcome))
         elif counts_anyway and future.unwanted:
-            self.enter(agent, _entry(future, Status.CANCELLED, b"", outcome.at))
+            self.enter(agent, _entry(future, OutcomeStatus.CANCELLED, b"", outcome.at))
         else:
             self.enter(agent, outcome)
 
-    def release_queued(self, agent: Agent) -> None:
+    def release_queued(self, agent: AgentState) -> None:
         """It is no longer behind."""
         queued, agent.queued = agent.queued, []
         for place, (future, outcome) in enumerate(queued):
@@ -74,14 +84,16 @@ class Proposals:
             else:
                 self.conclude(future, outcome)
 
-    def _let_out(self, tree: Tree, record: Entry | Emitted) -> None:
+    def _let_out(self, tree: AgentTree, record: Entry | EventEmitted) -> None:
         agent = tree.live[record.agent]
         if isinstance(record, Entry):
             self.conclude(agent.futures[record.index], record)
         else:
             self.enter(agent, record)
 
-    def offer(self, session: Session, record: Entry | Emitted, withhold: bool = False) -> None:
+    def offer(
+        self, session: SessionState, record: Entry | EventEmitted, withhold: bool = False
+    ) -> None:
         """Propose a result or an event, in order, once there is room for it."""
         tree = session.tree
         assert tree is not None
@@ -181,7 +193,7 @@ class Proposals:
         if ignored:  # The agent goes on making calls in spite of these failures.
             session.doom = value
             self._state.stirred[session] = None
-        self.conclude(future, _entry(future, Status.FAILED, value, self.wall(session)))
+        self.conclude(future, _entry(future, OutcomeStatus.FAILED, value, self.wall(session)))
         return True
 
 

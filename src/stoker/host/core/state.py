@@ -23,9 +23,9 @@ from stoker.host.storage.history import History
 from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     ROOT,
-    Answered,
-    Emitted,
+    EventEmitted,
     LooseEnds,
+    QuestionAnswered,
     Record,
     Row,
     Traced,
@@ -365,7 +365,7 @@ class AgentState(AgentTask):
     """How many of its start and its entries it has been given, and has yet to report on."""
     uncommitted: int = 0
     """How many of its entries are on the way to the ledger."""
-    queued: list[tuple[Future, Entry | Answered]] = field(default_factory=list)
+    queued: list[tuple[FutureState, Entry | QuestionAnswered]] = field(default_factory=list)
     """An outcome that waits until the agent has had every earlier entry, and those behind it."""
     replayed_spans: list[Span] | None = field(default_factory=list)
     """None once it has reached the end of its journal. None of its calls is acted on before."""

@@ -342,7 +342,7 @@ class SessionService:
                 await rt.executor.check_message(future.owner, asked.index, request.value)
                 checked = future
             else:
-                rt.handle(events.Answer(future, number, request.value, digest))
+                rt.handle(events.AnswerRequested(future, number, request.value, digest))
         if not is_same_message(first, digest):
             raise Conflict(f"{what} already has another answer, and only the first counts")
 
