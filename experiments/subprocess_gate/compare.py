@@ -17,7 +17,7 @@ from types import SimpleNamespace
 
 import numpy
 
-from stoker.sandbox.worker import gate
+from stoker.sandbox.worker import launcher
 
 PATIENCE_S = 30
 
@@ -40,7 +40,7 @@ def multiply():
 
 def measure(way):
     if way == "gate":
-        gate.install(SimpleNamespace(cover=lambda _: None))
+        launcher.install(SimpleNamespace(cover=lambda _: None))
     for heap_mib in (0, 500):
         _heap = b"x" * (heap_mib << 20)
         print(f"{way}: {median_ms(way):.1f} ms with {heap_mib} MiB more", flush=True)

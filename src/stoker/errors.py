@@ -69,7 +69,7 @@ class TooLarge(StokerError):
 
 
 class Refused(StokerError):
-    """The door is shut to new sessions. Try again after `retry_after_s`, with `ticket`."""
+    """New sessions are not being admitted. Try again after `retry_after_s`, with `ticket`."""
 
     code, http_status = "refused", 429
 

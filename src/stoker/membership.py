@@ -21,7 +21,7 @@ from stoker.settings import PLACEMENT, SERVER, AddedServer, InstancePlacement, d
 POLL_S = 0.5
 TOLD_S = 1.5
 """A node polls only if it has not been told the version for this long. A host reads it with each
-beat, and passes it on in each `Sync`."""
+heartbeat, and passes it on in each `Sync`."""
 
 VERSION = b"directory/version"
 MEMBERS = b"directory/member/"

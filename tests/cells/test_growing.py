@@ -147,7 +147,7 @@ async def test_a_ticket_is_good_in_every_cell():
     async with first_cell() as c:
         await add(c, 1)
         await counts(c)
-        assert len({host._door.secret for host in c.hosts.values()}) == 1
+        assert len({host._admission.secret for host in c.hosts.values()}) == 1
 
 
 @in_virtual_time

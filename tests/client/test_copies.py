@@ -8,7 +8,7 @@ import pytest
 from stoker.client import AsyncClient
 from stoker.cluster.configuration.layout import free_port
 from stoker.errors import BadRequest, Conflict, Gone, Refused, Unauthorized, Unavailable
-from stoker.host.serving.door import AdmissionControl
+from stoker.host.serving.admission import AdmissionControl
 from stoker.host.shards import tombstones
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import shard_of

@@ -33,11 +33,11 @@ def test_silences_well_within_the_wait_do_not_raise_it():
 
 def test_a_process_is_strained_if_it_is_late_often_or_busy_and_not_if_it_was_away():
     def after(*gaps, cpu_s=0.0):
-        strain = OverloadDetector()
+        overload = OverloadDetector()
         for gap_s in gaps:
-            strain.on_work(gap_s, cpu_s)
-            strain.on_beat(gap_s)
-        return strain.strained
+            overload.on_work(gap_s, cpu_s)
+            overload.on_beat(gap_s)
+        return overload.overloaded
 
     prompt = [0.2] * 30
     assert not after(*[3.0, *prompt] * 5, 3.0, 3.0)

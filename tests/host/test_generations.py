@@ -8,7 +8,7 @@ from stoker.errors import GenerationRequired, Gone, NotFound, Refused, Unavailab
 from stoker.host.core import invariants
 from stoker.host.core.machine import HostCore
 from stoker.host.core.sessions import SessionHandler
-from stoker.host.serving.door import AdmissionControl
+from stoker.host.serving.admission import AdmissionControl
 from stoker.host.serving.service import SessionService, ShardMoved
 from stoker.host.shards import tombstones
 from stoker.host.storage import chunks

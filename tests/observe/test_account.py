@@ -56,7 +56,7 @@ def test_the_path_goes_through_the_agent_that_ended_last_and_its_dependency():
 @pytest.mark.parametrize(
     ("step", "cause"),
     [
-        ({"service_s": 2, "gated_s": 8}, "8.0 s held at the gate"),
+        ({"service_s": 2, "gated_s": 8}, "8.0 s held by the concurrency limit"),
         ({"service_s": 2, "queued_s": 8, "instance": "box-7"}, "in queues, the most on box-7"),
         ({"service_s": 2, "attempts": 3}, "8.0 s on 2 failed attempts"),
         ({"service_s": 2}, "8.0 s between its host and the instances"),
@@ -80,7 +80,7 @@ def test_a_slow_commit_is_not_counted_again_as_the_next_steps_wait():
 
 
 def test_an_unfinished_step_is_held_or_under_way():
-    assert "30 s held at the gate" in account(span("0.0", 0, None), now=30).why
+    assert "30 s held by the concurrency limit" in account(span("0.0", 0, None), now=30).why
     unplaced = account(span("0.0", 0, None, instance=""), now=30)
     assert "30 s waiting for an instance that can serve a-tool" in unplaced.why
     turn = account(span("0.0", 0, None, instance="box-1", gated_s=1), now=30)

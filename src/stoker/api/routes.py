@@ -354,7 +354,7 @@ async def list_sessions(request: web.Request, query: queries.ListQuery) -> web.S
 
 @_route("GET /v1/overview", queries.Query, Overview, for_operators=True)
 async def get_overview(request: web.Request, query: queries.Query) -> web.StreamResponse:
-    """Get the fleet, the door and the gate, the ledger's health, and what is wrong."""
+    """Get the fleet, admission, concurrency, the ledger's health, and what is wrong."""
     return await reply(request, await request.app[WATCH].overview())
 
 

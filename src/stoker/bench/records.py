@@ -64,7 +64,7 @@ class RowLayout(NamedTuple):
 DELIVERIES = RowLayout(
     "deliveries", {"step": "q", "value": "q", "incarnation": "q", "waited_s": "f", "at": "d"}
 )
-"""An agent was given a value. `waited_s`: the step's time at the gate and in local queues."""
+"""An agent was given a value. `waited_s`: the step's time held on its host or in local queues."""
 
 STARTS = RowLayout("starts", {"step": "q", "instance": "i", "holder": "i", "at": "d"})
 """A step's body began. `holder` is 0 for a stateless step, and else its fence plus 1."""

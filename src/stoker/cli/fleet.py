@@ -50,18 +50,19 @@ def status(client: Client, as_json: bool, instances: bool) -> None:
 
 
 def _echo_figures(overview: Overview) -> None:
-    door, gate, short = overview.door, overview.gate, overview.short_steps
+    admission, concurrency, short = overview.door, overview.gate, overview.short_steps
     sessions = [f"{count:,} {state}" for state, count in overview.sessions.items() if count]
-    door_limit = "" if door.limit_per_s is None else f", limit {door.limit_per_s:,.1f}/s"
-    gate_limit = "" if gate.limit is None else f", limit {gate.limit:,.0f}"
+    rate = "" if admission.limit_per_s is None else f", limit {admission.limit_per_s:,.1f}/s"
+    limit = "" if concurrency.limit is None else f", limit {concurrency.limit:,.0f}"
     lines = {
         "app": f"{overview.app}, version {overview.version}; agents: {', '.join(overview.agents)}",
         "policy": f"{overview.policy}; global controller: {overview.global_controller or 'none'}",
         "sessions": ", ".join(sessions) or "none",
         "work": f"{overview.steps_per_s:,.0f} steps/s, {overview.pending_futures:,} pending",
-        "door": f"{door.waiting:,} in line, {door.admitted_per_s:,.1f} admitted/s, "
-        f"{door.refused_per_s:,.1f} refused/s{door_limit}",
-        "gate": f"{counted(gate.running, 'agent')} running, {gate.held:,} held{gate_limit}",
+        "admission": f"{admission.waiting:,} in line, {admission.admitted_per_s:,.1f} admitted/s, "
+        f"{admission.refused_per_s:,.1f} refused/s{rate}",
+        "concurrency": f"{counted(concurrency.running, 'agent')} running, "
+        f"{concurrency.held:,} held{limit}",
         "short steps": f"{short.total_late:,} of {short.total:,} took over 3x their service time",
     }
     for label, line in lines.items():

@@ -156,7 +156,7 @@ class AsyncClient(OperatorMethods):
     async def _enter(
         self, session: AsyncSession, request: requests.Open, doubt: Doubt, wait: bool
     ) -> str:
-        """Get through the door, and return the generation that did.
+        """Wait for admission, and return the generation that was admitted.
 
         Any try may have been sent twice, so `Gone` is final. A generation expires after many
         deletions, so it is renewed in line. The next is read before a try, whose refusal then
@@ -250,7 +250,7 @@ class AsyncClient(OperatorMethods):
 
 class AsyncSession:
     """One session. `cursor` is the last event that this handle has given out; reading goes on
-    from there. `refusals` counts the times that it was turned away at the door.
+    from there. `refusals` counts the times that admission control refused it.
 
     A handle keeps to the first session that it finds, and never reaches a later one with that id.
     """

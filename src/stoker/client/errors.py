@@ -19,7 +19,7 @@ class PartialListing(Unavailable):
     def __init__(self, sessions: list[Status], shards: list[int]) -> None:
         super().__init__(
             f"the sessions of shard {' and '.join(map(str, shards))} are missing from this "
-            "listing, since the ledger's data cannot be read. Restore a backup to mend that"
+            "listing, since the ledger's data cannot be read. Restore a backup to repair that"
         )
         self.sessions = sessions
         self.shards = shards

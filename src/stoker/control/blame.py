@@ -33,13 +33,13 @@ class Trials:
     """Those of one server. Most suspects were only unlucky, so they run together until a strike."""
 
     def __init__(self) -> None:
-        self._door, self._empty = asyncio.Lock(), asyncio.Event()
+        self._entry, self._empty = asyncio.Lock(), asyncio.Event()
         self._empty.set()
         self.running, self._alone = 0, False
 
     @asynccontextmanager
     async def turn(self, suspicion: Suspicion) -> AsyncIterator[None]:
-        async with self._door:
+        async with self._entry:
             if suspicion.strikes or self._alone:
                 await self._empty.wait()
             self.running, self._alone = self.running + 1, bool(suspicion.strikes)

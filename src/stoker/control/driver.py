@@ -430,14 +430,14 @@ class EngineDriver:
         for request in list(requests.values()):
             if self._has_hung(request.run, now - request.silence.since_s):
                 self._end(request, self._hung())
-        patience_s = stalls.patience_s(now)
-        late = [each for each in requests.values() if now - each.silence.since_s >= patience_s]
+        late_after_s = stalls.late_after_s(now)
+        late = [each for each in requests.values() if now - each.silence.since_s >= late_after_s]
         if self._count is None and any(stalls.wants_count(each.silence, now) for each in late):
             self._count = self._tasks.create_task(self._count_requests(remote))
         overdue = [each for each in late if stalls.overdue(each.silence, now)]
         if controller.serving:
             most = max(COPIES_MIN, controller.instance.slots // SLOTS_PER_COPY)
-            fresh = sum(now - each.silence.copied_s < patience_s for each in overdue)
+            fresh = sum(now - each.silence.copied_s < late_after_s for each in overdue)
             due = [each for each in overdue if each.may_be_copied and stalls.due(each.silence, now)]
             for request in sorted(due, key=lambda each: each.silence.copies)[
                 : max(most - fresh, 0)

@@ -5,7 +5,7 @@ from msgspec import Struct
 from stoker.protocol.steps import Publish
 
 TERM_KEY = b"global/term"
-BEAT_S = 0.5
+HEARTBEAT_S = 0.5
 TAKEOVER_S = 1.6
 
 

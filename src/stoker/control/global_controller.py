@@ -5,7 +5,7 @@ import logging
 from collections.abc import Collection, Iterable
 
 from stoker.context import NodeContext
-from stoker.control.election import BEAT_S, TERM_KEY, Candidate, Term, supersedes
+from stoker.control.election import HEARTBEAT_S, TERM_KEY, Candidate, Term, supersedes
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
 from stoker.membership import EnrolledNode, Membership
@@ -117,7 +117,7 @@ class GlobalNode:
                 await self._vote()
             except LedgerUnavailable:
                 self._candidate.lose_sight()
-            await asyncio.sleep(BEAT_S)
+            await asyncio.sleep(HEARTBEAT_S)
 
     async def _vote(self) -> None:
         ledger, candidate, span = self._ctx.ledger, self._candidate, Range.key(TERM_KEY)

@@ -141,8 +141,8 @@ class StallDetector:
 
     def silent(self, now: float) -> bool:
         """Whether it has failed to give a sign of work."""
-        patience_s = max(STUCK_S, MARGIN * self._signs.get(now))
-        return self._asked_s is not None and now - self._asked_s >= patience_s
+        late_after_s = max(STUCK_S, MARGIN * self._signs.get(now))
+        return self._asked_s is not None and now - self._asked_s >= late_after_s
 
     def benched(self, now: float) -> bool:
         return now < self._benched_until_s
@@ -159,12 +159,12 @@ class StallDetector:
         self._give_up_s *= 2
         return True
 
-    def patience_s(self, now: float) -> float:
+    def late_after_s(self, now: float) -> float:
         return max(OVERDUE_S, MARGIN * self._replies.get(now))
 
     def wants_count(self, silence: Silence, now: float) -> bool:
-        """Asked while the request has outlasted `patience_s`."""
-        late_s = silence.since_s + self.patience_s(now)
+        """Asked while the request has outlasted `late_after_s`."""
+        late_s = silence.since_s + self.late_after_s(now)
         return now - self._counted_s >= RECOUNT_S or (
             self._counted_s < late_s and not self._all_held
         )
@@ -173,12 +173,12 @@ class StallDetector:
         self._counted_s, self._all_held = now, all_held
 
     def overdue(self, silence: Silence, now: float) -> bool:
-        """Of a request that has outlasted `patience_s`: whether nothing excuses that."""
+        """Of a request that has outlasted `late_after_s`: whether nothing excuses that."""
         if silence.copies or now - silence.since_s >= ACCOUNTED_S:
             return True
-        return not self._all_held and self._counted_s >= silence.since_s + self.patience_s(now)
+        return not self._all_held and self._counted_s >= silence.since_s + self.late_after_s(now)
 
     def due(self, silence: Silence, now: float) -> bool:
         """Whether to copy the request. Each copy gets twice as long as the one before."""
         since_s = silence.copied_s if silence.copies else silence.since_s
-        return bool(now - since_s >= self.patience_s(now) * 2**silence.copies)
+        return bool(now - since_s >= self.late_after_s(now) * 2**silence.copies)

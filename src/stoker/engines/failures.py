@@ -5,7 +5,7 @@ import re
 from typing import Any
 
 from stoker.protocol.outcomes import Retry
-from stoker.protocol.replies import mend
+from stoker.protocol.replies import fix_surrogates
 
 MESSAGE_CHARS_MAX = 1_000
 
@@ -121,7 +121,7 @@ def from_error(status: int | None, error: Any, wait_s: float | None = None) -> E
         if wait_s is None and (delay := _RETRY_DELAY.search(str(error.get("details")))):
             wait_s = float(delay[1])
         error = _words(error)
-    words = mend(str(error)[: 4 * MESSAGE_CHARS_MAX])
+    words = fix_surrogates(str(error)[: 4 * MESSAGE_CHARS_MAX])
     kind, retry = _classify(status, words, labels, wait_s is not None)
     opening = f"HTTP {status}" if status else "an error in the reply"
     return EngineError(kind, f"{opening}: {words}", retry, status or SERVER_ERROR, wait_s)

@@ -5,7 +5,7 @@ from itertools import groupby
 from msgspec.structs import replace
 
 from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
-from stoker.protocol.replies import mend
+from stoker.protocol.replies import fix_surrogates
 
 Halves = dict[object, str]
 """For each part of a reply, the first half of a UTF-16 pair, kept until the second comes."""
@@ -32,7 +32,7 @@ def coalesce(deltas: list[Delta], halves: Halves | None) -> list[Delta]:
             text = halves.pop(part, "") + text
             if "\ud800" <= text[-1:] <= "\udbff":
                 text, halves[part] = text[:-1], text[-1]
-            text = mend(text)
+            text = fix_surrogates(text)
         if isinstance(first, ToolDelta):
             joined.append(replace(first, arguments=text))
         else:

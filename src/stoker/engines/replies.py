@@ -42,7 +42,7 @@ from stoker.engines.tallies import TokenTally
 from stoker.engines.toolcalls import ToolCalls, stops_short
 from stoker.protocol.deltas import Delta, reasoning_of
 from stoker.protocol.outcomes import OK, Result, Retry, Timing
-from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS, mend, text_of, token_limit
+from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS, fix_surrogates, text_of, token_limit
 
 UNCOUNTED = -1
 """The `output_tokens` of a cut reply that has no count. `ask` must not go by a guess."""
@@ -333,11 +333,11 @@ class ReplyReader(Struct, eq=False):
         native, stop = choice.native_finish_reason, choice.stop_reason or choice.matched_stop
         self._stopped = type(stop) is int or bool(stop and stops_at(self._completion.options, stop))
         if self._stopped and type(stop) is str:
-            self._stop = mend(stop)
+            self._stop = fix_surrogates(stop)
         if (native or stop) and meaning_of(word) in WHOLE:
             if native and meaning_of(str(native)) not in WHOLE:
                 word = str(native)
-            elif meaning_of(stop := mend(str(stop))) not in ("", *WHOLE):
+            elif meaning_of(stop := fix_surrogates(str(stop))) not in ("", *WHOLE):
                 word = word if stops_at(self._completion.options, stop) else stop
         self._finish_reason = word
 
@@ -403,7 +403,7 @@ class ReplyReader(Struct, eq=False):
         elif reason == TOOL_CALLS:
             raise EngineError(BAD_REPLY, "it ended for a tool call, with none", Retry.COUNTED)
         if self._halves is not None:
-            message = json.loads(mend(json.dumps(message, ensure_ascii=False)))
+            message = json.loads(fix_surrogates(json.dumps(message, ensure_ascii=False)))
         for name, value in (self._summary or {}).items():
             if name not in ("role", "index") and value and value != message.get(name):
                 raise IrregularStream("its `message` is not what its deltas add up to")

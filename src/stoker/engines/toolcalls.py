@@ -17,7 +17,7 @@ from stoker.engines.failures import BAD_REPLY, EngineError, IrregularStream
 from stoker.engines.options import offered_tools
 from stoker.protocol.deltas import ToolDelta
 from stoker.protocol.outcomes import Retry
-from stoker.protocol.replies import mend
+from stoker.protocol.replies import fix_surrogates
 
 _STRING = re.compile(r'"(?:[^"\\]|\\.?)*+"?', re.DOTALL)
 _ABOUT_A_SCHEMA = ("type", "title", "description", "$schema")
@@ -45,7 +45,7 @@ class _PartialCall(Struct):
 
     @property
     def text(self) -> str:
-        return mend(join_text(self.arguments))
+        return fix_surrogates(join_text(self.arguments))
 
 
 def _is_object(text: str) -> bool:
@@ -101,7 +101,12 @@ class ToolCalls:
         self._showable &= bool(call.id) and call is self._calls[-1]
         if not (self._showable and self._streamed):
             return None
-        return ToolDelta(len(self._calls) - 1, name and mend(id), name and mend(name), arguments)
+        return ToolDelta(
+            len(self._calls) - 1,
+            name and fix_surrogates(id),
+            name and fix_surrogates(name),
+            arguments,
+        )
 
     def _begins_call(self, index: int | None, id: str) -> bool:
         if id and id in self._ids:

@@ -70,12 +70,12 @@ class RequestRelay:
         """A tenant's long requests are stored one part at a time. Many would slow every commit."""
         self._tickets: OrderedDict[str, str] = OrderedDict()
         """Kept for refused clients, who do not know to bring one back."""
-        self._chores: set[asyncio.Task[None]] = set()
+        self._background: set[asyncio.Task[None]] = set()
 
     async def close(self) -> None:
-        for chore in self._chores:
-            chore.cancel()
-        await asyncio.gather(*self._chores, return_exceptions=True)
+        for task in self._background:
+            task.cancel()
+        await asyncio.gather(*self._background, return_exceptions=True)
 
     async def call(
         self,
@@ -189,7 +189,7 @@ class RequestRelay:
         return None
 
     async def _open(self, name: str, tenant: str, under_way: bool) -> rq.SessionStatus:
-        """Through the door, under the first id that is no other tenant's."""
+        """Open the session, under the first id that is no other tenant's."""
         ticket, ids = self._tickets.pop(name, ""), self._ids(name)
         while True:
             opening = rq.Open(next(ids), tenant, AGENT, self._args, ticket, exclusive=True)
@@ -213,9 +213,9 @@ class RequestRelay:
         return page
 
     def _later(self, request: rq.Request) -> None:
-        chore = asyncio.create_task(self._tidy(request), context=Context())  # The caller has left.
-        self._chores.add(chore)
-        chore.add_done_callback(self._chores.discard)
+        task = asyncio.create_task(self._tidy(request), context=Context())  # The caller has left.
+        self._background.add(task)
+        task.add_done_callback(self._background.discard)
 
     async def _tidy(self, request: rq.Request) -> None:
         """No client waits for it, so it outlasts any outage."""

@@ -27,7 +27,7 @@ class EncodedChat(Chat):
             log.state.transcript.extend(messages)
             log.count = len(log.state.transcript)
 
-        if self._lane:
+        if self._call_queue:
             self._added = self._edit(add, [])
         else:
             add()

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.cluster.cells import Cells
-from stoker.host.cluster.heartbeat import BEAT_S
+from stoker.host.cluster.heartbeat import HEARTBEAT_S
 from stoker.host.cluster.peers import Peers
 from stoker.host.cluster.presence import Presence
 from stoker.host.core import events
@@ -22,17 +22,17 @@ from stoker.host.moving.exporter import Exporter
 from stoker.host.moving.plan import plan_in
 from stoker.host.operations.service import Operations
 from stoker.host.runtime import Runtime
+from stoker.host.serving.admission import AdmissionControl
 from stoker.host.serving.direct import DirectService
-from stoker.host.serving.door import AdmissionControl
 from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.router import RequestRouter
 from stoker.host.serving.service import SessionService
 from stoker.host.serving.spreading import Spreader
 from stoker.host.serving.views import timeline_with
+from stoker.host.shards.maintenance import ShardMaintenance
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.space import SpaceMonitor
-from stoker.host.shards.upkeep import ShardMaintenance
 from stoker.host.stats import host_stats
 from stoker.host.storage.privacy import record_private
 from stoker.host.storage.records import Head
@@ -89,10 +89,10 @@ class Host:
         rt.state.previous = frozenset(program.versions()) - {program.version}
         self._space = SpaceMonitor(ctx, lambda *pauses: rt.handle(events.TenantsPaused(*pauses)))
         rt.judge_space = self._space.review_growth
-        self._door = AdmissionControl(rt, self._space.quotas)
-        self._upkeep = ShardMaintenance(ctx, self._space)
+        self._admission = AdmissionControl(rt, self._space.quotas)
+        self._maintenance = ShardMaintenance(ctx, self._space)
         self._owned_shards = OwnedShards(
-            ctx, rt, self._spawn, self._draining, self._poke_hosts, self._upkeep
+            ctx, rt, self._spawn, self._draining, self._poke_hosts, self._maintenance
         )
         self._peers = peers = Peers(
             ctx, self._owned_shards, self._membership, tuple(program.versions())
@@ -112,7 +112,7 @@ class Host:
         self._operations = Operations(ctx, rt, self._membership, peers, self.cells, self._forwarder)
         self.direct = DirectService(
             rt,
-            self._door,
+            self._admission,
             lambda: [b.address for b in peers.others()],
             self._draining,
             partial(Spreader, ctx, self.cells),
@@ -121,7 +121,7 @@ class Host:
         self._router = RequestRouter(
             ctx,
             rt,
-            service=SessionService(rt, self._door, self._program_for, peers),
+            service=SessionService(rt, self._admission, self._program_for, peers),
             owned_shards=self._owned_shards,
             ownership=self._ownership,
             peers=peers,
@@ -145,7 +145,7 @@ class Host:
                 self._spawn(self._owned_shards.reconciler.read())
                 self._spawn(self._membership.keep(self._member))
                 self._spawn(self._presence.retire_drained(self._peers.heartbeat))
-                self._spawn(self._upkeep.run(self._owned_shards.managers))
+                self._spawn(self._maintenance.run(self._owned_shards.managers))
                 self._spawn(self._router.watch_hosts())
                 self._spawn(self._operations.run())
                 self._spawn(self._owned_shards.takeovers.replayer.run())
@@ -294,11 +294,11 @@ class Host:
                 reply = await ledger.txn([Guard(TICKET_KEY, None)], [secret], reads)
                 for _, lineage in reply.reads[1]:
                     self._rt.state.lineage = stored.decode(lineage, str)
-                self._door.secret = stored.decode(reply.reads[0][0][1], bytes)
+                self._admission.secret = stored.decode(reply.reads[0][0][1], bytes)
                 self._rt.state.ever_private = await record_private(ledger, self._ctx.cluster)
                 await self._membership.refresh()
                 return
-            await asyncio.sleep(BEAT_S)
+            await asyncio.sleep(HEARTBEAT_S)
 
     def _on_membership(self) -> None:
         if self._running:
@@ -332,7 +332,7 @@ class Host:
                 shard.interrupt()
             if not self._owned_shards.takeovers.busy:  # A replay takes all that is spare.
                 late_s = now - slept_s - period_s
-                self._door.concurrency.on_tick(late_s, rt.executor.is_behind(), now)
+                self._admission.concurrency.on_tick(late_s, rt.executor.is_behind(), now)
             self._claim_in_transit()
             rt.handle(events.Tick(stalled))
             members = self._membership.members.values()

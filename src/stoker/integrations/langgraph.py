@@ -67,7 +67,7 @@ def model(pool: Model) -> BaseChatModel:
 
 def tool(offered: Offerable, **options: Any) -> BaseTool:
     """One of Stoker's tools, as a LangChain tool. `options` are those of `BaseTool`.
-    As with LangGraph's own tools, the model may mend its arguments, and a failure is raised."""
+    As with LangGraph's own tools, the model may fix its arguments, and a failure is raised."""
     name, description, schema = describe(offered, _is_injected)
     options["tells_failures"] = bool(options.get("handle_tool_error"))
     options = {"name": name, "description": description, "handle_tool_error": True, **options}

@@ -60,7 +60,7 @@ def model(pool: Model, **options: Any) -> OpenAIChatModel:
 
 def tool(offered: Offerable, **options: Any) -> pydantic_ai.Tool[Any]:
     """One of Stoker's tools, for `Agent(tools=...)`. `options` are those of `Tool.from_schema`.
-    As with Pydantic AI's own tools, the model may mend its arguments, and a failure is raised."""
+    As with Pydantic AI's own tools, the model may fix its arguments, and a failure is raised."""
 
     async def invoke(**arguments: Any) -> Any:
         try:

@@ -101,7 +101,7 @@ class _GrpcConnection(asyncio.Protocol):
         finally:
             timer.cancel()
             if arrivals == self._arrivals and self.open and not self._silence:
-                # Other calls may have more patience, or this one was cancelled.
+                # Other calls may have a longer timeout, or this one was cancelled.
                 self._silence = loop.call_later(_SILENCE_S, self.abort, "it fell silent")
             del self._waiting[stream], answer  # A failed future and this frame would form a cycle.
             self._http.cancel(stream)

@@ -1,7 +1,7 @@
 """Which member a client talks to, and how long it waits for an answer."""
 
-_PATIENCE_MIN_S = 0.3
-_PATIENCE_MAX_S = 4.0
+_TIMEOUT_MIN_S = 0.3
+_TIMEOUT_MAX_S = 4.0
 _SLOWEST_BYTES_PER_S = 5e6
 
 
@@ -12,16 +12,16 @@ class EndpointSelector:
     def __init__(self, members: int) -> None:
         self.member = 0
         self._members = members
-        self._patience_s = _PATIENCE_MIN_S
+        self._allowed_s = _TIMEOUT_MIN_S
         self._timeouts = 0
 
     def deadline_s(self, size_bytes: int) -> float:
-        return self._patience_s * (1 + size_bytes / (_SLOWEST_BYTES_PER_S * _PATIENCE_MIN_S))
+        return self._allowed_s * (1 + size_bytes / (_SLOWEST_BYTES_PER_S * _TIMEOUT_MIN_S))
 
     def answered(self, took_s: float) -> None:
         self._timeouts = 0
-        wanted_s = max(0.95 * self._patience_s, 2 * took_s, _PATIENCE_MIN_S)
-        self._patience_s = min(wanted_s, _PATIENCE_MAX_S)
+        wanted_s = max(0.95 * self._allowed_s, 2 * took_s, _TIMEOUT_MIN_S)
+        self._allowed_s = min(wanted_s, _TIMEOUT_MAX_S)
 
     def failed(self, member: int, timed_out: bool) -> None:
         if member != self.member:  # Calls that fail together move on only once.
@@ -32,4 +32,4 @@ class EndpointSelector:
         self.member = (member + 1 + lapped) % self._members
         if self._timeouts >= 2 * self._members:
             self._timeouts = 0
-            self._patience_s = min(2 * self._patience_s, _PATIENCE_MAX_S)
+            self._allowed_s = min(2 * self._allowed_s, _TIMEOUT_MAX_S)

@@ -280,7 +280,7 @@ def _causes(path: list[FutureTiming]) -> list[tuple[float, str]]:
         ),
         (
             sum(each.gated_s for each in path),
-            "held at the gate, until the fleet had room for more work",
+            "held by the concurrency limit, until the fleet had room for more work",
         ),
         (
             sum(each.queued_s for each in path),

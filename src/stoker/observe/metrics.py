@@ -118,7 +118,7 @@ def _of_host(stats: HostStats) -> Iterator[Metric]:
     yield _gauge("shards", "Shards that this host owns.", stats.shards)
     yield _gauge("pending_futures", "Calls that have not settled.", stats.pending_futures)
     yield _gauge("agents_running", "Agents with a step outstanding.", stats.summary.running_agents)
-    yield _gauge("agents_held", "Agents held at the gate.", stats.summary.gated_agents)
+    yield _gauge("agents_held", "Agents held by the concurrency limit.", stats.summary.gated_agents)
     yield _gauge("door_waiting", "Refused sessions expected back.", stats.summary.waiting_sessions)
     yield _gauge("ledger_reachable", "1 if commits succeed.", stats.ledger_reachable)
     yield _gauge("commit_p50_seconds", "Median time of recent commits.", stats.commit_ms_p50 / 1e3)

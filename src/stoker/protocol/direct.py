@@ -75,7 +75,7 @@ class Homed(Wire):
 
 class DirectCalls(Protocol):
     async def call(self, call: DirectCall) -> Result:
-        """Cancelling this aborts the call. Raises `Refused` for a new session at a shut door."""
+        """Cancelling this aborts the call. Raises `Refused` if a new session is not admitted."""
 
     def has_pool(self, name: str) -> bool: ...
 

@@ -28,7 +28,7 @@ def text_of(content: Any) -> str:
     return "".join(text for text in texts if type(text) is str)
 
 
-def mend(text: str) -> str:
+def fix_surrogates(text: str) -> str:
     """Join the halves of UTF-16 pairs, and replace a half that is alone."""
     return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 

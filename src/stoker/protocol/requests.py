@@ -283,7 +283,7 @@ class Span(Struct, array_like=True, gc=False):
     status: OutcomeStatus | None = None
     timing: Timing | None = None
     unsent_s: float = 0.0
-    """From when it was ready until this host first sent it, the gate included, and its waits for
+    """From when it was ready until this host first sent it, any holding included, and its waits for
     a server that was being left alone."""
     queued_at: float | None = None
     """When its instance last said that it had not begun."""

@@ -77,8 +77,8 @@ class Advice(Struct, array_like=True, gc=False):
     wait_s: float = 0.0
     """The mean time until the chat's next step. 0: unknown."""
     working: bool = True
-    """It waits for a tool, and not for its user, for other agents or at the gate. So does a chat
-    that has had no advice since its last step."""
+    """It waits for a tool, and not for its user, other agents or the concurrency limit. So does a
+    chat that has had no advice since its last step."""
 
 
 class Load(Struct, array_like=True, gc=False):
@@ -167,7 +167,7 @@ class Demand(Struct):
     largest: dict[str, float] = {}
     """The tenants that have the most of `wanting`."""
     steps: int = 0
-    """Those that have passed the gate, and have yet to commit."""
+    """Those that the concurrency limit has let go, and have yet to commit."""
     replies: Histogram | None = None
     """Their lengths in tokens. It comes with the tallies."""
     late_per_s: float = 0.0
@@ -223,7 +223,7 @@ class Summary(Struct):
     running_agents: int = 0
     gated_agents: int = 0
     waiting_sessions: int = 0
-    """Refused at the door, and expected back."""
+    """Refused admission, and expected back."""
     share: float = 0.0
     """Of the shards."""
     pools: dict[str, Demand] = {}

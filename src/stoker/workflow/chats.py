@@ -314,13 +314,13 @@ def _refill(log: _Log, run: WorkflowRun, packed: _Packed) -> None:
 class _Addition:
     """An `add` that could fail. Later calls fail with it, until one of those has been seen."""
 
-    __slots__ = ("_known", "_sources", "edit", "gates", "least", "place")
+    __slots__ = ("_known", "_sources", "barriers", "edit", "least", "place")
 
     def __init__(self, edit: Future[Any], sources: list[Future[Any]], place: Future[Any]) -> None:
         self.edit = edit
         self.place = place
         """It is done when the `add`'s turn has come, with the chat's length then as its data."""
-        self.gates: tuple[Future[Any], ...] = ()
+        self.barriers: tuple[Future[Any], ...] = ()
         """One for each `truncate` before that. It fails if that leaves a failed `add` in place."""
         self.least = math.inf
         """The least count among those."""
@@ -330,7 +330,7 @@ class _Addition:
 
     @property
     def needed(self) -> Future[Any]:
-        return self.gates[-1] if self.gates else self.edit
+        return self.barriers[-1] if self.barriers else self.edit
 
     def matters(self) -> bool:
         if self.needed.done() and self.needed._exception is None:
@@ -339,7 +339,7 @@ class _Addition:
             return True
         if self.edit._exception is None or any(each.cancelled() for each in self._sources):
             return False
-        return sum(map(_looks_at, (self.edit, *self.gates))) == self._known
+        return sum(map(_looks_at, (self.edit, *self.barriers))) == self._known
 
     def is_removed_by(self, count: int) -> bool:
         """Its turn must have come. If it goes, a failure that was handled is no news again."""
@@ -349,18 +349,18 @@ class _Addition:
             self.edit._log_traceback = False
         return True
 
-    def behind(self, gate: Future[Any], count: int) -> _Addition:
+    def behind(self, barrier: Future[Any], count: int) -> _Addition:
         """Copies of a chat share their additions, so this one stays as it is."""
         later = shallow_copy(self)
-        later.gates, later.least = (*self.gates, gate), count
+        later.barriers, later.least = (*self.barriers, barrier), count
         return later
 
 
-def _truncate(log: _Log, count: int, gated: list[tuple[_Addition, Future[Any]]], _: Any) -> None:
+def _truncate(log: _Log, count: int, blocked: list[tuple[_Addition, Future[Any]]], _: Any) -> None:
     log.keep(count)
-    for addition, gate in gated:
-        if not addition.is_removed_by(count) and addition.needed._exception and gate._work:
-            gate._work.depend_on_failed(addition.needed)
+    for addition, barrier in blocked:
+        if not addition.is_removed_by(count) and addition.needed._exception and barrier._work:
+            barrier._work.depend_on_failed(addition.needed)
 
 
 def _looks_at(edit: Future[Any]) -> int:
@@ -370,13 +370,13 @@ def _looks_at(edit: Future[Any]) -> int:
 class Chat(Owned):
     """A conversation with a pool. A call that fails or is cancelled leaves no trace in it."""
 
-    __slots__ = ("_added", "_additions", "_lane", "_log", "_model", "_run")
+    __slots__ = ("_added", "_additions", "_call_queue", "_log", "_model", "_run")
 
     def __init__(self, model: Model, seed: int = 0) -> None:
         run = self._run = current("a chat")
         self._model = model
         self._log = _Log(run.add_chat(Transcript(seed=seed)))
-        self._lane: list[Work] = []
+        self._call_queue: list[Work] = []
         self._added: Future[Any] | None = None
         """An edit that all that follows it depends on."""
         self._additions: list[_Addition] = []
@@ -418,7 +418,7 @@ class Chat(Owned):
         call = Call(
             -1, _MODEL, model.pool, data, 0, 0.0, (), retries, timeout_s, state, None, length
         )
-        work = _Ask(call, holes, self._lane)
+        work = _Ask(call, holes, self._call_queue)
         work.drafts, work.log, work.returns = draft(parts, holes), self._log, returns
         work.marked = marked
         holes += self._needed_edits()
@@ -438,7 +438,9 @@ class Chat(Owned):
     def _edit(
         self, apply: Callable[[list[bytes]], bytes | None], holes: list[Future[Any]]
     ) -> Future[Any]:
-        work = _Edit(Call(-1, CallKind.MODEL, self._model.pool, b"", 0, 0.0), holes, self._lane)
+        work = _Edit(
+            Call(-1, CallKind.MODEL, self._model.pool, b"", 0, 0.0), holes, self._call_queue
+        )
         work.apply = apply
         return self._submit(work, holes)
 
@@ -447,7 +449,7 @@ class Chat(Owned):
         calls fail too until the agent has seen one of them fail, or truncates the `add` away."""
         holes: list[Future[Any]] = []
         drafts = draft(parts, holes)
-        if not holes and not self._lane:
+        if not holes and not self._call_queue:
             _add(self._log, drafts, [])
         elif is_checked():
             log = self._log
@@ -461,15 +463,15 @@ class Chat(Owned):
         """Keep only the first `count` messages."""
         if count < 0:
             raise ValueError("count cannot be negative")
-        gated: list[tuple[_Addition, Future[Any]]] = []
-        self._edit(partial(_truncate, self._log, count, gated), [])
+        blocked: list[tuple[_Addition, Future[Any]]] = []
+        self._edit(partial(_truncate, self._log, count, blocked), [])
         additions, self._additions = self._additions, []
         for each in additions:
             if each.place.done() and each.is_removed_by(count):
                 continue
             if not each.place.done() and count < each.least:
-                gated.append((each, gate := self._edit(lambda _: None, [])))
-                each = each.behind(gate, count)
+                blocked.append((each, barrier := self._edit(lambda _: None, [])))
+                each = each.behind(barrier, count)
             self._additions.append(each)
 
     def history(self) -> list[Message]:
@@ -484,7 +486,7 @@ class Chat(Owned):
     def copy(self) -> Chat:
         """A separate chat that begins as this one will be once its present calls have settled."""
         copy = Chat(self._model)
-        if not self._lane and self._added is None and not self._needed_edits():
+        if not self._call_queue and self._added is None and not self._needed_edits():
             self._log.read(self._run)
             copy._log.begin_as(self._log, self._log.count)
             return copy

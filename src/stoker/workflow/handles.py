@@ -158,7 +158,11 @@ class _Handle(Generic[R]):
         if target is not None:
             if target._run is not run:
                 raise BadRequest(f"{signature.name} was called on another agent's object")
-            call.kind, call.object, work.lane = CallKind.METHOD, target._state, target._lane
+            call.kind, call.object, work.call_queue = (
+                CallKind.METHOD,
+                target._state,
+                target._call_queue,
+            )
             work.target = target
             if target._built is not None:
                 holes.append(target._built)
@@ -229,7 +233,7 @@ class BoundTool(Generic[R]):
 class StatefulObject(Owned):
     """What an agent holds in place of an object that lives on a sandbox."""
 
-    __slots__ = ("_built", "_id", "_is_lent", "_lane", "_methods", "_name", "_run", "_state")
+    __slots__ = ("_built", "_call_queue", "_id", "_is_lent", "_methods", "_name", "_run", "_state")
 
     def __init__(
         self,
@@ -243,7 +247,7 @@ class StatefulObject(Owned):
         self._state = run.add_object(bytes(args))
         self._id, self._is_lent = (run.origin.agent, self._state.number), False
         """As in `Call.lent`."""
-        self._lane: list[Work] = []
+        self._call_queue: list[Work] = []
         self._built: Future[Any] | None = None
         if holes:
             call = Call(-1, CallKind.METHOD, name, args, 0, 0.0, object=self._state)
@@ -286,7 +290,7 @@ class _ObjectParameter(NamedTuple):
         if value._run is not current(what):
             raise BadRequest(f"{what} is another agent's object")
         built = [] if value._built is None else [value._built]
-        loan = _Loan(Call(-1, CallKind.METHOD, self.name, b"", 0, 0.0), built, value._lane)
+        loan = _Loan(Call(-1, CallKind.METHOD, self.name, b"", 0, 0.0), built, value._call_queue)
         loan.target = value
         holes.append(value._run.pending.submit(loan))
         return HOLE

@@ -90,7 +90,7 @@ function figures(now) {
       `${count(now.pending_futures)} pending futures`,
     ),
     figure(
-      "Door",
+      "Admission",
       rate(door.admitted_per_s),
       "admitted/s",
       (then) => then.door.admitted_per_s,
@@ -101,7 +101,7 @@ function figures(now) {
       door.refused_per_s || door.waiting ? "warn" : "",
     ),
     figure(
-      "Gate",
+      "Concurrency",
       count(gate.running),
       "agents running",
       (then) => then.gate.running,

@@ -164,7 +164,7 @@ function notes(future) {
   const cached = cached_tokens === null ? "" : `, ${percent(cached_tokens / prompt_tokens)} cached`;
   return [
     outcome !== "ok" && outcome,
-    gated_s > 0.001 && `${duration(gated_s)} at the gate`,
+    gated_s > 0.001 && `${duration(gated_s)} held by the concurrency limit`,
     future.interrupted_s > 0 && `interrupted for ${duration(future.interrupted_s)}`,
     future.sent_again && "sent again",
     moves > 0 && `moved ${moves}×`,

@@ -103,7 +103,7 @@ class Driver:
             if got.status not in _BUSY:
                 raise Unavailable(f"the router answered {got.status}: {reply[:300]!r}")
             pause_s = float(got.headers.get("Retry-After", pause_s))
-            if got.status == 429 and self.peer.has_door:
+            if got.status == 429 and self.peer.has_admission_control:
                 self._record_refusal(caller, pause_s)
             await asyncio.sleep(pause_s)
 

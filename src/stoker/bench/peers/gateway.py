@@ -17,7 +17,7 @@ class Gateway(Peer):
     """It sees model calls only: no tools, no ends of agents, and no turns."""
 
     tuned: ClassVar[dict[str, Any]] = {"policy": "aware", "names_agents": True}
-    has_door = True
+    has_admission_control = True
 
     @asynccontextmanager
     async def routing(self, urls: Sequence[str], folder: Path) -> AsyncIterator[str]:

@@ -31,7 +31,7 @@ class Peer(ABC):
     """`tuned` holds its best settings, and `cluster.peer_options` overrides them."""
 
     tuned: ClassVar[dict[str, Any]] = {}
-    has_door: ClassVar[bool] = False
+    has_admission_control: ClassVar[bool] = False
     """It admits a session at its first call, and must give no later one a 429."""
 
     def __init__(self, scenario: Scenario, speed: float) -> None:

@@ -1,7 +1,7 @@
 """Load generators on other machines. Each is relayed to the driver over a socket of its own.
 
 The driver sends the seconds left until second 0, since the clocks differ, and later any text to
-stop it. The machine sends bulletins from the moment that the generator is ready.
+stop it. The machine reports progress from the moment that the generator is ready.
 """
 
 import asyncio

@@ -9,7 +9,7 @@ from stoker.bench.rig.chats import BlankChat
 from stoker.bench.rig.instances import Instances
 from stoker.bench.rig.steps import RigStep
 from stoker.errors import Refused
-from stoker.host.serving.door import FULL, MOMENT_S, WAIT_MAX_S
+from stoker.host.serving.admission import FULL, MOMENT_S, WAIT_MAX_S
 from stoker.policy.interface import Dispatcher, TurnInfo
 from stoker.protocol.messages import Message
 from stoker.protocol.steps import (
@@ -53,7 +53,7 @@ class RigHost:
         self._instances = instances
         self._loop = asyncio.get_running_loop()
         self.now = self._loop.time
-        self._gated: set[RigStep] = set()
+        self._held: set[RigStep] = set()
         self._unplaced: list[RigStep] = []
         instances.listeners[name] = self.receive
         instances.board.owners.synced_s[name] = inf
@@ -77,7 +77,7 @@ class RigHost:
         if self.policy.step_ready(step, step.ready_s):
             self._route(step)
         else:
-            self._gated.add(step)
+            self._held.add(step)
 
     def receive(self, message: Message) -> None:
         if type(message) is Done:
@@ -109,8 +109,8 @@ class RigHost:
         policy, now = self.policy, self.now()
         for step in policy.released(now):
             assert isinstance(step, RigStep)
-            if step in self._gated:
-                self._gated.remove(step)
+            if step in self._held:
+                self._held.remove(step)
                 self._route(step)
         for instance, name, advice, transcript in policy.advice(now):
             prompt = None

@@ -25,7 +25,7 @@ class RigStep(StepInfo):
     workspace: str | None
     """The sandbox of its agent's last stateful step."""
     sent_s: float
-    """When it passed the gate."""
+    """When the concurrency limit let it go."""
     request: EngineRequest
     spec: ModelSpec
     """That of the server which had the request."""

@@ -1,7 +1,7 @@
 """Which version of the app the cluster has adopted, and which hosts have missed it.
 
 A version is adopted once every host that is alive, or has only just gone, has it. Each host
-repeats the adoption in its beats, so it outlasts any of them. A host that runs a version
+repeats the adoption in its heartbeats, so it outlasts any of them. A host that runs a version
 which it replaced would park the sessions that have begun since, so it gets no shard. If no host
 with the adopted version has been fit for `RETURNING_S`, that is taken for a rollback.
 """

@@ -1,4 +1,4 @@
-"""A host's beats through the ledger, and which hosts it sees beating there.
+"""A host's heartbeats through the ledger, and which hosts it sees alive there.
 
 "Alive" thus means "can commit to the ledger", which is the only kind that matters to a shard.
 """
@@ -16,7 +16,7 @@ from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
 from stoker.protocol import stored
 
-BEAT_S = 0.2
+HEARTBEAT_S = 0.2
 SUSPECT_S = 1.0
 CONFIRMED_S = 2.0
 """A host that has not heard from the ledger for this long refuses the requests that need it."""
@@ -24,7 +24,7 @@ FULL = (
     "the ledger is out of space and takes no writes. Its members make room by themselves if their "
     "disks allow. Then delete sessions to free space, or raise `quota_bytes`"
 )
-BEATS = b"beat/"
+HEARTBEATS = b"beat/"
 
 
 class Adoption(Struct, array_like=True, frozen=True, order=True):
@@ -41,14 +41,14 @@ class Heartbeat(Struct, array_like=True):
     count: int
     fit: bool
     unused: int
-    """Beats that earlier releases stored have a number here."""
+    """Heartbeats that earlier releases stored have a number here."""
     reach: dict[str, int]
     """How many instances of each pool it is sure that it reaches. Empty while it drains."""
     cut_off: bool = False
     recovering: bool = False
     wall: float = 0.0
     """Its own clock, right or wrong."""
-    strained: bool = False
+    overloaded: bool = False
     versions: tuple[str, ...] = ()
     """Of the app, newest first."""
     adopted: Adoption = Adoption()
@@ -68,7 +68,8 @@ class HostLiveness:
     silent_s: float = 0.0
     dead: bool = False
     proven: bool = False
-    """It has been seen to beat. Until then it may be a host that was removed long ago."""
+    """It has been seen to send a heartbeat. Until then it may be a host that was removed long
+    ago."""
 
 
 class HeartbeatMonitor:
@@ -76,21 +77,21 @@ class HeartbeatMonitor:
         self.hosts: dict[str, Heartbeat] = {}
         """The live hosts, by incarnation."""
         self.watches: dict[str, HostLiveness] = {}
-        """Of every host that has ever beaten here, by name."""
+        """Of every host that has ever sent a heartbeat here, by name."""
         self.count = 0
-        """How many of its own beats are known to have landed."""
+        """How many of its own heartbeats are known to have landed."""
         self.full = False
-        self.patience = FailureDetector(SUSPECT_S)
+        self.detector = FailureDetector(SUSPECT_S)
         self._ctx = ctx
         self._ledger = ledger
-        self._key = BEATS + ctx.node.name.encode()
-        self._strain = OverloadDetector()
+        self._key = HEARTBEATS + ctx.node.name.encode()
+        self._overload = OverloadDetector()
         self._confirmed_s = -1e9
         self._gaps_s = deque([0.0], maxlen=3)
         """Between the ledger's latest answers."""
         self._now = asyncio.get_running_loop().time
         self._beaten = (self._now(), ctx.cpu_s())
-        """When the last beat that landed was sent, and the CPU time used by then."""
+        """When the last heartbeat that landed was sent, and the CPU time used by then."""
 
     @property
     def trouble(self) -> str:
@@ -112,20 +113,21 @@ class HeartbeatMonitor:
         return self.silent_s < CONFIRMED_S
 
     async def last_adoption(self) -> Adoption:
-        """Of this node's earlier process, whose beat the first of this one replaces."""
+        """Of this node's earlier process, whose heartbeat the first of this one replaces."""
         (found,) = (await self._ledger.txn([], [], [Range.key(self._key)])).reads
         return stored.decode(found[0][1], Heartbeat).adopted if found else Adoption()
 
     async def beat(self, beat: Heartbeat, reads: list[Range]) -> list[Items]:
-        """Write the beat, and read the other hosts' with `reads`. Raises `LedgerUnavailable`."""
+        """Write the heartbeat, and read the other hosts' with `reads`. Raises
+        `LedgerUnavailable`."""
         asked_s, cpu_s = self._now(), self._ctx.cpu_s()
         gap_s = asked_s - self._beaten[0]
         if self.count:
-            self._strain.on_work(gap_s, cpu_s - self._beaten[1])
-        beat.strained = self._strain.strained
+            self._overload.on_work(gap_s, cpu_s - self._beaten[1])
+        beat.overloaded = self._overload.overloaded
         put = Put(self._key, stored.encode(beat))
         try:
-            reply = await self._ledger.txn([], [put], [Range.prefix(BEATS), *reads])
+            reply = await self._ledger.txn([], [put], [Range.prefix(HEARTBEATS), *reads])
         except LedgerUnavailable as error:
             # While members restart to make room, the cause is still that it was full.
             self.full = self.full or error.full
@@ -135,7 +137,7 @@ class HeartbeatMonitor:
             raise
         self.count += 1  # only now, so that a host which hears no answers looks dead
         self._beaten = (asked_s, cpu_s)
-        self._strain.on_beat(gap_s)
+        self._overload.on_beat(gap_s)
         self._observe(reply.reads[0])
         self._gaps_s.append(min(self.silent_s, CONFIRMED_S))
         self._confirmed_s, self.full = self._now(), False
@@ -144,18 +146,18 @@ class HeartbeatMonitor:
     def _observe(self, beats: Items) -> None:
         now = self._now()
         gap_s = self.silent_s
-        if self.hosts and self._strain.strained:
-            self.patience.heard_after(gap_s, now)  # what slowed our beat may slow theirs
-        elapsed_s = min(gap_s, 1.5 * BEAT_S)
+        if self.hosts and self._overload.overloaded:
+            self.detector.heard_after(gap_s, now)  # what slowed our heartbeat may slow theirs
+        elapsed_s = min(gap_s, 1.5 * HEARTBEAT_S)
         self.hosts = {}
         for key, value in beats:
-            name = key[len(BEATS) :].decode()
+            name = key[len(HEARTBEATS) :].decode()
             beat, watch = stored.decode(value, Heartbeat), self.watches.get(name)
             if watch is None or watch.beat.incarnation != beat.incarnation:
                 watch = self.watches[name] = HostLiveness(beat, -inf if beat.draining else now)
             elif watch.beat.count != beat.count:
                 if (watch.silent_s or watch.dead) and self._may_be_starved(beat):
-                    self.patience.heard_after(inf if watch.dead else watch.silent_s, now)
+                    self.detector.heard_after(inf if watch.dead else watch.silent_s, now)
                 watch.silent_s, watch.dead, watch.proven = 0.0, False, True
             else:
                 watch.silent_s += elapsed_s
@@ -167,11 +169,11 @@ class HeartbeatMonitor:
 
     def _may_be_starved(self, beat: Heartbeat) -> bool:
         """A replay can starve a host with no warning, and so can what slows two others."""
-        strained = sum(w.beat.strained and not w.dead for w in self.watches.values())
-        return beat.strained or beat.recovering or strained > 1
+        overloaded = sum(w.beat.overloaded and not w.dead for w in self.watches.values())
+        return beat.overloaded or beat.recovering or overloaded > 1
 
     def _limit_s(self, beat: Heartbeat, now: float) -> float:
         """How long a host may be silent. One that was prompt until then is absent, not slow."""
         if self._may_be_starved(beat) and not self._ctx.endpoint.refused(beat.address):
-            return self.patience.limit_s(now)
+            return self.detector.limit_s(now)
         return SUSPECT_S

@@ -1,6 +1,6 @@
-"""The hosts as their beats show them, and what this host says of itself in its own.
+"""The hosts as their heartbeats show them, and what this host says of itself in its own.
 
-The cell's clock and the adopted version of the app ride on the same beats.
+The cell's clock and the adopted version of the app ride on the same heartbeats.
 """
 
 import asyncio
@@ -16,9 +16,9 @@ from stoker.ledger.clocks import CLOCKS, read_clocks
 from stoker.ledger.interface import Items, Range
 from stoker.membership import VERSION, Membership
 
-BEATS_BEHIND_MAX = 4
+HEARTBEATS_BEHIND_MAX = 4
 """Hosts notice a lost instance at slightly different times, so a difference must last."""
-BEATS_CUT_OFF_MIN = 3
+HEARTBEATS_CUT_OFF_MIN = 3
 """They may notice one cut two chases apart, so that counts only once it has lasted this long."""
 
 
@@ -69,7 +69,7 @@ class Peers:
         return self._clock.settled and self.prepared()
 
     def membership_version(self) -> bytes | None:
-        """Of this host's copy, if its beats are keeping that up to date."""
+        """Of this host's copy, if its heartbeats are keeping that up to date."""
         return self._membership.version if self.confirmed else None
 
     def others(self) -> list[Heartbeat]:
@@ -86,7 +86,7 @@ class Peers:
         return {name: beat.fit for name, beat in self.hosts.items() if name not in outdated}
 
     async def beat(self, read: Range) -> Items:
-        """Beat, with a read of the caller's. Raises `LedgerUnavailable`."""
+        """Send a heartbeat, with a read of the caller's. Raises `LedgerUnavailable`."""
         heartbeat = self.heartbeat
         if not heartbeat.count:
             earlier = await heartbeat.last_adoption()
@@ -108,12 +108,14 @@ class Peers:
         reach, starved = own.reach() if able else {}, own.starved_pools(self._now())
         cut = self._beats_cut_off = (self._beats_cut_off + 1) * self.cut_off
         behind = any(
-            is_better(other, reach, starved, cut > BEATS_CUT_OFF_MIN and name != ctx.incarnation)
+            is_better(
+                other, reach, starved, cut > HEARTBEATS_CUT_OFF_MIN and name != ctx.incarnation
+            )
             for name, other in self.hosts.items()
         )
         beats = self._beats_behind = self._beats_behind + 1 if behind else 0
         trusted = self._clock.settled or not self.heartbeat.count
-        fit = able and trusted and self.prepared() and beats < BEATS_BEHIND_MAX
+        fit = able and trusted and self.prepared() and beats < HEARTBEATS_BEHIND_MAX
         proven = own.proven_reach(self._now()) if able else {}
         beat = Heartbeat(
             ctx.incarnation, ctx.endpoint.address, self.heartbeat.count, fit, 0, proven

@@ -15,7 +15,7 @@ from stoker.host.core.effects import AnswerCaller, Outbox
 from stoker.host.core.events import CallerLeft, DirectCalled
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import (
-    GATED,
+    HELD,
     OVER,
     UNPLACED,
     AgentState,
@@ -111,7 +111,7 @@ class DirectSteps:
     def _is_served(self, step: StepState) -> bool:
         server = self._state.fleet.servers.get(step.instance or "")
         in_touch = server is not None and server.node.reports(self._state.now)
-        return step.phase is GATED or (in_touch and step.phase is not UNPLACED)
+        return step.phase is HELD or (in_touch and step.phase is not UNPLACED)
 
     def _end(self, caller: DirectCaller, result: Result | None) -> None:
         state, step, caller.step = self._state, caller.step, None

@@ -1,4 +1,4 @@
-"""A step's way from ready to settled: the gate, placement, results, retries and reconciliation."""
+"""A step's way from ready to settled: holding, placement, results, retries and reconciliation."""
 
 from collections import defaultdict
 
@@ -15,7 +15,7 @@ from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import (
     BACKOFF,
-    GATED,
+    HELD,
     NEW,
     OVER,
     SENT,
@@ -179,10 +179,10 @@ class Dispatch:
         elif go:
             self.route(step)
         else:
-            move(self._state, step, GATED)
+            move(self._state, step, HELD)
 
     def _put_aside(self, step: StepState) -> None:
-        sent = step.announced and step.instance is not None and step.phase is not GATED
+        sent = step.announced and step.instance is not None and step.phase is not HELD
         if sent and step not in self._set_aside:
             self._set_aside.add(step)
             self._policy.step_ended(step, None, self._state.now)
@@ -583,7 +583,7 @@ class Dispatch:
         state, now = self._state, self._state.now
         for step in self._policy.released(now):
             assert isinstance(step, StepState)
-            if step.phase is GATED:
+            if step.phase is HELD:
                 step.gated_s = now - step.ready_s
                 step.home = self._home(step)
                 self.route(step)

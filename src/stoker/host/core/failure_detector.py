@@ -9,9 +9,10 @@ FACTOR_MAX = 8
 MARGIN = 1.5
 LATE_S = 0.4
 """A longer gap between two heartbeats is late."""
-LATE_BEATS, RECOVERED_S = 3, 5.0
+LATE_HEARTBEATS, RECOVERED_S = 3, 5.0
 NEAR_MISS_S = 1.0
-"""A late beat that still comes within this is how starvation begins. One may be an election."""
+"""A late heartbeat that still comes within this is how starvation begins. One may be an
+election."""
 
 
 class OverloadDetector:
@@ -23,8 +24,8 @@ class OverloadDetector:
 
     def __init__(self) -> None:
         self._prompt_s = 0.0
-        """The clock of the other fields. It runs only while beats are on time."""
-        self._late_s = deque([-inf] * LATE_BEATS, maxlen=LATE_BEATS)
+        """The clock of the other fields. It runs only while heartbeats are on time."""
+        self._late_s = deque([-inf] * LATE_HEARTBEATS, maxlen=LATE_HEARTBEATS)
         self._near_misses_s = deque([-inf] * 2, maxlen=2)
         self._busy_s = -inf
 
@@ -42,7 +43,7 @@ class OverloadDetector:
             self._busy_s = self._prompt_s
 
     @property
-    def strained(self) -> bool:
+    def overloaded(self) -> bool:
         now, sign_s = self._prompt_s, max(self._busy_s, self._near_misses_s[0])
         return now - self._late_s[0] < RECOVERED_S or now - sign_s < REMEMBERED_S
 

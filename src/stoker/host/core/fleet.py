@@ -79,7 +79,7 @@ class FleetHealth:
         self.promises = Promises()
         self._expected: set[str] = set()
         self._policy = policy
-        self._patience = FailureDetector(SILENCE_S)
+        self._detector = FailureDetector(SILENCE_S)
         self._newly_lost: set[str] = set()
         self._last_resorts: list[InstanceState] = []
         self._excused_s = -inf
@@ -147,7 +147,7 @@ class FleetHealth:
                 continue
             if hears_us:
                 if server.heard_s > node.joined_s:
-                    self._patience.heard_after(inf if server.lost else now - server.heard_s, now)
+                    self._detector.heard_after(inf if server.lost else now - server.heard_s, now)
                 server.heard_s = now
                 server.lost = False
             if load.refusing or not server.up:
@@ -169,7 +169,7 @@ class FleetHealth:
         """The instances that were lost since the last call."""
         servers = self.servers.values()
         if silent := [s for s in servers if now - s.heard_s > SILENCE_S and not s.lost]:
-            patient_s = self._patience.limit_s(now)
+            patient_s = self._detector.limit_s(now)
             for server in silent:
                 if now - server.heard_s > patient_s:
                     server.lost = True
@@ -178,7 +178,7 @@ class FleetHealth:
         unleased = [s for s in servers if s.stateless_only]
         self._last_resorts = unleased if unleased and SANDBOX_POOL not in self.reach() else []
         for server in unleased:
-            if now - server.node.reported_s > self._patience.limit_s(now):
+            if now - server.node.reported_s > self._detector.limit_s(now):
                 server.stateless_only = False
         lost, self._newly_lost = self._newly_lost, set()
         self._drop_forgotten_pools(now)

@@ -2,7 +2,7 @@
 
 from stoker.host.core.state import (
     BACKOFF,
-    GATED,
+    HELD,
     NEW,
     OVER,
     SENT,
@@ -19,8 +19,8 @@ _ENDS = (SETTLED, OVER)
 """At any time an earlier attempt may succeed, the call be cancelled, or its session leave."""
 
 MOVES: dict[StepPhase, tuple[StepPhase, ...]] = {
-    NEW: (*_ROUTED, GATED, *_ENDS),
-    GATED: (*_ROUTED, *_ENDS),
+    NEW: (*_ROUTED, HELD, *_ENDS),
+    HELD: (*_ROUTED, *_ENDS),
     UNPLACED: (SENT, *_ENDS),
     UNBOUND: (SENT, *_ENDS),
     BACKOFF: (*_ROUTED, *_ENDS),

@@ -55,7 +55,7 @@ class StepPhase(IntEnum):
 
     NEW = 1
     """Not yet shown to the policy. After a takeover, a controller may already hold it."""
-    GATED = 2
+    HELD = 2
     """The policy holds it back."""
     UNPLACED = 3
     """Its pool has no instance to take it."""
@@ -68,7 +68,7 @@ class StepPhase(IntEnum):
     OVER = 8
 
 
-NEW, GATED, UNPLACED, UNBOUND, BACKOFF, SENT, SETTLED, OVER = StepPhase
+NEW, HELD, UNPLACED, UNBOUND, BACKOFF, SENT, SETTLED, OVER = StepPhase
 """Reading a member from its class takes four times as long, and each step does it many times."""
 
 

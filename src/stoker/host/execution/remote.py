@@ -7,9 +7,9 @@ from functools import partial
 from msgspec.structs import replace
 
 from stoker.host.execution import wire
+from stoker.host.execution.changes import StateReplica
 from stoker.host.execution.fairness import FairQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, OnEvent, StartAgent
-from stoker.host.execution.mirror import Mirror
 from stoker.host.execution.pool import AgentWorkerPool
 from stoker.host.execution.process import Loss, WorkerProcess
 from stoker.host.execution.wire import WorkerKind
@@ -44,9 +44,30 @@ class RemoteRun:
     the core has not had. Once it has lost a worker, it takes another only when it has work."""
 
     __slots__ = (
-        "_calls", "_calls_made", "_emit", "_events", "_fed", "_losses", "_mirror", "_owed",
-        "_place", "_pool", "_replay_count", "_replaying", "_sent", "_waiters", "_weight", "_work",
-        "agent", "halted", "journal", "number", "queue", "task", "tenant", "worker",
+        "_calls",
+        "_calls_made",
+        "_emit",
+        "_events",
+        "_fed",
+        "_losses",
+        "_owed",
+        "_place",
+        "_pool",
+        "_replay_count",
+        "_replaying",
+        "_replica",
+        "_sent",
+        "_waiters",
+        "_weight",
+        "_work",
+        "agent",
+        "halted",
+        "journal",
+        "number",
+        "queue",
+        "task",
+        "tenant",
+        "worker",
     )  # fmt: skip
 
     def __init__(
@@ -65,7 +86,7 @@ class RemoteRun:
         self.number = 0
         """Of the job, while a worker has it."""
         self._place, self._pool, self._work, self._emit = place, pool, work, emit
-        self._mirror = Mirror()
+        self._replica = StateReplica()
         self._replaying, self._replay_count = order.replaying, len(order.journal)
         self._fed = self._events = self._calls_made = self._sent = 0
         self._owed = 1 + len(order.journal)
@@ -246,20 +267,20 @@ class RemoteRun:
                 self._park(report.parked())
 
     def _take_part(self, part: wire.RanPart) -> None:
-        mirror, journal = self._mirror, self.journal
+        replica, journal = self._replica, self.journal
         entry = journal[self._fed] if self._fed < len(journal) else None
         for change in part.changes:
-            if not mirror.change_chat(change, entry):
+            if not replica.change_chat(change, entry):
                 return self._park(strayed(self.agent, "a chat has other messages when replayed"))
         calls = self._calls
-        calls += map(mirror.complete, part.calls)
+        calls += map(replica.complete, part.calls)
         if not isinstance(part, wire.Ran):
             return
         if part.had_entry:
             assert entry is not None
             self._fed += 1
             if part.accepted is not None:
-                mirror.accept_state(part.accepted, entry)
+                replica.accept_state(part.accepted, entry)
         else:
             entry = None
         self._calls = []

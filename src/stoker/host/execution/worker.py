@@ -16,9 +16,9 @@ from typing import NamedTuple, NoReturn
 from stoker.errors import BadRequest, StokerError, Unavailable
 from stoker.host.execution import wire
 from stoker.host.execution.budget import MeteredPlayback, TooHeavy
+from stoker.host.execution.changes import Reporter
 from stoker.host.execution.fairness import SHARED_SLICE_S, FairQueue, SessionQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, AgentTask, StartAgent
-from stoker.host.execution.mirror import Reporter
 from stoker.host.execution.pipe import WorkerPipe
 from stoker.host.execution.playback import Playback
 from stoker.observe.garbage import collect_garbage

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Collection
 
 from stoker.errors import Unavailable
-from stoker.host.cluster.heartbeat import BEAT_S, BEATS, SUSPECT_S, Heartbeat
+from stoker.host.cluster.heartbeat import HEARTBEAT_S, HEARTBEATS, SUSPECT_S, Heartbeat
 from stoker.host.storage.quotas import HEADROOM
 from stoker.ledger.interface import Ledger, Range
 from stoker.protocol import stored
@@ -30,11 +30,11 @@ class TargetCell:
         self._now = asyncio.get_running_loop().time
 
     async def look(self) -> None:
-        """A beat outlasts its host, so only one that changes counts."""
+        """A heartbeat outlasts its host, so only one that changes counts."""
         before, until_s = {it.incarnation: it.count for it in await self._beats()}, self._now()
         self.hosts = []
         while len(self.hosts) < len(before) and self._now() < until_s + SUSPECT_S:
-            await asyncio.sleep(BEAT_S / 2)
+            await asyncio.sleep(HEARTBEAT_S / 2)
             beats = await self._beats()
             self.hosts = [it for it in beats if it.count != before.get(it.incarnation, it.count)]
         if not self.hosts:
@@ -65,5 +65,5 @@ class TargetCell:
             raise Unfit(f"its ledger is over {FULL_SHARE:.0%} full")
 
     async def _beats(self) -> list[Heartbeat]:
-        (found,) = await self._ledger.read([Range.prefix(BEATS)])
+        (found,) = await self._ledger.read([Range.prefix(HEARTBEATS)])
         return [beat for _, value in found if (beat := stored.decode(value, Heartbeat)).fit]

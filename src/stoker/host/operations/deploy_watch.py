@@ -93,5 +93,5 @@ class DeployWatch:
             self._rt.warnings["deploy"] = (
                 f"The deployed code cannot run {len(self._broken):,} of the {self._checked:,} "
                 f"waiting sessions that {self._host} has checked so far. They are unharmed until "
-                f"they wake, so roll back or mend the code. One is {id}: {trouble[:SHOWN_CHARS]}."
+                f"they wake, so roll back or fix the code. One is {id}: {trouble[:SHOWN_CHARS]}."
             )

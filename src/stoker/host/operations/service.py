@@ -24,7 +24,7 @@ from stoker.protocol.requests import CALLER_WAITS, Question
 
 ROUND_S, COUNTERS_S = 1.0, 10.0
 CATCH_UP_S = 1.0
-"""A host that takes longer learns of a change with its next beat."""
+"""A host that takes longer learns of a change with its next heartbeat."""
 
 
 class Operations:

@@ -1,1 +1,1 @@
-"""Clients' requests: the door, the way to a session's owner, and what is shown of it."""
+"""Clients' requests: admission, the way to a session's owner, and what is shown of it."""

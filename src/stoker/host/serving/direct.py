@@ -1,4 +1,4 @@
-"""Takes a direct call through the door and into the core, and waits for its result."""
+"""Admits a direct call, passes it to the core, and waits for its result."""
 
 import asyncio
 from collections import OrderedDict
@@ -14,7 +14,7 @@ from stoker.host.core.events import CallerLeft, DirectCalled
 from stoker.host.core.state import DirectCaller
 from stoker.host.operations.budgets import Budgets
 from stoker.host.runtime import Runtime
-from stoker.host.serving.door import REFUSALS_MAX, AdmissionControl
+from stoker.host.serving.admission import REFUSALS_MAX, AdmissionControl
 from stoker.host.serving.homes import Homes, Keys
 from stoker.host.serving.spreading import Call, Spreader
 from stoker.protocol.direct import DirectCall, Home
@@ -33,7 +33,7 @@ class DirectService:
     def __init__(
         self,
         runtime: Runtime,
-        door: AdmissionControl,
+        admission: AdmissionControl,
         peers: Callable[[], Collection[str]],
         draining: Callable[[], bool],
         spreader: Callable[[Call], Spreader],
@@ -43,7 +43,7 @@ class DirectService:
         self.homes = Homes()
         self.spreader = spreader(self._call_here)
         self._rt = runtime
-        self._door = door
+        self._admission = admission
         self._peers = peers
         self._draining = draining
         self._budgets = budgets
@@ -105,7 +105,7 @@ class DirectService:
     async def _enter(self, call: DirectCall, name: str) -> None:
         ticket, began_s = self._tickets.pop(name, ""), self._rt.now()
         admit = partial(
-            self._door.admit, name, call.tenant, ticket, root=root_of(call.pool), stores=False
+            self._admission.admit, name, call.tenant, ticket, root=root_of(call.pool), stores=False
         )
         try:
             while wait_s := admit(self._rt.now() - began_s):  # noqa: ASYNC110

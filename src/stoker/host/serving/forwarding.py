@@ -26,7 +26,8 @@ CHASE_S = 0.3
 CHASES_UNANSWERED_MAX = 8
 CHASES_IGNORED_MAX = 2
 CHASES_ABROAD_MAX = 3
-"""For a host of another cell, whose beats cannot be seen. Any of its peers can take its place."""
+"""For a host of another cell, whose heartbeats cannot be seen. Any of its peers can take its
+place."""
 STRETCH_S = 0.00005
 """About what a forwarded request costs its owner each time that it runs."""
 LARGE_BYTES = MIB // 4
@@ -65,9 +66,9 @@ class _PeerHost:
     """Requests up to this one have been out for a whole period."""
     unanswered: int = 0
     ignored: int = 0
-    """Unanswered chases during which it beat through the ledger, and so was running."""
+    """Unanswered chases during which it sent heartbeats through the ledger, and so was running."""
     beats: int | None = None
-    patience: int = CHASES_UNANSWERED_MAX
+    chases_max: int = CHASES_UNANSWERED_MAX
 
     @property
     def unreachable(self) -> bool:
@@ -132,7 +133,7 @@ class Forwarder:
         peer = self._peers[address]
         if peer.unreachable:
             raise Unavailable(_UNREACHABLE)
-        peer.patience = CHASES_ABROAD_MAX if of_cell else CHASES_UNANSWERED_MAX
+        peer.chases_max = CHASES_ABROAD_MAX if of_cell else CHASES_UNANSWERED_MAX
         self._last_id = id = self._last_id + 1
         answer: asyncio.Future[Told] = asyncio.get_running_loop().create_future()
         peer.asked[id] = _Asked(shard, answer, misses_allowed)
@@ -149,8 +150,9 @@ class Forwarder:
         return reply
 
     def chase(self, beats: Mapping[str, int], stalled: bool) -> int:
-        """Call it every `CHASE_S`, with the count of each live host's beats by address. Returns how
-        many of them are unreachable. After a stall here, their answers may just be unread."""
+        """Call it every `CHASE_S`, with the count of each live host's heartbeats by address.
+        Returns how many of them are unreachable. After a stall here, their answers may just be
+        unread."""
         for address in dict.fromkeys([*self._peers, *beats]):
             peer = self._peers[address]
             if address not in beats and not peer.asked:
@@ -163,7 +165,7 @@ class Forwarder:
             peer.chased_id, peer.beats = self._last_id, beats.get(address)
             if peer.unreachable:
                 peer.fail(list(peer.asked), Unavailable, _UNREACHABLE)
-            elif peer.unanswered > peer.patience:
+            elif peer.unanswered > peer.chases_max:
                 peer.fail(chase.ids, Unavailable, "the session's host did not answer")
             self._endpoint.send(address, chase)
         return sum(self._peers[address].unreachable for address in beats)

@@ -25,7 +25,7 @@ from stoker.host.core.state import SessionState
 from stoker.host.dry_replay import replay_dry
 from stoker.host.runtime import Runtime
 from stoker.host.serving import naming
-from stoker.host.serving.door import AdmissionControl
+from stoker.host.serving.admission import AdmissionControl
 from stoker.host.serving.views import (
     as_output,
     chat_messages,
@@ -68,12 +68,12 @@ class SessionService:
     def __init__(
         self,
         runtime: Runtime,
-        door: AdmissionControl,
+        admission: AdmissionControl,
         program_for: Callable[[str], Program],
         peers: Peers,
     ) -> None:
         self._rt = runtime
-        self._door = door
+        self._admission = admission
         self._peers = peers
         self._program_for = program_for
 
@@ -262,7 +262,7 @@ class SessionService:
                 if session := await self._find_own(manager, request, load=True):
                     break  # A copy of this request got there first.
                 key = naming.free_key(manager.shard, request)
-            moment_s = self._door.admit(
+            moment_s = self._admission.admit(
                 request.session, tenant, request.ticket, waited_s, request.agent,
                 under_way=request.under_way,
             )  # fmt: skip

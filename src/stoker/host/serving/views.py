@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from stoker.errors import NotFound
-from stoker.host.core.state import GATED, SessionState
+from stoker.host.core.state import HELD, SessionState
 from stoker.host.core.timelines import spans_between
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
@@ -113,7 +113,7 @@ def timeline_of(runtime: Runtime, session: SessionState, turn: int) -> TimelineR
     for agent in session.tree.live.values() if session.tree else ():
         for future in agent.futures.values():
             step = future.step
-            if step is not None and step.phase is not GATED:
+            if step is not None and step.phase is not HELD:
                 future.span.timing = Timing(
                     step.instance or "", gated_s=step.gated_s, attempts=step.attempts
                 )

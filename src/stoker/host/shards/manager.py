@@ -25,10 +25,10 @@ from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor, commit_background_writes
 from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.expiry import due_s, is_idle
+from stoker.host.shards.maintenance import ShardMaintenance
 from stoker.host.shards.recovery import RETRY_S, Recovery, Unreadable
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of, names_of
-from stoker.host.shards.upkeep import ShardMaintenance
 from stoker.host.storage import chunks
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.log import BackgroundWrite, Spill
@@ -78,7 +78,7 @@ class ShardManager:
         shard: Shard,
         ledger: Ledger,
         spawn: Callable[[Coroutine[None, None, None]], object],
-        upkeep: ShardMaintenance,
+        maintenance: ShardMaintenance,
     ) -> None:
         self.shard = shard
         shard.reader = SessionReader(ledger, shard.number)
@@ -86,9 +86,9 @@ class ShardManager:
         self._ledger = ledger
         self._spawn = spawn
         self._sliced_bytes = 0
-        self._upkeep = upkeep
-        self._space = upkeep.space
-        self._uptime = upkeep.uptime
+        self._maintenance = maintenance
+        self._space = maintenance.space
+        self._uptime = maintenance.uptime
         serial = runtime.rng.getrandbits(24)
         self.blobs = ShardBlobs(ledger.blobs, shard.number, shard.epoch, serial)
         self._date_s = partial(_date_s, shard, self._uptime)
@@ -132,7 +132,7 @@ class ShardManager:
     def tick(self, now: float, pressed: bool) -> None:
         """It wakes the shard's task only if that has something to do."""
         if self._bill_s is None and self.shard.state.unbilled:
-            self._bill_s = self._upkeep.turn_to_bill(now)
+            self._bill_s = self._maintenance.turn_to_bill(now)
         if self._bill_s is not None and now >= self._bill_s:
             self._bill_s = None
             self._compactor.bill()
@@ -199,7 +199,7 @@ class ShardManager:
         return self._doomed.get(session.id) == session.uid
 
     def _spill(self, spill: Spill) -> None:
-        session, write = self.shard.sessions[spill.session], self._upkeep.spiller.write
+        session, write = self.shard.sessions[spill.session], self._maintenance.spiller.write
         self._spawn(write(self.shard.log, self.blobs, spill, session.uid, session.tenant))
 
     async def _read_session(
@@ -316,7 +316,7 @@ class ShardManager:
         """Returns whether it is done. It gives way to the shard's other work."""
         shard = self.shard
         async for id, row in self._rows(shard.rows, chunks.belongs_in_blobs):
-            async with self._upkeep.moving:
+            async with self._maintenance.moving:
                 if self._doomed or self._barred or self._is_due():
                     return False
                 if id not in shard.unreadable:

@@ -8,11 +8,11 @@ from math import inf
 from stoker.context import NodeContext
 from stoker.host.core.events import Unload
 from stoker.host.runtime import Runtime
+from stoker.host.shards.maintenance import ShardMaintenance
 from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.reconciler import Reconciler
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.takeover import Takeovers
-from stoker.host.shards.upkeep import ShardMaintenance
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head
@@ -33,7 +33,7 @@ class OwnedShards:
         spawn: Spawn,
         draining: Callable[[], bool],
         poke_hosts: Callable[[], None],
-        upkeep: ShardMaintenance,
+        maintenance: ShardMaintenance,
     ) -> None:
         self.managers: dict[int, ShardManager] = {}
         self._commit_tick = CommitTick(ctx.cluster.tick_s)
@@ -51,7 +51,7 @@ class OwnedShards:
         self._rt = runtime
         self._spawn = spawn
         self._poke_hosts = poke_hosts
-        self._upkeep = upkeep
+        self._maintenance = maintenance
         self._epochs: dict[int, int] = {}
         self._stopped: set[int] = set()
         """Those of `_epochs` that it no longer runs."""
@@ -91,7 +91,7 @@ class OwnedShards:
         log = self._logs[shard] = ShardLog(shard, head, self.committer.wake)
         log.on_lost = partial(self._stop, shard)
         owned = self._rt.take_shard(log)
-        manager = ShardManager(self._rt, owned, self._ctx.ledger, self._spawn, self._upkeep)
+        manager = ShardManager(self._rt, owned, self._ctx.ledger, self._spawn, self._maintenance)
         self.managers[shard] = manager
         self._tasks[shard] = self._spawn(manager.run())
 

@@ -13,7 +13,7 @@ from math import inf
 from typing import NamedTuple, Protocol
 
 from stoker.context import NodeContext
-from stoker.host.cluster.heartbeat import BEAT_S, SUSPECT_S
+from stoker.host.cluster.heartbeat import HEARTBEAT_S, SUSPECT_S
 from stoker.host.cluster.peers import Peers
 from stoker.host.shards import placement
 from stoker.host.shards.heads import VERSIONS, Heads, batches
@@ -33,7 +33,7 @@ DRAIN_GAP_MAX_S = 2.0
 LEAVING_S = 10.0
 """Hosts send shards to other cells at their own paces, so balance waits this long after each."""
 TAKES_AT_ONCE = 12
-"""Transactions. What is left waits for the next beat, and a new plan."""
+"""Transactions. What is left waits for the next heartbeat, and a new plan."""
 
 
 class ShardHolder(Protocol):
@@ -52,8 +52,8 @@ class ShardHolder(Protocol):
 class _Beaten(NamedTuple):
     versions: Items
     owners: set[str]
-    """Those that heads were known to name before the beat. A host beats before it takes a shard,
-    so only for these does the lack of a beat mean that they are gone."""
+    """Those that heads were known to name before the heartbeat. A host sends one before it takes a
+    shard, so only for these does the lack of a heartbeat mean that they are gone."""
 
 
 class Ownership:
@@ -106,8 +106,8 @@ class Ownership:
         self._poked.set()
 
     async def run(self) -> None:
-        """Beat, and tend the shards. Reading or taking thousands of heads can outlast the
-        others' patience, so the beats never wait for that."""
+        """Send heartbeats, and tend the shards. Reading or taking thousands of heads can outlast
+        the others' timeouts, so the heartbeats never wait for that."""
         latest: asyncio.Queue[_Beaten] = asyncio.Queue(1)
         async with asyncio.TaskGroup() as group:
             group.create_task(self._beat(latest))
@@ -123,7 +123,7 @@ class Ownership:
             try:
                 found = await peers.beat(VERSIONS)
             except LedgerUnavailable:
-                await asyncio.sleep(BEAT_S / 4)
+                await asyncio.sleep(HEARTBEAT_S / 4)
                 continue
             hosts = peers.hosts
             if before.keys() != hosts.keys() or any(beat.recovering for beat in hosts.values()):
@@ -132,7 +132,7 @@ class Ownership:
                 latest.get_nowait()
             latest.put_nowait(_Beaten(found, owners))
             with suppress(TimeoutError):
-                async with asyncio.timeout(BEAT_S):
+                async with asyncio.timeout(HEARTBEAT_S):
                     await poked.wait()
 
     def _observe(self, moved: dict[int, Head]) -> None:
@@ -170,11 +170,11 @@ class Ownership:
         me, now = self._ctx.incarnation, self._now()
         calm_s = now - max(self._stirred_s, self._round_s)
         if me in lacks:
-            patience = self._peers.heartbeat.patience.limit_s(now) / SUSPECT_S
-            gap_s = BEAT_S / 2 if now - self._round_s < DRAIN_GAP_MAX_S else BALANCE_GAP_S
-            due = calm_s > gap_s * patience and placement.next_giver(lacks) == me
+            stretch = self._peers.heartbeat.detector.limit_s(now) / SUSPECT_S
+            gap_s = HEARTBEAT_S / 2 if now - self._round_s < DRAIN_GAP_MAX_S else BALANCE_GAP_S
+            due = calm_s > gap_s * stretch and placement.next_giver(lacks) == me
         elif self._holder.draining():
-            due = calm_s > BEAT_S / 2 or now - self._round_s > DRAIN_GAP_MAX_S
+            due = calm_s > HEARTBEAT_S / 2 or now - self._round_s > DRAIN_GAP_MAX_S
         else:
             return inf
         return due * SESSIONS_AN_HEIR * max(sum(count > 0 for count in lacks.values()), 1)

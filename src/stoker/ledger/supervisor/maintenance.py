@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 
 _HOLD_S = 30.0
 _TIMEOUT_S = 5.0
-_CHORE_TIMEOUT_S = 600.0
+_MAINTENANCE_TIMEOUT_S = 600.0
 _PADDING_AT_ONCE = 64
 _STUCK_STEPS = 5
 """How long compaction gets to make room, and how far apart members then restart."""
@@ -93,7 +93,9 @@ class Maintenance:
             # A member that is up to date is not sent one.
             await self._own.commit_nothing()
             log.warning("the ledger is full: defragmenting", extra={"bytes": status.db_size})
-            await self._own.call("Maintenance/Defragment", pb.Empty(), pb.Ack, _CHORE_TIMEOUT_S)
+            await self._own.call(
+                "Maintenance/Defragment", pb.Empty(), pb.Ack, _MAINTENANCE_TIMEOUT_S
+            )
         if full:
             await self._disarm(status.header.member_id)
         owed = self._padding.owed(status.raft_index, segments_written(self._data))
@@ -141,7 +143,7 @@ class Maintenance:
         if reply.kvs and not revision:
             return
         compaction = pb.CompactionRequest(revision=revision, physical=True)
-        await self._own.call("KV/Compact", compaction, pb.Ack, _CHORE_TIMEOUT_S)
+        await self._own.call("KV/Compact", compaction, pb.Ack, _MAINTENANCE_TIMEOUT_S)
         if status := await self._own.status():
             self._compacted_bytes = status.db_size_in_use
 

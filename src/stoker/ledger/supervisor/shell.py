@@ -43,9 +43,9 @@ FREE_BYTES_MIN = 160 << 20
 """etcd allocates two log segments of 64 MB as it starts."""
 _COMPLAINT_GAP_S = 5.0
 _DISTRUST_S = 10.0
-_PATIENCE_S = 10.0
+_START_TIMEOUT_S = 10.0
 """For an etcd that does not answer. It doubles with each start that hangs."""
-_PATIENCE_MAX_S = 160.0
+_START_TIMEOUT_MAX_S = 160.0
 _EXIT_WAIT_S = 3.0
 _TRANSIT_S = 4.0
 
@@ -83,7 +83,7 @@ class Supervisor:
         self._wrong = False
         """Its data must be copied anew. Its log is good, and may help to form a majority first."""
         self._distrusted_until = self._giving_way_until = 0.0
-        self._patience_s = _PATIENCE_S
+        self._start_timeout_s = _START_TIMEOUT_S
 
     async def run(self) -> None:
         """Keep the member in the cluster until cancelled."""
@@ -369,7 +369,7 @@ class Supervisor:
         self, version: Version, command: list[str], membership: RaftMembership
     ) -> bool:
         """Returns whether it ever answered."""
-        self._run = run = EtcdProcess(self._setting, membership, self._log, self._patience_s)
+        self._run = run = EtcdProcess(self._setting, membership, self._log, self._start_timeout_s)
         run.proven, self._vouching = self._vouching, False
         try:
             code = await run.until_exit(version, command)
@@ -385,8 +385,10 @@ class Supervisor:
         # A start that is only slow must not cost the disk.
         failed = code >= 0 and not (run.checked or run.stopped or self._hindrance)
         self._distrusted_until = now + _DISTRUST_S if failed else 0.0
-        self._giving_way_until = now + _PATIENCE_S if run.hung else 0.0
-        self._patience_s = min(2 * self._patience_s, _PATIENCE_MAX_S) if run.hung else _PATIENCE_S
+        self._giving_way_until = now + _START_TIMEOUT_S if run.hung else 0.0
+        self._start_timeout_s = (
+            min(2 * self._start_timeout_s, _START_TIMEOUT_MAX_S) if run.hung else _START_TIMEOUT_S
+        )
         return run.served
 
     async def _keep_proof(self, run: EtcdProcess) -> None:

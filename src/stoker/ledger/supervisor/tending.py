@@ -56,12 +56,12 @@ class EtcdProcess:
         setting: MemberSetting,
         membership: RaftMembership,
         disk: Log | None,
-        patience_s: float,
+        start_timeout_s: float,
     ) -> None:
         self._ledger, self._member, self._folder, self._tls = setting
         self._membership = membership
         self._leadership = Leadership(self._ledger, self._member.name, self._tls, membership)
-        self._patience_s = patience_s
+        self._start_timeout_s = start_timeout_s
         self._open_log = OpenLog(self._folder.data)
         self._tail = Tail(self._folder.data)
         self._status: pb.StatusResponse | None = None
@@ -352,7 +352,7 @@ class EtcdProcess:
         """Time is counted in steps, so that a pause of this process is not held against etcd."""
         file = self._folder.data / "member/snap/db"
         size = file.stat().st_size if file.exists() else 0
-        limit_s = self._patience_s + size / _SLOWEST_LOAD_BYTES_PER_S
+        limit_s = self._start_timeout_s + size / _SLOWEST_LOAD_BYTES_PER_S
         # Members that wait for each other must not all give way at once.
         turn_s = limit_s * (2 + self._ledger.members.index(self._member) / 2)
         while self._open_log.in_place():

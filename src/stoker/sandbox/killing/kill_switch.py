@@ -1,4 +1,4 @@
-"""Has the kernel kill a process group when its keeper lets go of it, or dies."""
+"""Has the kernel kill a process group when its holder lets go of it, or dies."""
 
 import contextlib
 import fcntl

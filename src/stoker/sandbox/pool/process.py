@@ -141,7 +141,7 @@ class ToolWorker:
 
     async def live(self) -> int:
         """Serve the pipe until the process is dead, and return its exit code."""
-        # Out of descriptors, it cannot be tethered. It ends by itself when its pipe closes.
+        # Out of descriptors, it gets no kill switch. It ends by itself when its pipe closes.
         with suppress(OSError), ExitStack() as stack:
             stack.callback(self.pipe.close)
             fate, writer = await asyncio.open_unix_connection(sock=self._reaper.fate)

@@ -87,7 +87,7 @@ class _CallServer:
         self._collector = CycleCollector() if link.slot else None
         self._tend_at = self._unlinger_at = 0.0 if link.slot else inf
         self._graces: dict[tuple[int | None, str | None], asyncio.TimerHandle] = {}
-        self._chores: set[asyncio.Task[None]] = set()
+        self._background: set[asyncio.Task[None]] = set()
         self.pipe: ToolPipe[ToWorker] = ToolPipe(link.node, ToWorker, self._receive, _die)
         scopes.install(self._slot)
         self._own_context = copy_context()
@@ -182,7 +182,7 @@ class _CallServer:
             _flush_streams()
         if scope.raised:
             if not self._failures:
-                self._start_chore(self._report_failures())
+                self._start_background(self._report_failures())
             self._lingering[0][begin.number] = scope
             self._failures.append((ended, scope))
         elif hold_s := self._loop.hold_s(began_at):
@@ -266,7 +266,7 @@ class _CallServer:
         if scope.task and scope.cancellable:
             scope.task.cancel()
         if stop.keeps and self._of_body:
-            self._start_chore(self._end_body(scope, number, self._of_body))
+            self._start_background(self._end_body(scope, number, self._of_body))
         else:
             self._start_ending(scope, number, stop.object)
 
@@ -279,7 +279,7 @@ class _CallServer:
 
     def _start_ending(self, scope: Scope | None, number: int | None, object_id: str | None) -> None:
         """With no number, it is an idle object that ends."""
-        self._start_chore(self._end(scope, number, object_id))
+        self._start_background(self._end(scope, number, object_id))
         if not self._only:
             self._count_grace(number, object_id, GRACE_TURNS)
 
@@ -292,10 +292,10 @@ class _CallServer:
             context=self._own_context,
         )
 
-    def _start_chore(self, chore: Coroutine[Any, Any, None]) -> None:
-        task = asyncio.Task(chore, loop=self._loop, context=self._own_context.copy())
-        self._chores.add(task)
-        task.add_done_callback(self._chores.discard)
+    def _start_background(self, work: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.Task(work, loop=self._loop, context=self._own_context.copy())
+        self._background.add(task)
+        task.add_done_callback(self._background.discard)
 
     async def _end(self, scope: Scope | None, number: int | None, object_id: str | None) -> None:
         if scope:

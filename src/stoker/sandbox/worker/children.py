@@ -2,9 +2,9 @@
 
 They are grouped as in a plain program: a child starts in its worker's process group, and leads
 none. In a shared worker it starts in a group apart from other calls'. The group that it may make
-for itself is tethered beforehand. A descendant that leaves its group is found through its parent,
-or, once orphaned, among the reaper's children by a mark in its environment.
-In a stateful worker, each group is also put under the lease.
+for itself is given a kill switch beforehand. A descendant that leaves its group is found through
+its parent, or, once orphaned, among the reaper's children by a mark in its environment. In a
+stateful worker, each group is also put under the lease.
 """
 
 import asyncio
@@ -27,7 +27,7 @@ from stoker.sandbox.killing.interpreter import PYTHON
 from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES, KillSwitch
 from stoker.sandbox.killing.lease import WorkerLease
 from stoker.sandbox.killing.trees import children_of, kill_tree, may_have_children, only_child_test
-from stoker.sandbox.worker import gate
+from stoker.sandbox.worker import launcher
 
 _MARK = "STOKER_CALL"
 _LOOKS_MAX, _LOOK_GAP_S = 25, 0.01
@@ -55,7 +55,8 @@ class Subprocess(NamedTuple):
 def spawn(
     process: "subprocess.Popen[Any]", call: int, args: Any, options: Any
 ) -> Subprocess | None:
-    """Do what `Popen.__init__` does. None: the caller chose a group that cannot be tethered."""
+    """Do what `Popen.__init__` does. None: the caller chose a group that can have no kill
+    switch."""
     options = dict(**dict(zip(_POSITIONAL, args, strict=False)), **options)
     given, chosen = options.get("env"), options.get("process_group")
     options["env"] = {**(os.environ if given is None else given), _MARK: str(call)}
@@ -175,7 +176,7 @@ def enter_worker(shared: bool, lease: WorkerLease | None) -> None:
     _reaper, _shared = os.getppid(), shared
     _is_only_child = only_child_test(_reaper)
     if _lease := lease:
-        gate.install(_lease)
+        launcher.install(_lease)
 
 
 def watch() -> None:
@@ -228,7 +229,7 @@ def _start_patrol_once() -> None:
 
 
 def _patrol() -> None:
-    """Tether the groups that descendants make for themselves."""
+    """Put kill switches on the groups that descendants make for themselves."""
     kill_switches: dict[int, KillSwitch] = {}
     while True:
         time.sleep(PATROL_S)

@@ -49,7 +49,7 @@ class _ShownSelector(selectors.DefaultSelector):
 
 
 class PacedLoop(asyncio.SelectorEventLoop):
-    """Unlike uvloop, it starts processes through `subprocess`, where they can be tethered."""
+    """Unlike uvloop, it starts processes through `subprocess`, where they get kill switches."""
 
     def __init__(self, tick: CommitTick, slot: memoryview | None = None) -> None:
         super().__init__(_ShownSelector(slot) if slot else None)

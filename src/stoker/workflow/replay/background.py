@@ -42,7 +42,7 @@ def cancel_with_followers(work: Work, made_before: int, tasks: Iterable[asyncio.
     whose own clean-ups would be cut short."""
     doomed = [work]
     for each in doomed:
-        for other in (*(each.dependents or ()), *(each.lane or ())):
+        for other in (*(each.dependents or ()), *(each.call_queue or ())):
             if other.started < 0 and 0 <= other.call.index < made_before and other not in doomed:
                 doomed.append(other)
     for each in sorted(doomed, key=lambda each: -each.call.index):

@@ -17,8 +17,8 @@ from stoker.workflow.replay.futures import Future, Work, fingerprint
 class Emit(Work):
     __slots__ = ()
 
-    def __init__(self, lane: list[Work], value: bytes, holes: list[Future[Any]]) -> None:
-        super().__init__(Call(-1, CallKind.EMIT, "emit", value, 0, 0.0), holes, lane)
+    def __init__(self, call_queue: list[Work], value: bytes, holes: list[Future[Any]]) -> None:
+        super().__init__(Call(-1, CallKind.EMIT, "emit", value, 0, 0.0), holes, call_queue)
 
     def prepare(self, values: list[bytes]) -> None:
         call = self.call
@@ -41,9 +41,9 @@ class OpenQuestion(Emit):
     __slots__ = ("_codec",)
 
     def __init__(
-        self, lane: list[Work], value: bytes, holes: list[Future[Any]], codec: Codec
+        self, call_queue: list[Work], value: bytes, holes: list[Future[Any]], codec: Codec
     ) -> None:
-        super().__init__(lane, value, holes)
+        super().__init__(call_queue, value, holes)
         self._codec, call = codec, self.call
         call.kind, call.name = CallKind.QUESTION, "question"
         call.schema = msgspec.json.encode(codec.schema())

@@ -61,11 +61,11 @@ class PendingCalls:
                 self._number(work, len(self.open))
             self.open[call.index] = work
         future = self._make_future(work)
-        waits = bool(work.holes or work.lane or self._queue or self.frozen)
+        waits = bool(work.holes or work.call_queue or self._queue or self.frozen)
         if work.holes:
             self._link(work)
-        if work.lane is not None:
-            work.lane.append(work)
+        if work.call_queue is not None:
+            work.call_queue.append(work)
         if waits:
             self._queue.append(work)
             self._advance()
@@ -128,7 +128,7 @@ class PendingCalls:
                     continue
                 if work.waiting < 0:
                     self._inherit_failure(work)
-                elif work.waiting == 0 and (work.lane is None or work.lane[0] is work):
+                elif work.waiting == 0 and (work.call_queue is None or work.call_queue[0] is work):
                     self._start(work)
         finally:
             self._queue.clear()
@@ -148,7 +148,7 @@ class PendingCalls:
         work.holes, work.started = (), self.fed
         self._fresh.append(work)
         if call.kind is _EMIT or call.kind is _QUESTION:
-            self._leave_lane(work)
+            self._leave_call_queue(work)
 
     def is_resting(self) -> bool:
         """It waits at most for the user or a timer."""
@@ -259,25 +259,25 @@ class PendingCalls:
         work.settled, work.holes, work.future._work = True, (), None
         if self.open.get(work.call.index) is work:  # A receive's number is its fetch's too.
             del self.open[work.call.index]
-        if work.lane is not None:
-            self._leave_lane(work)
+        if work.call_queue is not None:
+            self._leave_call_queue(work)
 
-    def _leave_lane(self, work: Work) -> None:
-        lane, work.lane = work.lane, None
-        assert lane is not None
-        if lane[-1] is work:
-            lane.pop()
+    def _leave_call_queue(self, work: Work) -> None:
+        call_queue, work.call_queue = work.call_queue, None
+        assert call_queue is not None
+        if call_queue[-1] is work:
+            call_queue.pop()
         else:
-            lane.remove(work)
-            self._queue.append(lane[0])
+            call_queue.remove(work)
+            self._queue.append(call_queue[0])
 
     def forget(self) -> None:
         """Drop everything, leaving no cycle. It is frozen, so this only unlinks."""
         for work in list(self.open.values()):
-            for other in (work, *(work.lane or ()), *(work.dependents or ())):
+            for other in (work, *(work.call_queue or ()), *(work.dependents or ())):
                 other.future._work, other.holes = None, ()
-            if work.lane is not None:
-                work.lane.clear()
+            if work.call_queue is not None:
+                work.call_queue.clear()
         for error in self.errors:
             error.__traceback__ = error.__context__ = None
         self.open.clear()

@@ -118,7 +118,7 @@ class Reporter:
             self._send(part)
 
 
-class Mirror:
+class StateReplica:
     """The host's side. It lasts through moves between workers, since each replay makes the same
     changes."""
 

@@ -2,7 +2,7 @@
 
 `subprocess` returns only after the `exec`, and a freeze at that instant would leave the program
 free. A `preexec_fn` would do, but makes it use `fork`, in which libraries such as OpenBLAS can
-deadlock. So the child first executes `gate_main`, unless `subprocess` forks anyway.
+deadlock. So the child first executes `launcher_main`, unless `subprocess` forks anyway.
 """
 
 import fcntl
@@ -20,7 +20,7 @@ from typing import Any
 from stoker.sandbox.killing.interpreter import PYTHON
 from stoker.sandbox.killing.lease import WorkerLease
 
-_GATE = [PYTHON, "-ISc", Path(__file__).with_name("gate_main.py").read_text()]
+_LAUNCHER = [PYTHON, "-ISc", Path(__file__).with_name("launcher_main.py").read_text()]
 
 # Places among the arguments of `_posixsubprocess.fork_exec`.
 _ARGS, _PATHS, _KEPT, _ENVIRONMENT, _ERRORS, _RESTORE_SIGNALS, _PREEXEC = 0, 1, 3, 5, 13, 14, 21
@@ -44,7 +44,10 @@ def _start(lease: WorkerLease, fork_exec: Callable[..., int], *given: Any) -> in
             ours.setblocking(True)  # Whatever default timeout a tool has set.
             theirs.setblocking(True)
             passed = [_copy(theirs.fileno(), copies), _copy(call[_ERRORS], copies)]
-            call[_ARGS], call[_PATHS] = [*_GATE, *map(str, passed)], (os.fsencode(_GATE[0]),)
+            call[_ARGS], call[_PATHS] = (
+                [*_LAUNCHER, *map(str, passed)],
+                (os.fsencode(_LAUNCHER[0]),),
+            )
             call[_KEPT], call[_ENVIRONMENT] = tuple(sorted([*call[_KEPT], *passed])), None
             pid = fork_exec(*call)
         try:

@@ -1,4 +1,4 @@
-"""The door: whether a new session may open, and the tickets that order those refused."""
+"""Decides whether a new session may open, and gives tickets to those that it refuses."""
 
 import hmac
 from collections import OrderedDict
