@@ -73,13 +73,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("the door counts turns, however little of the fleet they use")
-@in_office(slots=16, model_slots=16)
-async def test_the_door_does_not_refuse_a_burst_that_an_idle_fleet_could_serve(office):
-    await asyncio.sleep(2)
-    assert None not in await asyncio.gather(*(office.open("user") for _ in range(200)))
-
-
 @known("the turns that the door admits can be too many for 4 slots")
 def test_short_steps_stay_prompt_when_a_crowd_comes_to_four_slots():
     case = crowds.Case(sandboxes=1, slots=4, hosts=1, users=30)

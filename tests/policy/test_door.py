@@ -4,6 +4,7 @@ from heapq import heappop, heappush
 
 import pytest
 
+from stoker.policy.default.door import MOMENT_S, WAITERS_MAX
 from tests.policy.hosts import Host
 
 
@@ -21,13 +22,14 @@ def serve(host, arrivals, until_s):
         while events and events[0][0] <= host.now:
             _, n, step = heappop(events)
             first_s, tenant = arrivals[n]
-            tries += not step
             if step:
                 host.finish(step)
                 host.end(step.agent)
             elif retry_s := host.dispatcher.admit(tenant, "root", host.now - first_s, host.now):
+                tries += retry_s > MOMENT_S  # The host waits out a moment within one request.
                 heappush(events, (host.now + retry_s, n, None))
             else:
+                tries += 1
                 order.append(n)
                 step = host.call(host.agent(host.turn(tenant=tenant)), "tool")
                 heappush(events, (host.now + 5, n, step))
@@ -40,6 +42,23 @@ def test_tickets_are_served_about_in_order_with_few_tries():
     assert len(order) == 200
     assert max(abs(place - n) for place, n in enumerate(order)) < 20
     assert tries < 200 * 16
+
+
+def test_a_burst_beyond_those_who_may_wait_is_told_to_come_back_soon():
+    host = small_fleet()
+    answers = [host.dispatcher.admit("tenant", "root", 1.0, host.now) for _ in range(1000)]
+    assert answers.count(MOMENT_S) == WAITERS_MAX
+    assert max(answers) <= 1
+
+
+def test_a_fleet_that_has_long_been_full_refuses_within_a_second():
+    host = small_fleet()
+    for _ in range(20):
+        host.call(host.agent(), "tool")
+    for _ in range(5):
+        host.limit(9)
+        host.wait(2)
+    assert host.dispatcher.admit("tenant", "root", 0.6, host.now) > MOMENT_S
 
 
 def test_a_crowd_of_one_tenant_does_not_keep_another_out():

@@ -32,6 +32,25 @@ async def test_a_crowd_that_a_small_fleet_cannot_serve_is_refused(office, typing
     assert all(office.p99(tenant) <= 3 for tenant in admitted)
 
 
+@in_office(slots=16, model_slots=16)
+async def test_an_idle_fleet_admits_a_burst_of_sessions_that_stay_silent(office):
+    await asyncio.sleep(2)
+    assert None not in await asyncio.gather(*(office.open("user") for _ in range(200)))
+
+
+@pytest.mark.parametrize("use", ["shell", "model"])
+@in_office(slots=16, model_slots=16)
+async def test_an_idle_fleet_serves_a_burst_of_brief_sessions_with_no_refusal(office, use):
+    async def user():
+        if session := await office.open("user"):
+            await office.work([session], use, 0.25, steps=1)
+
+    await asyncio.sleep(2)
+    await asyncio.gather(*(user() for _ in range(150)))
+    await asyncio.sleep(2)
+    assert office.done("user") == 150 and office.p99("user") <= 3
+
+
 async def fill_the_sandbox(office):
     await office.work(await office.admitted("user"), "model", 0.5, steps=5)
     await office.work(await office.admitted("batch", 36), "tests", 20, agents=8)

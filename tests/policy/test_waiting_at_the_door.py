@@ -22,9 +22,9 @@ async def test_two_requests_that_wait_for_one_id_open_one_session(c):
 
 
 @simulated(hosts=1)
-async def test_the_wait_is_under_a_second_whatever_the_policy_says(c):
+async def test_the_wait_is_under_ten_seconds_whatever_the_policy_says(c):
     host = c.hosts["host-0"]
     host._rt.policy.admit = lambda *_: 0.04
     with pytest.raises(Refused):
-        async with asyncio.timeout(1):
+        async with asyncio.timeout(10):
             await host.ask(OPENING)

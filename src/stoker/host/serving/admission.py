@@ -10,7 +10,7 @@ from stoker.host.storage.quotas import Quotas
 from stoker.limits import RETRY_AFTER_MAX_S
 
 TICKET_LIFE_S = 5 * RETRY_AFTER_MAX_S
-MOMENT_S, WAIT_MAX_S = 0.05, 0.75
+MOMENT_S, WAIT_MAX_S = 0.05, 9.0
 """A request waits here, and is not refused, while the policy says to try again so soon."""
 REFUSALS_MAX = 100_000
 FULL = "the cluster is at capacity, so it opens no new session now"

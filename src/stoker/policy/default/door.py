@@ -33,8 +33,11 @@ TURNS_MIN = 3
 """So many may always work. Even on one slot, their equal steps take under 3x."""
 PLACES_UNPLANNED = 8.0
 """While no instance has reported."""
-PATIENCE_S, MOMENT_S = 0.5, 0.04
+PAUSE_S, MOMENT_S = 0.5, 0.04
 """With nobody in line, a place may come free at any moment, so the request waits for one."""
+BURST_S, WAITERS_MAX = 8.0, 256
+"""A fleet that was idle within this time lets a burst wait as long, since its first sessions take
+`TYPING_S` to show their load. More waiters would take all of a client's connections."""
 RETRY_MIN_S, RETRY_MAX_S = 0.25, 60.0
 LAPSE_S = 3.0
 """Room that those in line have not come for in this time goes to anybody."""
@@ -62,6 +65,8 @@ class Entrance:
     """The tenants that have a ticket at the head of the line."""
     admitted: Rate = field(default_factory=lambda: Rate(MEMORY_S))
     full_s: float = -inf
+    formed_s: float = 0.0
+    """When it last had no tickets."""
 
 
 class Door:
@@ -73,6 +78,9 @@ class Door:
         self._weights = weights
         self._share = 1.0
         self._turns = 0
+        self._idle_s = -inf
+        self._waiters: deque[float] = deque(maxlen=WAITERS_MAX)
+        """When the last requests were told to wait a moment."""
         self._pools: OrderedDict[tuple[str, str], frozenset[str]] = OrderedDict()
         self._entrances: defaultdict[tuple[frozenset[str], str], Entrance] = defaultdict(Entrance)
         self._thinking: OrderedDict[str, float] = OrderedDict()
@@ -88,7 +96,8 @@ class Door:
         """0, or the seconds after which to try again."""
         pools, entrance = self._find(tenant, root)
         self._expire(entrance, now)
-        contended = bool(entrance.tickets)
+        if not (contended := bool(entrance.tickets)):
+            entrance.formed_s = now
         levels = (
             (use.line(tenant).level - use.plan.slowness) / self._gate.per_length.value
             for use in self._uses(pools)
@@ -109,10 +118,13 @@ class Door:
                 use.line(tenant).moved_s = now if contended else use.line(tenant).moved_s
             entrance.admitted.add(1)
             return 0.0
-        if not entrance.tickets and waited_s < PATIENCE_S:
+        if self._may_wait(entrance, waited_s, now):
+            self._waiters.append(now)
             return MOMENT_S
-        # Coming back early costs a request. Coming back late leaves the fleet idle.
-        retry_s = ahead / max(entrance.admitted.update(now), 1.0) / 2
+        # Coming back early costs a request. Coming back late leaves the fleet idle, and a young
+        # line has yet to show its speed, so nobody is sent away for longer than it has lasted.
+        queued, age_s = len(entrance.tickets), max(now - entrance.formed_s, waited_s, RETRY_MIN_S)
+        retry_s = ahead / max(entrance.admitted.update(now), queued / age_s / 2, 1.0) / 2
         retry_s = max(RETRY_MIN_S, min(retry_s, RETRY_MAX_S))
         if len(entrance.tickets) < TICKETS_MAX:
             insort(entrance.tickets, ticket)
@@ -159,12 +171,21 @@ class Door:
         self._active.update(gate.wanting + len(self._thinking), now)
         lines = (line for use in gate.pools.values() for line in use.lines())
         self._usual = {line: self._usual.get(line) or Average(MEMORY_S) for line in lines}
+        if all(line.wanting < line.limit / 2 for line in self._usual):
+            self._idle_s = now
         for line, usual in self._usual.items():
             usual.update(line.wanting, now)
             line.reserved, line.door_level = 0, 0.0
         for (pools, flood), entrance in self._entrances.items():
             if entrance.tickets and (uses := self._uses(pools)):
                 self._reserve(entrance, uses, flood, now)
+
+    def _may_wait(self, entrance: Entrance, waited_s: float, now: float) -> bool:
+        """Whether a request that finds no place stays on the host, and is not yet refused."""
+        if waited_s < PAUSE_S and not entrance.tickets:
+            return True
+        room = len(self._waiters) < WAITERS_MAX or self._waiters[0] < now - MOMENT_S
+        return room and max(waited_s, now - self._idle_s) < BURST_S
 
     def _find(self, tenant: str, root: str) -> tuple[frozenset[str], Entrance]:
         """The pools that such sessions have used, or failing that, all."""
