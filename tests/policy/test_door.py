@@ -48,7 +48,7 @@ def test_a_burst_beyond_those_who_may_wait_is_told_to_come_back_soon():
     host = small_fleet()
     answers = [host.dispatcher.admit("tenant", "root", 1.0, host.now) for _ in range(1000)]
     assert answers.count(MOMENT_S) == WAITERS_MAX
-    assert max(answers) <= 1
+    assert max(answers) <= 2
 
 
 def test_a_fleet_that_has_long_been_full_refuses_within_a_second():

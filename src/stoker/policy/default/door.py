@@ -122,9 +122,9 @@ class Door:
             self._waiters.append(now)
             return MOMENT_S
         # Coming back early costs a request. Coming back late leaves the fleet idle, and a young
-        # line has yet to show its speed, so nobody is sent away for longer than it has lasted.
+        # line has yet to show its speed, so nobody is sent away for over twice its age.
         queued, age_s = len(entrance.tickets), max(now - entrance.formed_s, waited_s, RETRY_MIN_S)
-        retry_s = ahead / max(entrance.admitted.update(now), queued / age_s / 2, 1.0) / 2
+        retry_s = ahead / max(entrance.admitted.update(now), queued / age_s / 4, 1.0) / 2
         retry_s = max(RETRY_MIN_S, min(retry_s, RETRY_MAX_S))
         if len(entrance.tickets) < TICKETS_MAX:
             insort(entrance.tickets, ticket)
