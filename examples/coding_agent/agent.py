@@ -60,7 +60,7 @@ class Repo(stoker.Workspace):
 
 
 async def use_tool(call: stoker.ToolCall, tools: dict[str, Any], who: str) -> Any:
-    """A failure goes back to the model, which can often mend it."""
+    """A failure goes back to the model, which can often fix it."""
     if call.name not in tools:
         return f"There is no tool named {call.name}."
     try:
@@ -125,7 +125,7 @@ async def respond(request: str, repo: Repo, chat: stoker.Chat) -> None:
 
 @app.agent
 async def assistant(request: str) -> None:
-    """Any message stops the work in hand. Unless it is STOP, it is also the next request."""
+    """Any message stops the current work. Unless it is STOP, it is also the next request."""
     repo, chat = Repo(), coder.chat(system=PLANNER)
     await repo.clone()
     while True:
