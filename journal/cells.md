@@ -15,6 +15,7 @@ These were settled by argument, and only the chosen options were built.
 | A cell's name | A number, 0 by default. The stamp that 0.4.0 put in each ledger already holds it, so nothing is migrated | Its position in the file, which changes when a cell is retired |
 | Where tenants and other settings live | In every ledger. The later change of each entry wins | A root ledger. While it was down, no token could be revoked anywhere |
 | How they spread | The first host of each cell compares digests with the next cell once a second. A command also pushes to all, and names those that it missed | Random gossip, which ends with a connection to every cell |
+| Who checks a token | The host that receives the request, and each other cell that serves it | The first alone, which [let a revoked token through](bugs/a-lost-cell-passes-on-revoked-tokens.md) |
 | Where a shard is | Its head decides. Each cell publishes a card with its hosts and a bitmap of its shards, as a hint | Following the heads' pointers from the founding cell. A lost cell would then hide the shards that had left it |
 | Whom a host asks in another cell | The host of its own rank, which asks the owner | The owner itself. That saves a hop, but every host would need every other's beats and a connection to it |
 | Where an unstored gateway call runs | By a hash of its session or its opening, with a bound on each cell's load | Where it arrives. Behind a load balancer, nine of ten requests would miss their cache in ten cells. A plain hash fails too: a few-shot prompt gives all of an app's chats one opening |

@@ -10,8 +10,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from stoker.config import InstanceConfig, TenantConfig
+from stoker.errors import Unauthorized
 from stoker.ledger.replica import Replica
 from stoker.protocol import stored
+from stoker.protocol.requests import Credential
 
 TENANT = "tenant/"
 """Then `NAME/FIELD`. Each field is an entry, so no change can undo another that it races with.
@@ -60,6 +62,14 @@ class Tenants(dict[str, TenantConfig]):
         if (entries := settings.under(TENANT)) != self._entries:
             self._entries = entries
             self._rebuild()
+
+    def verify(self, credential: Credential | None) -> None:
+        """Raise unless the token has, as of now, the rights that it was accepted with."""
+        if credential is not None and (
+            self.by_digest.get(credential.digest) != credential.tenant
+            or (credential.operator and not self[credential.tenant].operator)
+        ):
+            raise Unauthorized("the bearer token is not known, or has lost its rights")
 
     def _rebuild(self) -> None:
         for table in (self, self.weights, self.by_digest):

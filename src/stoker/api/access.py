@@ -11,6 +11,7 @@ from yarl import URL
 from stoker.api.checks import DEFAULT_TENANT, check_name
 from stoker.config import is_loopback
 from stoker.errors import BadRequest, Forbidden, Unauthorized
+from stoker.protocol.requests import CREDENTIAL, Credential
 from stoker.settings import Tenants
 
 _BEARER = re.compile(rb"\n(?:authorization: *bearer |x-api-key:) *(\S+)", re.IGNORECASE)
@@ -76,6 +77,7 @@ class Access:
         return self._by_digest.get(sha256(found[1]).hexdigest(), "") if found else ""
 
     def identify(self, request: web.Request) -> Caller:
+        """It also sets this task's `CREDENTIAL`."""
         if not self.has_tokens:
             # A browser sends no Origin with an image or a script from another site.
             if request.headers.get("Sec-Fetch-Site", "none") not in ("none", "same-origin"):
@@ -86,7 +88,9 @@ class Access:
         if scheme.lower() != "bearer" and not (token := request.headers.get("X-Api-Key", "")):
             raise Unauthorized("this cluster needs a token: send `Authorization: Bearer TOKEN`")
         # The look-up's timing tells of the digest only, which is of no help in finding a token.
-        name = self._by_digest.get(sha256(token.strip().encode(errors="replace")).hexdigest())
-        if name is None:
+        digest = sha256(token.strip().encode(errors="replace")).hexdigest()
+        if (name := self._by_digest.get(digest)) is None:
             raise Unauthorized("the bearer token is not known to this cluster")
-        return Caller(name, self._tenants[name].operator)
+        caller = Caller(name, self._tenants[name].operator)
+        CREDENTIAL.set(Credential(digest, *caller))
+        return caller

@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
+from contextvars import Context
 
 import msgspec
 
@@ -64,7 +65,8 @@ class Follower:
             self._request.tokens_after = 0
             self._stop()
         if self._task is None or self._task.done():
-            self._task = asyncio.create_task(self._follow())
+            # It serves later requests too, so it must not depend on this one's token.
+            self._task = asyncio.create_task(self._follow(), context=Context())
         try:
             yield
         finally:

@@ -246,11 +246,13 @@ class Host:
                 self.direct.homes.hear(message)
             case Streamed():
                 self.direct.spreader.on_streamed(message)
-            case rq.Forwarded() if isinstance(message.request, Operation | CatchUp):
+            case rq.Forwarded(of_cell=True):
+                serve = partial(self._answer_other_cell, message.credential)
+                self._spawn(self._forwarder.answer(address, message, serve))
+            case rq.Forwarded(request=CatchUp()):
                 self._spawn(self._forwarder.answer(address, message, self._operations.answer))
             case rq.Forwarded():
-                serve = self._router.answer_other_cell if message.of_cell else self._router.answer
-                self._spawn(self._forwarder.answer(address, message, serve))
+                self._spawn(self._forwarder.answer(address, message, self._router.answer))
             case rq.Told():
                 self._forwarder.on_told(address, message)
             case rq.Chase():
@@ -259,6 +261,15 @@ class Host:
                 self._forwarder.on_chased(address, message)
             case rq.Poke():
                 self._ownership.poke()
+
+    async def _answer_other_cell(
+        self, credential: rq.Credential | None, request: rq.Question
+    ) -> rq.Answer:
+        self._ctx.tenants.verify(credential)
+        rq.CREDENTIAL.set(credential)
+        if isinstance(request, Operation | CatchUp):
+            return await self._operations.answer(request)
+        return await self._router.answer_other_cell(request)
 
     def _on_publish(self, address: str, publish: steps.Publish) -> None:
         last = self._published

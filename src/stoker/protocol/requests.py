@@ -24,6 +24,18 @@ CALLER_WAITS = ContextVar[Callable[[], bool]]("caller_waits", default=lambda: Tr
 """Whether whoever sent the request that this task serves is still connected."""
 
 
+class Credential(Struct, array_like=True, frozen=True):
+    """A token's digest, and what the host that received it took it for."""
+
+    digest: str
+    tenant: str
+    operator: bool
+
+
+CREDENTIAL = ContextVar[Credential | None]("credential", default=None)
+"""Of the request that this task serves. None without tokens, and in a host's own work."""
+
+
 class _Bounded(Wire, kw_only=True):
     reply_bytes_max: int | None = None
     """Another host answers `Oversize` in place of a reply whose `value_bytes` are more."""
@@ -428,6 +440,8 @@ class Forwarded(Wire, tag="Ask"):
     request: Question
     of_cell: bool = False
     """From all the shards of your cell."""
+    credential: Credential | None = None
+    """For your cell to check, since the asker's may have missed a change to the tenant."""
 
 
 class Told(Wire):

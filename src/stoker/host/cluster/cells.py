@@ -11,7 +11,7 @@ from math import inf
 from typing import cast
 
 from stoker.context import NodeContext
-from stoker.errors import StokerError, Unavailable
+from stoker.errors import StokerError, Unauthorized, Unavailable
 from stoker.host.cluster.atlas import Atlas
 from stoker.host.cluster.peers import Peers
 from stoker.host.serving.forwarding import Forwarder
@@ -75,6 +75,9 @@ class Cells:
         for address in self._hosts_of(cell)[:tries]:
             try:
                 return await self._forwarder.ask(address, request, of_cell=True)
+            except Unauthorized as error:
+                # Either cell may be the one that is behind, so the client should try another host.
+                raise Unavailable(f"in cell {cell}, {error}") from None
             except Unavailable as error:
                 self._failed_s[address], trouble = self._now(), str(error)
         raise Unavailable(f"in cell {cell}, {trouble}")

@@ -1,8 +1,8 @@
 """Answers operators' requests, and does the background work behind them."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import UTC, date, datetime
 
 from msgspec.structs import replace
@@ -20,11 +20,21 @@ from stoker.host.runtime import Runtime
 from stoker.host.serving.forwarding import Forwarder
 from stoker.membership import Membership
 from stoker.protocol import operations as op
-from stoker.protocol.requests import CALLER_WAITS, Question
+from stoker.protocol.requests import CALLER_WAITS, CREDENTIAL, Question
 
 ROUND_S, COUNTERS_S = 1.0, 10.0
 CATCH_UP_S = 1.0
 """A host that takes longer learns of a change with its next heartbeat."""
+
+
+@contextmanager
+def _as_host() -> Iterator[None]:
+    """What a host asks for its own use does not depend on its caller's token."""
+    before = CREDENTIAL.set(None)
+    try:
+        yield
+    finally:
+        CREDENTIAL.reset(before)
 
 
 class Operations:
@@ -84,8 +94,12 @@ class Operations:
             return await self._tenants.answer(request)
         if isinstance(request, op.ReadServers):
             return await self._servers.answer(request)
+        # The change will reach every cell, so first learn what they know of the caller's token.
+        with _as_host(), suppress(TimeoutError):
+            await asyncio.wait_for(self._cells.spread(), CATCH_UP_S)
         async with self._changing:
             await self._membership.refresh()
+            self._ctx.tenants.verify(CREDENTIAL.get())
             if not CALLER_WAITS.get()():  # It may have gone on to another host, and later changes.
                 raise Unavailable("the request's sender has left")
             reply = await (
@@ -93,8 +107,8 @@ class Operations:
                 if isinstance(request, op.OfTenants)
                 else self._servers.answer(request)
             )
-        missed, catch_up = await self._cells.spread(), op.CatchUp(whole_cell=True)
-        with suppress(TimeoutError):
+        with _as_host(), suppress(TimeoutError):
+            missed, catch_up = await self._cells.spread(), op.CatchUp(whole_cell=True)
             async with asyncio.timeout(CATCH_UP_S):
                 await asyncio.gather(self.answer(catch_up), self._cells.ask_all(catch_up))
         if missed and isinstance(request, op.OfTenants):
@@ -116,7 +130,8 @@ class Operations:
         return op.UsageReport(since, until, summed(rows))
 
     async def _read_month(self, tenant: str) -> list[op.Used]:
-        return (await self._read_usage(op.ReadUsage(tenant, by_day=True), whole=False)).rows
+        with _as_host():
+            return (await self._read_usage(op.ReadUsage(tenant, by_day=True), whole=False)).rows
 
     def _today(self) -> date:
         return datetime.fromtimestamp(self._peers.wall(), UTC).date()

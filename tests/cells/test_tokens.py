@@ -1,4 +1,4 @@
-"""A cell whose ledger is down passes on the requests of a revoked token."""
+"""Each cell checks the token of every request that it serves."""
 
 import asyncio
 from hashlib import sha256
@@ -8,7 +8,7 @@ import pytest
 
 from stoker.api.access import Access
 from stoker.config import TenantConfig
-from stoker.errors import Unavailable
+from stoker.errors import Unauthorized, Unavailable
 from stoker.protocol import operations as op
 from stoker.protocol import requests as rq
 from tests.cells.test_one_cluster import cell_of, cell_that_serves, chat, counters, losing
@@ -45,9 +45,6 @@ async def change_without_cell_1(c, change):
         await send(c.hosts["host-0"], "kept", op.SetTenant("ended", op.TenantChange(**change)))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only the receiving host checks a token"
-)
 @endings
 @two_cells
 async def test_a_cell_without_its_ledger_passes_on_only_valid_tokens(c, change):
@@ -71,3 +68,29 @@ async def test_a_cell_without_its_ledger_passes_on_only_valid_tokens(c, change):
             assert {it.cell for it in (await send(stale, token, rq.ReadStats())).hosts} == cells
         assert await cells_that_chat("ended") == {"1"}
         assert await cells_that_chat("kept") == {"", "1"}
+
+
+@endings
+@two_cells
+async def test_a_cell_that_is_back_but_behind_lets_no_former_operator_through(c, change):
+    stale = c.hosts["host-0.1"]
+    for host in c.hosts.values():
+        host.cells._pass_on = lambda *_: asyncio.sleep(0)  # This holds that moment open.
+    with losing(c, "ledger", 1):
+        await change_without_cell_1(c, change)
+    await asyncio.sleep(10)
+    with pytest.raises(Unavailable, match="in cell 0, the bearer token"):
+        await send(stale, "ended", op.ReadUsage(None))
+    await send(stale, "kept", op.ReadUsage(None))
+    assert stale._ctx.tenants["ended"] == OPERATORS["ended"], "it must still be behind"
+    with pytest.raises(Unauthorized, match="lost its rights"):
+        await send(stale, "ended", op.SetTenant("heir", op.TenantChange(operator=True)))
+    assert not any("heir" in host._ctx.tenants for host in c.hosts.values())
+
+
+@two_cells
+async def test_an_operator_replaces_its_own_token_on_every_host(c):
+    change = op.TenantChange(token_sha256=digest("new"))
+    await send(c.hosts["host-0"], "ended", op.SetTenant("ended", change))
+    for host in c.hosts.values():
+        assert (await send(host, "new", rq.ListSessions())).complete
