@@ -111,6 +111,16 @@ async def test_connections_that_close_while_they_wait_cost_their_tenant_nothing(
     assert len(host.served) == at_once + 1 and len(host.closed) == CROWD
 
 
+async def test_a_connection_may_be_lost_just_as_its_turn_comes(host, caplog):
+    crowd = [host.send("noisy") for _ in range(100)]
+    for _ in range(5 * CROWD):
+        await asyncio.sleep(0)
+        for connection in crowd:
+            if connection._turn and connection._turn.done():
+                connection.connection_lost(None)
+    assert host.closed and not caplog.records
+
+
 async def test_only_so_many_closed_connections_wait(host, monkeypatch):
     monkeypatch.setattr("stoker.api.connections.CLOSING_MAX", 100)
     for connection in [host.send("noisy") for _ in range(CROWD)]:

@@ -198,7 +198,7 @@ class PacedConnection(asyncio.BufferedProtocol):
 
     def _release(self) -> None:
         data, self._held, self._turn = self._held, b"", None
-        if not self._transport.is_closing():
+        if data and not self._transport.is_closing():
             self._transport.resume_reading()
             self._requests.data_received(data)
 
@@ -212,8 +212,8 @@ class PacedConnection(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self._turn is not None:
-            self._turn.cancel()
-            self._turn = None
+            self._turn.cancel()  # That does nothing if the turn has just come.
+            self._turn, self._held = None, b""
         del self._transport  # With TLS it refers back to this, and holds a large buffer.
         self._pace_closing(partial(self._requests.connection_lost, exc))
 
