@@ -99,3 +99,13 @@ Trying each agent's first runs in a worker would catch an agent that always make
 If the call never returns, or crashes the process, each host would be lost in turn, and again after every restart. So the kernel ends a host whose slice has used 15 s of CPU,
 and a host that finds the stack of such a death runs all agents in workers for two minutes, where the cause parks. Naming the running agent in a mapped file would be more exact. It was not built, because
 a write to such a page can wait for the disk, and a host killed from outside would blame an innocent agent.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+Agents run in worker processes, which are forked from one process that loads the app when the host starts. A worker holds nothing that a replay cannot make again. It sends the host each agent's calls and the changes to its chats, and keeps only the digests of those messages unless the agent reads its chats. In the host and in each worker, tenants take turns by the time that they have used. Within a tenant, sessions that need under 1 ms go first, and replays and fan-outs get 1 ms each in turn.
+
+All tenants share one worker at first. If a step holds it for 30 ms, the runs that wait behind it are replayed in new ones, shortest first, and the step goes on. That tenant then gets workers of its own for a minute, or for an hour if the step took 250 ms or ended the worker. A run whose steps average over 2 ms, or that has two long ones, moves to a heavy worker. Runs with values over 1 MiB, and new runs of an agent that has just held up a worker, are kept apart too. These workers have a lower priority, and keep off some of the cores.
+
+The runs of a lost worker are replayed. A run parks if three workers die in the same step of it. That includes SIGKILL to the worker alone, which is how a lack of memory looks, and a stop of it alone for 10 s. It gets ten tries if the forking process was killed or stopped too. It also parks if three workers in a row fail by themselves outside any step, as at their start. Other kills, and a machine with no room for a worker or its thread, only cost time. A host ends if ten forking processes in a row are killed as they load the app.

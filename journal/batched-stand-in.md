@@ -102,3 +102,43 @@ step that computes for the request, since a request that begins with a load may 
 | for loading prompts by every request, and for prefills by one that loads (chosen) | +0.4%, 3,839 | +5.9%, 5 |
 
 So chunks harm a server whose cache is too small: on the same 32 seats, vLLM's own mean rose from 44 s to 61 s with chunks of 1,024.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+Work goes in steps of at most `step_tokens`. Each request that decodes gets one token, and prefills that have begun get the
+rest. Waiting requests then start in queue order while tokens and slots last, if their whole prompt would fit in the free blocks, beside those that are being loaded. The step that
+ends a prefill gives the reply's first token. Every request waits for the whole step:
+
+`/v1/completions` takes a prompt of token ids, whose delay uses `frontend_ids_ms_per_k`. The ids come from `/tokenize`, which takes as long
+as a prompt of text, and they fill the same blocks as their text. Prompts of ids need a `bytes_per_token` of at most 4.
+
+`chunk_tokens` is vLLM's `--long-prefill-token-threshold`. While the server has more than one request, running or waiting, no prefill takes more than
+that of a step. Several prefills then run side by side and, as in vLLM, they pre-empt each other if the cache cannot hold them all.
+
+A request takes blocks as it grows. When there are none, the running request that is last in queue order is pre-empted, and
+later recomputes what it lost.
+
+Every whole block that is computed is also written to the **host tier**, an LRU cache in the server's main memory. A hit there
+is loaded before the request runs. A server loads for one request at a time, while its steps go on, and that request holds its
+slot and blocks meanwhile. `cached_tokens` counts hits in both tiers. `kill` and `drop-cache` clear a server's own tier, but
+not a shared one.
+
+A request's service time is its delay, the steps that it took part in, and its own load. Time spent recomputing is left out.
+A step's floor includes its own intake, and its delay as text.
+
+It takes about 40 minutes of CPU for 33 loads, from a nearly idle server to one that thrashes, with three seeds each. It compares
+mean, median and p99 latency, and tokens prefilled. These are the largest differences from vLLM 0.36.0, out of
+the whole table:
+
+| | over three seeds | on a single seed |
+|---|---|---|
+| No host tier, with or without costs for each request, and with up to 208 pre-emptions | 0.0% | 0.0% |
+| No host tier and `chunk_tokens`, with up to 3,820 pre-emptions | 1.2% | 5.0% |
+| A host tier that holds the working set | 0.3% | 1.1% |
+| A host tier that thrashes | 5.9% | 15.9% |
+| A host tier to which vLLM writes only prompts, as it does by default (`--prompts-only`) | 10.8% | 22.1% |
+
+Once the host tier thrashes, one changed eviction changes all that follows, so compare several seeds there. The comparison turns off
+vLLM's overlapping of scheduling with compute, and says nothing about whether the step times, delays and intakes are a real server's.

@@ -96,3 +96,28 @@ the case that padding bounds. Adaptive pages stay for the chunks of earlier form
 
 `tests/blobs/trial.py` runs the real servers and client on disks that lose what was not synced. Nine safeguards in `audit/sabotage.py` are each caught. At first the removal of the scrub was not:
 the trial's clients read every blob sooner or later, and a read mends damage too. Some blobs are now never read.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+| What happened | What follows |
+|---|---|
+| A member is slow, frozen or lost | Writes do not wait for it. A read asks the next member after 50 ms, and 20 ms more for each MB. Later reads start with the member that answered |
+| A member missed some writes, or its disk is old or empty | It compares its blobs with the others' as it starts and every 10 s, and copies what it lacks. It votes meanwhile, and `stoker ledger members` shows it as `running` only once it has copied from both others, or from three of four |
+| A file is damaged or gone | The reader gets another member's copy, and the member copies it again. Each member also checks all its files, at up to 8 MB a second: as it starts, once a day, and after any damage |
+| Two members of three have no room | Large values wait, and the tenants that hold the most pause. Reads and deletions go on |
+| A blob server dies | Its supervisor starts another. None runs while the member's etcd is stopped |
+| No member has a whole copy | The session cannot be read. It is never taken for an empty one |
+
+**Room.** Blobs leave etcd 1.25 times `quota_bytes` and 1.5 GiB of the disk. On a disk that is too small for that, they take at most half of the room,
+and leave at least 256 MiB. Heavy writes of blobs slow etcd's syncs, so give a large cluster's members a second disk, mounted
+at `data/NAME/blobs`. Do not use a symbolic link, since only the data folder is hidden from tools.
+
+**Deletion.** A deleted blob's file stays for two minutes, and for as long as a backup runs, unless its room is needed. A member that
+misses a deletion, or restarts in that time, keeps the file until its shard is next swept. That takes up to 15 minutes, or hours for a quiet shard.
+
+**Forced starts.** A member deletes a blob only once its own etcd has the commit that freed it. So a member that is forced to start has deleted nothing that
+its log names. If a majority of the disks is lost, the survivor may still lack blobs that it had not yet received, and their sessions
+then need a backup. Keep the `blobs` folder of any other member that you can, since the rest copy from it when it rejoins.
+After a start with `--alone`, large values wait until a majority of the file's members runs.

@@ -52,3 +52,28 @@ a blocking HTTP library, would need a thread for the probe all the same.
 
 Real packet loss between client and host (the tests use a silent proxy, and the benchmark SIGSTOP), and
 any load balancer.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+**Failover.** The client makes session and message ids before the first try, so its retries never start a
+second turn. To be safe across a restart of your own process too, pass `id=` and save `session.cursor`.
+A host with requests outstanding is probed twice a second. After 1.5 s of silence (5 s if there is no other
+host) its requests and streams move, and no event is skipped or repeated. Behind a load balancer the probe
+may reach another host, and a paused one is then noticed only after 30 to 60 s.
+A request whose bytes are still moving is left to finish, however slow the link.
+A proxy's 408, 429, 502, 503 or 504 counts as an outage. In an outage a client retries at most 200 requests a second, and speeds up as soon as they succeed.
+
+**Choosing a host.** The client learns from replies which host owns each shard, and sends a session's requests straight there. Give it every host's address, not a load balancer's, to spare the hosts that hop.
+
+**Reused ids.** The client names the session's generation in its requests, so a try that lands late never opens a session again or reaches a later one.
+Learning the generation costs `open` one more request, and likewise the first call but `status` through a handle from `session(id)`. After its first call, a handle raises `NotFound` if its session has been
+deleted, even if another has the id. A proxy may repeat any request, so `open` raises `Gone` whenever the session may have run and been deleted during the call.
+
+**Tries that got no answer.** Such a try may land at any time. If a later try is then refused, the client raises `Unavailable` with the refusal as its `__cause__`, and
+names the id of the session or message. Repeat the call with that `id`. `Conflict`, `Gone` and a session's `NotFound` are raised as they are, since no try can land after them.
+
+**Waiting.** The client repeats any request that gets a 503, as a send does while its session is still being replayed or its tenant is paused. After `timeout_s`
+it raises `Unavailable` with the host's reason. Once a request has waited for 5 s, in an outage or in line at the door, the logger `stoker.client` also
+warns with that reason, at most once a minute. A first try that a live host is working on is not cut short at `timeout_s`, and any try gets 1.5 s.

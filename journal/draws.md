@@ -1,7 +1,7 @@
 # Scenarios that nobody tuned to
 
 `aware` was tuned on the bundled scenarios, and its gain did not carry over to other engines and workloads. So a
-policy is now also judged on scenarios that are drawn from a seed. [The ranges](../docs/reports.md#drawn-scenarios) are frozen.
+policy is now also judged on scenarios that are drawn from a seed. [The ranges](#the-ranges) are frozen.
 
 ## Decisions
 
@@ -40,3 +40,33 @@ The smallest cap that was tried, `1x`, was the best peer in three draws, so the 
 
 On the five batched draws, the roofline from the distributions was within 12% of the one that `pooled`'s run reported:
 2,795 against 2,693 turns an hour, 6,210 against 6,007, 5,321 against 4,768, 12,683 against 13,527, and 3,220 against 3,223.
+
+## The ranges
+
+The ranges are frozen, so that results stay comparable. A range is log-uniform unless it is marked (u) for uniform.
+A percentage in brackets is the chance that a draw has the feature.
+
+| part | range |
+|---|---|
+| Engine | `batched` (80%) or `lane`. 4 to 24 servers of 64, 128 or 256 slots. Blocks of 128, 256 or 512 tokens. A cache of 0.5 to 4 million tokens, or more if the longest possible chat needs it |
+| `batched` hardware | One of three sets of step times, each coefficient times 0.7 to 1.4. The sets are fitted to estimates for a 30B model on one and on two H200s, and a 480B model on eight. Steps of 2,048, 4,096, 8,192 or 16,384 tokens |
+| Host tier (60% of `batched`) | 1.5 to 6 times the cache, loading 0.25 to 1 million tokens a second. Shared (25%) |
+| `lane` hardware | Prefill at 10,000 to 50,000 tokens a second, and 8 to 25 ms a token. 0.02 to 0.15 ms more for each running request (50%). Hints (50%) |
+| Sandboxes | 3 to 12, with restores of 0.3 to 5 s. They have enough slots that tools need 0.35 to 1.3 of them when the model servers are full. Each has at least 16 slots, and there may be as few as 2 to that end |
+| Slow instances | Model servers (35%) and sandboxes (20%): a share of 0.05 to 0.25 (u), slower by 1.3 to 3 times |
+| Kinds | One (40%), two (40%) or three, with shares of 1 to 8. The last of several is a tenant of its own (25%) |
+| Prefixes | 1,000 to 20,000 tokens for the kind, and 1,000 to 20,000 for the tenant (70%) |
+| Texts | Log-normal, with a sigma of 0.3 to 1.2 (u). The medians are 300 to 20,000 for briefs, 200 to 50,000 for tasks, 60 to 600 for replies and 100 to 2,500 for tools' results. They are clipped at 4, 4, 40 and 12 times the median, and the last two at 16,000 |
+| Fan-out | The most agents a turn is 1 to 24, and the most steps an agent is 6 to 80. The fewest is 0.1 to 0.7 (u) of the most |
+| Dependencies (60%) | A share of 0.05 to 0.5 (u) of agents take a sibling's result |
+| Tools | Model calls alternate with a quick tool, a slow one, both in turn, or two quick calls for each slow one. Times are log-normal, with a sigma of 0.3 to 1.2 (u) and at most 600 s. The medians are 0.1 to 2 s and 2 to 30 s |
+| The slow tool | It is stateful (60%). Each session has its own factor, with a sigma of 0.2 to 0.8 (u, 70%). A share of 0.005 to 0.05 of runs is in a Pareto tail from 5 times the median, with an alpha of 1.2 to 2.5 (u, 50%) |
+| Sessions | The most turns is 1 to 12. The mean think time is 10 to 1,500 s. It is exponential (50%), or log-normal with a sigma of 0.5 to 1.3 (u) and clipped at 3,600 s |
+| Tenants | 1 to 200, with a Zipf exponent of 0.6 to 1.5 (u, 80%) |
+| Burst (30%) | 1.2 to 2.5 times, for 5% to 25% of the window |
+| Load | 0.5 to 2 times the roofline's load |
+
+The run's phases follow from the mean floor and think time, and the window holds at least 800 turns at the
+roofline. Servers are then taken away until a run at the roofline has at most a million steps, with 10 added for
+each turn. If that would leave under 4 servers, or the roofline's load is under 20 sessions, the scenario is drawn
+again. The load is drawn last, so it has no part in that choice. Draws have no faults.

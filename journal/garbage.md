@@ -51,3 +51,9 @@ beside the operator's commands; moving it saved 9 MB each. Importing by role wou
 
 Nodes ask glibc for huge pages, which saved hosts 4% of their CPU on the whole of `peak`. Python's own arenas do not come from glibc.
 Collapsing them with `MADV_COLLAPSE` took 11 ms a page on these VMs, and did not speed up random reads of a 770 MB heap.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+Nodes switch off Python's own garbage collection, which would stop a large heap for seconds. Objects from start-up are never visited. A small heap is collected every 5 s. In a large one, nodes look for cycles among objects under 0.2 s old, and do so often only while that finds some. A full collection runs only when the heap has doubled, and grown by about 1 GB, without more work to explain that. The runtime itself leaves no cycles, but agents that leave many long-lived ones will cause such pauses. A node that holds over 200 MB moves its heap onto huge pages. A large value travels between nodes in pieces, and is never copied whole.

@@ -93,3 +93,10 @@ A request of over 64 KiB holds room in its host's budget until it is answered.
 
 The gateway has not shown a gain over `smg` in the slowest turns. On `stoker bench gpu-trace --scale 0.04 --speed 3 --seed 7312 --set run.drain_s=1500 --set load.trace=FILE`, p99 slowdown was 8.5 with `--peer smg`.
 With `--peer gateway` it was 14.1, in a run that was **invalid** because the stand-ins fell behind. Simulated, it was 8.3.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+The gateway turns each API's request into a chat completion. One with an idempotency key is a message to a built-in agent. Any other is a *direct call*: the host that took it makes it a step that is never stored,
+and hands its result to the client. Direct calls belong to a shard that is private to that host's process, and a node drops them once the host has been silent for 10 s.

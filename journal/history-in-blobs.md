@@ -131,3 +131,26 @@ So slicing does not protect them, and the policy has a share in the miss:
 I also guessed that a host ended the turn when its last child ended, so that the gate took the gathering step for a new turn. A trace of a small `--sim` run showed no such split.
 
 Nothing was changed. To judge storage with this scenario, give it the larger cache, which I have tried only in the rig. As it stands, it is an overload in which admitted sessions' short steps miss the promised 3x.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+About once a minute, and sooner under a heavy load, a shard **compacts**: it writes each session's new records as a blob, called a chunk, and trims the log. A large record is not copied, since the chunk keeps its name. An agent's journal is dropped once its result has committed, and an object's snapshot once a later one has. A session is rewritten whole when half of what it stores is dead, or when it has 16 small chunks. Compacting and loading work on 250 KB at a time. A shard with no session in memory writes nothing until one expires.
+
+A host deletes blobs in two ways, and neither depends on a clock:
+
+- It deletes a blob once a commit that no longer names it has landed. No name is used twice, so a late delete is harmless.
+- A **sweep** lists the shard, and deletes the blobs that nothing names and that its host is not about to commit. A name holds its writer's epoch, and those of later epochs are left. A shard is swept a minute after a takeover, every ten minutes while it is used, and every few hours otherwise.
+
+While the blob store cannot be written, large values wait and the log grows. While a blob cannot be read, its session answers 503. Chunks that an earlier release left in etcd stay readable, and hosts move them to blobs in the background.
+
+A session that has waited for a minute leaves memory, and is replayed when it wakes. If it has warm objects, its row remembers its sandbox until their time is up. Ages are counted in the ledger's uptime, which is the time that a serving host's monotonic and wall clocks have both seen pass. A session is closed after `idle_expiry_s` of waiting, unless it is parked or has a timer or an unread message. It is deleted at the first compaction that comes `retention_s` after its end and finds none of its records in the log, or at once on request. Its events count towards its 256 MiB until a client drops them. Each host adds up what every tenant holds, and refuses or pauses one that holds too much.
+
+Records carry the cluster's time, which is the host's wall clock unless other clocks outvote it. A session whose latest record is over 1 s in the future counts on from that record, and stays in memory while it has a timer.
+
+The spans of an agent's calls, from which timelines are made, are stored in the commit that drops its journal, or a second after its session comes to rest. A replay rebuilds the others.
+
+A shard's owner adds up the usage of the steps that commit, and writes it as a bill: every few seconds, and always before it trims the log or deletes a session. The same transaction notes in the head how far the log is billed, and a new owner counts the rest. One host of the cell adds the bills to the totals.
+
+A shard keeps the tombstones of the last day, but at least 1,024, and at most 16,384 once they are five minutes old.

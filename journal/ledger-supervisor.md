@@ -73,3 +73,54 @@ and 7.0 s for the empty member. Rejoining takes about 6 s longer now and then, w
 
 A majority of disks rolled back together. A disk that lies about `fsync`. The tests kill processes, so they do not
 drop unsynced pages as a power cut does. etcd 3.6 and 3.7 could not be had here. `ledger-against-etcd.md` has what a later reading found.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+From 3.5 on, etcd does not time out its peers' streams, so after a partition a member could stay silent for as long again,
+up to two minutes. Its supervisor prevents that by setting a 4 s limit on etcd's sockets. In the same way it keeps
+a joining member from waiting for a frozen one. This needs Linux 5.6 and
+the right to trace a child, which a container may grant only with `CAP_SYS_PTRACE`. Without them the supervisor logs a
+warning and `make etcd` fetches 3.4, which is the one to use. On any etcd, proving a stop needs them too.
+
+The proof is a digest of the log. If only etcd has died and no majority runs, its supervisor starts it again at once.
+Otherwise, as after SIGTERM, the supervisor leaves the digest with witnesses, which must run from then on. They are the
+first members in the file that ran when it stopped: one of three, or two of five.
+
+There is a digest only if the log ends exactly where etcd stopped writing, which the supervisor learns from the
+kernel by sharing etcd's descriptor. So an old image never passes, whenever it is copied over the files. There is no
+proof if etcd dies before it serves, or within 0.2 s of beginning a new 64 MB segment of its log. etcd deletes no old
+segments while its supervisor is paused.
+
+Each value is stored with a checksum of itself and its key, under `stoker dev` too. A value that fails it is never
+returned: the node reads from another member, and asks the supervisors to check their data. After an upgrade from
+format 1 or 2, the hosts add the checksums in one pass beside the load, to each value as a majority of the members holds
+it. The pass rewrites a tenth of `quota_bytes` a minute at most, and goes on after a restart. In a ledger that is over
+two thirds full it waits for the old copies to be compacted, so it rests during a backup.
+
+To check a member, its supervisor compares its revision and a hash of all its data with a majority's. It does so each
+time etcd starts, every 10 minutes while the member follows, and when any member's revision is too low, which each
+supervisor looks for about once a second. Where members differ, the checksums show which is
+wrong, or else the majority does. The wrong one copies the ledger as soon as the others can do without its vote. A
+member applies no write while it hashes, so the leader is asked only when the followers are too few.
+
+A node that finds one member behind asks the others before it concludes that the ledger has gone back in time. A backup
+is taken at a revision that a majority confirms, and reads only from members that agree. A client that has only just
+started takes no answer from below a revision that two members have reached. If only one sound member answers it, it may
+read old values from a damaged follower until that one's check ends.
+
+Nodes use a member only after its first check, and `stoker ledger members` shows it as `starting` until then. They
+ask its supervisor once for each connection, so **every node must be able to reach the `supervisor` addresses**.
+
+An etcd that hangs as it starts is stopped after 10 s, and 50 s more for each GB of its file. A member that dies while it copies the ledger loses its turn after 5 s. A leader whose connections keep breaking hands the lead over after about 3 s.
+
+A member's resident memory is its file, which the kernel maps and can page out, and its heap. The file holds the live
+data and one to two minutes of writes. CPU and heap follow the number of
+keys, and a commit writes one for each shard that it touches.
+
+Old revisions are compacted once the ledger has grown by an eighth, at most every 30 s and at least every 5 minutes.
+
+Supervisors start etcd with `GOMAXPROCS=4` and `GOGC=200`, and nodes start with
+`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. A value in the environment wins. `GOGC=100` takes about 30% off etcd's heap,
+and costs CPU and slow commits. `ETCD_*` variables are ignored, and members never use `HTTP_PROXY` or `HTTPS_PROXY`.

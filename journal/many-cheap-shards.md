@@ -49,3 +49,21 @@ A drained node's entry is removed after ten minutes of silence. Its drain stays,
 | Each shard listed its blobs every ten minutes, which is seven listings a second | reading; the idle measurement is too short to see it | a quiet shard skips 15 sweeps |
 | Each controller kept a table for every shard that it had seen, and a `Sync` visited each shard in each controller | reading | one table by key |
 | A client learnt one shard from each reply | reading | it asks a host for all its shards after a wrong guess |
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+Each shard has a **head**: epoch, owner and sequence number. Every write to the shard compares the head. An append also requires its log key to be absent, and every other write advances the head. So a deposed host, or a transaction that timed out and arrives late, changes nothing. Every message to a controller carries the epoch, and a lower one is ignored.
+
+Hosts send a heartbeat (a beat) through the ledger five times a second. After 1 s without a beat, the others share that host's shards. A host counts as strained if several of its recent beats were late, as on a starved machine. When strained hosts keep missing their beats, the wait for them doubles, up to 8 s, unless their ports refuse connections. The wait for instance nodes that keep coming back grows in the same way. A host gives its shards up when another has just heard from over twice as many instances of some pool, or when it is cut off from most other hosts. It answers a client only after a commit that was made since the request came, which proves that it still owns the shard; provisional tokens need none, and a listing reads the owners' versions instead.
+
+Each block of 256 shards has a **version**, which changes in the same transaction as any of their owners. A beat reads the versions, and a host reads a block's heads only when its version has changed. The beat also reads the membership's version, which hosts pass on to instance nodes. A node polls the ledger for it only while no host does so.
+
+Every host works out from the counts of shards how many each should have. A lost host's shards are divided among all the survivors. A host that drains, or has more than its share, first hands over its shards that have no working session. The others go in rounds, with about 16 working sessions for each host that takes some. The next round begins when those have replayed, or in a drain after 2 s. For balance, one host gives at a time, and it begins only after a second in which nothing has moved or replayed.
+
+A host with 16 or more working sessions commits on the next beat of the wall clock, every `commit_every_ms`. Busy tool workers send their results in batches just before it. It commits at once if it has fewer, if its last commit overran the beat, or if a step waits for a new binding. Clock skew costs a step at most one beat. One transaction holds the records of 50 shards, and a commit may be four transactions side by side.
+
+Records are ordered only within a session. A session with little waiting goes in the next commit, and those with much take turns with 200 KB of room in each transaction. A record of over 32 KB is first written to blobs, and only its own session waits for that. A host writes a tenant's records of over 250 KB one at a time, and rests after each, which leaves the disks free for the log.
+
+A read commits an empty entry and then reads one member at that revision. etcd's own linearizable reads are not used.

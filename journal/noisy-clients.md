@@ -96,3 +96,24 @@ A reply's size is not known until it is made. Reserving the largest for each lon
 room and asks again, which costs a large forwarded reply one more round trip.
 
 What stays outside the budget is up to about 200 KB for each connection, which only the limit on connections bounds.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+Every request's handler is timed between its waits. In each turn of the loop, the tenants that have requests waiting share 0.5 ms, or half of the turn's other work if that is more. The owner of a session does the same for forwarded requests. A new connection is accepted as a bare socket, and is set up on the time of the tenant whose token is in its first bytes. Closing is paced in the same way.
+
+Bodies and replies of over 64 KiB reserve room in a budget, and an owner sends a large reply only to a host that has made room for it. JSON that is slow to parse goes to a worker process. All who wait at one host for the same news of a session share one poll.
+
+| What is shared | How |
+|---|---|
+| Time | Tenants that have requests waiting get equal parts of the host's time for requests. Callers with no valid token share one part. |
+| Memory | Bodies and replies of over 64 KiB share 512 MiB on each host. A tenant may hold no more than is left free, which is about half if it is alone. Its other large requests wait, and `stoker status` names the tenant. Smaller requests never wait for memory. |
+| Parsing | JSON that would take over about 5 ms to check goes to a worker process, as does a long timeline. A host starts up to four, and a tenant uses one at a time. |
+| Listings and timelines | A host gathers one listing and four timelines of a tenant at a time, and rests after long ones. |
+| New connections | They are set up on the time of the tenant whose token is in their first bytes, so a burst delays only that tenant. With TLS they all wait in one line. |
+| The ledger | While sessions write over 1 MiB a second in values of 32 KB or more, and other sessions are at work on their host, those values get about a quarter of the host's time at the ledger. |
+| Fan-outs | A session that ends over 500 tool calls a second of under 10 ms each has only 32 in flight while other sessions are at work on its host. |
+| Sockets | At the limit on connections, a new one takes the place of an idle one of the tenant that has most. |
+
+Without tokens every caller is the same tenant. `python benchmarks/noisy_clients.py` measures one tenant's turns beside each kind of misuse.

@@ -187,3 +187,20 @@ this length is probably not in its steady state. Read a trace run against its ow
 Counting every token exactly once is the plainer definition. But no engine reuses part of a block, so in `peak` a perfect
 cache would score `147,500 / 110,500` = 1.33, and the score would move with the block size and not with the policy.
 With whole blocks `pooled` scores 1.00 to 1.02. The exact count is still reported, as `prefill_tokens.new`.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+`resources.NAME.used` is the share of the fleet that the run used in the window, warming and repeated attempts
+included. `needed` is the share that the steps which finished would have needed with every computed block at
+hand. An instance that is twice as slow counts as half an instance. `roofline` names the resource with the
+largest `needed`, that share, and the turns an hour at which it would be 1. The summary says the same in words.
+
+`prefill_ratio` is `prefill_tokens.prefilled` over `prefill_tokens.needed`, for the whole run. The first includes
+warming and recomputing. The second counts each shared prefix once, and each step's tokens from the end of the
+last whole block before them, since no engine reuses part of a block. So `pooled` scores about 1.
+`prefill_tokens.new` counts every token exactly once. `host_loaded_tokens` came from a host tier.
+
+A `batched` fleet cannot reach a share of 1, since every step also takes `step_ms`. A server that is never idle
+and has the share `u` takes `step_ms / (1 - u)` for each token, and its slots or its memory run out first.

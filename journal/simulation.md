@@ -87,3 +87,30 @@ seeds of that kind would have found little. Changing the trial found the rest:
 A trial costs about 0.6 s of CPU, and 10,000 take 13 minutes on an 8-core AMD EPYC VM. A change to any node changes
 what a seed does, so a seed names a failure only together with its commit. [fast-simulator.md](fast-simulator.md) has what a simulated step
 and an idle cluster cost.
+
+## The pauses and the mutations
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0. The pauses are the protocol's own waits on a virtual clock, over 20 runs each of an earlier release.
+
+| Fault | Simulated pause, s | Tested limit, s |
+|---|---|---|
+| A host is killed | 0.8 to 1.2 | 2 |
+| A host is paused or cut off | 0.8 to 1.5 | 3 |
+| The ledger's leader is killed, with an election of 0.7 to 1.3 s | 1.0 to 1.3 | 2 |
+| A sandbox is lost: stateless steps | 1.1 to 1.4 | 2 |
+| A sandbox is lost: stateful sessions | 4.1 to 5.4 | 7 |
+| A host and a sandbox are cut off together with the ledger's leader: stateless steps | 2.1 to 3.1 | 4 |
+| A ledger follower, or every global controller, is lost | none | 0.05 |
+
+| Safeguard removed | Caught as |
+|---|---|
+| The fence on a deposed host's commits | `two_values` |
+| Committing before acknowledging | `two_values` |
+| Folding the log before trimming it | `lost_value` |
+| Remembering message ids | `double_delivery` |
+| Waiting for a dependency | `early_start` |
+| Waiting out a revoked lease | `two_holders` |
+| Discarding a failed or cancelled call's state | `wrong_state` |
+| Naming a cache block by its text | `wrong_answer` |
+
+`sim/test_late_copies.py` does the same for four safeguards against late copies.

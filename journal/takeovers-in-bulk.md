@@ -26,3 +26,22 @@ A handover is still about nine round trips to the ledger: the release, a beat, t
 **A session that cannot be fetched** steps out of the queue, and requests for it get a 503. Its shard is not compacted or listed meanwhile, and balance waits.
 
 The benchmark's report has `faults[].agent_wait_s`. The older `overhead_ms` of a fault left out the steps that were under way when it began, which are the ones that wait.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+A new owner moves the heads, 99 to a transaction. Then it reads the shards' rows and logs, and meanwhile asks each node in one message which of their steps it holds.
+From there on it serves idle and new sessions. The others, of all its shards, are replayed from one queue, and each agent goes on as soon as it has replayed:
+
+1. those that a request waits for. A long poll that names its generation counts only once its time is up;
+2. those for which a controller has a result, the oldest result first;
+3. those of which no controller holds a step;
+4. those whose steps are all running.
+
+Among equals the smallest goes first. Until a session has replayed, the host keeps what controllers say of its steps, and drops none.
+Until a shard's last session has, the shard is left out of listings and counts.
+
+When only results wait for a session, the host replays their agents and those agents' callers, and any agent of which no controller holds a step. The rest are *dormant*. The session goes back in the queue for them, and its next result or request brings it forward again. A session with a borrowed object or an open question is replayed whole.
+
+A host fetches the next 64 sessions ahead of the replay, and passes over any that it cannot fetch yet. Up to 16 MB of sessions replay at once, in up to four workers, or a quarter of that while nothing waits for them. In each turn of the event loop the takeover gets as much time as the host's other work, up to 15 ms.

@@ -62,3 +62,22 @@ A pause held their sleeps, so the alarm that makes them forget their chats was n
 since a polling loop would grow without end. My first test passed on the old code too: after one request the alarm is already set, so it takes two.
 
 The tests are `tests/host/test_kept_results.py`, `test_ends_in_a_pause.py`, `test_ledger_space.py` and `tests/gateway/test_pauses.py`.
+
+## As built
+
+These details were in the manual, and moved here when it was shortened for release 0.5.0.
+
+A paused session starts no calls and refuses messages, and its status says why. It can be closed, or cancelled if its clean-up stores under 256 KB. Whatever it stores after the cancel counts as clean-up, apart from the results of tools and models that were called before, which have another 256 KB. Closing frees a
+session's journals, but its events stay for `retention_s`. To free them now, use `DELETE /v1/sessions/ID` or `session.delete()`. Sessions resume by themselves once there is room.
+
+All hosts agree on who is paused, and a pause lasts until the tenant holds a tenth less than its limit. Work that was under way waits as follows.
+
+| What | In a pause |
+|---|---|
+| An agent's result, failure or restart | It is stored, since an agent's end frees its journal. Past a second share, those of over 1 KB wait too. That share is 86% of the quota for one large tenant among several, and 103% for the only tenant |
+| The result of a tool or a model | It stays on its instance until its host has room. A sandbox that keeps 2 MiB of one session's results, or 256 MiB of one tenant's, starts no more of their tools, apart from clean-ups. Results of up to 4 KB do not count |
+| The same, on an instance that is draining | Its host takes it into memory, up to 256 MiB in all. Beyond that the drain waits. If the session changes hosts before the pause ends, the call runs again |
+| An event or a result that does not fit a cancelled session's 256 KB | It waits for 30 s. Then the `emit` or the call fails with the kind `Paused`, the host logs a warning, and the cancellation goes on |
+
+Values count for their uncompressed size until they have committed, so a very fast writer pauses for moments before it reaches these shares. It can also pass them by a few values, so keep the blobs' quota above
+50 times the largest value.

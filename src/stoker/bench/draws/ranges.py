@@ -1,6 +1,6 @@
 """The ranges of a drawn scenario's hardware and workload, as the tables of its file.
 
-They are frozen, so that results on different days can be compared. docs/reports.md lists them.
+They are frozen, so that results on different days can be compared. journal/draws.md lists them.
 """
 
 from math import exp
