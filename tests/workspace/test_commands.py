@@ -177,18 +177,43 @@ async def test_long_output_keeps_its_start_and_its_end(workspace):
         assert heard == ["é"]
 
 
+async def test_a_write_keeps_the_files_mode_and_its_symbolic_links(workspace):
+    box = workspace()
+    await box.run("echo old > script; chmod 750 script; ln -s script link")
+    await box.write("link", "new\n")
+    shown = await box.run("cat script; stat -c %a script; readlink link; ls -A")
+    assert shown.text.split() == ["new", "750", "script", "link", "script"]
+
+
+async def test_a_write_that_is_stopped_leaves_the_file_old_or_new(workspace, tmp_path):
+    box, old, new = workspace(), "old\n" * 2_000_000, "new\n" * 2_000_000
+    (file := tmp_path / "files/f").write_text(old)
+    before = os.stat(tmp_path / "files").st_mtime_ns, len(old)
+    task = asyncio.create_task(box.write("f", new))
+    while (os.stat(file.parent).st_mtime_ns, file.stat().st_size) == before and not task.done():  # noqa: ASYNC110
+        await asyncio.sleep(0)
+    assert file.read_text() in (old, new), "a kill at this moment would cut it"
+    task.cancel()
+    await asyncio.wait([task])
+    assert file.read_text() in (old, new) and os.listdir(file.parent) == ["f"]
+
+
 async def test_files_are_read_and_written_exactly_or_refused(workspace):
     box, path, text = workspace(), "-a b/$(it's).txt", "é\r\n\0" * 300_000 + "aaa"
     await box.write(path, text)
     await box.edit(path, "aaa", "baaa")
     assert await box.read(path) == text[:-3] + "baaa"
-    await box.run("head -c 3M /dev/zero > large; printf '\\xff' > binary")
+    await box.run("head -c 3M /dev/zero > large; printf '\\xff' > binary; mkfifo pipe")
     for call, error, words in [
         (box.edit(path, "aa", ""), BadRequest, "more than once"),
         (box.edit(path, "c", ""), BadRequest, "nowhere"),
         (box.read("large"), TooLarge, "read a part"),
         (box.read("binary"), UnicodeDecodeError, "0xff"),
         (box.write("large/file", ""), OSError, "File exists"),
+        (box.read("pipe"), OSError, "^pipe: Not a regular file"),
+        (box.write("pipe", ""), OSError, "^pipe: Not a regular file"),
+        (box.read("."), OSError, "Is a folder"),
+        (box.read("absent"), OSError, "^absent: No such file"),
         (box.run("x" * 100_001), TooLarge, "write it to a file"),
         (box.shell("a\0b"), BadRequest, "zero byte"),
         (box.shell("true", timeout_s=0), BadRequest, "above 0"),

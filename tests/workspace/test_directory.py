@@ -12,6 +12,7 @@ import threading
 from pathlib import Path
 from random import Random
 
+import psutil
 import pytest
 
 import stoker
@@ -22,7 +23,13 @@ from stoker.workspace import layers, scanning, watching
 from stoker.workspace.copying import Packer
 from stoker.workspace.directory import DurableDirectory, on_the_spot
 from stoker.workspace.folders import OwnedFolder, path_for, sweep
+from stoker.workspace.jail import Jail, JailCommand
+from tests.needs import require_bubblewrap
 from tests.workspace.trees import describe, edit
+
+
+def programs():
+    return [os.getpid(), *(each.pid for each in psutil.Process().children(recursive=True))]
 
 
 class Bench:
@@ -40,7 +47,7 @@ class Bench:
         """A commit deletes every blob that the host would."""
         result = Result(OK, b"", Timing())
         prefix = layer_prefix("s", 1, next(self._numbers))
-        await self.files.save(result, prefix, lambda: [os.getpid()])
+        await self.files.save(result, prefix, programs)
         if commit:
             self.root, live = manifest_in(result.state_version), result.holds.layers
             await self.blobs.delete([n for n in self.blobs.items if parse_layer(n)[2] not in live])
@@ -157,6 +164,29 @@ async def test_a_second_write_through_a_mapping_is_saved(bench):
     await bench.save()
     await bench.move()
     assert path.read_bytes() == b"4"
+
+
+MAPPER = """
+import mmap, os
+memory, orders = mmap.mmap(os.open("db", os.O_RDWR), 1), os.open("orders", os.O_RDWR)
+while True:
+    memory[:] = os.read(orders, 1)
+"""
+
+
+async def test_so_is_one_by_a_confined_program_which_knows_the_file_by_another_path(bench):
+    async def shell(command):
+        assert not (await jail.run(JailCommand(command, True, "", 99, False), 60)).exit_code
+
+    require_bubblewrap()
+    jail = Jail(stoker.Confinement(), bench.path)
+    await shell(f"printf 0 > db; mkfifo orders; python -c '{MAPPER}' &")
+    for digit in "1234":
+        await shell(f"printf {digit} > orders; until grep -q {digit} db; do :; done; sleep 0.03")
+        await bench.save()
+    jail.close()
+    await bench.move()
+    assert (bench.path / "db").read_text() == "4"
 
 
 async def test_a_program_that_never_stops_writing_spoils_no_other_file(bench, tmp_path):

@@ -24,7 +24,7 @@ from stoker.workspace.copying import Packer, Unpacker, differing
 from stoker.workspace.folders import OwnedFolder
 from stoker.workspace.layers import ITEM_BYTES, Layer, compress, cost_of, find, layers_to_keep
 from stoker.workspace.scanning import TOP, ScannedTree
-from stoker.workspace.watching import mapped_files
+from stoker.workspace.watching import mapped_inodes
 
 T = TypeVar("T")
 
@@ -60,7 +60,8 @@ class DurableDirectory:
         self._dirty: set[bytes] = set()
         self._saved: list[Layer] = []
         """The stack of the last save, which may have committed or not."""
-        self._mapped: set[bytes] = set()
+        self._mapped: set[int] = set()
+        """The inodes that were mapped at the last save, and may have been written since."""
 
     @property
     def is_in_place(self) -> bool:
@@ -175,10 +176,12 @@ class DurableDirectory:
         self._sound = was_sound
         return changed
 
-    def _differing(self, mapped: set[bytes]) -> set[bytes]:
-        self._dirty |= self._tree.take_unsure() | self._mapped | mapped
-        self._mapped = mapped
+    def _differing(self, mapped: set[int]) -> set[bytes]:
+        self._dirty |= self._tree.take_unsure()
         self._scan()
+        inodes, self._mapped = self._mapped | mapped, mapped
+        stamps = self._tree.stamps.items() if inodes else ()
+        self._dirty.update(path for path, stamp in stamps if stamp.inode in inodes)
         self._dirty = differing(self._top, self._tree, self._stack, self._dirty)
         return self._dirty
 
@@ -195,7 +198,7 @@ class DurableDirectory:
 
     def _plan(self, pids: Programs) -> tuple[list[Layer], set[bytes]] | None:
         tree, stack = self._tree, self._stack
-        paths = self._differing(mapped_files(pids(), os.path.dirname(self.path)))
+        paths = self._differing(mapped_inodes(pids()))
         if stack and not paths:
             return None
         new_cost = cost_of(it.size if it else 0 for it in map(tree.stamps.get, paths))

@@ -2,9 +2,10 @@
 
 import asyncio
 import shlex
+import sys
 from dataclasses import dataclass
 from functools import cached_property
-from pathlib import PurePosixPath
+from pathlib import Path
 from typing import Any, ClassVar
 
 from stoker.errors import BadRequest, TooLarge
@@ -14,6 +15,11 @@ from stoker.workspace.jail import Jail, JailCommand, JailOutcome, Limit
 
 COMMAND_BYTES_MAX = 100_000
 """Linux takes no argument of over 128 KiB."""
+_READ = (
+    'f={}; if [ -d "$f" ]; then echo "$f: Is a folder: list it with ls"; exit 1; '
+    'elif [ -e "$f" ] && [ ! -f "$f" ]; then echo "$f: Not a regular file"; exit 1; fi; cat < "$f"'
+)
+_WRITE = "exec", sys.executable, "-IS", str(Path(__file__).with_name("write_main.py"))
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,12 +57,11 @@ class Workspace:
 
     async def read(self, path: str) -> str:
         """Read a text file. The path starts from the workspace's top folder."""
-        return await self._on_file(f"cat < {shlex.quote(path)}")
+        return await self._on_file(_READ.format(shlex.quote(path)))
 
     async def write(self, path: str, text: str) -> None:
         """Write a text file, and make its folders. The path starts from the top folder."""
-        folder, file = shlex.quote(str(PurePosixPath(path).parent)), shlex.quote(path)
-        await self._on_file(f"[ -d {folder} ] || mkdir -p -- {folder} && cat > {file}", text)
+        await self._on_file(shlex.join([*_WRITE, path, str(len(text.encode()))]), text)
 
     async def edit(self, path: str, old: str, new: str) -> None:
         """Replace the text `old`, which must be in the file exactly once, with `new`."""

@@ -96,13 +96,13 @@ class Watcher:
         return news
 
 
-def mapped_files(pids: Iterable[int], folder: str) -> set[bytes]:
-    """Those below a folder that these processes can write through memory. Nothing else shows a
-    second write to such a page, not even the file's times."""
-    found: set[bytes] = set()
-    below = re.escape(os.fsencode(os.path.realpath(folder)))
+def mapped_inodes(pids: Iterable[int]) -> set[int]:
+    """Of the files that these processes can write through memory. Nothing else shows a second
+    write to such a page, not even the file's times. A confined process knows them by other paths,
+    and some file systems show other devices here, so the number alone is used."""
+    found: set[int] = set()
     for pid in pids:
         with suppress(OSError):
             maps = Path(f"/proc/{pid}/maps").read_bytes()
-            found.update(re.findall(rb"s \w+ \w+:\w+ \d+ +%s/(.*)" % below, maps))
-    return found | {path.replace(b"\\012", b"\n") for path in found}
+            found.update(map(int, re.findall(rb"s \w+ \w+:\w+ (\d+) ", maps)))
+    return found
