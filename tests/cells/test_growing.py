@@ -3,8 +3,9 @@
 import asyncio
 from collections import Counter
 from contextlib import asynccontextmanager
-from datetime import date
-from functools import partialmethod
+from datetime import UTC, date, datetime, timedelta
+from functools import partial, partialmethod
+from random import Random
 
 import pytest
 from click.testing import CliRunner
@@ -17,7 +18,7 @@ from stoker.cli.main import main
 from stoker.cluster.configuration.configfile import read_config
 from stoker.cluster.data import backup
 from stoker.cluster.data.joining import start_afresh
-from stoker.cluster.growth import CellAdmin
+from stoker.cluster.growth import CellAdmin, _hand_over_usage
 from stoker.config import InstanceConfig, TenantConfig
 from stoker.errors import ConfigError, NotFound, Unavailable
 from stoker.gateway import orders
@@ -27,9 +28,12 @@ from stoker.host.moving.plan import rebalance, shares
 from stoker.host.moving.transfer import ShardTransfer, sweep
 from stoker.host.moving.turns import hold_moves
 from stoker.host.node import Host
+from stoker.host.operations.totals import Adder, read_totals
+from stoker.host.storage.bills import bill_key, pack
 from stoker.host.storage.records import Head, Piece, head_key, log_key
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
+from stoker.ledger.retry import patiently
 from stoker.protocol import stored
 from tests.host.rig import Parrot, make_app, reach, turn
 from tests.host.test_directories import begin
@@ -186,6 +190,30 @@ async def test_no_shard_moves_during_a_hold_or_else_the_hold_fails():
             patch.setattr("stoker.host.moving.turns.RENEW_S", 100)
             async with hold_moves(c.stores, "stalled"):
                 await c.growth.retire(1, c.said.append)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_retiring_cell_hands_over_the_bills_that_its_host_is_adding_up(seed):
+    sim.run(race_for_bills(seed))
+
+
+async def race_for_bills(seed):
+    class Slow(MemoryLedger):
+        async def txn(self, *given):
+            await asyncio.sleep(rng.uniform(0.001, 0.004))
+            return await super().txn(*given)
+
+        async def read(self, *given):
+            await asyncio.sleep(rng.uniform(0.001, 0.004))
+            return await super().read(*given)
+
+    old, heir, day, rng = Slow(), Slow(), datetime.now(UTC).date(), Random(seed)
+    bill = pack([(("acme", "coder"), [1, 100, 0, 0, 0])])
+    await old.txn([], [Put(bill_key(shard, 1), bill) for shard in range(3)])
+    by_its_host = Adder(old, 0, lambda: day).add_up()
+    await asyncio.gather(by_its_host, patiently(partial(_hand_over_usage, old, 0, heir)))
+    rows = await read_totals(heir, None, day, day + timedelta(1), False)
+    assert sum(row.steps for row in rows) == 3
 
 
 @in_virtual_time

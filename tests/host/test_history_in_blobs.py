@@ -12,6 +12,7 @@ from stoker.blobs.names import name_blob
 from stoker.cluster.data import backup
 from stoker.cluster.data.shape import check_shape
 from stoker.config import TenantConfig
+from stoker.host.core.events import Post
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.committer import Committer
 from stoker.ledger.interface import Put
@@ -269,3 +270,14 @@ async def test_a_backup_keeps_the_blobs_of_a_row_that_cannot_be_decoded(tmp_path
     ledger.apply([], [Put(b"row/0000/s", b"\x04\x01")])
     await backup.back_up([ledger], 1, tmp_path / "backup")
     assert await backup.load(tmp_path / "backup")[1].blobs.get([name]) == [b"history"]
+
+
+@simulated(hosts=1, shards=1)
+async def test_a_large_record_that_comes_while_its_host_stops_raises_nothing(c):
+    await turn(await c.user.open("mirror"), "first")
+    host = c.hosts["host-0"]
+    (state,) = host.shards[0].sessions.values()
+    host._group._parent_task.cancel()
+    await asyncio.sleep(0)
+    assert host._group._aborting and state.shard.owned
+    host._rt.handle(Post(state, "late", b'"%b"' % LARGE.encode(), 1))

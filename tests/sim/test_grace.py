@@ -90,7 +90,4 @@ def test_each_safeguard_keeps_one_holder(fault, seconds, safeguard, without, mon
 
 @pytest.mark.parametrize("seed", range(3000, 3008))
 def test_the_promises_hold_through_random_faults(seed):
-    violations = run_trial(seed).violations
-    if seed == 3002:  # Its leak is an open bug, which tests/known/test_revocations.py has.
-        del violations["leak"]
-    assert not violations
+    assert not run_trial(seed).violations

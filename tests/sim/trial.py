@@ -15,6 +15,7 @@ from stoker.config import InstanceConfig, NodeConfig
 from stoker.control.node import InstanceNode
 from stoker.errors import Conflict, NotFound, Refused
 from stoker.policy.registry import load_policy
+from stoker.protocol.grace import CLOCK_MARGIN
 from stoker.protocol.requests import Provisional
 from stoker.sim.ledger import LEDGER
 from tests.sim.app import SPEC, Sampler, make_app
@@ -310,10 +311,19 @@ class Trial:
     # Leaks break no promise, and these are the only checks that look inside.
 
     async def _expect_no_bindings(self):
+        """Only a holder that is gone is waited for through its grace, as promise 3 needs."""
+
+        def left():
+            keys = (key for ledger in self.cluster.ledgers for key in ledger.store.items)
+            return [key for key in keys if key.startswith((b"binding/", b"revoked/"))]
+
         await asyncio.sleep(8)
-        keys = [key for ledger in self.cluster.ledgers for key in ledger.store.items]
-        left = [key for key in keys if key.startswith((b"binding/", b"revoked/"))]
-        self.evidence.expect("leak", "the ledger", left, [])
+        live = {up.ctx.incarnation.encode() for up in self.cluster.running.values()}
+        if left() and all(
+            k.startswith(b"revoked/") and k.split(b"/")[1] not in live for k in left()
+        ):
+            await asyncio.sleep(CLOCK_MARGIN * self.cluster.config.lease_grace_s)
+        self.evidence.expect("leak", "the ledger", left(), [])
 
     async def _expect_nothing_held(self):
         await asyncio.sleep(6)

@@ -20,6 +20,7 @@ from stoker.host.cluster.atlas import Atlas
 from stoker.host.moving.plan import PLAN_SETTING, CellPlan, rebalance
 from stoker.host.moving.target import TROUBLES
 from stoker.host.operations.totals import USED, Adder
+from stoker.host.storage.bills import BILLS
 from stoker.host.storage.records import HEADS, Head
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
@@ -61,15 +62,20 @@ class Survey(NamedTuple):
         return len(away.union(*(cell.leaving for cell in self.cells.values())))
 
 
-async def _hand_over_usage(ledger: Ledger, heir: Ledger) -> None:
+async def _hand_over_usage(ledger: Ledger, cell: int, heir: Ledger) -> None:
     """Each total first gets a name of its own, so that a repeat cannot count it twice."""
+    await Adder(ledger, cell, datetime.now(UTC).date).add_up()
     for key, value in (await ledger.read([Range.prefix(USED)]))[0]:
         parting = Put(b"%b%b.%b" % (_PARTING, key, secrets.token_hex(4).encode()), value)
         if not (await ledger.txn([Guard(key, value)], [Range.key(key), parting])).ok:
-            raise Unavailable("the cell is still counting usage: send its clients to other hosts")
+            break
     for key, value in (await ledger.read([Range.prefix(_PARTING)]))[0]:
         await heir.txn([], [Put(key.removeprefix(_PARTING), value)])
         await ledger.txn([], [Range.key(key)])
+    # In this order, since one of its hosts may be turning bills into totals.
+    for prefix in BILLS, USED:
+        if (await ledger.read([Range.prefix(prefix)]))[0]:
+            raise Unavailable("the cell is still counting usage: send its clients to other hosts")
 
 
 class CellAdmin:
@@ -139,8 +145,7 @@ class CellAdmin:
         if survey.plan is None or cell in survey.plan.cells:
             raise Conflict(f"another command has given cell {cell} shards again, so it stays")
         ledger, heir = self._ledgers[cell], self._ledgers[min(survey.plan.cells)]
-        await patiently(Adder(ledger, cell, datetime.now(UTC).date).add_up)
-        await patiently(partial(_hand_over_usage, ledger, heir))
+        await patiently(partial(_hand_over_usage, ledger, cell, heir))
         await dismiss({each: self._ledgers[each] for each in survey.cells}, cell)
 
     async def survey(self) -> Survey:

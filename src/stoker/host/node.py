@@ -206,8 +206,13 @@ class Host:
             self._published.directive if self._published else None,
         )  # fmt: skip
 
-    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
-        return self._group.create_task(work)
+    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Future[None]:
+        try:
+            return self._group.create_task(work)
+        except RuntimeError:  # The host is stopping, so the work ends as its other tasks do.
+            work.close()
+            (never := asyncio.Future[None]()).cancel()
+            return never
 
     def _on_moved(self, heads: dict[int, Head]) -> None:
         self._forwarder.on_moved(heads)

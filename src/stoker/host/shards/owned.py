@@ -22,7 +22,7 @@ PACED_SESSIONS_MIN = 16
 UNLOAD_SESSIONS = 4
 UNLOAD_GAP_S = 0.001
 
-Spawn = Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
+Spawn = Callable[[Coroutine[None, None, None]], asyncio.Future[None]]
 
 
 class OwnedShards:
@@ -57,7 +57,7 @@ class OwnedShards:
         """Those of `_epochs` that it no longer runs."""
         self._logs: dict[int, ShardLog] = {}
         self._unloading: dict[int, Shard] = {}
-        self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._tasks: dict[int, asyncio.Future[None]] = {}
 
     def _pause_s(self) -> float:
         """A few sessions commit at once. Many wait for the next tick of the wall clock: a commit
