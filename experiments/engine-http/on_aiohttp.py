@@ -9,7 +9,7 @@ from functools import cached_property
 import aiohttp
 
 from benchmarks import engine_calls
-from stoker.engines import generic
+from stoker.engines import probing
 from stoker.engines.http import HttpResponse
 
 
@@ -50,5 +50,5 @@ class AiohttpClient:
 
 
 if __name__ == "__main__":
-    generic.HttpClient = AiohttpClient
+    probing.HttpClient = AiohttpClient
     engine_calls.main()

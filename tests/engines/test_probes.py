@@ -110,7 +110,7 @@ async def test_a_server_that_says_it_is_shutting_down_is_not_ready(kind):
 async def test_a_request_tells_a_server_that_warms_up_from_a_proxy(answer, ready, monkeypatch):
     async with engine_on(answer, kind="sglang", pages={"/health": (503, "")}) as (engine, _):
         if answer is never:
-            monkeypatch.setattr("stoker.engines.generic.PROBE_TIMEOUT_S", 0.05)
+            monkeypatch.setattr("stoker.engines.probing.PROBE_TIMEOUT_S", 0.05)
         assert await engine.is_ready() is ready
 
 

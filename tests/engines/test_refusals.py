@@ -7,7 +7,7 @@ from itertools import count
 import pytest
 from aiohttp import web
 
-from stoker.engines import generic
+from stoker.engines import probing
 from stoker.engines.backoff import WAIT_MAX_S, Backoff, retry_after_s
 from stoker.engines.failures import from_status
 from stoker.protocol.outcomes import OutcomeStatus, Retry
@@ -178,7 +178,7 @@ def moving(name):
     ],
 )
 async def test_an_engines_own_sign_of_work_costs_no_token(kind, pages, works, monkeypatch):
-    monkeypatch.setattr(generic, "PROGRESS_S", 0.0)
+    monkeypatch.setattr(probing, "PROGRESS_S", 0.0)
     async with engine_on(kind=kind, pages=pages) as (engine, mock):
         assert await engine.shows_work() is works and not mock.chats
 
@@ -194,7 +194,7 @@ async def test_an_engines_own_sign_of_work_costs_no_token(kind, pages, works, mo
     ],
 )
 async def test_any_other_server_must_answer_a_request_for_a_token(kind, pages, monkeypatch, until):
-    monkeypatch.setattr(generic, "PROGRESS_S", 0.0)
+    monkeypatch.setattr(probing, "PROGRESS_S", 0.0)
     async with engine_on(never, said(), (400, "no"), kind=kind, pages=pages) as (engine, mock):
         hung = asyncio.create_task(engine.shows_work())
         await until(lambda: mock.chats)
@@ -228,7 +228,7 @@ ACTIVITY = {
 
 @pytest.mark.parametrize("kind", ACTIVITY)
 async def test_an_engine_counts_its_requests_only_while_it_makes_progress(kind, monkeypatch):
-    monkeypatch.setattr(generic, "PROGRESS_S", 0.0)
+    monkeypatch.setattr(probing, "PROGRESS_S", 0.0)
     (path, text), numbers = ACTIVITY[kind], iter([1, 2, 2, 2])
 
     async def page(request):

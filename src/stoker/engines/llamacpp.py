@@ -7,7 +7,8 @@ from msgspec import Struct
 from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
 from stoker.engines.failures import EngineError
-from stoker.engines.generic import HEALTH, Activity, Cache, OpenAIEngine
+from stoker.engines.generic import OpenAIEngine
+from stoker.engines.probing import HEALTH, Activity, Cache
 
 
 class _Settings(Struct):

@@ -9,8 +9,8 @@ from msgspec import Struct
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
-from stoker.engines.generic import Cache
 from stoker.engines.outbox import CacheOrderQueue
+from stoker.engines.probing import Cache
 from stoker.engines.vllm import VllmEngine
 from stoker.policy.interface import Evict, Rank
 

@@ -8,8 +8,8 @@ from msgspec import Struct
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
-from stoker.engines.generic import Activity, Cache
 from stoker.engines.outbox import CacheOrderQueue, Orders
+from stoker.engines.probing import Activity, Cache
 from stoker.engines.token_ids import TokenIdEngine
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.outcomes import Result

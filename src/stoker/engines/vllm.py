@@ -6,7 +6,8 @@ from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
 from stoker.engines.failures import ENGINE_DOWN, SERVER_ERROR, EngineError
-from stoker.engines.generic import HEALTH, Activity, Cache, OpenAIEngine, int32
+from stoker.engines.generic import OpenAIEngine, int32
+from stoker.engines.probing import HEALTH, Activity, Cache
 from stoker.engines.releases import VLLM_SALTS_SINCE
 from stoker.engines.token_ids import TokenIdEngine
 

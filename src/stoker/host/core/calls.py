@@ -13,6 +13,7 @@ from stoker.config import SANDBOX_POOL
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
+from stoker.host.core.reports import StepReports
 from stoker.host.core.state import (
     OVER,
     SETTLED,
@@ -43,11 +44,17 @@ _ORDERS = {CallKind.EMIT: "out", CallKind.QUESTION: "out", CallKind.RECEIVE: "in
 
 class CallHandler:
     def __init__(
-        self, state: HostState, proposals: Proposals, dispatch: Dispatch, turns: Turns
+        self,
+        state: HostState,
+        proposals: Proposals,
+        dispatch: Dispatch,
+        reports: StepReports,
+        turns: Turns,
     ) -> None:
         self._state = state
         self._proposals = proposals
         self._dispatch = dispatch
+        self._reports = reports
         self._turns = turns
         self._brief_steps = Counter[SessionState]()
         """Of fan-outs, since the last tick."""
@@ -213,7 +220,9 @@ class CallHandler:
         future.step = step = StepState(future.owner.info or self._turns.join(future.owner), future)
         tree.steps += 1
         tree.in_flight[step.pool] += 1
-        self._dispatch.submit(step, tree.heard)
+        self._dispatch.submit(step)
+        if tree.heard is not None:
+            self._reports.adopt(step, tree.heard)
 
     # Letting go
 

@@ -78,7 +78,7 @@ class DirectSteps:
         )
         caller.step, step.chat = step, event.chat_name
         self._unserved_s[caller] = 0.0
-        self._dispatch.submit(step, None)
+        self._dispatch.submit(step)
         self._dispatch.flush()
 
     def answer(self, caller: DirectCaller) -> None:

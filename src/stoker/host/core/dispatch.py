@@ -1,15 +1,12 @@
-"""A step's way from ready to settled: holding, placement, results, retries and reconciliation."""
+"""Shows ready steps to the policy, places them, and sends them to their controllers."""
 
 from collections import defaultdict
 
-from msgspec import json
 from msgspec.structs import replace
 
 from stoker.config import SANDBOX_POOL
-from stoker.host.core.backlog import Heard, session_of
 from stoker.host.core.effects import Outbox, SendToNode
-from stoker.host.core.elsewhere import candidates, rule_out
-from stoker.host.core.fetching import Fetcher
+from stoker.host.core.elsewhere import candidates
 from stoker.host.core.fleet import InstanceState, NodeState
 from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
@@ -19,7 +16,6 @@ from stoker.host.core.state import (
     NEW,
     OVER,
     SENT,
-    SETTLED,
     UNBOUND,
     UNPLACED,
     HostState,
@@ -28,27 +24,18 @@ from stoker.host.core.state import (
 )
 from stoker.host.storage.records import Suspected
 from stoker.limits import MIB
-from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
+from stoker.protocol.outcomes import Suspicion, failed
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.protocol.steps import (
     Advise,
     ChatDelta,
-    Done,
     Drop,
     Drops,
     Invoke,
-    Kept,
-    Moved,
-    Need,
-    Returned,
     Run,
     Target,
-    Trial,
 )
-from stoker.workflow.rules import CONTRACT_RULES
 
-BACKOFF_S = 0.1
-BACKOFF_MAX_S = 10.0
 BOUNCE_MAX_S = 1.0
 SHORT_STEP_S = 2.0
 SHORT_STEP_FLOOR_S = 0.05
@@ -64,7 +51,6 @@ _DROP_BYTES = 4000
 
 class Dispatch:
     def __init__(self, state: HostState, outbox: Outbox, proposals: Proposals) -> None:
-        self.fetcher = Fetcher(state, outbox)
         self._state = state
         self._outbox = outbox
         self._proposals = proposals
@@ -83,8 +69,8 @@ class Dispatch:
 
     # From agents
 
-    def submit(self, step: StepState, heard: Heard | None) -> None:
-        """It goes out at the next `flush`, unless controllers have said that they hold it."""
+    def submit(self, step: StepState) -> None:
+        """Queue a new step. It goes out at the next `flush`, unless a controller holds it."""
         state = self._state
         state.steps[step.key] = step
         if step.chat is not None and step.chat not in state.chats:
@@ -92,8 +78,6 @@ class Dispatch:
             step.future.call.chat.pool = step.pool
             state.chats[step.chat] = step.future.call.chat, step.session
         self._fresh.append(step)
-        if heard is not None:
-            self._adopt(step, heard)
 
     def flush(self) -> None:
         """Running agents and sending steps are done in separate passes: taking each call the whole
@@ -101,14 +85,14 @@ class Dispatch:
         fresh, self._fresh = self._fresh, []
         for step in fresh:
             if step.phase is NEW and step.session.shard.owned:
-                self._announce(step)
+                self.announce(step)
 
     def finish(self, step: StepState, drop: bool) -> None:
         """Its cancellation has committed, or its session is leaving this host."""
         move(self._state, step, OVER)
         self._state.held_result_bytes -= self._state.held_results.pop(step, 0)
         if drop and step.instance is not None:
-            self._drop(step.instance, step.key, step.session.shard.number)
+            self.drop(step.instance, step.key, step.session.shard.number)
         if step in self._set_aside:
             self._set_aside.remove(step)
         elif step.announced:
@@ -150,25 +134,18 @@ class Dispatch:
         self._drops.clear()
         self._drops_bytes = 0
 
-    def _adopt(self, step: StepState, heard: Heard) -> None:
-        if step.chat is not None:  # Its server may have gone down with the earlier owner.
-            step.suspicion = step.stored = _stored_suspicion(step)
-        for holder in heard.holders.pop(step.key, ()):
-            if (server := self._servers.get(holder)) is not None and not _is_lost(server, step):
-                self._claimed_elsewhere(step, holder, self._state.round)
-        for done in heard.results.pop(step.key, {}).values():
-            self.on_done(done)
-        if step.phase is NEW and step.instance is not None:
-            self._announce(step)
-
-    def _announce(self, step: StepState, in_a_pause: bool = False) -> None:
+    def announce(self, step: StepState, in_a_pause: bool = False) -> None:
         """Show it to the policy, and send it unless it is held back or already runs. While its
         tenant is paused it stays new, or its turn would keep a place that others could use."""
         if self._state.paused and not (in_a_pause or self._state.may_store(step.session, 0)):
             self._paused[step] = None
             return
         step.announced = True
-        if step.instance is not None and step.stateful and not _serves(step.session, step.instance):
+        if (
+            step.instance is not None
+            and step.stateful
+            and not is_bound_to(step.session, step.instance)
+        ):
             step.instance = None  # The binding under which it was adopted has ended since.
         if (chat := step.future.call.chat) is not None:
             step.home, step.home_count = self._home(step), chat.home_count
@@ -181,7 +158,7 @@ class Dispatch:
         else:
             move(self._state, step, HELD)
 
-    def _put_aside(self, step: StepState) -> None:
+    def put_aside(self, step: StepState) -> None:
         sent = step.announced and step.instance is not None and step.phase is not HELD
         if sent and step not in self._set_aside:
             self._set_aside.add(step)
@@ -249,7 +226,7 @@ class Dispatch:
         step.move, step.if_lost = 0, None
         move(self._state, step, SENT)
         if step.suspicion is not None:
-            self._store_suspicion(step, replace(step.suspicion, strikes=0))
+            self.store_suspicion(step, replace(step.suspicion, strikes=0))
         work = self._invoke(step, whole) if call.chat is None else self._prompt(step, whole)
         hint = self._policy.hint(step, self._state.now)
         run = Run(
@@ -263,7 +240,7 @@ class Dispatch:
         self._counters["resent"] += 1
         if step.chat is not None:  # With no word of a trial, its server fell without it.
             step.suspicion = step.if_lost or replace(step.suspicion or Suspicion(), strikes=0)
-        self._again(step, 0)
+        self.again(step, 0)
 
     def _home(self, step: StepState) -> str | None:
         chat = step.future.call.chat
@@ -303,13 +280,13 @@ class Dispatch:
             history.loop_rules, self._state.lineage, self._is_followed(step.session),
         )  # fmt: skip
 
-    def _drop(self, instance: str, key: str, shard_number: int) -> None:
+    def drop(self, instance: str, key: str, shard_number: int) -> None:
         server, shard = self._servers.get(instance), self._state.shards.get(shard_number)
         if server is not None and shard is not None:
             drop = Drop(instance, key, shard_number, shard.epoch)
             self._outbox.append(SendToNode(server.node.member.address, drop))
 
-    def _again(self, step: StepState, delay_s: float) -> None:
+    def again(self, step: StepState, delay_s: float) -> None:
         """Give up on the attempt in flight. Its success still counts, if that comes first."""
         step.attempt = NO_ATTEMPT
         if delay_s:
@@ -318,177 +295,19 @@ class Dispatch:
         else:
             self.route(step)
 
-    def _bounce(self, step: StepState, held_back: bool = False) -> None:
+    def bounce(self, step: StepState, held_back: bool = False) -> None:
         delay_s = min(0.01 * 2 ** min(step.bounces, 10), BOUNCE_MAX_S) if step.bounces else 0.0
         step.bounces += 1
         if held_back:
             step.future.span.unsent_s += delay_s
-        self._again(step, delay_s)
-
-    # From controllers
+        self.again(step, delay_s)
 
     def current(self, key: str, attempt: int) -> StepState | None:
         step = self._state.steps.get(key)
         current = step is not None and step.phase is SENT and step.attempt in (0, attempt)
         return step if current else None
 
-    def on_done(self, done: Done) -> None:
-        state = self._state
-        step, result = state.steps.get(done.key), done.result
-        if step is None:
-            self._on_unknown_result(done)
-            return
-        if self.fetcher.windows:
-            self.fetcher.on_result(step)
-        if step.phase is SETTLED:
-            return
-        if done.fingerprint != step.future.call.fingerprint:
-            self._on_stray(step, done)
-            return
-        if step.stateful and done.fence < step.session.history.fence:
-            self._on_fenced_out(step, done)
-            return
-        _note_holder(step, done.instance)
-        if step.phase is NEW:
-            if step.instance is None:
-                self._claimed_elsewhere(step, done.instance, self._state.round)
-            self._announce(step, in_a_pause=state.may_hold(done.instance, result.size))
-            if step.phase in (NEW, SETTLED):
-                return
-        is_whole = result.status is OK and result.finish_reason != "length"
-        if not is_whole and self._goes_elsewhere(step, done):
-            return
-        if result.status is OK:
-            if not state.paused or state.may_store_result(step, result.size):
-                self._accept(step, done, result)
-            elif state.may_hold(done.instance, result.size):
-                self._accept(step, done, result, withhold=True)
-                self._hold(step)
-            elif self._proposals.gives_up(step.session):
-                self._accept(step, done, self._proposals.no_room(step.session))
-            else:  # The controller offers it again later.
-                self._put_aside(step)
-        elif self.current(done.key, done.attempt):
-            self._on_failure(step, done, result)
-        elif step.instance != done.instance or step.phase is not SENT:
-            self._drop(done.instance, done.key, done.shard)
-
-    def _goes_elsewhere(self, step: StepState, done: Done) -> bool:
-        result, is_current = done.result, self.current(done.key, done.attempt) is not None
-        counts = result.status is OK or (is_current and result.retry is not Retry.FREE)
-        if not (step.chat and counts and rule_out(step, result, done.instance, self._servers)):
-            return False
-        self._drop(done.instance, done.key, done.shard)
-        if is_current:
-            self._counters["retries_free"] += 1
-            self._again(step, 0)
-        return True
-
-    def on_kept(self, kept: Kept) -> None:
-        if (step := self._state.steps.get(kept.key)) is None:
-            return
-        if step in self._state.held_results:
-            self._drop(kept.instance, kept.key, step.session.shard.number)
-        elif (
-            step.phase is SENT
-            and not self._state.may_store_result(step, kept.size)
-            and self._proposals.gives_up(step.session)
-        ):
-            self._proposals.resolve(step, self._proposals.no_room(step.session))
-        else:
-            self.fetcher.on_kept(step, kept)
-
-    def _hold(self, step: StepState) -> None:
-        """Its result waits here for room. If its instance drains, that need not keep a copy."""
-        state, result, instance = self._state, step.result, step.instance
-        if result is None or instance is None or step in state.held_results:
-            return
-        if state.may_hold(instance, result.size):
-            state.held_results[step] = result.size
-            state.held_result_bytes += result.size
-            self._drop(instance, step.key, step.session.shard.number)
-
-    def _on_stray(self, step: StepState, done: Done) -> None:
-        """The result is of another call, which the agent made under this key before a replay."""
-        self._counters["strays_dropped"] += 1
-        self._drop(done.instance, done.key, done.shard)
-        if step.instance == done.instance:
-            if step.phase is SENT:
-                self._bounce(step)
-            elif step.phase is NEW:
-                step.instance = None
-
-    def _on_fenced_out(self, step: StepState, done: Done) -> None:
-        """A later holder may have begun the call again, and changed what the earlier one did."""
-        self._counters["fenced_out_results"] += 1
-        if step.instance != done.instance or step.phase not in (NEW, SENT):
-            self._drop(done.instance, done.key, done.shard)
-        elif step.phase is SENT:  # A `Drop` could abort the later attempt, and a `Run` cannot.
-            self.recall(step)
-
-    def _on_failure(self, step: StepState, done: Done, result: Result) -> None:
-        held_back = not result.timing.attempts
-        step.held_back += held_back
-        if result.retry is Retry.FREE:
-            self._drop(done.instance, done.key, done.shard)
-            self._counters["retries_free"] += 1
-            step.suspicion = result.suspicion or step.suspicion
-            self._bounce(step, held_back)
-        elif result.retry is Retry.COUNTED and step.failures < step.future.call.retries:
-            self._drop(done.instance, done.key, done.shard)
-            self._counters["retries"] += 1
-            delay_s = min(BACKOFF_S * 2 ** min(step.failures, 10), BACKOFF_MAX_S)
-            step.failures += 1
-            self._again(step, delay_s * self._state.rng.uniform(0.5, 1))
-        elif result.retry is Retry.PARK or _is_new_refusal(step, result):
-            self._drop(done.instance, done.key, done.shard)
-            self._park(step, json.decode(result.value, type=Failure))
-        else:
-            self._accept(step, done, result)
-
-    def _park(self, step: StepState, failure: Failure) -> None:
-        """The call gets no entry, so the replay that follows a resume makes it again."""
-        tree = step.session.tree
-        assert tree is not None
-        tree.refusal = f"a call of {step.name} was refused: {failure.message}"
-        step.attempt = NO_ATTEMPT
-        self._state.stirred[step.session] = None
-
-    def _accept(self, step: StepState, done: Done, result: Result, withhold: bool = False) -> None:
-        if step.instance != done.instance:
-            if step.instance is not None:
-                self._drop(step.instance, step.key, done.shard)
-            step.instance = done.instance
-        result.timing.instance = step.instance  # The journal keeps it, so share the one string.
-        result.timing.gated_s = step.gated_s
-        result.timing.attempts = step.attempts
-        if step.stateful and result.status is OK:
-            item = step.future.call.object
-            assert item is not None
-            item.fence = done.fence
-        self._proposals.resolve(step, result, withhold)
-
-    def on_need(self, need: Need) -> None:
-        step = self.current(need.key, need.attempt)
-        if step is not None and need.instance == step.instance and need.instance in self._servers:
-            self._counters["sent_whole"] += 1
-            self.send(step, need.instance, whole=True)
-
-    def on_returned(self, returned: Returned) -> None:
-        step = self.current(returned.key, returned.attempt)
-        if step is not None and returned.instance == step.instance:
-            self._counters["steps_returned"] += 1
-            if step.stateful:  # Its binding is dead there, though an earlier owner was told so.
-                step.session.lease.releasing = True
-                self._state.leases_due[step.session] = None
-            self._bounce(step)
-
-    def on_trial(self, trial: Trial) -> None:
-        if (step := self.current(trial.key, trial.attempt)) is not None:
-            step.if_lost = trial.if_lost
-            self._store_suspicion(step, trial.if_lost)
-
-    def _store_suspicion(self, step: StepState, new: Suspicion) -> None:
+    def store_suspicion(self, step: StepState, new: Suspicion) -> None:
         """The time that it has lasted grows at each tick, so only its doubling is stored."""
         old, session, call = step.stored or Suspicion(), step.session, step.future.call
         changed = (new.crashes, new.strikes) != (old.crashes, old.strikes)
@@ -496,76 +315,7 @@ class Dispatch:
             step.stored, agent = new, step.future.owner.start.agent
             self._proposals.propose(session, Suspected(agent, call.index, call.fingerprint, new))
 
-    def on_moved(self, moved: Moved) -> None:
-        step = self.current(moved.key, moved.attempt)
-        if step is not None and moved.move > step.move and not step.stateful:
-            step.instance, step.move = moved.instance, moved.move
-            step.claimed_round = self._state.round
-
-    def on_claimed(self, instance: str, shards: dict[int, list[str]], this_round: int) -> None:
-        steps = self._state.steps
-        for shard, keys in shards.items():
-            for key in keys:
-                step = steps.get(key)
-                if step is None:
-                    self._on_unknown_claim(instance, key, shard)
-                elif step.instance != instance:
-                    self._claimed_elsewhere(step, instance, this_round)
-                elif step.claimed_round < this_round:
-                    step.claimed_round = this_round
-
-    def _claimed_elsewhere(self, step: StepState, instance: str, this_round: int) -> None:
-        _note_holder(step, instance)
-        if step.phase is NEW:
-            if not step.stateful or _serves(step.session, instance):
-                step.instance = instance
-        elif step.phase is SENT and not step.stateful and step.claimed_round < this_round - 1:
-            self._counters["moves_found_by_sync"] += 1
-            step.instance, step.claimed_round = instance, this_round
-
-    # A step that is not in the table is unwanted, unless its session has yet to be replayed.
-
-    def _on_unknown_claim(self, instance: str, key: str, shard_number: int) -> None:
-        shard = self._state.shards.get(shard_number)
-        if (heard := self._heard_by(shard_number, key)) is not None:
-            heard.add_holder(key, instance)
-        elif shard is not None and not shard.backlog.keeps_claim(instance, key):
-            self._drop(instance, key, shard_number)
-
-    def _on_unknown_result(self, done: Done) -> None:
-        shard = self._state.shards.get(done.shard)
-        if (heard := self._heard_by(done.shard, done.key)) is not None:
-            heard.add_result(done)
-        elif shard is not None and not shard.backlog.keeps_result(done):
-            self._drop(done.instance, done.key, done.shard)
-
-    def _heard_by(self, shard_number: int, key: str) -> Heard | None:
-        shard = self._state.shards.get(shard_number)
-        session = shard.sessions.get(session_of(key)) if shard else None
-        return session.tree.heard if session and session.tree else None
-
     # Time
-
-    def begin_round(self) -> None:
-        """Send again each step that its holder has twice failed to claim."""
-        self.send_drops()  # Or the nodes would list those steps.
-        state = self._state
-        stale = state.round - 1
-        for step in [s for s in state.steps.values() if s.claimed_round < stale]:
-            # A session may linger after its shard has gone, and no node is asked about that.
-            if step.phase is SENT and step.instance is not None and step.session.shard.owned:
-                server = self._servers.get(step.instance)
-                if (
-                    not server
-                    or _is_lost(server, step)
-                    or server.node.answered_round > step.claimed_round + 1
-                ):
-                    self.recall(step)
-        for step in state.steps.values() if state.paused else ():
-            if step.phase is SETTLED and not state.may_store(step.session, 0):
-                self._put_aside(step)
-                self._hold(step)
-        state.round += 1
 
     def recall_from(self, lost: set[str]) -> None:
         for step in [s for s in self._state.steps.values() if s.instance in lost]:
@@ -604,33 +354,7 @@ class Dispatch:
             )
 
 
-def _is_new_refusal(step: StepState, result: Result) -> bool:
-    """A server lacks a setting that it did not need when this session began. The session's code
-    never expected that failure, so it parks until the operator has added the setting."""
-    session = step.session
-    if session.history.loop_rules >= CONTRACT_RULES or step.chat is None or result.status is OK:
-        return False
-    kind, may_share = json.decode(result.value, type=Failure).kind, session.salt[1]
-    is_new = kind == "UnknownEngine" or (kind == "NoPrivateCache" and may_share)
-    return is_new and not session.is_gateway
-
-
-def _is_lost(server: InstanceState, step: StepState) -> bool:
-    return server.lost and (step.stateful or not server.stateless_only)
-
-
-def _stored_suspicion(step: StepState) -> Suspicion:
-    call, suspects = step.future.call, step.session.history.suspects
-    found = suspects.get(step.future.owner.start.agent, {}).get(call.index)
-    return found.suspicion if found and found.fingerprint == call.fingerprint else Suspicion()
-
-
-def _note_holder(step: StepState, instance: str) -> None:
-    if not step.attempt and step.instance not in (None, instance):
-        step.attempt = NO_ATTEMPT
-
-
-def _serves(session: SessionState, instance: str) -> bool:
+def is_bound_to(session: SessionState, instance: str) -> bool:
     history = session.history
     bound = history.binding is not None and history.binding.instance == instance
     return bound and not history.revoked and not session.lease.changing

@@ -15,6 +15,7 @@ from stoker.host.core.direct import DirectSteps
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.effects import Outbox, Show, WakeAt
 from stoker.host.core.proposals import Proposals
+from stoker.host.core.reports import StepReports
 from stoker.host.core.salts import Salts
 from stoker.host.core.sessions import SessionHandler
 from stoker.host.core.state import (
@@ -55,8 +56,9 @@ class HostCore:
         proposals, turns = Proposals(state, outbox), Turns(state, outbox)
         self._proposals, self._timelines = proposals, turns.timelines
         self._dispatch = dispatch = Dispatch(state, outbox, proposals)
+        self._reports = reports = StepReports(state, outbox, proposals, dispatch)
         self._bindings = bindings = Bindings(state, outbox, proposals, dispatch)
-        self._calls = calls = CallHandler(state, proposals, dispatch, turns)
+        self._calls = calls = CallHandler(state, proposals, dispatch, reports, turns)
         self._agents = agents = Agents(state, outbox, proposals, bindings, turns, calls)
         self._sessions = sessions = SessionHandler(
             state, outbox, proposals, bindings, turns, calls, agents, salts
@@ -89,17 +91,17 @@ class HostCore:
             ev.CallerLeft: direct.leave,
             AgentRan: self._on_ran,
             AgentParked: self._on_parked,
-            Done: dispatch.on_done,
-            Kept: dispatch.on_kept,
-            Need: dispatch.on_need,
-            Returned: dispatch.on_returned,
-            Moved: dispatch.on_moved,
+            Done: reports.on_done,
+            Kept: reports.on_kept,
+            Need: reports.on_need,
+            Returned: reports.on_returned,
+            Moved: reports.on_moved,
             Tokens: self._on_tokens,
-            Trial: dispatch.on_trial,
+            Trial: reports.on_trial,
             Released: bindings.on_released,
             ev.Reported: lambda e: state.fleet.on_report(e.address, e.report, state.now),
-            ev.Claimed: lambda e: dispatch.on_claimed(e.instance, e.keys, e.round),
-            ev.RoundBegan: lambda _: dispatch.begin_round(),
+            ev.Claimed: lambda e: reports.on_claimed(e.instance, e.keys, e.round),
+            ev.RoundBegan: lambda _: reports.begin_round(),
             ev.MembershipChanged: self._on_membership,
             ev.Directed: lambda e: state.policy.on_directive(e.directive, state.now),
             ev.TenantsPaused: self._on_paused,
@@ -293,7 +295,7 @@ class HostCore:
         self._dispatch.flush()
         self._dispatch.send_drops()
         self._dispatch.place_waiting()
-        self._dispatch.fetcher.tick()
+        self._reports.fetcher.tick()
         for session in self._proposals.overdue():
             self._sessions.unpause(session)
         self._calls.review_fan_outs()
