@@ -45,13 +45,17 @@ async def _admit(config: ClusterConfig, ledgers: Mapping[int, Ledger], cell: int
         own = config.of_cell(cell)
         hosts = sorted(node.address for node in own.nodes if node.role == "host")
         await theirs.set_card(cell, Card(own.ledgers[0], hosts, encode_owned((), config.shards)))
+    if cell in theirs.removed:
+        await theirs.set_retired(cell, False)
     await Atlas(ledger).table.merge(theirs.table.entries)
 
 
 async def dismiss(ledgers: Mapping[int, Ledger], cell: int) -> None:
     """For a cell that has no shards. No host asks it anything again."""
-    for ledger in (ledger for other, ledger in ledgers.items() if other != cell):
-        await patiently(partial(Atlas(ledger).set_card, cell, None))
+    first, *rest = (Atlas(ledger) for other, ledger in ledgers.items() if other != cell)
+    await patiently(partial(first.set_retired, cell, True))
+    for atlas in rest:
+        await patiently(partial(atlas.table.merge, first.table.entries))
 
 
 async def elder(ledgers: Mapping[int, Ledger], cell: int) -> Ledger | None:

@@ -15,6 +15,7 @@ from stoker.protocol.sharding import decode_owned
 
 ATLAS = Range.prefix(b"atlas/")
 _CARDS, _VERSION = b"atlas/cell/", b"atlas/version"
+_RETIRED = "retired/"
 
 
 def _new_version() -> Put:
@@ -42,23 +43,25 @@ class Atlas:
             return
         await self.table.read()
         entries = self.table.entries
-        for name in sorted(entries, key=entries.__getitem__):
-            if entries[name] != self._seen.get(name):
-                self._note(int(name), entries[name].value)
-        self._version, self._seen = version, entries
+        self.removed = set(map(int, self.table.under(_RETIRED)))
+        for cell in self.removed:
+            self.cards.pop(cell, None)
+        named = {n: it for n, it in entries.items() if n.isdigit() and int(n) not in self.removed}
+        for name in sorted(named, key=named.__getitem__):
+            if named[name] != self._seen.get(name):
+                self._note(int(name), stored.decode(named[name].value, Card))
+        self._version, self._seen = version, named
 
-    async def set_card(self, cell: int, card: Card | None, at: float | None = None) -> None:
-        """None removes the cell. It does not come back by itself, even if its hosts still run."""
-        await self.table.change(str(cell), stored.encode(card) if card else None, at)
+    async def set_card(self, cell: int, card: Card, at: float | None = None) -> None:
+        await self.table.change(str(cell), stored.encode(card), at)
         await self.refresh()
 
-    def _note(self, cell: int, value: bytes) -> None:
-        if value:
-            card = self.cards[cell] = stored.decode(value, Card)
-            _, shards = decode_owned(card.shards)
-            self.hints |= dict.fromkeys(shards, cell)
-            self.shard_counts[cell] = len(shards)
-            self.removed.discard(cell)
-        else:
-            self.cards.pop(cell, None)
-            self.removed.add(cell)
+    async def set_retired(self, cell: int, retired: bool) -> None:
+        """It is an entry of its own, so that no card which the cell has yet to write undoes it."""
+        await self.table.change(f"{_RETIRED}{cell}", b"yes" if retired else None)
+        await self.refresh()
+
+    def _note(self, cell: int, card: Card) -> None:
+        self.cards[cell], (_, shards) = card, decode_owned(card.shards)
+        self.hints |= dict.fromkeys(shards, cell)
+        self.shard_counts[cell] = len(shards)

@@ -131,7 +131,7 @@ class Cells:
         ctx, cell, here = self._ctx, self._ctx.node.cell, self._ownership.here
         shards = encode_owned(here, ctx.cluster.shards)
         card = Card(ctx.cluster.ledgers[0], self._own_hosts(), shards)
-        retired = cell in self.atlas.removed and not here
+        retired = cell in self.atlas.removed
         if card != self.atlas.cards.get(cell) and self._ownership.all_owned and not retired:
             await self.atlas.set_card(cell, card, self._peers.wall())
 
