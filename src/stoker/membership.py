@@ -16,7 +16,7 @@ from stoker.ledger.replica import Replica
 from stoker.protocol import stored
 from stoker.protocol.cells import TableEntry
 from stoker.protocol.signals import Instance
-from stoker.settings import PLACEMENT, SERVER, AddedServer, InstancePlacement, decoded
+from stoker.settings import PLACEMENT, SERVER, AddedServer, InstancePlacement, decoded, server_of
 
 POLL_S = 0.5
 TOLD_S = 1.5
@@ -89,7 +89,7 @@ class Membership:
         self.draining: frozenset[str] = frozenset()
         """Names of nodes and of instances."""
         self.drained_by_hand: frozenset[str] = frozenset()
-        """The others are added instances that have lost their placements."""
+        """The others are added instances that have lost their placements, or whose entry drains."""
         self.servers: dict[str, AddedServer] = {}
         self.placements: dict[str, InstancePlacement] = {}
         self.settings = Replica(ledger, SETTINGS, self._new_version)
@@ -201,6 +201,7 @@ class Membership:
         self.members = _current(self._entries.values(), placed)
         self.drained_by_hand = frozenset(stored.decode(value, str) for _, value in drains)
         carried = {name for member in self.members.values() for name in member.added}
-        self.draining = self.drained_by_hand | (carried - placed.keys())
+        with_entry = {name for name in placed if server_of(name) in self.drained_by_hand}
+        self.draining = self.drained_by_hand | with_entry | (carried - placed.keys())
         self.version = version
         self._on_change()

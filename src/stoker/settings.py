@@ -91,3 +91,8 @@ class ChangeChecks:
 
     async def server(self, config: InstanceConfig) -> None:
         pass
+
+
+def server_of(instance: str) -> str:
+    """The name of its entry. Each address that DNS gives for one is an instance `NAME@ADDRESS`."""
+    return instance.partition("@")[0]

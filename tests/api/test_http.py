@@ -214,6 +214,7 @@ async def test_every_route_answers_as_the_openapi_document_says(rig, http):
         "name": "new",
         "pool": "writer",
         "url": rig.ctx.cluster.instances[0].url,
+        "api_key_env": "HOME",  # With another key it is another server.
     }
     operations = [
         (method, path, operation)

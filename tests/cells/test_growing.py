@@ -326,3 +326,21 @@ def test_a_cell_is_added_to_the_file_that_init_wrote(tmp_path):
     assert read_config(path) == config
     assert "CELL=CAPACITY, as in" in stoker("cell", "balance", path, "1").output
     assert "has no cell 7" in stoker("cell", "add", path, 7).output
+
+
+@in_virtual_time
+async def test_a_retired_cell_stays_out_whatever_card_it_writes_until_it_is_added():
+    async with first_cell() as c:
+        await add(c, 1)
+        await c.growth.replan({0: 0})
+        await counts(c)
+        old, new = ([node.name for node in c.config.of_cell(n).nodes] for n in (0, 1))
+        with c.network.cut(old, new):
+            await c.growth.retire(0, c.said.append)
+            c.kill("host-1")  # That changes its card.
+            await asyncio.sleep(3)
+        await asyncio.sleep(40)
+        assert (await c.growth.survey()).retired == {0}
+        assert not c.hosts["host-0.1"].cells.others()
+        await c.growth.add(0, 1)
+        assert all(await counts(c)) and c.hosts["host-0.1"].cells.others() == [0]

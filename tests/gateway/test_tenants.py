@@ -70,10 +70,24 @@ async def test_an_id_that_was_taken_before_it_was_reserved_blocks_nobody(gateway
             await cluster.host.ask(rq.Open(id, "bob", "idle", b"{}"))
         first = await create(cluster.client(who.session), key="key")
         assert await create(cluster.client(who.session, host=1), key="key") == first
+        found = await cluster.host.ask(rq.Describe(ids[0], who.tenant))
+        assert found.agent == AGENT, "under its own id, it is found with any count of shards"
         async with cluster.api("bob") as bob:
             session = await bob.open("idle", id=ids[0])
             await session.send("still mine")
             assert await session.result() == "still mine"
+
+
+@pytest.mark.parametrize("taken", [1, 2])
+async def test_a_session_that_an_earlier_release_gave_a_spare_id_is_found(gateway, taken):
+    name = session_id(CALLERS[0])
+    *others, own = name, *islice(spare_ids(name, 4), taken)
+    async with mocked(said("one")) as mock, gateway(mock.url) as cluster:
+        for id in others:
+            await cluster.host.ask(rq.Open(id, "bob", "idle", b"{}"))
+        await cluster.host.ask(rq.Open(own, "ann", AGENT, b'{"quiet_s":300.0}'))
+        await create(cluster.client("ticket"), key="key")
+        assert (await cluster.host.ask(rq.Describe(own, "ann"))).events
 
 
 @pytest.mark.parametrize("shards", [1, 4, 64])

@@ -164,3 +164,33 @@ async def test_mistakes_are_refused(c, name, pool, url, said):
         await c.user.add_server(name, pool, url)
     with pytest.raises((stoker.NotFound, stoker.Conflict)):
         await c.user.remove_server(name)
+
+
+@simulated()
+async def test_a_drain_of_a_dns_entry_covers_its_addresses_present_and_future(c, dns, requests):
+    dns[:] = ["192.0.2.1"]
+    await c.user.add_server("pods", "nowhere", "dns+http://vllm.example")
+    session = await c.user.open("lost")
+    await reach(lambda: requests)
+    assert await c.user.drain("pods")
+    dns.append("192.0.2.2")
+    await session.result()
+    waiting = await c.user.open("lost")
+    await asyncio.sleep(30)
+    assert not await c.user.drain("pods") and len(requests) == 1
+    await c.user.drain("pods", undo=True)
+    assert await waiting.result() == "1:hello" and len(await settled(c)) == 2
+    await c.user.drain("pods")
+    await c.user.remove_server("pods")
+    assert not await settled(c)
+    await c.user.add_server("pods", "nowhere", "dns+http://vllm.example")
+    assert len(await settled(c)) == 2
+
+
+@simulated()
+async def test_one_server_is_not_added_to_a_pool_under_two_names(c):
+    await c.user.add_server("gpu", "nowhere", "http://one")
+    with pytest.raises(stoker.Conflict, match="gpu is already that server"):
+        await c.user.add_server("twin", "nowhere", "http://one/v1/")
+    await c.user.add_server("gpu", "nowhere", "http://one/v1")
+    await c.user.add_server("adapter", "model", "http://one")

@@ -9,6 +9,7 @@ import click
 
 from stoker.cli.connection import connected
 from stoker.cli.text import echo, echo_json, echo_table
+from stoker.errors import Conflict
 from stoker.observe.wording import counted
 
 if TYPE_CHECKING:
@@ -16,6 +17,8 @@ if TYPE_CHECKING:
     from stoker.observe.overview import LoadView, MemberView, Overview
 
 _DRAIN_POLL_S = 0.5
+_FORGET_WAIT_S = 10.0
+"""A node that has only just stopped counts as running until its silence is noticed."""
 _LOAD_HEADINGS = ["running", "queued", "cache", "prefill", "hits predicted", "observed"]
 
 
@@ -118,7 +121,7 @@ def drain(client: Client, as_json: bool, name: str, undo: bool, wait: bool) -> N
     remaining, shown = client.drain(name, undo=undo), None
     while remaining and wait and not undo:
         if remaining != shown:
-            echo(f"{name} still holds {remaining:,} shards, steps or bindings", err=True)
+            echo(f"{name} is still handing over its work: {remaining:,} left", err=True)
         time.sleep(_DRAIN_POLL_S)
         remaining, shown = client.drain(name), remaining
     if as_json:
@@ -134,7 +137,15 @@ def drain(client: Client, as_json: bool, name: str, undo: bool, wait: bool) -> N
 @connected
 def forget(client: Client, as_json: bool, name: str) -> None:
     """Forget a node that has stopped for good, so that no call waits for it."""
-    client.forget(name)
+    deadline_s = time.monotonic() + _FORGET_WAIT_S
+    while True:
+        try:
+            client.forget(name)
+            break
+        except Conflict:
+            if time.monotonic() > deadline_s:
+                raise
+            time.sleep(_DRAIN_POLL_S)
     if as_json:
         echo_json({"name": name, "forgotten": True})
     else:

@@ -42,8 +42,8 @@ def session_id(who: ClientIdentity) -> str:
 
 
 def spare_ids(id: str, shards: int) -> Iterator[str]:
-    """For a session whose id someone took before it was reserved, as before its tenant existed.
-    They are in its shard, so that finding a session needs only one host to be within reach."""
+    """Where release 0.4.0 and earlier put a session whose id another tenant had. They are in its
+    shard, so that finding a session needs only one host to be within reach."""
     shard, ids = shard_of(id, shards), (PREFIX + hashed(f"{id} {number}") for number in count())
     return (spare for spare in ids if shard_of(spare, shards) == shard)
 

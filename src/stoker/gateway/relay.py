@@ -47,6 +47,7 @@ call that began at once has been aborted by the time that its client hears of it
 PART_BYTES = MIB
 LONG_BYTES = 128 << 10
 """A longer request is freed as soon as the agent has it, which costs an event."""
+SPARE_IDS = 4
 TICKETS_MAX = 100_000
 
 
@@ -173,14 +174,16 @@ class RequestRelay:
 
     async def _session_of(self, who: ClientIdentity, chat: ChatRequest) -> rq.SessionStatus:
         """Each request asks. A session that others here still follow may have been deleted."""
-        name = session_id(who)
-        return await self._find(name, who) or await self._open(name, who.tenant, bool(chat.replies))
+        name, under_way = session_id(who), bool(chat.replies)
+        if found := await self._find(name, who, spares=int(len(self._tenants) > 1)):
+            return found
+        with suppress(Conflict):
+            return await self._open(name, who.tenant, under_way, exclusive=True)
+        found = await self._find(name, who, SPARE_IDS)  # Another tenant has the id.
+        return found or await self._open(name, who.tenant, under_way, exclusive=False)
 
-    def _ids(self, name: str) -> Iterator[str]:
-        return chain([name], spare_ids(name, self._shards))
-
-    async def _find(self, name: str, who: ClientIdentity) -> rq.SessionStatus | None:
-        for session in islice(self._ids(name), 2 if len(self._tenants) > 1 else 1):
+    async def _find(self, name: str, who: ClientIdentity, spares: int) -> rq.SessionStatus | None:
+        for session in chain([name], islice(spare_ids(name, self._shards), spares)):
             with suppress(NotFound):
                 status = (await self._read(session, who.tenant, sys.maxsize)).status
                 if status.agent != AGENT:
@@ -188,23 +191,22 @@ class RequestRelay:
                 return status
         return None
 
-    async def _open(self, name: str, tenant: str, under_way: bool) -> rq.SessionStatus:
-        """Open the session, under the first id that is no other tenant's."""
-        ticket, ids = self._tickets.pop(name, ""), self._ids(name)
-        while True:
-            opening = rq.Open(next(ids), tenant, AGENT, self._args, ticket, exclusive=True)
-            opening.under_way = under_way
-            try:
-                status = await patiently(self._sessions, opening)
-            except Conflict:
-                continue
-            except Refused as refusal:
-                self._tickets[name] = refusal.ticket
-                if len(self._tickets) > TICKETS_MAX:
-                    self._tickets.popitem(last=False)
-                raise
-            assert isinstance(status, rq.SessionStatus)
-            return status
+    async def _open(
+        self, name: str, tenant: str, under_way: bool, exclusive: bool
+    ) -> rq.SessionStatus:
+        opening = rq.Open(name, tenant, AGENT, self._args, self._tickets.get(name, ""))
+        opening.under_way, opening.exclusive = under_way, exclusive
+        try:
+            status = await patiently(self._sessions, opening)
+        except Refused as refusal:
+            self._tickets[name] = refusal.ticket
+            self._tickets.move_to_end(name)
+            if len(self._tickets) > TICKETS_MAX:
+                self._tickets.popitem(last=False)
+            raise
+        self._tickets.pop(name, None)
+        assert isinstance(status, rq.SessionStatus)
+        return status
 
     async def _read(self, session: str, tenant: str, after: int, generation: str = "") -> rq.Events:
         poll = rq.ReadEvents(session, tenant, after, generation=generation)

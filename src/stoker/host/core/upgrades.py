@@ -20,12 +20,13 @@ from stoker.workflow.rules import CONTRACT_RULES
 def why_unknown(history: History, versions: Collection[str]) -> str:
     """Empty if there is code to replay it with."""
     version, rules = history.opened.version, history.loop_rules
-    if version in versions and rules in KNOWN_LOOP_RULES:
+    if rules not in KNOWN_LOOP_RULES:
+        return f"the session follows loop rules {rules}, which need a newer release of Stoker"
+    if version in versions:
         return ""
     return (
-        f"the session began on version {version!r} of the app with loop rules {rules}; this host "
-        f"has versions {list(versions)} and rules {list(KNOWN_LOOP_RULES)}. "
-        "Keep the old app in `App(previous=[...])`"
+        f"the session began on version {version!r} of the app, which this host does not have. "
+        "Deploy that version, or keep it in `App(previous=[...])`"
     )
 
 

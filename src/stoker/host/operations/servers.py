@@ -27,7 +27,7 @@ from stoker.protocol.operations import (
     ServerList,
     ServerView,
 )
-from stoker.settings import DNS_SCHEME, PLACEMENT, SERVER, AddedServer, InstancePlacement
+from stoker.settings import DNS_SCHEME, PLACEMENT, SERVER, AddedServer, InstancePlacement, server_of
 
 LOOK_UP_S = 5.0
 ADDRESSES_MAX = 1000
@@ -92,6 +92,13 @@ class ServerAdmin:
             raise BadRequest("instances that DNS finds are called by address, so use dns+http://")
         if config.name not in self._own():
             self._require_unused(config.name)
+        staying = (it.config for it in self._membership.servers.values() if not it.removing)
+        for other in (*self._ctx.cluster.instances, *staying):
+            if other.name != config.name and _target(other) == _target(config):
+                raise Conflict(
+                    f"{other.name} is already that server in the pool {config.pool!r}, and Stoker "
+                    f"would take the two for separate machines. Raise the slots of {other.name}"
+                )
         await self._ctx.vetting.server(replace(config, url=config.url.removeprefix(DNS_SCHEME)))
 
     def _require_unused(self, name: str) -> None:
@@ -117,7 +124,7 @@ class ServerAdmin:
                     name, it.node.member.name,
                     "draining" if it.draining else "lost" if it.lost else "up",
                 )  # fmt: skip
-        own = [found[name] for name in sorted(found) if _server_of(name) == server.config.name]
+        own = [found[name] for name in sorted(found) if server_of(name) == server.config.name]
         return ServerView(server.config, server.removing, own)
 
     async def _set(self, values: dict[str, AddedServer | InstancePlacement | None]) -> None:
@@ -172,10 +179,11 @@ class ServerAdmin:
             node = min(carriers.values(), key=lambda member: _burden(member, counts)).name
             changes[PLACEMENT + name] = InstancePlacement(cell, node, wanted[name])
             counts[node] += 1
-        in_use = set(map(_server_of, (*placed, *carried)))
+        in_use = set(map(server_of, (*placed, *carried)))
         changes |= {SERVER + n: None for n, it in own.items() if it.removing and n not in in_use}
         await self._set(changes)
-        for name in sorted((placed.keys() - wanted.keys()) & membership.drained_by_hand):
+        gone = (placed.keys() - wanted.keys()) | {n for n, it in own.items() if it.removing}
+        for name in sorted(gone & membership.drained_by_hand):
             await membership.set_draining(name, False)  # or the name would come back drained
         self._ctx.warnings.pop("carriers", None)
         if wanted and not carriers:
@@ -188,15 +196,17 @@ class ServerAdmin:
         if server.removing or (url := _dns_url(config)) is None:
             return [] if server.removing else [config]
         if (addresses := self._addresses.get(url.host or "")) is None:
-            return [it.config for name, it in placed.items() if _server_of(name) == config.name]
+            return [it.config for name, it in placed.items() if server_of(name) == config.name]
         return [
             replace(config, name=f"{config.name}@{address}", url=str(url.with_host(address)))
             for address in addresses
         ]
 
 
-def _server_of(instance: str) -> str:
-    return instance.partition("@")[0]
+def _target(config: InstanceConfig) -> tuple[object, ...]:
+    """One address can serve several models, ranks or accounts."""
+    url = config.url.rstrip("/").removesuffix("/v1")
+    return url, config.pool, config.model or config.pool, config.rank, config.api_key_env
 
 
 def _burden(member: EnrolledNode, placed: Counter[str]) -> tuple[bool, int, str]:

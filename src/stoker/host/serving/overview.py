@@ -11,6 +11,7 @@ from stoker.host.serving import views
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.shard import Shard
 from stoker.protocol import requests as rq
+from stoker.settings import server_of
 
 LIST_WAIT_S = 1.0
 LIST_SLICE = 1000
@@ -58,9 +59,9 @@ def instance_stats(runtime: Runtime) -> list[rq.InstanceStats]:
 
 
 def still_held(runtime: Runtime, name: str) -> int:
-    """This host's steps and bindings on an instance, or on any of a node's instances."""
+    """This host's steps and bindings on an instance, or on any of a node's or an entry's."""
     servers = runtime.fleet.servers.items()
-    names = {key: server for key, server in servers if name in (key, server.node.member.name)}
+    names = {key: it for key, it in servers if name in (key, server_of(key), it.node.member.name)}
     held = (step for step in runtime.state.steps.values() if step.phase in (NEW, SENT, SETTLED))
     steps = sum(step.instance in names and step not in runtime.state.held_results for step in held)
     bound = (session.history.binding for session in runtime.state.bound.values())

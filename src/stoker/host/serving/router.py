@@ -303,7 +303,10 @@ class RequestRouter:
             heard = node is not None and (node.heard or node.reports(self._rt.now()))
             if heard or member.incarnation in self._peers.hosts:
                 raise Conflict(f"{name} is still running: drain it and stop it first")
-        elif name not in membership.draining or name in self._rt.fleet.servers:
+        elif name not in membership.draining or name in {
+            *self._rt.fleet.servers,
+            *membership.servers,
+        }:
             raise NotFound(f"there is no node named {name!r}, or it has been forgotten already")
         await membership.forget(name)
         return rq.Drained(0)
@@ -311,7 +314,8 @@ class RequestRouter:
     async def _set_draining(self, request: rq.Drain) -> None:
         membership, name = self._membership, request.name
         await membership.refresh()
-        if name not in {*membership.members, *membership.draining, *self._rt.fleet.servers}:
+        added = (n for n, it in membership.servers.items() if it.cell == self._ctx.node.cell)
+        if name not in {*membership.members, *membership.draining, *self._rt.fleet.servers, *added}:
             raise NotFound(f"there is no node or instance named {name!r}")
         if request.undo or name not in membership.draining:
             await membership.set_draining(name, not request.undo)

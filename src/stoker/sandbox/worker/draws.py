@@ -75,7 +75,7 @@ class Draws:
             if (name := called.__name__) in _DIRECT:
                 if id(called.__self__) not in self._seeded:
                     self._note(_caller(frame), by_chance=name in _CHANCE)
-            elif name == "urandom" and not _seeds_numpy(frame):
+            elif name == "urandom" and not (_seeds_numpy(frame) or _labels_a_message(frame)):
                 self._note(_statement(frame), by_chance=True)
         elif event == "call":
             if frame.f_code.co_filename == tempfile.__file__ and frame.f_code in _TEMPORARY:
@@ -133,6 +133,12 @@ def _seeds_numpy(frame: FrameType) -> bool:
         return False
     names = frame.f_back.f_code.co_names
     return frame.f_locals.get("k") == 128 and {"randbits", "getrandbits"}.isdisjoint(names)
+
+
+def _labels_a_message(frame: FrameType) -> bool:
+    """LangChain gives even a system prompt an id, which names nothing outside one conversation."""
+    maker = (helper := _caller(frame)) and helper.f_back
+    return maker is not None and maker.f_globals.get("__name__") == "langchain_core.messages.base"
 
 
 def _caller(frame: FrameType | None) -> FrameType | None:

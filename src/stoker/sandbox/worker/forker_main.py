@@ -63,7 +63,7 @@ class _ForkServer:
         return Hazards(self._package)
 
     def start_again(self, place: str, hazard: str) -> NoReturn:
-        part = "all of that import" if place == START else f"what comes after `{place}`"
+        part = "all of that import" if place == START else "the end of that import"
         print(
             f"stoker: importing the app leaves {hazard}, which workers cannot share, so each "
             f"runs {part} by itself, at any time. That code must be safe to run again, and must "
