@@ -22,20 +22,20 @@ from stoker.config import ClusterConfig
 from stoker.host.storage.records import row_key, row_prefix
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import TXN_OPS_MAX, Put
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.snapshot import snapshot
 
 
 async def fill(ledger: EtcdLedger, keys: int, shards: int) -> None:
     for _ in range(keys // TXN_OPS_MAX):
         names = (row_key(n % shards, os.urandom(8).hex()) for n in range(TXN_OPS_MAX))
-        await patiently(partial(ledger.txn, [], [Put(name, os.urandom(1000)) for name in names]))
+        await with_retries(partial(ledger.txn, [], [Put(name, os.urandom(1000)) for name in names]))
 
 
 async def commit(ledger: EtcdLedger, took_ms: list[float]) -> None:
     while True:
         began = time.monotonic()
-        await patiently(partial(ledger.txn, [], [Put(b"beat", b"")]))
+        await with_retries(partial(ledger.txn, [], [Put(b"beat", b"")]))
         took_ms.append(1000 * (time.monotonic() - began))
         await asyncio.sleep(0.01)
 

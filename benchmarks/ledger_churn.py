@@ -29,7 +29,7 @@ from stoker.config import ClusterConfig
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Put, Range, Write
 from stoker.ledger.memory import MemoryLedger
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 
 HOSTS, TRIM_KEYS, BACKGROUND_WRITE_BYTES = 4, 200, 64_000
 TEXT = os.urandom(100_000)
@@ -123,7 +123,7 @@ class Host:
         left = dict(found)
         puts = [Put(key, left.pop(key)) for key in order if key in left]
         for at in range(0, len(puts), 9):
-            await patiently(partial(self._ledger.txn, [], puts[at : at + 9]))
+            await with_retries(partial(self._ledger.txn, [], puts[at : at + 9]))
 
     async def play(self, seconds: float) -> list[float]:
         """The latency of every beat. One that a slow commit overran joins the next commit."""
@@ -133,7 +133,7 @@ class Host:
             beats = int(time.monotonic() / beat_s) + 1 - done
             txn = self._next(min(beats, 10))
             await asyncio.sleep((done + beats) * beat_s - time.monotonic())
-            await patiently(partial(self._ledger.txn, *txn))
+            await with_retries(partial(self._ledger.txn, *txn))
             took += (time.monotonic() - (done + n + 1) * beat_s for n in range(beats))
             done += beats
         return took
@@ -186,7 +186,7 @@ async def restart(cluster: LocalCluster, ledger: EtcdLedger) -> None:
         cluster.kill(name)
     began = time.monotonic()
     cluster.start(*cluster.members)
-    await patiently(partial(ledger.txn, [], []), 300)
+    await with_retries(partial(ledger.txn, [], []), 300)
     serving_s = time.monotonic() - began
     await cluster.wait_ready()
     print(f"  restarted: serves in {serving_s:.1f} s, whole in {time.monotonic() - began:.1f} s")

@@ -25,7 +25,7 @@ from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 
 
 @contextlib.contextmanager
@@ -40,13 +40,13 @@ async def stalls(cluster: LocalCluster, ledger: EtcdLedger, how: signal.Signals)
     took = []
     for _ in range(8):
         for _ in range(100):
-            await patiently(partial(ledger.txn, [], [Put(b"beat", b"")]))
+            await with_retries(partial(ledger.txn, [], [Put(b"beat", b"")]))
             await asyncio.sleep(0.01)
         leader = await cluster.ledger_leader()
         assert leader is not None
         cluster.signal(leader, how)
         started = time.monotonic()
-        await patiently(partial(ledger.txn, [], [Put(b"beat", b"")]))
+        await with_retries(partial(ledger.txn, [], [Put(b"beat", b"")]))
         took.append(time.monotonic() - started)
         cluster.kill(leader)
         cluster.start(leader)
@@ -63,7 +63,7 @@ async def measure(cluster: LocalCluster, ledger: EtcdLedger, mib: int) -> None:
     with timed(f"write {mib} MiB in values of 16 KiB"):
         for _ in range(2 * mib):
             puts = [Put(b"data/%09d" % next(keys), os.urandom(16 << 10)) for _ in range(32)]
-            await patiently(partial(ledger.txn, [], puts))
+            await with_retries(partial(ledger.txn, [], puts))
     with timed("read it"):
         await ledger.read([Range.prefix(b"data/")])
     with timed("back it up"):

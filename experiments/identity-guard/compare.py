@@ -17,7 +17,7 @@ from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Put
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.vetting import IDENTITY_KEY
 
 ROUNDS, COMMITS = 8, 500
@@ -28,7 +28,7 @@ async def measure(ledger: EtcdLedger, servers: list[psutil.Process]) -> None:
     def used() -> tuple[float, float]:
         return time.process_time(), sum(sum(each.cpu_times()[:2]) for each in servers)
 
-    await patiently(lambda: ledger.txn([], [Put(IDENTITY_KEY, IDENTITY), Put(b"head", b"1")]))
+    await with_retries(lambda: ledger.txn([], [Put(IDENTITY_KEY, IDENTITY), Put(b"head", b"1")]))
     kinds = {"no guard": [], "guard in each": [Guard(IDENTITY_KEY, IDENTITY)]}
     costs: dict[str, list[tuple[float, ...]]] = {name: [] for name in kinds}
     for _ in range(ROUNDS):

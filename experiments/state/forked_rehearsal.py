@@ -14,7 +14,7 @@ import stoker
 from stoker.protocol.outcomes import Result
 from stoker.testing import Rehearsal
 from stoker.testing.clock import SkippingLoop
-from stoker.testing.stage import Stage
+from stoker.testing.host import Stage
 
 app = stoker.App("forked")
 API, PRIVATE = mock.Mock(), threading.Event()

@@ -156,11 +156,6 @@ class Membership:
         again, and is still drained."""
         await self._change([Guard(VERSION, self.version)], Range.key(MEMBERS + name.encode()))
 
-    async def change_setting(self, name: str, value: bytes | None, at: float | None = None) -> None:
-        """None removes it. `at` is the time of day, which orders changes made in two cells."""
-        await self.settings.change(name, value, at)
-        await self.refresh()
-
     async def change_settings(self, values: Mapping[str, bytes | None], at: float) -> None:
         """They supersede those last read. Under a hundred land together."""
         known = self.settings.entries

@@ -33,7 +33,7 @@ from stoker.host.storage.bills import bill_key, pack
 from stoker.host.storage.records import Head, Piece, head_key, log_key
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.protocol import stored
 from tests.host.rig import Parrot, make_app, reach, turn
 from tests.host.test_directories import begin
@@ -211,7 +211,7 @@ async def race_for_bills(seed):
     bill = pack([(("acme", "coder"), [1, 100, 0, 0, 0])])
     await old.txn([], [Put(bill_key(shard, 1), bill) for shard in range(3)])
     by_its_host = Adder(old, 0, lambda: day).add_up()
-    await asyncio.gather(by_its_host, patiently(partial(_hand_over_usage, old, 0, heir)))
+    await asyncio.gather(by_its_host, with_retries(partial(_hand_over_usage, old, 0, heir)))
     rows = await read_totals(heir, None, day, day + timedelta(1), False)
     assert sum(row.steps for row in rows) == 3
 

@@ -117,7 +117,7 @@ async def test_settings_reach_every_node_past_a_lost_cell_and_the_later_change_w
         return {tuple(node._membership.settings.under("x/").items()) for node in nodes}
 
     async def change(host, name, value):
-        await c.hosts[host]._membership.change_setting(name, value, c.wall())
+        await c.hosts[host]._membership.change_settings({name: value}, c.wall())
 
     await change("host-1.3", "x/a", b"1")
     await reach(lambda: seen(*range(5)) == {(("a", b"1"),)}, 3)

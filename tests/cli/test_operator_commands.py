@@ -9,7 +9,7 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from stoker.cli.main import main
-from stoker.cli.tokens import Floor
+from stoker.cli.tokens import Interleaver
 from stoker.client import Provisional
 from stoker.cluster.configuration.configfile import write_config
 from stoker.cluster.configuration.credentials import issue_certificates, tls_files
@@ -95,7 +95,7 @@ def test_tokens_stay_off_stdout(stoker):
 
 
 def test_calls_that_speak_at_once_are_not_interleaved():
-    floor = Floor()
+    floor = Interleaver()
     pieces = [("a", 0, "one", 0), ("b", 0, "un", 0), ("a", 3, " two", 0.1), ("b", 2, " deux", 0.2)]
     pieces += [
         ("c", 0, "x", 0.3),
@@ -115,7 +115,7 @@ def test_reasoning_and_tool_calls_are_shown_apart_from_the_answer():
         ToolDelta(0, "c", "f", "{"),
         ToolDelta(0, "", "", "}"),
     )
-    floor = Floor()
+    floor = Interleaver()
     shown = [floor.hear(Provisional.of("a", n, delta), 0) for n, delta in enumerate(deltas)]
     assert "".join(shown) == "[a] (thinks) hm\nso\n(calls f) {}"
 

@@ -4,8 +4,8 @@ import pytest
 
 from stoker.blobs.names import name_blob
 from stoker.cluster.data.backup import back_up, load, restore
+from stoker.cluster.data.served_with import SERVED_WITH_KEY, record_served_with
 from stoker.cluster.data.shape import check_shape
-from stoker.cluster.data.usage import USAGE_KEY, record_usage
 from stoker.config import ClusterConfig, LedgerConfig
 from stoker.errors import ConfigError
 from stoker.host.storage.records import Piece, log_key
@@ -26,7 +26,7 @@ def fresh():
 
 def data_of(ledgers):
     """All but the records that a restore writes by itself."""
-    own = (IDENTITY_KEY, USAGE_KEY, LINEAGE, VERSION)
+    own = (IDENTITY_KEY, SERVED_WITH_KEY, LINEAGE, VERSION)
     return [{k: v for k, v in ledger.items.items() if k not in own} for ledger in ledgers]
 
 
@@ -157,7 +157,7 @@ async def with_blobs():
         await ledgers[shard % 2].blobs.put({name: data, name_blob(shard, "garbage", b""): b""})
         piece = stored.encode(Piece(True, True, b"", (name,)))
         ledgers[shard % 2].apply([], [Put(log_key(shard, 1), piece)])
-    await record_usage(ledgers[0], EIGHT, True)
+    await record_served_with(ledgers[0], EIGHT, True)
     return ledgers, named
 
 

@@ -14,7 +14,7 @@ from stoker.cluster.configuration.configfile import parse_config
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.data.backup import summarise
 from stoker.cluster.data.ledgers import open_ledgers
-from stoker.cluster.data.usage import USAGE_KEY
+from stoker.cluster.data.served_with import SERVED_WITH_KEY
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
 from stoker.errors import ConfigError
@@ -68,7 +68,7 @@ async def status_without_a_token(url, path="/v1/sessions"):
 
 async def as_left_by_release_030(data):
     async with open_ledgers(ClusterConfig(app="", data=data)) as (ledger,):
-        await ledger.txn([], [Range.key(USAGE_KEY), Range.key(IDENTITY_KEY)])
+        await ledger.txn([], [Range.key(SERVED_WITH_KEY), Range.key(IDENTITY_KEY)])
 
 
 @pytest.mark.parametrize("command", SMALL)
@@ -268,7 +268,7 @@ async def test_a_real_model_after_stand_ins_is_announced(
     if old:
         await as_left_by_release_030("d")
     await ended(stoker("backup", "d/cluster.toml", "saved"))
-    assert not summarise(tmp_path / "saved").usage.may_be_real("coder")
+    assert not summarise(tmp_path / "saved").served.may_be_real("coder")
     await ready(second := run("dev", "d", *model))
     assert "until now STAND-INS served coder" in second.log.read_text()
 

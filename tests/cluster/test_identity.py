@@ -122,7 +122,7 @@ async def test_a_later_cell_waits_to_be_admitted_and_is_born_with_no_shards(file
     config, ledgers = file("a", 2), fresh(2)
     cluster = await start(config.of_cell(0), ledgers[:1])
     ledgers[0].apply([], [Put(LINEAGE, b"kept")])
-    await Membership(ledgers[0], "i").change_setting("x", b"1")
+    await Membership(ledgers[0], "i").change_settings({"x": b"1"}, 1.0)
     joining = asyncio.create_task(join(config, [config.nodes[1]], ledgers, {}))
     assert not (await asyncio.wait([joining], timeout=0.05))[0] and not ledgers[1].items
     for _ in range(2):

@@ -9,8 +9,8 @@ import pytest
 from stoker import sim
 from stoker.cluster import admin
 from stoker.cluster.data.backup import back_up, restore, summarise
+from stoker.cluster.data.served_with import record_served_with
 from stoker.cluster.data.shape import check_shape
-from stoker.cluster.data.usage import record_usage
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.host.storage.records import head_key, row_key
@@ -44,14 +44,14 @@ def test_a_tenant_s_sessions_are_not_served_without_tokens(tmp_path, age_s):
     path = unrecorded_backup(tmp_path / "backup", "acme", age_s)
     asyncio.run(restore([ledger := MemoryLedger()], PLAIN, path))
     with pytest.raises(ConfigError, match=r"had tenants with tokens \(acme\)"):
-        asyncio.run(record_usage(ledger, PLAIN, serves_clients=True))
+        asyncio.run(record_served_with(ledger, PLAIN, serves_clients=True))
 
 
 def test_an_open_cluster_s_backup_needs_no_settings(tmp_path):
     path = unrecorded_backup(tmp_path / "backup", age_s=300)
     config = ClusterConfig(app="", shards=2, data=str(tmp_path))
     assert "`retention_s`" in asyncio.run(admin.restore_backup(config, path))
-    summarise(path).usage.after(PLAIN, serves_clients=True)
+    summarise(path).served.after(PLAIN, serves_clients=True)
 
 
 def test_results_that_have_outlived_the_default_are_not_deleted_unasked(tmp_path, monkeypatch):

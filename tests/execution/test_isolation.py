@@ -152,5 +152,5 @@ def test_a_tenant_is_kept_apart_for_longer_after_a_severe_incident():
 
 def test_a_file_that_asks_for_agents_in_the_host_s_process_is_refused_with_the_fix(tmp_path):
     (path := tmp_path / "cluster.toml").write_text('app = "app.py"\ntrust_agents = true')
-    with pytest.raises(ConfigError, match=r"cluster\.toml: `trust_agents` .* Delete that line"):
+    with pytest.raises(ConfigError, match=r"cluster\.toml: unknown key `trust_agents`"):
         parse_config(path)

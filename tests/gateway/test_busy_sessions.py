@@ -304,7 +304,7 @@ def test_a_session_that_fails_under_a_waiting_request_ends_it_at_once(monkeypatc
 
     async def scenario(c):
         (waiting,) = await hang(c)
-        monkeypatch.setattr(agent._Desk, "take", broken)
+        monkeypatch.setattr(agent._RequestHandler, "take", broken)
         for request in asyncio.create_task(c.ask(say("next"))), waiting:
             with pytest.raises(Conflict, match="failed"):
                 await asyncio.wait_for(request, 2)

@@ -8,7 +8,7 @@ import pytest
 
 from stoker.cluster.members import force_start
 from stoker.ledger.interface import LedgerUnavailable
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from tests.cluster.test_member_states import supervisor_in
 from tests.ledger import conftest as ledger_fixtures
 from tests.ledger import test_evidence
@@ -57,7 +57,7 @@ async def assert_commits_after_starting(trio, until, name, patience_s=3):
 async def assert_commits(trio, patience_s):
     done = None
     with suppress(LedgerUnavailable):
-        done = await patiently(partial(trio.client.txn, [], []), patience_s)
+        done = await with_retries(partial(trio.client.txn, [], []), patience_s)
     assert done
 
 

@@ -17,7 +17,7 @@ from stoker.ledger.binary import etcd_version, find_etcd
 from stoker.ledger.checksums import unseal
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.member import etcd_command, etcd_environment
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -46,19 +46,19 @@ class Members(LocalCluster):
     async def write(self, count, size=10):
         for _ in range(count):
             put = Put(b"data/%06d" % next(self._keys), b"v" * size)
-            await patiently(partial(self.client.txn, [], [put]), 60)
+            await with_retries(partial(self.client.txn, [], [put]), 60)
             self.confirmed[put.key] = put.value
 
     async def put_bare(self, key, value):
         """As an earlier release did."""
         request = pb.TxnRequest(success=[pb.RequestOp(put=pb.PutRequest(key=key, value=value))])
-        await patiently(partial(self.client.channel.call, "KV/Txn", request, pb.TxnResponse, 10))
+        await with_retries(partial(self.client.channel.call, "KV/Txn", request, pb.TxnResponse, 10))
 
     async def read(self):
         """Through a new client, since one that has seen more would refuse an older ledger."""
         reader = EtcdLedger(self.config.ledgers[0], self.config.tls)
         try:
-            return dict((await patiently(partial(reader.read, [Range.prefix(b"data/")]), 60))[0])
+            return dict((await with_retries(partial(reader.read, [Range.prefix(b"data/")]), 60))[0])
         finally:
             await reader.close()
 
@@ -99,7 +99,7 @@ class Members(LocalCluster):
     async def copy_of(self, name):
         """What this member alone answers, once clients may use it."""
         channel = self.client.channels[self.members.index(name)]
-        await patiently(channel.commit_nothing, 60)
+        await with_retries(channel.commit_nothing, 60)
         data = Range.prefix(b"data/")
         request = pb.RangeRequest(key=data.start, range_end=data.end, serializable=True)
         reply = await channel.call("KV/Range", request, pb.RangeResponse, 60)
@@ -111,7 +111,7 @@ class Members(LocalCluster):
             channel = self.client.channel
             return await channel.call("Cluster/MemberList", pb.Empty(), pb.MemberListResponse, 5)
 
-        return (await patiently(listing, 60)).members
+        return (await with_retries(listing, 60)).members
 
     def wipe(self, name):
         if (self.data / name).exists():

@@ -21,7 +21,7 @@ from stoker.blobs.names import name_blob
 from stoker.cluster import members
 from stoker.cluster.configuration import credentials
 from stoker.cluster.configuration.layout import free_port
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from tests.ledger.test_supervisor import give_small_disk
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
@@ -66,7 +66,7 @@ async def test_blobs_need_a_majority_to_be_written_and_one_whole_copy_to_be_read
     await until(lambda: on_disk(trio, A) == blobs)
     with pytest.raises(BlobMissing):
         await client.get([*some_blobs("never")])
-    await patiently(partial(client.delete, [*some_blobs("first")]))
+    await with_retries(partial(client.delete, [*some_blobs("first")]))
     await until(lambda: is_listed(client, sorted(some_blobs("paused"))))
     trio.crash(B, C)
     assert await client.get([*blobs]) == [*blobs.values()]
@@ -145,7 +145,7 @@ async def test_a_forced_start_finds_the_blobs_that_its_log_names(trio, until):
     await trio.copy_of(C)
     os.kill(trio.pids(C)[1], signal.SIGSTOP)  # Its etcd misses the commits that free the blobs.
     await trio.write(200)
-    await patiently(partial(trio.client.blobs.delete, [*blobs]))
+    await with_retries(partial(trio.client.blobs.delete, [*blobs]))
     assert (await trio.client.blobs.members())[C].blobs == len(blobs)
     trio.crash(A, B, C)
     trio.wipe(A)
@@ -244,4 +244,4 @@ async def test_the_members_report_the_quota_so_that_hosts_need_no_restart(make_m
 
     cluster = make_members(1, limit)
     await cluster.bring_up()
-    assert await patiently(cluster.client.blobs.space) == (0, 100 << 20)
+    assert await with_retries(cluster.client.blobs.space) == (0, 100 << 20)

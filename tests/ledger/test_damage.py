@@ -11,7 +11,7 @@ import pytest
 
 from stoker.ledger.checksums import Damaged, seal, unseal
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.sqlite import SqliteLedger
 from stoker.ledger.supervisor.comparison import DataVerdict, judge
 from stoker.ledger.vetting import IDENTITY_KEY
@@ -69,7 +69,7 @@ async def test_guards_hold_on_values_with_and_without_a_checksum(make_members, m
 
 
 async def bill(members):
-    await patiently(partial(members.client.txn, [], [Put(KEY, BILL)]), 60)
+    await with_retries(partial(members.client.txn, [], [Put(KEY, BILL)]), 60)
     members.confirmed[KEY] = BILL
     await asyncio.gather(*map(members.copy_of, members.members))
 
@@ -95,7 +95,7 @@ async def test_a_flipped_bit_is_found_before_the_member_answers(make_members, co
 
 @pytest.mark.parametrize("value", ["founding", "identity"])
 async def test_damage_to_what_names_the_ledger_costs_only_the_damaged_member_its_disk(trio, value):
-    await patiently(partial(trio.client.txn, [], [Put(IDENTITY_KEY, b"some identity")]), 60)
+    await with_retries(partial(trio.client.txn, [], [Put(IDENTITY_KEY, b"some identity")]), 60)
     await bill(trio)
     text = {"founding": (await trio.reports())[A].log.founding, "identity": "some identity"}[value]
     seats = {name: await trio.member_id(name) for name in trio.members}
@@ -118,7 +118,7 @@ async def test_a_member_in_doubt_votes_but_serves_no_client_until_a_third_decide
     trio.start(B)
     await trio.write(3)
     with pytest.raises(LedgerUnavailable, match="has not vouched"):
-        await patiently(trio.client.channels[1].commit_nothing, 2)
+        await with_retries(trio.client.channels[1].commit_nothing, 2)
     assert await trio.read() == trio.confirmed
     trio.start(C)
     assert await trio.copy_of(B) == trio.confirmed
@@ -139,7 +139,7 @@ async def test_a_file_that_rots_under_the_leader_gives_no_wrong_answer_and_is_re
 
     async def replaced():
         trio.client._endpoint_selector.member = position
-        found = await patiently(partial(trio.client.read, [Range.key(KEY)]), 60)
+        found = await with_retries(partial(trio.client.read, [Range.key(KEY)]), 60)
         assert found == [[(KEY, BILL)]]
         status = await trio.client.channels[position].status()
         return status and status.header.member_id != seat

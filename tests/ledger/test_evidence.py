@@ -14,7 +14,7 @@ from stoker.cluster.machine.local import Launch
 from stoker.cluster.members import find_member
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import reports, wal
 from stoker.ledger.supervisor.folder import DiskStamp, MemberFolder
 from stoker.protocol import stored
@@ -319,10 +319,10 @@ async def test_a_client_that_slept_through_a_rollback_of_all_disks_notices(trio,
     await trio.bring_up()
     other = EtcdLedger(trio.config.ledgers[0])
     while other.revision <= trio.client.revision:
-        await patiently(partial(other.txn, [], [Put(b"other", b"")]), 60)
+        await with_retries(partial(other.txn, [], [Put(b"other", b"")]), 60)
     await other.close()
     with pytest.raises(LedgerUnavailable, match="gone back in time"):
-        await patiently(partial(trio.client.txn, [], []), 3)
+        await with_retries(partial(trio.client.txn, [], []), 3)
 
 
 @pytest.mark.parametrize(
@@ -379,7 +379,7 @@ async def test_a_supervisor_that_was_paused_as_its_etcd_died_still_proves_a_whol
 async def test_a_stop_is_proved_after_the_log_has_gone_on_in_another_segment(trio):
     trio.crash(C)
     while len(wal.segments(trio.data / B / "etcd")) < 2:
-        await patiently(partial(trio.client.txn, [], [Put(b"churn", os.urandom(900_000))]), 60)
+        await with_retries(partial(trio.client.txn, [], [Put(b"churn", os.urandom(900_000))]), 60)
     await trio.write(5)
     await trio.stop(B)
     trio.start(B)

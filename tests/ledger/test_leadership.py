@@ -12,11 +12,11 @@ from stoker.cluster.machine.local import Launch
 from stoker.cluster.members import find_member
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import sockets
+from stoker.ledger.supervisor.etcd_process import EtcdProcess, MemberSetting
 from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.leadership import SLOW_S, Leadership, faster_disks
 from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.raft_membership import RaftMembership
-from stoker.ledger.supervisor.tending import EtcdProcess, MemberSetting
 from stoker.ledger.wire import etcd_pb2 as pb
 
 

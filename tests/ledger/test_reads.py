@@ -8,7 +8,7 @@ from stoker.config import LedgerConfig, LedgerMember
 from stoker.ledger.checksums import seal
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.wire import etcd_pb2 as pb
 
 HEADER = pb.Header(cluster_id=1, revision=9, raft_term=2)
@@ -86,7 +86,7 @@ async def test_a_lone_members_answer_counts_once_it_has_taken_another_entry():
 
 async def test_a_member_without_a_majority_answers_no_read(trio):
     await trio.write(1)
-    await patiently(partial(trio.client.read, [Range.prefix(b"data/")]))
+    await with_retries(partial(trio.client.read, [Range.prefix(b"data/")]))
     trio.crash(*trio.members[1:])
     for _ in trio.members:
         with pytest.raises(LedgerUnavailable):

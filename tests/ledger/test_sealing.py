@@ -10,7 +10,7 @@ import pytest
 from stoker.ledger import sealing
 from stoker.ledger.checksums import is_bare, seal
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.sealing import seal_old_values
 from stoker.ledger.snapshot import HOLDS
 from stoker.ledger.sqlite import SqliteLedger
@@ -38,7 +38,7 @@ async def test_a_file_ledger_notices_damage_to_an_old_value_after_the_pass(tmp_p
 async def as_stored(members):
     request = pb.RangeRequest(key=DATA.start, range_end=DATA.end)
     call = partial(members.client.channel.call, "KV/Range", request, pb.RangeResponse, 60)
-    return {it.key: it.value for it in (await patiently(call, 60)).kvs}
+    return {it.key: it.value for it in (await with_retries(call, 60)).kvs}
 
 
 async def test_two_hosts_seal_every_value_with_a_member_away_and_undo_no_write(trio, monkeypatch):
@@ -53,7 +53,7 @@ async def test_two_hosts_seal_every_value_with_a_member_away_and_undo_no_write(t
         if changes and any(it.key == changes[0] for page in found for it in page.kvs):
             key = changes.pop(0)
             write = Put(key, b"\1new") if changes else Range.key(key)
-            await patiently(partial(ledger.txn, [], [write]), 60)
+            await with_retries(partial(ledger.txn, [], [write]), 60)
         return found
 
     monkeypatch.setattr(sealing, "_pages", overtaken)

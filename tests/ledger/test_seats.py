@@ -9,7 +9,7 @@ from stoker.cluster import members
 from stoker.cluster.configuration.layout import free_port
 from stoker.errors import ConfigError
 from stoker.ledger.interface import LedgerUnavailable
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.raft_membership import RaftMembership
 
@@ -41,7 +41,7 @@ async def rejoin_until_killed(cluster, name, changes):
     MemberFolder(cluster.data / name).mark_learner(MemberFolder(cluster.data / name).read_log())
     async with doomed(cluster, name, changes) as membership:
         with suppress(Killed):
-            await patiently(membership.reseat, 60)
+            await with_retries(membership.reseat, 60)
 
 
 async def voters(cluster):
@@ -90,7 +90,7 @@ async def test_a_replacement_survives_a_crash_of_all_after_each_step(make_member
     new.peer, new.client, new.supervisor = (f"127.0.0.1:{free_port()}" for _ in range(3))
     async with doomed(cluster, B, changes) as membership:
         with suppress(Killed):
-            await patiently(membership.evict_strangers, 60)
+            await with_retries(membership.evict_strangers, 60)
     assert await voters(cluster) >= count - 1
     await cluster.write(5)
     cluster.crash(*cluster.members)
@@ -119,7 +119,7 @@ async def test_replace_refuses_to_remove_a_voter_that_the_majority_needs(trio):
     config[1].peer, config[1].client = (f"127.0.0.1:{free_port()}" for _ in range(2))
     async with aclosing(RaftMembership(*config, None)) as membership:
         with pytest.raises(LedgerUnavailable, match=f"no majority without.*Start {B} first"):
-            await patiently(membership.evict_strangers, 3)
+            await with_retries(membership.evict_strangers, 3)
     await trio.write(1)
     assert await voters(trio) == 3
 
@@ -184,5 +184,5 @@ async def test_a_late_record_does_not_lower_a_members_mark(trio):
         async with aclosing(
             RaftMembership(*members.find_member(trio.config, B), None)
         ) as membership:
-            await patiently(lambda index=index, it=membership: it.record(index), 60)
-            assert (await patiently(membership.barrier, 60)).recorded_index == 10**9
+            await with_retries(lambda index=index, it=membership: it.record(index), 60)
+            assert (await with_retries(membership.barrier, 60)).recorded_index == 10**9

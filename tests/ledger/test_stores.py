@@ -12,7 +12,7 @@ from stoker.errors import ConfigError
 from stoker.host.storage.records import chunk_key, log_key, row_key
 from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, Guard, Put, Range
 from stoker.ledger.memory import MemoryLedger
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.snapshot import snapshot
 from stoker.ledger.sqlite import SqliteLedger
 
@@ -37,7 +37,7 @@ async def on_etcd(make_members, monkeypatch):
     )
     members = make_members(1)
     await members.bring_up()
-    await patiently(partial(members.client.read, [Range.key(b"any")]))
+    await with_retries(partial(members.client.read, [Range.key(b"any")]))
     return members.client
 
 
@@ -102,15 +102,15 @@ async def test_a_snapshot_outlasts_writes_and_holds_off_compaction(make_members,
     await single.bring_up()
     ledger, puts = single.client, [Put(b"a/%04d" % n, bytes(5000)) for n in range(2200)]
     for start in range(0, len(puts), TXN_OPS_MAX):
-        await patiently(partial(ledger.txn, [], puts[start : start + TXN_OPS_MAX]))
+        await with_retries(partial(ledger.txn, [], puts[start : start + TXN_OPS_MAX]))
     pages = snapshot(ledger)
     seen = await anext(pages)
     assert len(seen) < len(puts)
-    deleted = await patiently(partial(ledger.txn, [], [Range.prefix(b"a/")]))
+    deleted = await with_retries(partial(ledger.txn, [], [Range.prefix(b"a/")]))
 
     async def maintenance_ran_thrice():  # Each round writes once.
         await asyncio.sleep(0.2)
-        return (await patiently(partial(ledger.txn, [], []))).revision >= deleted.revision + 3
+        return (await with_retries(partial(ledger.txn, [], []))).revision >= deleted.revision + 3
 
     await until(maintenance_ran_thrice)
     assert seen + [item async for page in pages for item in page] == puts
@@ -127,13 +127,13 @@ async def test_a_backup_never_has_etcd_count_the_keys_of_two_shards(
     single = make_members(1)
     await single.bring_up()
     ledger, asked = single.client, []
-    await patiently(partial(check_shape, [ledger], 3))
+    await with_retries(partial(check_shape, [ledger], 3))
     keys = [
         key
         for n in range(3)
         for key in (log_key(n, 1), row_key(n, "session"), chunk_key(n, "session", 1, 0))
     ]
-    await patiently(partial(ledger.txn, [], [Put(key, b"v") for key in keys]))
+    await with_retries(partial(ledger.txn, [], [Put(key, b"v") for key in keys]))
     pages = ledger.pages
     monkeypatch.setattr(
         ledger, "pages", lambda spans, *a, **kw: asked.extend(spans) or pages(spans, *a, **kw)

@@ -10,7 +10,7 @@ import pytest
 from stoker.config import LedgerConfig
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.vetting import IDENTITY_KEY
@@ -33,7 +33,7 @@ async def test_a_foreign_member_in_the_file_is_never_used(trio, make_members):
     async with client_of(mixed) as ledger:
         with pytest.raises(LedgerUnavailable, match="belongs to another cluster"):
             await ledger.channels[0].look_up(b"data/a", 0, 60)
-        await patiently(partial(ledger.txn, [], [Put(b"data/a", b"1")]), 60)
+        await with_retries(partial(ledger.txn, [], [Put(b"data/a", b"1")]), 60)
         assert not (await ledger.health()).members[0].up
     assert (await trio.read(), await other.read()) == ({b"data/a": b"1"}, {})
     strangers = []
@@ -44,7 +44,7 @@ async def test_a_foreign_member_in_the_file_is_never_used(trio, make_members):
 async def test_a_client_writes_nothing_to_the_ledger_that_replaces_its_own(make_members, until):
     single, verdicts = make_members(1), []
     await single.bring_up()
-    await patiently(partial(single.client.txn, [], [Put(IDENTITY_KEY, b"old")]), 60)
+    await with_retries(partial(single.client.txn, [], [Put(IDENTITY_KEY, b"old")]), 60)
     single.client.insist_on(b"old", lambda _, why: verdicts.append(why))
     await single.write(1)
     single.crash(*single.members)
@@ -59,7 +59,7 @@ async def test_a_client_writes_nothing_to_the_ledger_that_replaces_its_own(make_
     await until(partial(refused_because, "none of this cluster's data"))
     async with client_of(single.config.ledgers[0]) as restorer:
         while restorer.revision <= single.client.revision:  # So it does not look older.
-            await patiently(partial(restorer.txn, [], [Put(IDENTITY_KEY, b"new")]), 60)
+            await with_retries(partial(restorer.txn, [], [Put(IDENTITY_KEY, b"new")]), 60)
     await until(partial(refused_because, "now belongs to another cluster"))
     with pytest.raises(LedgerUnavailable, match="must restart"):
         await asyncio.wait_for(single.client.fail_if_rewound(), 60)

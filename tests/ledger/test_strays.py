@@ -14,7 +14,7 @@ from stoker.cluster.configuration.layout import free_port
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.snapshot import snapshot
 from stoker.ledger.supervisor.comparison import DataVerdict, examine
 from stoker.ledger.supervisor.raft_membership import RaftMembership
@@ -42,7 +42,7 @@ async def test_a_member_resumes_while_its_file_names_one_that_was_removed(trio):
     old = moved.peer, moved.client, moved.supervisor
     moved.peer, moved.client, moved.supervisor = (f"127.0.0.1:{free_port()}" for _ in old)
     async with aclosing(RaftMembership(ledger, moved, None)) as membership:
-        await patiently(membership.evict_strangers, 60)
+        await with_retries(membership.evict_strangers, 60)
     await trio.bring_up(C)
     trio.crash(A)
     moved.peer, moved.client, moved.supervisor = old
@@ -113,7 +113,7 @@ async def test_a_member_whose_file_claims_entries_yet_to_come_copies_the_ledger(
 async def stray(trio, until):
     """A follower that has skipped writes, since their guard failed on it alone. Its supervisor is
     paused, so that it stays in use."""
-    await patiently(partial(trio.client.txn, [], [Put(*GUARD)]), 60)
+    await with_retries(partial(trio.client.txn, [], [Put(*GUARD)]), 60)
     trio.confirmed[GUARD.key] = GUARD.value
     leader = await until(trio.ledger_leader)
     name = next(each for each in trio.members if each != leader)
@@ -122,13 +122,13 @@ async def stray(trio, until):
         await trio.write(20, size=4000)
         await until(lambda last=last: re.search(last, file.read_bytes()))
     for channel in trio.client.channels:
-        await patiently(channel.commit_nothing, 60)
+        await with_retries(channel.commit_nothing, 60)
     trio.signal(name, signal.SIGSTOP)
     assert trio.flip(name, GUARD.value)
     os.kill(trio.pids(name)[1], signal.SIGCONT)
     for number in range(50):
         put = Put(b"data/guarded/%d" % number, b"v")
-        assert (await patiently(partial(trio.client.txn, [GUARD], [put]), 60)).ok
+        assert (await with_retries(partial(trio.client.txn, [GUARD], [put]), 60)).ok
         trio.confirmed[put.key] = put.value
     return name
 

@@ -19,7 +19,7 @@ from stoker.cluster.machine.local import Launch
 from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import wal
 from stoker.ledger.supervisor.wal import read_log
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -93,7 +93,7 @@ async def test_bare_etcd_loses_confirmed_writes_to_an_old_disk(trio):
     trio.start_bare(B, C)
     assert await trio.read() == {}
     with pytest.raises(LedgerUnavailable, match="gone back in time"):
-        await patiently(lambda: trio.client.read([Range.key(b"any")]), 2)
+        await with_retries(lambda: trio.client.read([Range.key(b"any")]), 2)
 
 
 @pytest.mark.parametrize("damage", ["roll_back", "wipe"])
@@ -152,7 +152,7 @@ async def test_a_crash_of_all_while_one_is_rejoining(trio):
     trio.crash(B)
     membership = members.RaftMembership(*members.find_member(trio.config, B), None)
     members.MemberFolder(trio.data / B).mark_learner(None)
-    await patiently(membership.reseat)
+    await with_retries(membership.reseat)
     await membership.aclose()
     trio.crash(A, C)
     await trio.bring_up()
@@ -295,7 +295,7 @@ async def test_a_ledger_full_of_live_data_says_so_and_makes_room_for_deleting(
 
     await until(full_for_good, 120)
     deletion = [Range.prefix(b"live/"), Put(b"head", b"as every write of a host has")]
-    await patiently(lambda: group.client.txn([], deletion), 120)
+    await with_retries(lambda: group.client.txn([], deletion), 120)
     await group.write(5)
     assert await group.read() == group.confirmed
 

@@ -8,10 +8,10 @@ import pytest
 
 from stoker.cluster.members import find_member
 from stoker.ledger.supervisor import wal
+from stoker.ledger.supervisor.etcd_process import EtcdProcess, MemberSetting
 from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.raft_membership import RaftMembership
 from stoker.ledger.supervisor.tail import Tail
-from stoker.ledger.supervisor.tending import EtcdProcess, MemberSetting
 from stoker.ledger.wire import etcd_pb2 as pb
 
 A = "ledger-0-0"
@@ -71,7 +71,7 @@ async def test_a_full_segment_is_the_last_only_if_no_other_was_begun(
 
 
 async def test_a_segment_that_is_begun_during_the_stop_is_followed(stopped, monkeypatch, until):
-    monkeypatch.setattr("stoker.ledger.supervisor.tending._STOP_GRACE_S", 120)
+    monkeypatch.setattr("stoker.ledger.supervisor.etcd_process._STOP_GRACE_S", 120)
     folder, cut = stopped.folder, "exec 3>1-9.wal; cat ../../../records >&3"
     child = await writer(
         folder, f"trap '{cut}' TERM; echo; while read -t 0.05; (($? > 1)); do :; done"

@@ -10,9 +10,9 @@ from stoker.config import ClusterConfig
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Log, StartMode, SupervisorReport
+from stoker.ledger.supervisor.etcd_process import MemberSetting
 from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.shell import Supervisor
-from stoker.ledger.supervisor.tending import MemberSetting
 from stoker.ledger.supervisor.witnesses import WitnessedStop, Witnesses
 
 

@@ -37,3 +37,17 @@ def test_two_successors_are_refused(tmp_path):
 def test_a_failed_import_is_placed_in_the_apps_own_file(tmp_path):
     with pytest.raises(ConfigError, match=r"release\.py, line 3"):
         load(tmp_path, "import json\njson.loads('{')")
+
+
+@pytest.mark.parametrize("union", ["Cat | Dog", "list[int] | list[str]", "Decimal | str"])
+def test_a_union_that_cannot_be_read_names_its_fix(union, tmp_path):
+    source = f"""
+from dataclasses import make_dataclass
+from decimal import Decimal
+Cat, Dog = make_dataclass("Cat", [("name", str)]), make_dataclass("Dog", [("name", str)])
+app = App("a")
+@app.tool
+def feed(pet: {union}) -> None: ...
+"""
+    with pytest.raises(ConfigError, match=r"annotations of feed .* Pydantic models that have tags"):
+        load(tmp_path, source)

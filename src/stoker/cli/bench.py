@@ -10,17 +10,16 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 import click
 
+from stoker.cli.options import FILE, FOLDER, Command, stacked
+
 if TYPE_CHECKING:
     from stoker.bench.curves.rows import RunRow
     from stoker.bench.runs import RunRequest
 
-Command = Callable[..., None]
 
 COUNT = click.IntRange(1)
 SEED = click.IntRange(0, 2**63 - 1)
 POSITIVE = click.FloatRange(0, 1e6, min_open=True)
-FOLDER = click.Path(file_okay=False, path_type=Path)
-FILE = click.Path(dir_okay=False, path_type=Path)
 
 _NUMBERS_MAX = 10_000
 
@@ -37,23 +36,14 @@ def _numbers(ctx: click.Context, param: click.Parameter, value: str | None) -> l
     return list(dict.fromkeys(numbers))
 
 
-def _options(*decorators: Callable[[Command], Command]) -> Callable[[Command], Command]:
-    def decorate(command: Command) -> Command:
-        for decorator in reversed(decorators):
-            command = decorator(command)
-        return command
-
-    return decorate
-
-
 _sets = click.option("--set", "sets", multiple=True, metavar="KEY=VALUE", help="Override one key.")
-_sizes = _options(
+_sizes = stacked(
     click.option("--scale", type=POSITIVE, default=1.0, help="Multiply instances and sessions."),
     click.option("--speed", type=POSITIVE, default=1.0, help="Divide every duration."),
     _sets,
 )
-_scenario = _options(click.argument("scenario"), _sizes)
-_one_run = _options(
+_scenario = stacked(click.argument("scenario"), _sizes)
+_one_run = stacked(
     click.option(
         "--policy", help="aware (the default), sticky, blind, pooled or MODULE:ATTRIBUTE."
     ),
@@ -61,16 +51,16 @@ _one_run = _options(
     click.option("--seed", type=int, help="Override the scenario's seed."),
 )
 _rig = click.option("--rig", is_flag=True, help="Simulate only the policy and the instances.")
-_sim = _options(
+_sim = stacked(
     click.option("--sim", is_flag=True, help="Run on a virtual clock and network."), _rig
 )
 _out = click.option("--out", type=FOLDER, required=True, help="The folder to write to.")
-_results = _options(
+_results = stacked(
     click.option("--jobs", type=COUNT, default=1, help="How many runs go at once."),
     click.option("--results", type=FILE, help="The file of rows.  [default: OUT/results.jsonl]"),
     _out,
 )
-_many_runs = _options(_scenario, _sim, _results)
+_many_runs = stacked(_scenario, _sim, _results)
 
 
 def _need_extra(module: str = "numpy") -> None:

@@ -10,13 +10,10 @@ from typing import Any, Literal
 import click
 from click.core import ParameterSource
 
+from stoker.cli.options import FILE, FOLDER, Command, stacked
 from stoker.config import DEFAULT_PORT, InstanceConfig
 
-_Command = Callable[..., None]
-
-_FILE = click.Path(dir_okay=False, path_type=Path)
-_FOLDER = click.Path(file_okay=False, path_type=Path)
-config_argument = click.argument("config", type=_FILE)
+config_argument = click.argument("config", type=FILE)
 
 
 def _pools(_: object, __: object, values: tuple[str, ...]) -> dict[str, list[str]]:
@@ -29,11 +26,11 @@ def _pools(_: object, __: object, values: tuple[str, ...]) -> dict[str, list[str
     return pools
 
 
-def _option(name: str, default: object, text: str, **more: Any) -> Callable[[_Command], _Command]:
+def _option(name: str, default: object, text: str, **more: Any) -> Callable[[Command], Command]:
     return click.option(name, default=default, show_default=bool(default), help=text, **more)
 
 
-def model_options(command: _Command) -> _Command:
+def model_options(command: Command) -> Command:
     """Passes the command `models`, a list of instances."""
 
     @_option(
@@ -93,23 +90,20 @@ def model_options(command: _Command) -> _Command:
     return run
 
 
-def _one_machine_options(command: _Command) -> _Command:
-    for decorator in (
-        _option("--restore", None, "Fill a new data folder from this backup.", type=_FILE),
-        _option("--policy", None, "aware (in a new folder), sticky, blind, or MODULE:NAME."),
-        _option(
-            "--sandboxes",
-            None,
-            "How many run tools; 2 for each cell in a new folder.",
-            type=click.IntRange(1, 64),
-        ),
-        model_options,
-        _option("--port", DEFAULT_PORT, "For clients; 0 picks one.", type=click.IntRange(0, 65535)),
-        _option("--data", "stoker-data", "Sessions are kept here.", type=_FOLDER),
-        click.argument("app"),
-    ):
-        command = decorator(command)
-    return command
+_one_machine_options = stacked(
+    click.argument("app"),
+    _option("--data", "stoker-data", "Sessions are kept here.", type=FOLDER),
+    _option("--port", DEFAULT_PORT, "For clients; 0 picks one.", type=click.IntRange(0, 65535)),
+    model_options,
+    _option(
+        "--sandboxes",
+        None,
+        "How many run tools; 2 for each cell in a new folder.",
+        type=click.IntRange(1, 64),
+    ),
+    _option("--policy", None, "aware (in a new folder), sticky, blind, or MODULE:NAME."),
+    _option("--restore", None, "Fill a new data folder from this backup.", type=FILE),
+)
 
 
 @click.command()
@@ -130,7 +124,7 @@ def up(**options: Any) -> None:
     from stoker.cluster.machine import onebox
     from stoker.cluster.nodes import runtime
 
-    runtime.run(onebox.up(onebox.Wishes(**options), click.echo))
+    runtime.run(onebox.up(onebox.StartOptions(**options), click.echo))
 
 
 @click.command()
@@ -148,7 +142,7 @@ def dev(**options: Any) -> None:
     runtime.settle_interpreter()
     os.environ.setdefault("STOKER_LOG_LEVEL", "warning")
     logs.configure("dev")
-    runtime.run(onebox.dev(onebox.Wishes(**options), click.echo))
+    runtime.run(onebox.dev(onebox.StartOptions(**options), click.echo))
 
 
 @click.command()
@@ -169,7 +163,7 @@ def node(config: Path, name: str, embedded: bool) -> None:
 @click.argument("app")
 @click.argument("machines", nargs=-1, required=True)
 @model_options
-@_option("--out", "stoker-cluster/cluster.toml", "In a folder with no code.", type=_FILE)
+@_option("--out", "stoker-cluster/cluster.toml", "In a folder with no code.", type=FILE)
 @_option("--cells", 1, "Parts with their own ledger and nodes.", type=click.IntRange(1))
 def init(
     app: str, machines: tuple[str, ...], models: list[InstanceConfig], out: Path, cells: int
@@ -223,7 +217,7 @@ def token(config: Path, tenant: str, operator: bool) -> None:
 
 @click.command()
 @config_argument
-@click.argument("file", type=_FILE)
+@click.argument("file", type=FILE)
 def backup(config: Path, file: Path) -> None:
     """Save a running cluster's data, from every cell, to FILE."""
     from stoker.cluster import admin
@@ -234,7 +228,7 @@ def backup(config: Path, file: Path) -> None:
 
 @click.command()
 @config_argument
-@click.argument("file", type=_FILE)
+@click.argument("file", type=FILE)
 def restore(config: Path, file: Path) -> None:
     """Fill a new ledger from the backup in FILE.
 

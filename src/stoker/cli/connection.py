@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any
 import click
 from click.core import ParameterSource
 
+from stoker.cli.options import stacked
 from stoker.config import DEFAULT_PORT, NodeConfig, split_address
 from stoker.errors import ConfigError, StokerError, Unauthorized, Unavailable
 
@@ -85,10 +86,7 @@ def connected(command: Callable[..., None]) -> Callable[..., None]:
         with client:
             _run_with_hints(command, client, options)
 
-    decorated: Callable[..., None] = run
-    for option in reversed(_OPTIONS):
-        decorated = option(decorated)
-    return decorated
+    return stacked(*_OPTIONS)(run)
 
 
 def _run_with_hints(command: Callable[..., None], client: Client, options: dict[str, Any]) -> None:

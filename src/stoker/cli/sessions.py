@@ -15,7 +15,7 @@ import msgspec
 from stoker.cli.connection import connected
 from stoker.cli.text import echo, echo_json, echo_table, echo_value
 from stoker.cli.timeline import echo_chats, echo_timeline
-from stoker.cli.tokens import Floor
+from stoker.cli.tokens import Interleaver
 from stoker.errors import BadRequest, Unavailable
 from stoker.limits import VALUE_BYTES_MAX
 from stoker.observe.wording import duration, state_of
@@ -147,20 +147,20 @@ def _follow(session: Session, after: int, tokens: bool, as_json: bool) -> None:
     from stoker.client import Question
     from stoker.workflow.encoding.clients import read_output
 
-    floor = Floor()
+    interleaver = Interleaver()
     try:
         for item in session.stream(after=after) if tokens else session.events(after=after):
             if as_json:
                 echo_json(item)
             elif isinstance(item, Provisional):
-                echo(floor.hear(item, time.monotonic()), err=True, nl=False)
+                echo(interleaver.hear(item, time.monotonic()), err=True, nl=False)
             else:
-                echo(floor.clear(), err=True, nl=False)
+                echo(interleaver.clear(), err=True, nl=False)
                 echo_value(item.value)
                 if isinstance(item, Question):
                     echo(_how_to_answer(session, item), err=True)
     finally:
-        echo(floor.clear(), err=True, nl=False)
+        echo(interleaver.clear(), err=True, nl=False)
     status = session.status()
     if as_json:
         echo_json(status)
@@ -321,7 +321,7 @@ def show(
         echo_timeline(timeline, every)
 
 
-def _steering(verb: str, text: str) -> click.Command:
+def _control_command(verb: str, text: str) -> click.Command:
     @click.command(verb, help=text)
     @_SESSION
     @connected
@@ -340,7 +340,7 @@ def _echo_state(status: Status, as_json: bool) -> None:
 
 COMMANDS = [
     *(start, follow, send, questions, answer, result, list_sessions, show, drop_events),
-    _steering("cancel", "Cancel a session's agent, and let it clean up."),
-    _steering("close", "End a session now, running none of its code."),
-    _steering("resume", "Replay a parked session again."),
+    _control_command("cancel", "Cancel a session's agent, and let it clean up."),
+    _control_command("close", "End a session now, running none of its code."),
+    _control_command("resume", "Replay a parked session again."),
 ]

@@ -5,7 +5,7 @@ from stoker.protocol.requests import Provisional
 QUIET_S = 0.5
 
 
-class Floor:
+class Interleaver:
     """One call has the floor and is shown as it comes. The others wait until it falls quiet."""
 
     def __init__(self) -> None:

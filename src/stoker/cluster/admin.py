@@ -24,7 +24,7 @@ from stoker.cluster.configuration.tomlfile import naming
 from stoker.cluster.configuration.validation import listeners, validate
 from stoker.cluster.data import backup
 from stoker.cluster.data.ledgers import open_ledgers
-from stoker.cluster.data.usage import check_stays_closed
+from stoker.cluster.data.served_with import check_stays_closed
 from stoker.cluster.nodes.dryrun import check_engines, check_policy
 from stoker.cluster.nodes.preflight import check_certificate
 from stoker.cluster.nodes.private import check_apart_from_app
@@ -46,21 +46,21 @@ async def take_backup(config: ClusterConfig, path: Path) -> str:
 
 async def restore_backup(config: ClusterConfig, path: Path) -> str:
     async with open_ledgers(config) as ledgers:
-        header, usage = await backup.restore(ledgers, config, path)
+        header, served = await backup.restore(ledgers, config, path)
     taken = datetime.fromtimestamp(header.taken_at, UTC)
     said = f"Restored the ledger as it was at {taken:%Y-%m-%d %H:%M:%S} UTC, as a new cluster."
-    if usage.tenants is None and not config.token_holders:
+    if served.tenants is None and not config.token_holders:
         said += (
             "\nThe backup names no tenant, and this cluster has none, so it is open to every user "
             "of the machine. `stoker token` adds one."
         )
-    if not usage.limits_s.get("retention_s") and not config.states("retention_s"):
+    if not served.limits_s.get("retention_s") and not config.states("retention_s"):
         said += (
             "\nThe backup does not say how long its results were to be kept. This cluster keeps "
             f"them for {config.retention_s:g} s, unless you set `retention_s`."
         )
     try:
-        check_stays_closed(usage.tenants or {}, config)
+        check_stays_closed(served.tenants or {}, config)
     except ConfigError as error:
         said += f"\nHosts will not start yet: {error}."
     return said

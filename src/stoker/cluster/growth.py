@@ -23,7 +23,7 @@ from stoker.host.operations.totals import USED, Adder
 from stoker.host.storage.bills import BILLS
 from stoker.host.storage.records import HEADS, Head
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.membership import Membership
 from stoker.protocol import stored
 from stoker.protocol.cells import TableEntry
@@ -114,7 +114,7 @@ class CellAdmin:
         entry = TableEntry(1 + max(cell.plan.at_us for cell in survey.cells.values()), plan)
         for cell in survey.cells:
             settings = Membership(self._ledgers[cell], secrets.token_hex(6)).settings
-            await patiently(partial(settings.merge, {PLAN_SETTING: entry}))
+            await with_retries(partial(settings.merge, {PLAN_SETTING: entry}))
 
     def capacity(self, cell: int) -> int:
         """Its model servers in the file, or if some cell has none, its instances of any kind."""
@@ -145,7 +145,7 @@ class CellAdmin:
         if survey.plan is None or cell in survey.plan.cells:
             raise Conflict(f"another command has given cell {cell} shards again, so it stays")
         ledger, heir = self._ledgers[cell], self._ledgers[min(survey.plan.cells)]
-        await patiently(partial(_hand_over_usage, ledger, cell, heir))
+        await with_retries(partial(_hand_over_usage, ledger, cell, heir))
         await dismiss({each: self._ledgers[each] for each in survey.cells}, cell)
 
     async def survey(self) -> Survey:
@@ -161,7 +161,7 @@ class CellAdmin:
     async def _look(self, cell: int) -> Cell | Unavailable | None:
         """None if it has not been added."""
         try:
-            return await patiently(partial(self._read, cell), ANSWER_S)
+            return await with_retries(partial(self._read, cell), ANSWER_S)
         except LedgerUnavailable as error:
             return error
 

@@ -9,7 +9,7 @@ from stoker.blobs.interface import MemberState
 from stoker.config import ClusterConfig, LedgerConfig, LedgerMember, split_address
 from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import StartMode, SupervisorReport
 from stoker.ledger.supervisor.folder import OVERRIDE_S, MemberFolder
@@ -64,9 +64,9 @@ def _blob_state(blobs: MemberState | None) -> str:
 
 async def replace(config: ClusterConfig, name: str) -> str:
     async with aclosing(RaftMembership(*find_member(config, name), config.tls)) as membership:
-        if await patiently(membership.replaces_one):
+        if await with_retries(membership.replaces_one):
             await membership.ledger.blobs.await_copies()
-        evicted = await patiently(membership.evict_strangers)
+        evicted = await with_retries(membership.evict_strangers)
     done = f"Removed the member at {evicted[0]}." if evicted else "There is no member to remove."
     return f"{done} Once {name} is started, it catches up and then votes."
 

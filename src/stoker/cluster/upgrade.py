@@ -43,7 +43,7 @@ def check_cluster(file: Path, app: str) -> UpgradeFindings:
 def check_backup(path: Path, app: str) -> UpgradeFindings:
     """Raises `ConfigError` for an app that hosts or sandboxes would refuse."""
     loaded = load_app(app)
-    check_import(ClusterConfig(app=app, tenants=backup.summarise(path).usage.tenants or {}))
+    check_import(ClusterConfig(app=app, tenants=backup.summarise(path).served.tenants or {}))
     header, ledger = backup.load(path)
     return check_sessions(live_sessions(ledger, header.shards), loaded)
 

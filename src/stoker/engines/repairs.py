@@ -101,7 +101,7 @@ def _repairs(words: str, final: bool) -> Iterator[_Repair]:
     if _BAD_ARGUMENTS.search(words):
         yield _wrap_arguments
     if _BAD_NAME.search(words):
-        yield _mend_names
+        yield _fix_names
     if _EMPTY.search(words):
         yield _fill
     if _UNKNOWN_FIELD.search(words):
@@ -140,7 +140,7 @@ def _fill(message: Fields) -> None:
         message["content"] = "(no reply)"
 
 
-def _mend_names(message: Fields) -> None:
+def _fix_names(message: Fields) -> None:
     for call in _calls(message):
         if isinstance(name := call["function"].get("name"), str):
             call["function"]["name"] = _NOT_IN_A_NAME.sub("_", name)[:_NAME_CHARS_MAX]

@@ -64,7 +64,7 @@ class _RequestLines:
         return len(data)
 
 
-class _Desk:
+class _RequestHandler:
     def __init__(self, memory: Memory, pause_s: float) -> None:
         self.memory = memory
         self.intake = Intake(pause_s)
@@ -233,29 +233,34 @@ class _Desk:
 @app.agent(name=orders.AGENT)
 async def serve(quiet_s: float, memory: Memory | None = None) -> None:
     """After `quiet_s` to twice that with no request, drop the chats and release their caches."""
-    desk = _Desk(memory or Memory(), quiet_s * PAUSE_SHARE)
-    calls = desk.calls.futures
+    handler = _RequestHandler(memory or Memory(), quiet_s * PAUSE_SHARE)
+    calls = handler.calls.futures
     alarm: asyncio.Task[None] | None = None
     order: Future[Order] | None = None
     taken = 0
-    while not desk.may_shed:
-        if order is None and desk.reads:
+    while not handler.may_shed:
+        if order is None and handler.reads:
             order = verbs.receive(Order)
-        watched: list[asyncio.Future[Any] | None] = [desk.full, order, alarm, desk.intake.pause]
-        watched += calls.values() if desk.weight >= 1 else ()
+        watched: list[asyncio.Future[Any] | None] = [
+            handler.full,
+            order,
+            alarm,
+            handler.intake.pause,
+        ]
+        watched += calls.values() if handler.weight >= 1 else ()
         await asyncio.wait([each for each in watched if each], return_when="FIRST_COMPLETED")
-        if desk.full.done():
-            desk.full.result()
+        if handler.full.done():
+            handler.full.result()
         if order and order.done():
             if order.exception() is None:
-                desk.take(order.result())
+                handler.take(order.result())
             order = None
-        desk.admit()
-        if alarm and alarm.done() and taken == desk.taken and not calls:
+        handler.admit()
+        if alarm and alarm.done() and taken == handler.taken and not calls:
             break
         if alarm is None or alarm.done():
-            alarm, taken = asyncio.create_task(asyncio.sleep(quiet_s)), desk.taken
+            alarm, taken = asyncio.create_task(asyncio.sleep(quiet_s)), handler.taken
     if order:
         order.cancel()
-    await desk.hand_back()
-    verbs.restart(quiet_s, desk.memory)
+    await handler.hand_back()
+    verbs.restart(quiet_s, handler.memory)

@@ -82,7 +82,7 @@ class Follower:
     async def _follow(self) -> None:
         try:
             while True:
-                self._show(await patiently(self._sessions, self._request))
+                self._show(await ask_with_retries(self._sessions, self._request))
         except StokerError as error:
             for waiter in self.waiters.values():
                 waiter.error = error
@@ -122,7 +122,7 @@ class Follower:
                 self._unclaimed.append(piece)
 
 
-async def patiently(
+async def ask_with_retries(
     sessions: Sessions, request: Request, turn: asyncio.Lock | None = None
 ) -> Reply:
     """Every request is safe to repeat, and an unchanged client may not know to. `turn` is held

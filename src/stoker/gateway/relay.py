@@ -18,7 +18,7 @@ from stoker.api.exchange import recut
 from stoker.errors import Conflict, Gone, NotFound, Refused, StokerError, Unavailable
 from stoker.gateway import echoes
 from stoker.gateway.bodies import ChatRequest
-from stoker.gateway.followers import Follower, Waiter, decode_notice, patiently
+from stoker.gateway.followers import Follower, Waiter, ask_with_retries, decode_notice
 from stoker.gateway.ids import ClientIdentity, hashed, session_id, spare_ids
 from stoker.gateway.orders import (
     AGENT,
@@ -147,7 +147,7 @@ class RequestRelay:
 
         async def send(suffix: str, order: Order, turn: asyncio.Lock | None = None) -> None:
             id = f"{request.id}-{attempt}{suffix}"
-            await patiently(self._sessions, _send(session, id, order), turn)
+            await ask_with_retries(self._sessions, _send(session, id, order), turn)
 
         if sum(map(len, lines)) + len(lines) <= PART_BYTES:
             request.text = b"".join(_ended(lines)).decode()
@@ -197,7 +197,7 @@ class RequestRelay:
         opening = rq.Open(name, tenant, AGENT, self._args, self._tickets.get(name, ""))
         opening.under_way, opening.exclusive = under_way, exclusive
         try:
-            status = await patiently(self._sessions, opening)
+            status = await ask_with_retries(self._sessions, opening)
         except Refused as refusal:
             self._tickets[name] = refusal.ticket
             self._tickets.move_to_end(name)
@@ -210,7 +210,7 @@ class RequestRelay:
 
     async def _read(self, session: str, tenant: str, after: int, generation: str = "") -> rq.Events:
         poll = rq.ReadEvents(session, tenant, after, generation=generation)
-        page = await patiently(self._sessions, poll)
+        page = await ask_with_retries(self._sessions, poll)
         assert isinstance(page, rq.Events)
         return page
 
@@ -223,7 +223,7 @@ class RequestRelay:
         """No client waits for it, so it outlasts any outage."""
         while True:
             try:
-                await patiently(self._sessions, request)
+                await ask_with_retries(self._sessions, request)
             except Unavailable:
                 continue
             except StokerError:

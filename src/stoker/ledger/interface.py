@@ -95,6 +95,10 @@ class Ledger(Protocol):
     async def close(self) -> None: ...
 
 
+async def read_key(ledger: Ledger, key: bytes) -> bytes | None:
+    return dict((await ledger.read([Range.key(key)]))[0]).get(key)
+
+
 def check_txn(guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range]) -> int:
     """Return the transaction's size in bytes. Passing a limit is the caller's bug."""
     size = sum(len(first) + len(second) for first, second in writes)

@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping
 
 from xxhash import xxh3_64_digest
 
-from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range
+from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range, read_key
 from stoker.protocol import stored
 from stoker.protocol.cells import TableEntry
 
@@ -55,7 +55,7 @@ class Replica:
         """It supersedes what this ledger has, whatever the clocks say. Read it back to see it."""
         key, at_us = self._key(name), int((time.time() if at is None else at) * 1e6)
         while True:
-            before = dict((await self._ledger.read([Range.key(key)]))[0]).get(key)
+            before = await read_key(self._ledger, key)
             last_us = stored.decode(before, TableEntry).at_us if before else 0
             put = Put(key, stored.encode(TableEntry(max(at_us, last_us + 1), value or b"")))
             if (await self._ledger.txn([Guard(key, before)], [put, *self._versions()])).ok:

@@ -11,7 +11,7 @@ T = TypeVar("T")
 _RETRY_S = 0.1
 
 
-async def patiently(
+async def with_retries(
     call: Callable[[], Awaitable[T]],
     timeout_s: float = 15.0,
     unless: type[Unavailable] | tuple[()] = (),

@@ -12,7 +12,13 @@ from collections.abc import Sequence
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.checksums import is_bare, seal
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, Ledger, LedgerUnavailable, Range
+from stoker.ledger.interface import (
+    TXN_BYTES_MAX,
+    TXN_OPS_MAX,
+    Ledger,
+    LedgerUnavailable,
+    read_key,
+)
 from stoker.ledger.sqlite import SqliteLedger
 from stoker.ledger.supervisor.maintenance import is_tight
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -54,8 +60,7 @@ async def seal_old_values(ledger: Ledger) -> None:
 async def _seal_replicas(ledger: EtcdLedger) -> None:
     expected, limit, quota_bytes, room = None, 1, 0, 0.0
     while True:
-        (found,) = await ledger.read([Range.key(CURSOR_KEY)])
-        if (cursor := dict(found).get(CURSOR_KEY)) == _END:
+        if (cursor := await read_key(ledger, CURSOR_KEY)) == _END:
             return
         if cursor != expected:  # Another host may be at it, and is left to it while it gets on.
             expected, room = cursor, 0

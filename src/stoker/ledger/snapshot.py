@@ -11,7 +11,7 @@ from stoker.ledger import checksums
 from stoker.ledger.channel import Channel
 from stoker.ledger.etcd import EtcdLedger, shows
 from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.protocol import stored
 
@@ -35,11 +35,11 @@ async def snapshot(ledger: Ledger, cuts: Iterable[bytes] = ()) -> AsyncIterator[
             yield items
         return
     key = HOLDS + secrets.token_hex(8).encode()
-    revision, anchor = await patiently(partial(_moment, ledger, key))
+    revision, anchor = await with_retries(partial(_moment, ledger, key))
     for span in _pieces(set(cuts)):
         async for _, items in ledger.pages([span], revision, attempts=30, anchor=anchor):
             yield items
-            await patiently(partial(_hold, ledger, key, revision))
+            await with_retries(partial(_hold, ledger, key, revision))
     with suppress(LedgerUnavailable):
         await ledger.txn([], [Range.key(key)])
 

@@ -28,7 +28,7 @@ class Retry(IntEnum):
     FREE = 2
     """The instance failed (down, overloaded, lease lost): try again, elsewhere if possible."""
     PARK = 3
-    """The code must be mended: commit nothing, park the session, and try again once it resumes."""
+    """The code must be fixed: commit nothing, park the session, and try again once it resumes."""
 
 
 class Failure(Struct):

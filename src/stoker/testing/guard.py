@@ -62,7 +62,7 @@ def without_tools_globals(call: Awaitable[Any]) -> Awaitable[Any]:
     return stepwise(call, hide, show)
 
 
-class Company:
+class ConcurrentCalls:
     """The calls of tools and methods that are under way."""
 
     def __init__(self) -> None:

@@ -10,9 +10,9 @@ import msgspec
 
 from stoker.errors import Conflict
 from stoker.protocol.outcomes import Failure, OutcomeStatus, Result, Timing
+from stoker.testing.host import EPOCH, RehearsalHost, RehearsedAgent
 from stoker.testing.runner import RehearsalRunner
 from stoker.testing.scripts import ModelRequest, Script, ScriptedModels
-from stoker.testing.stage import EPOCH, Player, Stage
 from stoker.workflow.app import App
 from stoker.workflow.calls import FROM_THE_USER, CallKind, RunStart
 from stoker.workflow.encoding.clients import write_arguments, write_message
@@ -51,11 +51,13 @@ class Rehearsal:
         self._models = ScriptedModels(models or {})
         self._inbox: list[bytes] = []
         self._answers: dict[int, bytes] = {}
-        self._stage = Stage(self._runner.loop, app, self._models, tools or {}, crash, may_remember)
+        self._host = RehearsalHost(
+            self._runner.loop, app, self._models, tools or {}, crash, may_remember
+        )
         start = RunStart("rehearsal", "rehearsal", tenant, "0", name, data, EPOCH)
-        self._root = Player(self._stage, start, lambda _: None)
+        self._root = RehearsedAgent(self._host, start, lambda _: None)
         with self._runner.entered():
-            self._stage.soon(self._root.begin)
+            self._host.soon(self._root.begin)
         try:
             self._runner.run(self._settle())
         except BaseException:
@@ -71,7 +73,7 @@ class Rehearsal:
     def close(self) -> None:
         self._root.close()
         self._runner.close()
-        self._stage.objects.end()
+        self._host.objects.end()
 
     @property
     def state(self) -> Literal["waiting", "done", "failed", "cancelled"]:
@@ -97,22 +99,22 @@ class Rehearsal:
     @property
     def events(self) -> list[Any]:
         """What has been emitted, as plain JSON values."""
-        return self._stage.events
+        return self._host.events
 
     @property
     def questions(self) -> dict[int, Any]:
         """The open ones, as plain JSON values, by their `seq`."""
-        return {seq: self.events[seq - 1] for seq in self._stage.questions.values()}
+        return {seq: self.events[seq - 1] for seq in self._host.questions.values()}
 
     @property
     def calls(self) -> list[str]:
         """The tools, methods, model pools and agents that were called, in the order started."""
-        return self._stage.calls
+        return self._host.calls
 
     @property
     def shown(self) -> dict[str, str]:
         """What tools have given to `stoker.show`, by label. Without one it is under `""`."""
-        return self._stage.shown
+        return self._host.shown
 
     @property
     def requests(self) -> list[ModelRequest]:
@@ -123,7 +125,7 @@ class Rehearsal:
     def elapsed_s(self) -> float:
         """Virtual time since the session opened."""
         with self._runner.entered():
-            return self._stage.wall() - EPOCH
+            return self._host.wall() - EPOCH
 
     def send(self, value: Any) -> None:
         """Send a message, and run until the session waits again."""
@@ -134,13 +136,13 @@ class Rehearsal:
 
     def answer(self, question: int, value: Any) -> None:
         """Answer one of `questions`, and run until the session waits again."""
-        stage, answer = self._stage, write_message(value, "the answer")
-        for (player, index), seq in list(stage.questions.items()):
+        host, answer = self._host, write_message(value, "the answer")
+        for (agent, index), seq in list(host.questions.items()):
             if seq == question:
-                stage.app.check_message(player.run, index, answer)
+                host.app.check_message(agent.run, index, answer)
                 self._answers[seq] = answer
                 with self._runner.entered():
-                    stage.soon(player.commit, index, Result(OutcomeStatus.OK, answer, Timing()))
+                    host.soon(agent.commit, index, Result(OutcomeStatus.OK, answer, Timing()))
         if question not in self._answers:
             raise Conflict(f"question {question} is not open: it was withdrawn, or was never asked")
         if self._answers[question] != answer:
@@ -155,26 +157,26 @@ class Rehearsal:
     def cancel(self) -> None:
         """Cancel the session, and let it clean up."""
         with self._runner.entered():
-            self._stage.soon(self._root.stop)
+            self._host.soon(self._root.stop)
         self._runner.run(self._settle())
 
     async def _settle(self) -> None:
-        stage, root = self._stage, self._root
+        host, root = self._host, self._root
         await asyncio.sleep(0)
-        while stage.error is None:
+        while host.error is None:
             waits = {*root.waits()} - {CallKind.SLEEP}
             receive = next(
                 (call for call in root.out.values() if call.kind is CallKind.RECEIVE), None
             )
-            if not stage.queued and receive is not None and self._inbox:
+            if not host.queued and receive is not None and self._inbox:
                 message = self._inbox.pop(0)
-                stage.app.check_message(root.run, receive.index, message)
+                host.app.check_message(root.run, receive.index, message)
                 root.commit(receive.index, Result(OutcomeStatus.OK, message, Timing()))
-            elif not stage.queued and ((waits and waits <= {*FROM_THE_USER}) or not root.out):
+            elif not host.queued and ((waits and waits <= {*FROM_THE_USER}) or not root.out):
                 await asyncio.sleep(0)  # A step that has just parked reports that a turn later.
-                if stage.error is None:
+                if host.error is None:
                     return
             else:
-                stage.changed.clear()
-                await stage.changed.wait()
-        raise stage.error
+                host.changed.clear()
+                await host.changed.wait()
+        raise host.error

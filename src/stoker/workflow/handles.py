@@ -85,7 +85,7 @@ class _Invocation(Work):
             outcome = self.signature.result.accept(entry.value, self.signature.result_what)
         except StokerError as error:
             if self.call.lent:  # To fail it would say that the object is unchanged.
-                reason = f"{error}, though its shared object has kept the call. Mend that type"
+                reason = f"{error}, though its shared object has kept the call. Fix that type"
                 self.target._run.abandon_step(Parked(f"{reason}, then resume the session"))
             raise
         if (target := self.call.object) is not None:

@@ -15,7 +15,7 @@ from typing import Any, Protocol, TypeVar
 from stoker.blobs.interface import BlobMissing, Blobs
 from stoker.blobs.names import name_blob, parse_layer
 from stoker.errors import TooLarge
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.protocol import stored
 from stoker.protocol.outcomes import Holds, Result
 from stoker.workflow.keeping import Directory
@@ -115,7 +115,7 @@ class DurableDirectory:
 
     async def _get(self, names: list[str]) -> list[bytes]:
         names = [f"{self._shard}/{name}" for name in names]
-        return await patiently(lambda: self._blobs.get(names), inf, unless=BlobMissing)
+        return await with_retries(lambda: self._blobs.get(names), inf, unless=BlobMissing)
 
     async def _load(self, root: str) -> list[Layer]:
         if not root:
@@ -144,7 +144,7 @@ class DurableDirectory:
             blob = await self._offload(compress, pack)
             name = name_blob(self._shard, f"{prefix}{number:x}", blob)
             names[number] = name.partition("/")[2]
-            await patiently(lambda: self._blobs.put({name: blob}), inf)
+            await with_retries(lambda: self._blobs.put({name: blob}), inf)
 
         with closing(packs):
             async with _pipeline() as start:

@@ -13,7 +13,6 @@ from msgspec.structs import astuple, replace
 from stoker.cluster.configuration.tomlfile import convert, naming, read_toml
 from stoker.cluster.configuration.validation import validate
 from stoker.config import ClusterConfig, TlsConfig
-from stoker.errors import ConfigError
 
 _REWRITTEN = (
     b"# `stoker up` and `dev` write this again at each start. They keep settings, not comments.\n"
@@ -31,12 +30,7 @@ def read_config(path: Path, embedded: bool = False) -> ClusterConfig:
 def parse_config(path: Path) -> ClusterConfig:
     """As `read_config`, but the file need only have the right keys and types."""
     with naming(path):
-        if "trust_agents" in (table := read_toml(path)):
-            raise ConfigError(
-                "`trust_agents` is no longer a setting, since agents always run in worker "
-                "processes. Delete that line"
-            )
-        config = convert(table, ClusterConfig)
+        config = convert(read_toml(path), ClusterConfig)
     folder = path.resolve().parent
     config.data = _beside(folder, config.data)
     config.app = absolute_app(config.app, folder)

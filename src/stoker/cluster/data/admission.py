@@ -4,27 +4,27 @@ from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 
-from stoker.cluster.data.shape import SHAPE_KEY, Shape, read_key, read_shape
-from stoker.cluster.data.usage import USAGE_KEY
+from stoker.cluster.data.served_with import SERVED_WITH_KEY
+from stoker.cluster.data.shape import SHAPE_KEY, Shape, read_shape
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.host.cluster.atlas import Atlas
 from stoker.host.storage.privacy import PRIVATE_KEY
-from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range, read_key
+from stoker.ledger.retry import with_retries
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.membership import LINEAGE, TICKET_KEY, Membership
 from stoker.protocol import stored
 from stoker.protocol.cells import Card
 from stoker.protocol.sharding import encode_owned
 
-_FACTS = (USAGE_KEY, LINEAGE, PRIVATE_KEY, TICKET_KEY)
+_FACTS = (SERVED_WITH_KEY, LINEAGE, PRIVATE_KEY, TICKET_KEY)
 """They are true of the whole cluster, and each cell reads its own copy."""
 
 
 async def admit(config: ClusterConfig, ledgers: Mapping[int, Ledger], cell: int) -> None:
     """The cell begins with no shards, and its nodes stop waiting. It is safe to repeat."""
-    await patiently(partial(_admit, config, ledgers, cell))
+    await with_retries(partial(_admit, config, ledgers, cell))
 
 
 async def _admit(config: ClusterConfig, ledgers: Mapping[int, Ledger], cell: int) -> None:
@@ -53,9 +53,9 @@ async def _admit(config: ClusterConfig, ledgers: Mapping[int, Ledger], cell: int
 async def dismiss(ledgers: Mapping[int, Ledger], cell: int) -> None:
     """For a cell that has no shards. No host asks it anything again."""
     first, *rest = (Atlas(ledger) for other, ledger in ledgers.items() if other != cell)
-    await patiently(partial(first.set_retired, cell, True))
+    await with_retries(partial(first.set_retired, cell, True))
     for atlas in rest:
-        await patiently(partial(atlas.table.merge, first.table.entries))
+        await with_retries(partial(atlas.table.merge, first.table.entries))
 
 
 async def elder(ledgers: Mapping[int, Ledger], cell: int) -> Ledger | None:
@@ -84,7 +84,7 @@ async def copy_facts(source: Ledger, ledger: Ledger, cell: int) -> None:
     await (theirs := Membership(source, "")).refresh()
     await Membership(ledger, f"cell-{cell}").settings.merge(theirs.settings.entries)
     puts = [Put(*it) for found in await source.read([*map(Range.key, _FACTS)]) for it in found]
-    await ledger.txn([Guard(USAGE_KEY, None)], puts)
+    await ledger.txn([Guard(SERVED_WITH_KEY, None)], puts)
 
 
 def mixed(cell: int, problem: str) -> ConfigError:

@@ -26,10 +26,10 @@ from stoker.cluster.data.backup_file import (
     writing_records,
 )
 from stoker.cluster.data.identity import RUNNING_NODES, ClusterIdentity
-from stoker.cluster.data.inference import infer_usage
+from stoker.cluster.data.inference import infer_served_with
 from stoker.cluster.data.resharding import reshard
-from stoker.cluster.data.shape import SHAPE_KEY, Shape, read_key
-from stoker.cluster.data.usage import EVIDENCE, USAGE_KEY, ServedWith
+from stoker.cluster.data.served_with import EVIDENCE, SERVED_WITH_KEY, ServedWith
+from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.host.moving.turns import TURN_KEY, hold_moves
@@ -46,9 +46,10 @@ from stoker.ledger.interface import (
     Put,
     Range,
     Write,
+    read_key,
 )
 from stoker.ledger.memory import MemoryLedger
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.snapshot import DATA, snapshot
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.membership import DRAINING, LINEAGE, VERSION
@@ -61,14 +62,14 @@ _SHARD_RANGES_MAX = 64
 """Short ranges spare the ledger, but each takes round trips of its own."""
 _SESSIONS = (Range.key(UPTIME_KEY), *map(Range.prefix, (HEADS, b"log/", b"row/")))
 _STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY), Range.key(TURN_KEY))
-_WRITTEN = (*_STAMPS, Range.key(USAGE_KEY), Range.key(LINEAGE))
+_WRITTEN = (*_STAMPS, Range.key(SERVED_WITH_KEY), Range.key(LINEAGE))
 _NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))
 """The restored cluster has nodes of its own, and the restore writes the rest anew."""
 
 
 class BackupSummary(NamedTuple):
     header: Header
-    usage: ServedWith
+    served: ServedWith
 
 
 async def back_up(
@@ -170,14 +171,16 @@ def summarise(path: Path) -> BackupSummary:
     assert isinstance(header, Header)
     SavedBlobs(path).check()
     evidence = _items_in(EVIDENCE, path)
-    usage = ServedWith.read(evidence)
-    if USAGE_KEY not in dict(evidence) and not usage.real_pools:
-        usage = replace(usage, pools_unknown=True)
-    if not usage.limits_s:
-        usage = infer_usage(usage, header.shards, _items_in(_SESSIONS, path), header.taken_at)
+    served = ServedWith.read(evidence)
+    if SERVED_WITH_KEY not in dict(evidence) and not served.real_pools:
+        served = replace(served, pools_unknown=True)
+    if not served.limits_s:
+        served = infer_served_with(
+            served, header.shards, _items_in(_SESSIONS, path), header.taken_at
+        )
     if header.token_digests is not None:
-        usage = usage.keeping_tokens(header.token_digests)
-    return BackupSummary(header, usage)
+        served = served.keeping_tokens(header.token_digests)
+    return BackupSummary(header, served)
 
 
 def load(path: Path) -> tuple[Header, MemoryLedger]:
@@ -199,7 +202,7 @@ def _items_in(spans: Sequence[Range], path: Path) -> Items:
 
 async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) -> BackupSummary:
     """Fill ledgers that no node has used, as a new cluster. Nodes refuse them until it is done."""
-    header, usage = summary = summarise(path)
+    header, served = summary = summarise(path)
     shapes = header.shapes
     if (cells := [it.position for it in shapes]) != config.cells or config.shards % header.shards:
         raise ConfigError(
@@ -207,7 +210,7 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
             f"has {config.shards} in {config.cells}. Set `shards = {header.shards}` in it, or a "
             "multiple of that, with a [[ledgers]] table for each of the backup's cells"
         )
-    usage.check_keeps_as_long(config)
+    served.check_keeps_as_long(config)
     if config.shards > header.shards:
         with TemporaryDirectory() as folder:
             reshard(path, split := Path(folder, path.name), config.shards)
@@ -217,7 +220,7 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
     unfinished = stamps[0] is not None and stored.decode(stamps[0], Shape).restoring
     # The membership's version names the backup until the first node enrols, and so replaces it.
     receipt = Put(VERSION, stored.encode(_digest(path)))
-    running = [await patiently(partial(ledger.read, RUNNING_NODES)) for ledger in ledgers]
+    running = [await with_retries(partial(ledger.read, RUNNING_NODES)) for ledger in ledgers]
     found = {item for spans in running for item in chain(*spans)}
     if (any(stamps) and not unfinished) or any(key != VERSION for key, _ in found):
         if all(stamps) and found == {(receipt.key, receipt.value)}:
@@ -239,7 +242,7 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
             for batch in _batches([each for each in record.items if not _in(_NOT_RESTORED, each)]):
                 await _write(ledgers[record.position], mark, batch, mark)
     lineage = Put(LINEAGE, stored.encode(secrets.token_hex(4)))
-    facts: list[Write] = [Put(USAGE_KEY, stored.encode(usage)), lineage, receipt]
+    facts: list[Write] = [Put(SERVED_WITH_KEY, stored.encode(served)), lineage, receipt]
     identity = Put(IDENTITY_KEY, stored.encode(ClusterIdentity.draw(config)))
     for ledger, mark, shape in reversed(list(zip(ledgers, marks, shapes, strict=True))):
         stamp = stored.encode(shape)
@@ -258,7 +261,7 @@ async def _check_room(ledgers: Sequence[Ledger], path: Path) -> None:
         if isinstance(record, Page):
             sizes[record.position] += sum(len(key) + len(value) for key, value in record.items)
     for position, (ledger, size) in enumerate(zip(ledgers, sizes, strict=True)):
-        quota = (await patiently(ledger.health)).quota_bytes
+        quota = (await with_retries(ledger.health)).quota_bytes
         if quota and size > quota:
             raise ConfigError(
                 f"the backup holds {size:,} bytes for ledgers[{position}], whose `quota_bytes` is "
@@ -267,13 +270,13 @@ async def _check_room(ledgers: Sequence[Ledger], path: Path) -> None:
 
 
 async def _read_stamp(ledger: Ledger, key: bytes = SHAPE_KEY) -> bytes | None:
-    return await patiently(partial(read_key, ledger, key))
+    return await with_retries(partial(read_key, ledger, key))
 
 
 async def _write(ledger: Ledger, before: bytes | None, writes: list[Write], after: bytes) -> None:
     """The guard makes a repeat that lands after the restore harmless."""
     guard, check = Guard(SHAPE_KEY, before), Range.key(SHAPE_KEY)
-    done = await patiently(partial(ledger.txn, [guard], writes, [check]))
+    done = await with_retries(partial(ledger.txn, [guard], writes, [check]))
     if done.reads != [[(SHAPE_KEY, after)]]:
         raise ConfigError("a node or another restore is using this ledger: stop it, and try again")
 

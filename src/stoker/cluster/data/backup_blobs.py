@@ -12,7 +12,7 @@ from stoker.blobs.names import parse_name
 from stoker.cluster.data.backup_file import SavedBlobs
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Ledger
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 
 _BATCHES_A_CALL = 16
 
@@ -65,13 +65,13 @@ async def save_blobs(ledgers: Sequence[Ledger], names: Names, file: BinaryIO) ->
 
 
 async def _get(store: Blobs, names: list[str]) -> list[bytes]:
-    return await patiently(partial(store.get, names), unless=BlobMissing)
+    return await with_retries(partial(store.get, names), unless=BlobMissing)
 
 
 async def check_room(ledgers: Sequence[Ledger], names: Names) -> None:
     for position, (ledger, own) in enumerate(zip(ledgers, names, strict=False)):
         if size := sum(parse_name(name).size for name in own):
-            room = (await patiently(ledger.blobs.space)).quota_bytes
+            room = (await with_retries(ledger.blobs.space)).quota_bytes
             if size > room:
                 raise ConfigError(
                     f"the backup holds {size:,} bytes of blobs for ledgers[{position}], whose "
@@ -82,7 +82,7 @@ async def check_room(ledgers: Sequence[Ledger], names: Names) -> None:
 
 async def restore_blobs(ledgers: Sequence[Ledger], saved: SavedBlobs) -> None:
     for store, batch in _calls(ledgers, saved.by_ledger):
-        await patiently(partial(store.put, {name: saved[name] for name in batch}))
+        await with_retries(partial(store.put, {name: saved[name] for name in batch}))
 
 
 def _calls(ledgers: Sequence[Ledger], names: Names) -> Iterator[tuple[Blobs, list[str]]]:

@@ -5,7 +5,7 @@ from math import inf
 from msgspec.structs import replace
 
 from stoker.api.checks import DEFAULT_TENANT
-from stoker.cluster.data.usage import ServedWith
+from stoker.cluster.data.served_with import ServedWith
 from stoker.config import ClusterConfig, TenantConfig
 from stoker.host.shards.expiry import has_expired, seems_idle
 from stoker.host.storage.chunks import read_log
@@ -18,7 +18,7 @@ _LATE_S = 3600.0
 """A session that has outlived a limit by this much was not just about to be removed."""
 
 
-def infer_usage(usage: ServedWith, shards: int, items: Items, taken_at: float) -> ServedWith:
+def infer_served_with(served: ServedWith, shards: int, items: Items, taken_at: float) -> ServedWith:
     """`items` are the uptime, heads, rows and logs. A limit that is known only to be longer than
     the default is infinite, and a tenant whose token is not known has none."""
     heads, defaults = dict(items), ClusterConfig(app="")
@@ -40,6 +40,6 @@ def infer_usage(usage: ServedWith, shards: int, items: Items, taken_at: float) -
                 limits_s["retention_s"] = inf
             if seems_idle(row, uptime_s - _LATE_S, defaults):
                 limits_s["idle_expiry_s"] = inf
-    if usage.tenants is None and (named := sorted(tenants - {DEFAULT_TENANT, ""})):
-        usage = replace(usage, tenants={name: TenantConfig() for name in named})
-    return replace(usage, limits_s=usage.limits_s or limits_s)
+    if served.tenants is None and (named := sorted(tenants - {DEFAULT_TENANT, ""})):
+        served = replace(served, tenants={name: TenantConfig() for name in named})
+    return replace(served, limits_s=served.limits_s or limits_s)

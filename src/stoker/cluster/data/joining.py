@@ -9,19 +9,18 @@ from typing import NamedTuple
 
 from stoker.cluster.data.admission import copy_facts, elder, mixed, refuse_if_lost
 from stoker.cluster.data.identity import RUNNING_NODES, ClusterIdentity, Mark
+from stoker.cluster.data.served_with import SERVED_WITH_KEY, record_served_with
 from stoker.cluster.data.shape import (
     SHAPE_KEY,
     check_shape,
-    read_key,
     read_shape,
     stamp_once,
     until_answered,
 )
-from stoker.cluster.data.usage import USAGE_KEY, record_usage
 from stoker.config import ClusterConfig, NodeConfig
 from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.interface import Guard, Ledger, Put, Range
+from stoker.ledger.interface import Guard, Ledger, Put, Range, read_key
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.membership import DRAINING, TICKET_KEY, EnrolledNode, Membership
 from stoker.net.ports import check_free
@@ -70,7 +69,7 @@ async def join(
     if len(ledgers) > 1:
         await until_answered(partial(_part_from_the_others, config, by_cell, cell, membership))
     serves_clients = any(node.role == "host" for node in nodes)
-    await until_answered(partial(record_usage, ledger, config, serves_clients))
+    await until_answered(partial(record_served_with, ledger, config, serves_clients))
     for mark in marks:
         mark.set(identity.id)
     return Joined(identity.id, shape.ledgers)
@@ -85,7 +84,7 @@ async def start_afresh(config: ClusterConfig, *ledgers: Ledger) -> None:
     for cell, ledger in enumerate(ledgers):
         if cell:
             await until_answered(partial(copy_facts, ledgers[0], ledger, cell))
-        await until_answered(partial(record_usage, ledger, config, True))
+        await until_answered(partial(record_served_with, ledger, config, True))
         guard = Guard(IDENTITY_KEY, await _read_identity(ledger))  # So a late repeat does nothing.
         membership = Membership(ledger, "")
         await until_answered(membership.refresh)
@@ -155,7 +154,7 @@ async def _part_from_the_others(
 ) -> None:
     """A node may have served another cell, as every node of release 0.4.0 served the first."""
     ledger, own = ledgers[cell], config.of_cell(cell)
-    if await read_key(ledger, USAGE_KEY) is None and (source := await elder(ledgers, cell)):
+    if await read_key(ledger, SERVED_WITH_KEY) is None and (source := await elder(ledgers, cell)):
         await (theirs := Membership(source, "")).refresh()
         for name in theirs.draining & {each.name for each in own.nodes + own.instances}:
             await membership.set_draining(name, True)

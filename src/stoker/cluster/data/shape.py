@@ -8,8 +8,8 @@ from typing import TypeVar
 from msgspec import Struct
 
 from stoker.errors import ConfigError
-from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range, read_key
+from stoker.ledger.retry import with_retries
 from stoker.protocol import stored
 
 log = logging.getLogger(__name__)
@@ -61,10 +61,6 @@ async def read_shape(ledger: Ledger) -> Shape:
     return stored.decode(await read_key(ledger, SHAPE_KEY) or b"", Shape)
 
 
-async def read_key(ledger: Ledger, key: bytes) -> bytes | None:
-    return dict((await ledger.read([Range.key(key)]))[0]).get(key)
-
-
 async def stamp_once(ledger: Ledger, key: bytes, value: T) -> T:
     """Store the value unless the key has one, and return what it then has."""
     write = partial(
@@ -77,6 +73,6 @@ async def until_answered(call: Callable[[], Awaitable[T]]) -> T:
     """Repeat a call for as long as the ledger takes to come up, and log why it has not."""
     while True:
         try:
-            return await patiently(call, _COMPLAINT_GAP_S)
+            return await with_retries(call, _COMPLAINT_GAP_S)
         except LedgerUnavailable as error:
             log.warning("waiting for the ledger", extra={"cause": str(error)})

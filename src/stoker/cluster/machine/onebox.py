@@ -31,9 +31,9 @@ from stoker.cluster.configuration.validation import validate
 from stoker.cluster.data.backup import summarise
 from stoker.cluster.data.joining import start_afresh
 from stoker.cluster.data.ledgers import open_ledgers
+from stoker.cluster.data.served_with import ServedWith, read_evidence
 from stoker.cluster.data.shape import until_answered
-from stoker.cluster.data.usage import ServedWith, read_evidence
-from stoker.cluster.machine import carrying, folder
+from stoker.cluster.machine import carry_over, folder
 from stoker.cluster.machine.local import LocalCluster
 from stoker.cluster.machine.tenants import TenantWatch
 from stoker.cluster.nodes.dryrun import check_policy
@@ -59,7 +59,7 @@ _WATCH_S = 0.5
 
 
 @dataclass(frozen=True, kw_only=True)
-class Wishes:
+class StartOptions:
     """What the command line asked for. With None or no models, the folder's file decides."""
 
     app: str
@@ -77,10 +77,10 @@ class Wishes:
         return self.data / "cluster.toml"
 
 
-async def up(wishes: Wishes, say: Say) -> None:
+async def up(options: StartOptions, say: Say) -> None:
     """Run each node as its own process, until cancelled."""
     find_etcd()
-    async with _configured(wishes, say, embedded=False) as config:
+    async with _configured(options, say, embedded=False) as config:
         # A node that restarts must not apply edits that are meant for the next start.
         cluster = LocalCluster(config, file="cluster.running.toml")
         say(f"Starting {len(cluster.members)} ledger replicas and {len(cluster.nodes)} nodes.")
@@ -90,11 +90,11 @@ async def up(wishes: Wishes, say: Say) -> None:
         try:
             cluster.start(*cluster.members)
             await cluster.wait_ready()
-            await _open_data(wishes, config, say)
+            await _open_data(options, config, say)
             cluster.start()
             await cluster.wait_ready()
             say(f"Ready at {cluster.urls[0]}. Press Ctrl-C to stop.")
-            await _supervise(cluster, TenantWatch(wishes.file, config, say), say)
+            await _supervise(cluster, TenantWatch(options.file, config, say), say)
         finally:
             await cluster.stop()
 
@@ -113,14 +113,14 @@ async def _supervise(cluster: LocalCluster, tenants: TenantWatch, say: Say) -> N
                 cluster.start(name)
 
 
-async def dev(wishes: Wishes, say: Say) -> None:
+async def dev(options: StartOptions, say: Say) -> None:
     """Run every part in this process until cancelled."""
-    async with _configured(wishes, say, embedded=True) as config:
-        say(f"The ledger has one replica, in {wishes.data}. `stoker up` runs three.")
-        await _open_data(wishes, config, say)
+    async with _configured(options, say, embedded=True) as config:
+        say(f"The ledger has one replica, in {options.data}. `stoker up` runs three.")
+        await _open_data(options, config, say)
         url = f"{'https' if config.tls else 'http'}://{config.nodes[0].http}"
         announce = partial(say, f"Ready at {url}. Press Ctrl-C to stop.")
-        tenants = TenantWatch(wishes.file, config, say)
+        tenants = TenantWatch(options.file, config, say)
         while True:
             async with asyncio.TaskGroup() as tasks:
                 nodes = tasks.create_task(
@@ -133,14 +133,14 @@ async def dev(wishes: Wishes, say: Say) -> None:
                 nodes.cancel()
 
 
-async def _open_data(wishes: Wishes, config: ClusterConfig, say: Say) -> None:
-    if wishes.restore:
-        say(await restore_backup(config, wishes.restore))
+async def _open_data(options: StartOptions, config: ClusterConfig, say: Say) -> None:
+    if options.restore:
+        say(await restore_backup(config, options.restore))
     async with open_ledgers(config) as ledgers:
-        usage = ServedWith.read(await until_answered(partial(read_evidence, ledgers[0])))
-        _refuse_standins(usage, config)
-        for pool in dict.fromkeys(each.pool for each in carrying.real_models_of(config)):
-            if usage.real_pools.get(pool) is False:
+        served = ServedWith.read(await until_answered(partial(read_evidence, ledgers[0])))
+        _refuse_standins(served, config)
+        for pool in dict.fromkeys(each.pool for each in carry_over.real_models_of(config)):
+            if served.real_pools.get(pool) is False:
                 say(
                     f"Warning: until now STAND-INS served {pool}. Sessions that began on them keep "
                     "their made-up replies, and the real model will read those. To start clean, "
@@ -149,10 +149,10 @@ async def _open_data(wishes: Wishes, config: ClusterConfig, say: Say) -> None:
         await start_afresh(config, *ledgers)
 
 
-def _refuse_standins(usage: ServedWith, config: ClusterConfig) -> None:
+def _refuse_standins(served: ServedWith, config: ClusterConfig) -> None:
     for each in config.instances:
-        if each.engine == STANDIN_ENGINE and usage.may_be_real(each.pool):
-            used = "used" if each.pool in usage.real_pools else "may have used"
+        if each.engine == STANDIN_ENGINE and served.may_be_real(each.pool):
+            used = "used" if each.pool in served.real_pools else "may have used"
             raise ConfigError(
                 f"these sessions {used} a real model for {each.pool}, and stand-ins would give "
                 f"them made-up replies. Add --model {each.pool}=URL, or for new sessions on "
@@ -161,53 +161,55 @@ def _refuse_standins(usage: ServedWith, config: ClusterConfig) -> None:
 
 
 @contextlib.asynccontextmanager
-async def _configured(wishes: Wishes, say: Say, embedded: bool) -> AsyncIterator[ClusterConfig]:
+async def _configured(
+    options: StartOptions, say: Say, embedded: bool
+) -> AsyncIterator[ClusterConfig]:
     """The folder is locked, and stand-ins serve, for the length of the block."""
     async with contextlib.AsyncExitStack() as stack:
-        stack.enter_context(folder.locked(wishes.data))
-        stack.enter_context(noting_release(wishes.app, wishes.data))
-        pools = pools_of(wishes.app)  # What is slow comes before the file is read.
-        backup = summarise(wishes.restore) if wishes.restore else None
-        with editing(wishes.file):
-            document = _document(wishes.file)
+        stack.enter_context(folder.locked(options.data))
+        stack.enter_context(noting_release(options.app, options.data))
+        pools = pools_of(options.app)  # What is slow comes before the file is read.
+        backup = summarise(options.restore) if options.restore else None
+        with editing(options.file):
+            document = _document(options.file)
             has_file = document is not None
-            earlier = parse_config(wishes.file) if has_file else ClusterConfig(app="")
+            earlier = parse_config(options.file) if has_file else ClusterConfig(app="")
         hosts_before = sum(node.role == "host" for node in earlier.nodes) if earlier.ledgers else 0
         stated = earlier.shards if document and "shards" in document else None
-        ledgers, cells = [], wishes.cells or (backup.header.ledgers if backup else None)
+        ledgers, cells = [], options.cells or (backup.header.ledgers if backup else None)
         if earlier.ledgers or not embedded:
-            ledgers = folder.ledgers(wishes.data, earlier.ledgers, None if embedded else cells)
+            ledgers = folder.ledgers(options.data, earlier.ledgers, None if embedded else cells)
         cells = 1 if embedded else len(ledgers)
-        hosts = 1 if embedded else wishes.hosts or hosts_before or _HOSTS * cells
+        hosts = 1 if embedded else options.hosts or hosts_before or _HOSTS * cells
         base = replace(
             earlier,
-            app=absolute_app(wishes.app, Path.cwd()),
-            data=str(wishes.data.resolve()),
-            policy=wishes.policy or earlier.policy,
+            app=absolute_app(options.app, Path.cwd()),
+            data=str(options.data.resolve()),
+            policy=options.policy or earlier.policy,
             shards=folder.shards(
-                wishes.data, shards_for(hosts), stated, backup.header.shards if backup else None
+                options.data, shards_for(hosts), stated, backup.header.shards if backup else None
             ),
             ledgers=[] if embedded else ledgers,
         )
-        lent = backup.usage.lend_settings(base) if backup else {}
-        if lent and not folder.has_ledger(wishes.data):
+        lent = backup.served.lend_settings(base) if backup else {}
+        if lent and not folder.has_ledger(options.data):
             base = replace(base, **lent)
-            say(f"The backup's {' and '.join(lent)} are kept. They are now in {wishes.file}.")
+            say(f"The backup's {' and '.join(lent)} are kept. They are now in {options.file}.")
         if not embedded:
             stack.enter_context(folder.own_ledger(base))
-        models = await stack.enter_async_context(_models(wishes, pools, earlier, cells, say))
-        config = _lay_out(wishes, base, models, hosts)
-        with naming(wishes.file) if has_file else contextlib.nullcontext():
+        models = await stack.enter_async_context(_models(options, pools, earlier, cells, say))
+        config = _lay_out(options, base, models, hosts)
+        with naming(options.file) if has_file else contextlib.nullcontext():
             validate(config, embedded)
             check_policy(config)
         if backup:
-            _refuse_standins(backup.usage, config)
-        with editing(wishes.file):
-            if _document(wishes.file) != document:
-                raise ConfigError(f"{wishes.file} was changed during this start: start again")
+            _refuse_standins(backup.served, config)
+        with editing(options.file):
+            if _document(options.file) != document:
+                raise ConfigError(f"{options.file} was changed during this start: start again")
             if has_file:
-                _announce_differences(wishes.file, earlier, config, say)
-            write_config(config, wishes.file)
+                _announce_differences(options.file, earlier, config, say)
+            write_config(config, options.file)
         yield config
 
 
@@ -220,18 +222,18 @@ def _announce_differences(
     path: Path, earlier: ClusterConfig, config: ClusterConfig, say: Say
 ) -> None:
     kept = shutil.copyfile(path, path.with_suffix(".previous.toml"))
-    if found := list(carrying.differences(earlier, config)):
+    if found := list(carry_over.differences(earlier, config)):
         say("\n  ".join([f"This start changes {path}. The earlier file is {kept}.", *found]))
 
 
 def _lay_out(
-    wishes: Wishes, base: ClusterConfig, models: list[InstanceConfig], hosts: int
+    options: StartOptions, base: ClusterConfig, models: list[InstanceConfig], hosts: int
 ) -> ClusterConfig:
-    sandboxes = carrying.sandboxes_of(base)
+    sandboxes = carry_over.sandboxes_of(base)
     taken = {each.name for each in sandboxes}
     names = (name for n in count() if (name := f"sandbox-{n}") not in taken)
     cells = len(base.cells)
-    wanted = wishes.sandboxes or len(sandboxes) or _SANDBOXES * cells
+    wanted = options.sandboxes or len(sandboxes) or _SANDBOXES * cells
     sandboxes += [InstanceConfig(name=name, slots=SANDBOX_SLOTS) for name in islice(names, wanted)]
     del sandboxes[wanted:]
     if base.ledgers:
@@ -241,9 +243,9 @@ def _lay_out(
         config = plan(base, [[*models, *sandboxes]], hosts=1, globals=1, ledgers=0)
         for node in config.nodes[1:]:
             node.http = ""
-    config.nodes = carrying.carry_nodes(base.nodes, config.nodes)
-    if wishes.port:
-        _serve_clients_on(wishes.port, config.nodes[0])
+    config.nodes = carry_over.carry_nodes(base.nodes, config.nodes)
+    if options.port:
+        _serve_clients_on(options.port, config.nodes[0])
     return config
 
 
@@ -258,15 +260,15 @@ def _serve_clients_on(port: int, host: NodeConfig) -> None:
 
 @contextlib.asynccontextmanager
 async def _models(
-    wishes: Wishes, pools: list[str], earlier: ClusterConfig, cells: int, say: Say
+    options: StartOptions, pools: list[str], earlier: ClusterConfig, cells: int, say: Say
 ) -> AsyncIterator[list[InstanceConfig]]:
     """The model servers. Stand-ins serve for the length of the block."""
-    models = wishes.models or [m for m in carrying.real_models_of(earlier) if m.pool in pools]
+    models = options.models or [m for m in carry_over.real_models_of(earlier) if m.pool in pools]
     if models or not pools:
         await _check_models(models, pools)
-        if models and not wishes.models:
+        if models and not options.models:
             urls = ", ".join(f"{each.pool}={each.url}" for each in models)
-            say(f"No --model was given, so the servers in {wishes.file} are used: {urls}")
+            say(f"No --model was given, so the servers in {options.file} are used: {urls}")
         yield models
         return
     say(
@@ -280,7 +282,7 @@ async def _models(
         for pool in pools
         for n in range(_STANDINS_A_POOL * cells)
     ]
-    fleet = FleetSpec([Served(each.name, carrying.port_if_free(each.url)) for each in standins])
+    fleet = FleetSpec([Served(each.name, carry_over.port_if_free(each.url)) for each in standins])
     async with serving(fleet) as served:
         yield [replace(each, url=served[each.name]) for each in standins]
 

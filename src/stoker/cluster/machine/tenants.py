@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from stoker.cluster.configuration.configfile import read_config
 from stoker.cluster.configuration.inputs import read_limited
-from stoker.cluster.data.usage import check_stays_closed
+from stoker.cluster.data.served_with import check_stays_closed
 from stoker.cluster.nodes.release import check_same_release
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
@@ -59,5 +59,5 @@ class TenantWatch:
         if self.serving:
             self._say(f"The running cluster keeps its tenants, because {error}.")
         else:
-            self._say(f"A token is revoked. The nodes stop until the file is mended: {error}.")
+            self._say(f"A token is revoked. The nodes stop until the file is fixed: {error}.")
         return not self.serving

@@ -26,7 +26,7 @@ from stoker.gateway.routes import mount
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.node import Host
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.ledger.sealing import seal_old_values
 from stoker.membership import Membership
 from stoker.net.tcp import TcpEndpoint
@@ -66,7 +66,7 @@ async def run_nodes(
         for other in (each for each in ledgers if each is not ledger):
             await other.close()
         membership = Membership(ledger, "")
-        await patiently(membership.refresh)  # No node may accept a token that has been revoked.
+        await with_retries(membership.refresh)  # No node may accept a token that has been revoked.
         hosts = []
         for node in nodes:
             endpoint = TcpEndpoint(node.address, config.tls, cluster, cell)

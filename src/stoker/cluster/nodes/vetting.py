@@ -5,7 +5,7 @@ import asyncio
 from msgspec.structs import replace
 
 from stoker.cluster.configuration.validation import check_instance
-from stoker.cluster.data.usage import record_usage
+from stoker.cluster.data.served_with import record_served_with
 from stoker.cluster.nodes.dryrun import check_engines
 from stoker.config import STANDIN_ENGINE, ClusterConfig, InstanceConfig, NodeConfig
 from stoker.errors import ConfigError
@@ -44,4 +44,4 @@ class NodeVetting(ChangeChecks):
             )
         node = NodeConfig(name="", role="instances", address="", instances=[config])
         await check_engines(alone := replace(self._cluster, nodes=[node]))
-        await record_usage(self._ledger, alone, serves_clients=False)
+        await record_served_with(self._ledger, alone, serves_clients=False)

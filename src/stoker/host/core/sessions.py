@@ -307,7 +307,7 @@ class SessionHandler:
 
     def park(self, session: SessionState, reason: Parked) -> None:
         tree, blocking = session.tree, isinstance(reason, Blocking)
-        # Any other clean-up can still be finished, once its code has been mended.
+        # Any other clean-up can still be finished, once its code has been fixed.
         hopeless = blocking or (tree and tree.waking and tree.cancelled_unseen)
         if isinstance(reason, Unconfirmed):
             self._halt(session, str(reason))

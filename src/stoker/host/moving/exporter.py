@@ -23,7 +23,7 @@ from stoker.host.shards.recovery import Unreadable
 from stoker.host.shards.shard import Shard
 from stoker.host.storage.records import ENDINGS
 from stoker.ledger.interface import Ledger, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.limits import MIB
 from stoker.protocol import stored
 from stoker.protocol.bindings import binding_key
@@ -135,7 +135,7 @@ class Exporter:
                 await target.await_calm()
                 leaving = await self._prepare(leaving, transfer)
                 sealed = await self._seal(leaving, target, cell)
-                await patiently(partial(transfer.finish, sealed))
+                await with_retries(partial(transfer.finish, sealed))
 
     async def _movable(self, shards: list[Shard], target: TargetCell) -> list[Shard]:
         """Those whose sessions would run in the other cell as here. Raises if none would."""

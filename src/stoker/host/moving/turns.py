@@ -15,7 +15,7 @@ from stoker.errors import ConfigError, Unavailable
 from stoker.host.shards.heads import decode_head
 from stoker.host.storage.records import HEADS
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.protocol import stored
 
 TURN_KEY = b"moving/turn"
@@ -45,7 +45,7 @@ async def turn(ledger: Ledger, me: str) -> AsyncIterator[None]:
             with suppress(LedgerUnavailable):
                 await claim()
 
-    while not await patiently(claim, SILENCE_S):  # noqa: ASYNC110
+    while not await with_retries(claim, SILENCE_S):  # noqa: ASYNC110
         await asyncio.sleep(ASK_S)
     renewing = asyncio.create_task(renew())
     try:
@@ -60,7 +60,7 @@ async def turn(ledger: Ledger, me: str) -> AsyncIterator[None]:
 async def hold_moves(ledgers: Sequence[Ledger], me: str) -> AsyncIterator[None]:
     """Every shard is open in one cell, the same throughout the block, or it raises `Unavailable`.
     `me` is unique to the caller."""
-    departures = partial(patiently, partial(_departures, ledgers))
+    departures = partial(with_retries, partial(_departures, ledgers))
     async with AsyncExitStack() as turns:
         for ledger in ledgers if len(ledgers) > 1 else ():
             await turns.enter_async_context(turn(ledger, me))

@@ -16,7 +16,16 @@ from msgspec import Struct
 
 from stoker.errors import BadRequest, TooLarge
 from stoker.host.storage.bills import BILLS, UsageCounts, pack, unpack
-from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, Guard, Ledger, Put, Range, Write
+from stoker.ledger.interface import (
+    TXN_BYTES_MAX,
+    TXN_OPS_MAX,
+    Guard,
+    Ledger,
+    Put,
+    Range,
+    Write,
+    read_key,
+)
 from stoker.protocol import stored
 from stoker.protocol.operations import Used
 
@@ -45,10 +54,6 @@ class _Overtaken(Exception):
     """Another host adds the bills up too, or a transaction that had timed out has landed."""
 
 
-async def _value(ledger: Ledger, key: bytes) -> bytes | None:
-    return dict((await ledger.read([Range.key(key)]))[0]).get(key)
-
-
 def _prefix(month: str, tenant: str | None) -> bytes:
     return USED + (f"{month}/" if tenant is None else f"{month}/{tenant}/").encode()
 
@@ -69,7 +74,7 @@ class Adder:
         """All the bills that there are now. Raises `LedgerUnavailable`."""
         if self._idle and not (await self._ledger.read([Range.prefix(BILLS)]))[0]:
             return await asyncio.sleep(IDLE_S)
-        value = await _value(self._ledger, PROGRESS)  # All that is read later is at least as new.
+        value = await read_key(self._ledger, PROGRESS)  # All that is read later is at least as new.
         self._guard = Guard(PROGRESS, value)
         self._progress = stored.decode(value, _Progress) if value else _Progress()
         bills = dict((await self._ledger.read([Range.prefix(BILLS)]))[0])
@@ -149,7 +154,7 @@ class DirectBiller:
             self._bill = Put(BILLS + key, self._unbilled.take())
         while (bill := self._bill) is not None:
             receipt = Put(self._key, stored.encode(bill.key))
-            guard = Guard(self._key, await _value(self._ledger, self._key))
+            guard = Guard(self._key, await read_key(self._ledger, self._key))
             if (
                 guard.value == receipt.value
                 or (await self._ledger.txn([guard], [bill, receipt])).ok

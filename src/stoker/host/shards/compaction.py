@@ -363,7 +363,7 @@ class Compactor:
 
     async def move(self, id: str, row: Row, found: Items) -> bool:
         """Copy the chunks that an earlier format left in the ledger to blobs, as they are.
-        Damaged ones stay, so that they can be mended where they are."""
+        Damaged ones stay, so that they can be repaired where they are."""
         shard, blobs, moved = self._shard, dict[str, bytes](), list[tuple[str, ...]]()
         try:
             old = list(chunks.in_ledger(shard.number, id, row, found))

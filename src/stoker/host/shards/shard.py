@@ -36,10 +36,6 @@ class Shard:
         return self.state.owned
 
     @property
-    def live(self) -> int:
-        return self.state.live
-
-    @property
     def recovering(self) -> bool:
         return not self.backlog.known or bool(self.backlog.sessions or self.backlog.begun)
 

@@ -1,7 +1,7 @@
 """The tenants that have ever had `private_cache`. Their sessions can outlive their tables."""
 
 from stoker.config import ClusterConfig
-from stoker.ledger.interface import Guard, Ledger, Put, Range
+from stoker.ledger.interface import Guard, Ledger, Put, read_key
 from stoker.protocol import stored
 
 PRIVATE_KEY = b"cluster/private"
@@ -11,8 +11,7 @@ async def record_private(ledger: Ledger, config: ClusterConfig) -> frozenset[str
     """Add this file's, and return all. It is safe to repeat."""
     ours = frozenset(name for name, each in config.tenants.items() if each.private_cache)
     while True:
-        (found,) = await ledger.read([Range.key(PRIVATE_KEY)])
-        before = dict(found).get(PRIVATE_KEY)
+        before = await read_key(ledger, PRIVATE_KEY)
         known = frozenset(stored.decode(before, list[str]) if before else ())
         if ours <= known:
             return known

@@ -10,7 +10,7 @@ from stoker.host.storage.chunks import chunks_of
 from stoker.host.storage.records import Piece, Row
 from stoker.host.storage.stored import Stored
 from stoker.ledger.interface import Items, Ledger
-from stoker.ledger.retry import patiently
+from stoker.ledger.retry import with_retries
 from stoker.protocol import stored
 
 
@@ -54,5 +54,5 @@ async def blobs_needed(ledger: Ledger, items: Items) -> list[str]:
             damaged.add(f"{int(key.split(b'/')[1])}/")
         names += named or ()
     if damaged:
-        names += await patiently(partial(ledger.blobs.list, sorted(damaged)))
+        names += await with_retries(partial(ledger.blobs.list, sorted(damaged)))
     return names

@@ -29,10 +29,10 @@ from stoker.ledger.supervisor.admission import (
     rescuers,
     without_majority,
 )
+from stoker.ledger.supervisor.etcd_process import MAINTENANCE_S, POLL_S, EtcdProcess, MemberSetting
 from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.member import check_ports, coarsen_timers, etcd_command, url
 from stoker.ledger.supervisor.raft_membership import RaftMembership
-from stoker.ledger.supervisor.tending import MAINTENANCE_S, POLL_S, EtcdProcess, MemberSetting
 from stoker.ledger.supervisor.wal import commit_whole_log
 from stoker.ledger.supervisor.witnesses import Witnesses
 from stoker.net.tls import server_context

@@ -24,7 +24,7 @@ from msgspec import Struct
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import SupervisorReport
-from stoker.ledger.supervisor.tending import MemberSetting
+from stoker.ledger.supervisor.etcd_process import MemberSetting
 from stoker.system.durable import durable_file
 
 _ROOM_BYTES = 1 << 16

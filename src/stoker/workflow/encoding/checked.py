@@ -26,6 +26,7 @@ from stoker.workflow.encoding.comparing import (
 from stoker.workflow.encoding.digits import with_long_numbers
 from stoker.workflow.encoding.holes import Gap, defer, encode_future, is_chat, once, outcome
 from stoker.workflow.encoding.matching import may_move_items
+from stoker.workflow.encoding.note_paths import aliases_within, find
 from stoker.workflow.encoding.notes import (
     Note,
     NoteTaker,
@@ -39,8 +40,7 @@ from stoker.workflow.encoding.notes import (
     without_overruled,
     wrap,
 )
-from stoker.workflow.encoding.places import aliases_within, find
-from stoker.workflow.encoding.reading import JsonReader, Manner
+from stoker.workflow.encoding.reading import JsonReader, ReadMode
 from stoker.workflow.encoding.simple import simple_type, spell, write_unannotated
 from stoker.workflow.encoding.splicing import split
 from stoker.workflow.encoding.values import LARGE_BYTES, Owned, check_size, uncollected
@@ -327,16 +327,16 @@ class CheckedCodec:
                     self.kind,
                     data,
                     notes,
-                    lambda z: self._reader.read(data, Manner(sealed, literal, z)),
+                    lambda z: self._reader.read(data, ReadMode(sealed, literal, z)),
                 )
             else:
-                value = self._reader.read(data, Manner(sealed, literal))
+                value = self._reader.read(data, ReadMode(sealed, literal))
             if is_new and self._reader.may_rearrange:  # Before notes are applied, which reads them.
                 refuse_iterators(value, "it")
             if not notes:
                 return value
             if self._reader.may_rearrange:
-                read = partial(self._reader.read, manner=Manner(True, literal))
+                read = partial(self._reader.read, mode=ReadMode(True, literal))
                 notes = without_overruled(notes, data, read)
             moved = self._has_sets or (self._may_move and not is_written_as(value, data))
             return apply_notes(value, notes, parse(data) if moved else None)

@@ -10,8 +10,8 @@ from stoker.errors import BadRequest, StokerError
 from stoker.workflow.encoding import records, shapes
 from stoker.workflow.encoding.checked import CheckedCodec, checked_codec, write_noted
 from stoker.workflow.encoding.comparing import Terms
+from stoker.workflow.encoding.note_paths import without_unset
 from stoker.workflow.encoding.notes import Note, close_envelope, open_envelope, read_notes, wrap
-from stoker.workflow.encoding.places import without_unset
 from stoker.workflow.encoding.simple import write_unannotated
 from stoker.workflow.encoding.values import check_size, to_json
 from stoker.workflow.encoding.writing import SIMPLE, is_written_as, parse

@@ -403,7 +403,7 @@ def _may_lose_keys(kind: Any) -> bool:
     return records.is_typed_dict(origin) or records.changes_text(origin)
 
 
-@records.remembered
+@records.cached_by_type
 def _terms_of_fields(kind: type) -> int:
     return int(terms_of_rules(kind)) if records.has_changing_fields(kind) else 0
 

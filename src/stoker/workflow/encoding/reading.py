@@ -39,7 +39,7 @@ _COLLECTIONS = (OrderedDict, Counter, deque)
 _Schema = dict[str, Any]
 
 
-class Manner(NamedTuple):
+class ReadMode(NamedTuple):
     sealed: bool = False
     """A chat is not made a chat of the running agent."""
     literal: bool = False
@@ -47,7 +47,7 @@ class Manner(NamedTuple):
     zones: Zones | None = None
 
 
-_MANNER = ContextVar("stoker.manner", default=Manner())  # noqa: B039
+_MODE = ContextVar("stoker.mode", default=ReadMode())  # noqa: B039
 
 
 class JsonReader:
@@ -65,12 +65,12 @@ class JsonReader:
         self._decode = msgspec.json.Decoder(self._shadow, dec_hook=_hook).decode
         self._zoned = _Built(kind, _same, zoned=True)
 
-    def read(self, data: bytes, manner: Manner) -> Any:
-        token = _MANNER.set(manner)
+    def read(self, data: bytes, mode: ReadMode) -> Any:
+        token = _MODE.set(mode)
         try:
-            return self._zoned.read(parse(data)) if manner.zones else self._read(data)
+            return self._zoned.read(parse(data)) if mode.zones else self._read(data)
         finally:
-            _MANNER.reset(token)
+            _MODE.reset(token)
 
     def _read(self, data: bytes) -> Any:
         try:
@@ -99,17 +99,17 @@ def _hook(kind: Any, plain: Any) -> Any:
     if isinstance(kind, _StandIn):
         return kind.part.read(plain)
     if is_model(kind):
-        if _MANNER.get().zones and kind.model_validate_json.__module__ == "pydantic.main":
+        if _MODE.get().zones and kind.model_validate_json.__module__ == "pydantic.main":
             return _validate_by(_zoned_model(kind), plain)
         return _validate(plain, kind.model_validate_json, kind.model_validate)
-    if isinstance(kind, type) and issubclass(kind, Owned) and _MANNER.get().sealed:
+    if isinstance(kind, type) and issubclass(kind, Owned) and _MODE.get().sealed:
         sealed: Sealed = object.__new__(_sealed_class(kind))
         sealed.plain = plain
         return sealed
     return from_plain(kind, plain)
 
 
-@records.remembered
+@records.cached_by_type
 def _sealed_class(kind: type) -> type:
     return type(kind.__name__, (Sealed, kind), {})
 
@@ -119,11 +119,11 @@ def _same(value: Any) -> Any:
 
 
 def _in_zones(value: Any) -> Any:
-    zones = _MANNER.get().zones
+    zones = _MODE.get().zones
     return records.copied(value, zones.give) if zones else value
 
 
-@records.remembered
+@records.cached_by_type
 def _zoned_model(kind: Any) -> Any:
     kind.model_rebuild()  # It may not have been built yet.
     return zoned_validator(kind.__pydantic_core_schema__, {"title": kind.__name__}, _in_zones)
@@ -134,7 +134,7 @@ def _validate_by(validator: Any, plain: Any) -> Any:
 
 
 def _validate(plain: Any, from_json: Callable[..., Any], from_python: Callable[..., Any]) -> Any:
-    if not _MANNER.get().literal:
+    if not _MODE.get().literal:
         data = msgspec.json.encode(plain)
         try:
             return from_json(data)
@@ -388,7 +388,7 @@ class _Mixed(_Either):
                 raise TypeError(f"Pydantic cannot read {kind!r}") from None
 
     def read(self, plain: Any) -> Any:
-        for member in self._dicts if _MANNER.get().literal else ():
+        for member in self._dicts if _MODE.get().literal else ():
             with suppress(ValueError):
                 return member.read(plain)
         if self._adapter is None:

@@ -31,7 +31,7 @@ _WRAPPERS = (typing.Required, typing.NotRequired, typing.Final)
 T = TypeVar("T")
 
 
-def remembered(function: Callable[[Any], T]) -> Callable[[Any], T]:
+def cached_by_type(function: Callable[[Any], T]) -> Callable[[Any], T]:
     """For a function of a type."""
     return lru_cache(maxsize=4096)(function)
 
@@ -41,7 +41,7 @@ def class_of(kind: Any) -> Any:
     return typing.get_origin(kind) or kind
 
 
-@remembered
+@cached_by_type
 def field_names(kind: Any) -> tuple[str, ...] | None:
     """None unless it is a record."""
     if issubclass(kind, Struct):
@@ -58,7 +58,7 @@ def is_pydantic(kind: Any) -> bool:
     return isinstance(kind, type) and _is_pydantic_class(kind)
 
 
-@remembered
+@cached_by_type
 def _is_pydantic_class(kind: type) -> bool:
     return is_model(kind) or "__pydantic_validator__" in vars(kind)
 
@@ -71,7 +71,7 @@ def pydantic_config(kind: Any) -> dict[str, Any]:
     return kind.model_config if is_model(kind) else getattr(kind, "__pydantic_config__", {})
 
 
-@remembered
+@cached_by_type
 def is_root_model(kind: type) -> bool:
     return getattr(kind, "__pydantic_root_model__", False)
 
@@ -90,7 +90,7 @@ def is_named_tuple(kind: Any) -> bool:
     return isinstance(kind, type) and issubclass(kind, tuple) and hasattr(kind, "_fields")
 
 
-@remembered
+@cached_by_type
 def json_names(kind: type) -> dict[str, str]:
     """The field that each key of a record's JSON stands for."""
     names = field_names(kind) or ()
@@ -103,7 +103,7 @@ def json_names(kind: type) -> dict[str, str]:
     return found
 
 
-@remembered
+@cached_by_type
 def keys_read(kind: Any) -> frozenset[str] | None:
     """The keys of its JSON that a record takes notice of. None if it has chosen for itself."""
     if needs_base64(kind):
@@ -131,7 +131,7 @@ def reads_keys_itself(kind: Any) -> bool:
     return has_init or any(each.info.mode != "after" for each in validators)
 
 
-@remembered
+@cached_by_type
 def unread_names(kind: type) -> frozenset[str]:
     """The fields that are read only from an alias. A model that has chosen what to do with extra
     keys has none."""
@@ -139,7 +139,7 @@ def unread_names(kind: type) -> frozenset[str]:
     return frozenset(() if "extra" in pydantic_config(kind) else read_from(kind).keys() - read)
 
 
-@remembered
+@cached_by_type
 def read_from(kind: type) -> dict[str, list[str]]:
     """The keys of its JSON from which each field of a struct or a Pydantic class is read."""
     if issubclass(kind, Struct):
@@ -152,7 +152,7 @@ def read_from(kind: type) -> dict[str, list[str]]:
     return found
 
 
-@remembered
+@cached_by_type
 def parameters(kind: Any) -> dict[str, bool]:
     """What a record's constructor takes, and whether each is required."""
     if is_typed_dict(kind):
@@ -174,7 +174,7 @@ def _validation_aliases(field: Any) -> list[str]:
     return [each for each in getattr(alias, "choices", [alias]) if isinstance(each, str)]
 
 
-@remembered
+@cached_by_type
 def runs_own_code(kind: type) -> bool:
     """Whether reading it may change what its fields were given."""
     decorators = getattr(kind, "__pydantic_decorators__", None)
@@ -196,7 +196,7 @@ def _changes(rule: Any) -> bool:
     return any(getattr(rule, name, None) is True for name in _TEXT_RULES)
 
 
-@remembered
+@cached_by_type
 def has_serializers(kind: Any) -> bool:
     """Whether a model's own code decides how any of its fields is written."""
     if not is_pydantic(kind):
@@ -214,7 +214,7 @@ def changes_text(kind: type) -> bool:
     return any(pydantic_config(kind).get(f"str_{name}") for name in _TEXT_RULES)
 
 
-@remembered
+@cached_by_type
 def has_changing_fields(kind: type) -> bool:
     """As `has_changing_rules`, for a record's own fields."""
     if changes_text(kind):
@@ -260,7 +260,7 @@ def needs_base64(kind: Any) -> bool:
     return is_pydantic(kind) and _holds_bytes(kind)
 
 
-@remembered
+@cached_by_type
 def _holds_bytes(kind: type) -> bool:
     classes = [] if is_model(kind) else [kind]
     for cls in classes:
@@ -295,7 +295,7 @@ def written_fields(record: Any) -> dict[str, Any]:
     return fields
 
 
-@remembered
+@cached_by_type
 def _excluded(kind: type) -> list[str]:
     fields = pydantic_fields(kind) if is_pydantic(kind) else {}
     return [
@@ -305,7 +305,7 @@ def _excluded(kind: type) -> list[str]:
     ]
 
 
-@remembered
+@cached_by_type
 def keeps_all_in_dict(kind: Any) -> bool:
     """Whether an instance's `__dict__` is all that it holds."""
     if is_model(kind):
@@ -316,7 +316,7 @@ def keeps_all_in_dict(kind: Any) -> bool:
     return dataclasses.is_dataclass(kind) and not has_slots
 
 
-@remembered
+@cached_by_type
 def _other_slots(kind: type) -> tuple[str, ...]:
     members = (each for base in kind.__mro__ for each in vars(base).items())
     slots = {name for name, member in members if isinstance(member, MemberDescriptorType)}
@@ -357,7 +357,7 @@ def given_but_optional(model: Any) -> list[str]:
     return [name for name in _may_be_omitted(model.__class__) if name in model.model_fields_set]
 
 
-@remembered
+@cached_by_type
 def _may_be_omitted(kind: Any) -> list[str]:
     has_serializer = kind.__pydantic_decorators__.model_serializers
     return [
@@ -377,7 +377,7 @@ def has_plain_default(model: Any, name: str) -> bool:
     return not is_tag and getattr(model, name) is field.default
 
 
-@remembered
+@cached_by_type
 def generic_origin(kind: Any) -> Any:
     """`Page[Item]` is a class of its own to Pydantic, but the same type as `Page`."""
     return (is_model(kind) and kind.__pydantic_generic_metadata__["origin"]) or kind
@@ -450,7 +450,7 @@ def _holds_record(value: Any) -> bool:
     return field_names(type(value)) is not None
 
 
-@remembered
+@cached_by_type
 def field_types(kind: Any) -> dict[str, Any]:
     """The annotations of a record, a `TypedDict` or a `NamedTuple`. Empty for any other type."""
     origin = class_of(kind)
@@ -468,7 +468,7 @@ def field_types(kind: Any) -> dict[str, Any]:
     return {name: _bound(hints.get(name, Any), given) for name in names or hints}
 
 
-@remembered
+@cached_by_type
 def open_fields(kind: Any) -> frozenset[str]:
     """Those whose type depends on a generic class's parameters, which an instance does not know."""
     if is_pydantic(kind) or not getattr(kind, "__parameters__", ()):

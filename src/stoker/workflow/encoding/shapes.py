@@ -33,7 +33,7 @@ _CONSTANT_CLASSES = (
 )
 
 
-@records.remembered
+@records.cached_by_type
 def why_unusable(kind: Any) -> str:
     """Empty if values of this type can travel. Otherwise the cause and the fix."""
     for each in records.all_types_within(kind):
@@ -81,7 +81,7 @@ def _has_aliases(cls: Any) -> bool:
     )
 
 
-@records.remembered
+@records.cached_by_type
 def why_incomplete(kind: Any) -> str:
     """Empty unless it has a field that is not written. Nothing checks an event against the type
     that a client reads it as, so such a field would silently take its default."""
@@ -222,7 +222,7 @@ def _tags(kind: Any) -> dict[str, list[Any]]:
     return {key: _values(hints[name]) for key, name in _keys(kind).items()}
 
 
-@records.remembered
+@records.cached_by_type
 def _keys(kind: Any) -> dict[str, str]:
     """The field for each key of its JSON. Empty unless it is written as an object of fields."""
     cls, names = class_of(kind), records.field_types(kind)
@@ -239,7 +239,7 @@ def _needs_more(kind: Any, other: Any) -> bool:
     return bool(records.required_fields(class_of(kind)) - {ours.get(key) for key in theirs})
 
 
-@records.remembered
+@records.cached_by_type
 def changing_defaults(kind: type) -> frozenset[str]:
     """A record's fields whose default is not known to be constant. A journal holds a message, and
     not the defaults that it was given, so a replay makes those anew."""

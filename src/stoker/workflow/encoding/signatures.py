@@ -23,6 +23,7 @@ from stoker.workflow.rules import CONTRACT_RULES, current_rules
 
 OWN_CODEC = "__stoker_codec__"
 """An attribute of a stateful class: how one of its objects is passed to an agent."""
+_UNION_FIX = ". Annotate one of the union's members, or make them Pydantic models that have tags"
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
 _Parameter = tuple[Codec, bytes, str]
@@ -86,7 +87,7 @@ class Signature:
                 codecs = {n: codec_for(hints.get(n, Any)) for n in (*self._names, "return")}
             except (NameError, TypeError) as error:
                 why = f"the annotations of {self.name} cannot be used: {error}"
-                raise ConfigError(why) from None
+                raise ConfigError(why + _UNION_FIX * (" union" in str(error))) from None
             result = ResultCodec(codecs.pop("return"))
             for name in self._names if self._is_agents else ():
                 codecs[name] = getattr(hints.get(name), OWN_CODEC, codecs[name])

@@ -77,7 +77,7 @@ def write_unannotated(value: Any, notes: list[Note]) -> bytes:
     return simple.write(value, notes) if simple else b""
 
 
-@records.remembered
+@records.cached_by_type
 def _of_class(cls: Any) -> tuple[Simple | None, Simple | None]:
     kind: Any = Any if records.field_names(cls) is None else cls
     try:

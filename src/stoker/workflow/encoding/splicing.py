@@ -93,7 +93,7 @@ def _kinds(kind: Any, value: Any) -> Iterator[Any]:
     raise _Indivisible
 
 
-@records.remembered
+@records.cached_by_type
 def _plain_fields(kind: Any) -> dict[str, _Field]:
     """Empty unless it is a record or a `TypedDict` that is filled by its fields' own names, each
     as if it stood alone."""

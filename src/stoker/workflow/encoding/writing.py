@@ -297,7 +297,7 @@ class JsonWriter:
         )
 
 
-@records.remembered
+@records.cached_by_type
 def _may_hold_iterators(model: Any) -> bool:
     """A validator may return one for a field of any type."""
     schema = repr(dict(model.__pydantic_core_schema__))
@@ -321,7 +321,7 @@ def refuse_iterators(value: Any, what: str) -> None:
             refuse(BadRequest(f"{what} holds a {type(part).__name__}, {why}"))
 
 
-@records.remembered
+@records.cached_by_type
 def _written_fields(kind: type) -> list[str]:
     """msgspec does not read the private fields of an attrs class."""
     hidden = "_" if hasattr(kind, "__attrs_attrs__") else ()

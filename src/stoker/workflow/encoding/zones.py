@@ -18,8 +18,8 @@ from typing import Any
 
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.matching import as_json
+from stoker.workflow.encoding.note_paths import aliases_within, find
 from stoker.workflow.encoding.notes import Note, apply_note, parts_of
-from stoker.workflow.encoding.places import aliases_within, find
 from stoker.workflow.encoding.writing import parse
 
 _TIME = re.compile(rb'"((?:\d{4}-\d\d-\d\d[T ])?\d\d:\d\d[\d:.Z+-]*)"')

@@ -284,7 +284,7 @@ class Lifecycle:
                 found.instance, self.imported, UNRECORDED, (), resources, copies=True
             )
         except Unsavable as error:
-            raise Parked(f"{saved} needs mending with {fix}, since {error}") from None
+            raise Parked(f"{saved} must be fixed with {fix}, since {error}") from None
         return LiveObject(ABSENT, state)
 
 

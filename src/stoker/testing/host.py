@@ -28,7 +28,12 @@ from stoker.protocol.outcomes import (
 )
 from stoker.protocol.outputs import split_output
 from stoker.testing.clock import SkippingLoop
-from stoker.testing.guard import Company, RehearsedGuard, noting_globals, without_tools_globals
+from stoker.testing.guard import (
+    ConcurrentCalls,
+    RehearsedGuard,
+    noting_globals,
+    without_tools_globals,
+)
 from stoker.testing.isolation import Isolation
 from stoker.testing.objects import Objects
 from stoker.testing.scripts import ModelRequest, ScriptedModels
@@ -47,16 +52,18 @@ ENTRIES_MAX = 100_000
 _CANCELLED = Result(OutcomeStatus.CANCELLED, b"null", Timing())
 
 
-class Player:
+class RehearsedAgent:
     """One agent, with its journal and the calls that are out."""
 
-    def __init__(self, stage: Stage, start: RunStart, on_end: Callable[[RunEnded], None]) -> None:
-        self._stage, self._start, self._on_end = stage, start, on_end
+    def __init__(
+        self, host: RehearsalHost, start: RunStart, on_end: Callable[[RunEnded], None]
+    ) -> None:
+        self._host, self._start, self._on_end = host, start, on_end
         self.out: dict[int, Call] = {}
-        self.children: dict[int, Player] = {}
+        self.children: dict[int, RehearsedAgent] = {}
         self.tasks: dict[int, asyncio.Task[None]] = {}
         self._journal: list[Entry] = []
-        self.run = stage.app.begin(start)
+        self.run = host.app.begin(start)
         self.ended: RunEnded | None = None
         self.label = ""
 
@@ -67,18 +74,18 @@ class Player:
     def commit(self, index: int, result: Result) -> None:
         if self.ended is not None or not (index == CANCEL_INDEX or index in self.out):
             return
-        self._stage.count_entry()
+        self._host.count_entry()
         call = self.out.pop(index, None)
         if index in self.tasks and self.tasks[index].cancelling():  # Its body has swallowed that.
             result = _CANCELLED
         mark = 0 if call is None else call.fingerprint
         if call is not None and result.state_version:
-            self._stage.saved[_object_of(call, self._start.agent)] = result
-        self._stage.questions.pop((self, index), None)
+            self._host.saved[_object_of(call, self._start.agent)] = result
+        self._host.questions.pop((self, index), None)
         self.children.pop(index, None)
         self.tasks.pop(index, None)
         entry = Entry(
-            self._start.agent, index, mark, result.status, result.value, self._stage.wall(),
+            self._start.agent, index, mark, result.status, result.value, self._host.wall(),
             result.timing, result.state, result.state_version, result.finish_reason,
         )  # fmt: skip
         self._journal.append(entry)
@@ -91,7 +98,7 @@ class Player:
     def _act(self) -> None:
         fresh, cancels = [call.index for call in self.run.calls], list(self.run.cancels)
         self.out.update((call.index, call) for call in self.run.calls)
-        if self._stage.crash:
+        if self._host.crash:
             self._replay()
         self.run.calls.clear()
         self.run.cancels.clear()
@@ -99,16 +106,16 @@ class Player:
             self._dispatch(self.out[index])
         for index in cancels:
             if index in self.children:
-                self._stage.soon(self.children[index].stop)
+                self._host.soon(self.children[index].stop)
             elif self.out[index].kind is not CallKind.EMIT:
                 if index in self.tasks:
                     self.tasks[index].cancel()
-                self._stage.soon(self.commit, index, _CANCELLED)
+                self._host.soon(self.commit, index, _CANCELLED)
         if (ended := self.run.ended) is not None:
             self._finish(ended)
 
     def _replay(self) -> None:
-        before, self.run = self.run, self._stage.app.begin(self._start)
+        before, self.run = self.run, self._host.app.begin(self._start)
         first = _doings(self.out, before)
         before.close()
         self.run.start(replaying=True)
@@ -125,46 +132,46 @@ class Player:
         self.out = out
 
     def _dispatch(self, call: Call) -> None:
-        stage, key = self._stage, f"{self._start.agent}.{call.index}"
+        host, key = self._host, f"{self._start.agent}.{call.index}"
         if call.kind is CallKind.AGENT:
             start = self._start._replace(
                 agent=key, name=call.name, args=call.args, at=call.at, first_index=0
             )
 
             def on_end(ended: RunEnded) -> None:
-                stage.soon(self.commit, call.index, Result(ended.status, ended.value, Timing()))
+                host.soon(self.commit, call.index, Result(ended.status, ended.value, Timing()))
 
-            self.children[call.index] = Player(stage, start, on_end)
+            self.children[call.index] = RehearsedAgent(host, start, on_end)
             self.children[call.index].label = call.label or self.label
-            stage.soon(self.children[call.index].begin)
-        elif call.kind is CallKind.QUESTION and len(stage.questions) >= OPEN_QUESTIONS_MAX:
+            host.soon(self.children[call.index].begin)
+        elif call.kind is CallKind.QUESTION and len(host.questions) >= OPEN_QUESTIONS_MAX:
             message = f"a session may have {OPEN_QUESTIONS_MAX} open questions"
-            stage.soon(self.commit, call.index, failed("TooLarge", message))
+            host.soon(self.commit, call.index, failed("TooLarge", message))
         elif call.kind in (CallKind.EMIT, CallKind.QUESTION):
-            stage.events.append(msgspec.json.decode(split_output(call.args)[0]))
+            host.events.append(msgspec.json.decode(split_output(call.args)[0]))
             if call.kind is CallKind.QUESTION:
-                stage.questions[self, call.index] = len(stage.events)
+                host.questions[self, call.index] = len(host.events)
             else:
-                stage.soon(self.commit, call.index, Result(OutcomeStatus.OK, b"null", Timing()))
+                host.soon(self.commit, call.index, Result(OutcomeStatus.OK, b"null", Timing()))
         elif call.kind is not CallKind.RECEIVE:
             # The step outlives the run that made it.
             lasting = msgspec.structs.replace(call, chat=copy(call.chat), object=copy(call.object))
-            self.tasks[call.index] = stage.spawn(self._perform(lasting, key))
+            self.tasks[call.index] = host.spawn(self._perform(lasting, key))
         if call.kind in (CallKind.AGENT, CallKind.MODEL, CallKind.TOOL, CallKind.METHOD):
-            stage.calls.append(call.name)
+            host.calls.append(call.name)
 
     async def _perform(self, call: Call, key: str) -> None:
-        stage, name = self._stage, _object_of(call, self._start.agent)
+        host, name = self._host, _object_of(call, self._start.agent)
 
         def show(text: str) -> None:
             label = call.label or self.label
-            stage.shown[label] = stage.shown.get(label, "") + text
+            host.shown[label] = host.shown.get(label, "") + text
 
         SINK.set(show)
-        async with stage.turns[name] if call.lent else nullcontext():
-            if call.lent and call.object and (saved := stage.saved.get(name)):
+        async with host.turns[name] if call.lent else nullcontext():
+            if call.lent and call.object and (saved := host.saved.get(name)):
                 call.object.state, call.object.state_version = saved.state, saved.state_version
-            self.commit(call.index, await stage.perform(call, key))
+            self.commit(call.index, await host.perform(call, key))
 
     def waits(self) -> Iterator[CallKind]:
         """What it and its descendants wait for."""
@@ -172,17 +179,17 @@ class Player:
             yield from self.children[index].waits() if index in self.children else [call.kind]
 
     def _finish(self, ended: RunEnded) -> None:
-        self._stage.objects.end(self._start.agent)
+        self._host.objects.end(self._start.agent)
         if ended.status is not OutcomeStatus.RESTARTED:
             self.ended = ended
             self._on_end(ended)
             return
-        self._stage.count_entry()
+        self._host.count_entry()
         self._start = self._start._replace(
-            args=ended.value, at=self._stage.wall(), first_index=ended.next_index
+            args=ended.value, at=self._host.wall(), first_index=ended.next_index
         )
-        self._journal, self.run = [], self._stage.app.begin(self._start)
-        self._stage.soon(self.begin)
+        self._journal, self.run = [], self._host.app.begin(self._start)
+        self._host.soon(self.begin)
 
     def close(self) -> None:
         self.run.close()
@@ -229,7 +236,7 @@ def _off_the_loop(function: Callable[..., Any]) -> Callable[..., Any]:
     return call
 
 
-class Stage:
+class RehearsalHost:
     """What the agents of a session share: the clock, the models, the tools and the records."""
 
     def __init__(
@@ -245,7 +252,7 @@ class Stage:
         self.events: list[Any] = []
         self.shown: dict[str, str] = {}
         self.calls: list[str] = []
-        self.questions: dict[tuple[Player, int], int] = {}
+        self.questions: dict[tuple[RehearsedAgent, int], int] = {}
         """The number of each open one's event, by its agent and its call's index."""
         self.saved: dict[str | None, Result] = {}
         self.turns: defaultdict[str | None, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -253,7 +260,7 @@ class Stage:
         self.error: BaseException | None = None
         self.queued = 0
         self._loop, self._models, self._entries = loop, models, 0
-        self._stubs, self._company = set(tools), Company()
+        self._stubs, self._concurrent = set(tools), ConcurrentCalls()
         self._isolation, self._may_remember = Isolation(), may_remember
         self.objects = Objects(crash, self._isolation)
         forget_classes()
@@ -334,7 +341,7 @@ class Stage:
 
         try:
             step = Step(key, "rehearsal", "rehearsal", attempt, name)
-            with running(step), self._loop.running_a_tool(), self._company.join() as is_alone:
+            with running(step), self._loop.running_a_tool(), self._concurrent.join() as is_alone:
                 if target is None:
                     value = await noting_globals(routine.call(call.args), self._objects_modules)
                     return Result(OutcomeStatus.OK, value, Timing())

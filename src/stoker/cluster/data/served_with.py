@@ -16,8 +16,8 @@ from stoker.ledger.interface import Guard, Items, Ledger, Put, Range
 from stoker.membership import MEMBERS, EnrolledNode
 from stoker.protocol import stored
 
-USAGE_KEY = b"cluster/usage"
-EVIDENCE = (Range.key(USAGE_KEY), Range.prefix(MEMBERS))
+SERVED_WITH_KEY = b"cluster/usage"
+EVIDENCE = (Range.key(SERVED_WITH_KEY), Range.prefix(MEMBERS))
 """The keys that `ServedWith.read` needs."""
 LIMITS = {"retention_s": "delete results", "idle_expiry_s": "close waiting sessions"}
 """The settings by which sessions expire, and what each does."""
@@ -38,7 +38,7 @@ class ServedWith(Struct, frozen=True):
     def read(cls, items: Items) -> "ServedWith":
         """Release 0.3.0 kept no record. Its membership lists the model servers, and of those only
         the stand-ins take retention hints."""
-        if (record := dict(items).get(USAGE_KEY)) is not None:
+        if (record := dict(items).get(SERVED_WITH_KEY)) is not None:
             return stored.decode(record, cls)
         members = (stored.decode(value, EnrolledNode) for _, value in items)
         instances = (each for member in members for each in member.instances)
@@ -47,13 +47,13 @@ class ServedWith(Struct, frozen=True):
     def after(self, config: ClusterConfig, serves_clients: bool) -> "ServedWith":
         """The record once a node has started with this file. Raises if the file would leave a
         cluster that had tokens open to all, or expire its sessions sooner without saying so."""
-        usage = self._with_pools((i.pool, i.engine != STANDIN_ENGINE) for i in config.instances)
+        served = self._with_pools((i.pool, i.engine != STANDIN_ENGINE) for i in config.instances)
         if not serves_clients:
-            return usage
+            return served
         check_stays_closed(self.tenants or {}, config)
         self.check_keeps_as_long(config)
         limits_s = {key: getattr(config, key) for key in LIMITS}
-        return replace(usage, tenants=config.token_holders, limits_s=limits_s)
+        return replace(served, tenants=config.token_holders, limits_s=limits_s)
 
     def check_keeps_as_long(self, config: ClusterConfig) -> None:
         for key, before_s in self.limits_s.items():
@@ -110,13 +110,13 @@ async def read_evidence(ledger: Ledger) -> Items:
     return [item for items in await ledger.read(EVIDENCE) for item in items]
 
 
-async def record_usage(ledger: Ledger, config: ClusterConfig, serves_clients: bool) -> None:
+async def record_served_with(ledger: Ledger, config: ClusterConfig, serves_clients: bool) -> None:
     """Safe to repeat. It writes only if the record changes."""
     while True:
         items = await read_evidence(ledger)
-        before = dict(items).get(USAGE_KEY)
+        before = dict(items).get(SERVED_WITH_KEY)
         after = stored.encode(ServedWith.read(items).after(config, serves_clients))
         if after == before:
             return
-        if (await ledger.txn([Guard(USAGE_KEY, before)], [Put(USAGE_KEY, after)])).ok:
+        if (await ledger.txn([Guard(SERVED_WITH_KEY, before)], [Put(SERVED_WITH_KEY, after)])).ok:
             return
