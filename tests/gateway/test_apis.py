@@ -13,7 +13,11 @@ from openai.types.responses import Response, ResponseStreamEvent
 from pydantic import TypeAdapter
 
 import stoker
+from stoker.gateway.apis.messages import Messages
+from stoker.gateway.apis.responses import Responses
 from stoker.gateway.bodies import read_request
+from stoker.gateway.orders import Answered
+from stoker.protocol.deltas import ToolDelta
 from tests.engines.mock import DONE, delta, mocked, said, streamed
 from tests.gateway.conftest import tenants_named
 from tests.gateway.test_bodies import VALUES
@@ -217,8 +221,28 @@ async def test_usage_endings_counts_and_context_lengths_are_passed_on(gateway):
         assert [each.max_input_tokens async for each in claude.models.list()] == [4096]
         assert (await client.models.retrieve("coder")).context_length == 4096
         cut["choices"][0] |= {"finish_reason": "stop", "stop_reason": "END"}
-        got = await answer(cluster, MESSAGES, False, stop_sequences=["END"])
-        assert (got.stop_reason, got.stop_sequence) == ("stop_sequence", "END")
+        for headers in {}, {"Idempotency-Key": "k"}, {"Idempotency-Key": "k"}:
+            more = {"stop_sequences": ["END"], "extra_headers": headers}
+            got = await answer(cluster, MESSAGES, False, **more)
+            assert (got.stop_reason, got.stop_sequence) == ("stop_sequence", "END")
+
+
+@pytest.mark.parametrize("writer", [Messages, Responses])
+def test_a_stream_that_stops_inside_a_tool_call_finishes_that_call_first(writer):
+    arguments = '{"text":"hello"}'
+    call = {"id": "c1", "function": {"name": "write", "arguments": arguments}}
+    message = {"content": "late", "reasoning_content": "hm", "tool_calls": [call]}
+    stream = writer("id", "coder", {"echo": {}, "tools": {}})
+    stream.add(0, ToolDelta(0, "c1", "write", arguments[:11]))
+    stream.end(Answered("id", message, "tool_calls", 1, 0, 1))
+    assert [block.text for block in stream._blocks] == [arguments, "hm", "late"]
+
+
+def test_a_billing_label_takes_only_its_own_line_from_a_system_prompt():
+    system = "x-anthropic-billing-header: cc_version=2;\n\nNever push to main."
+    body = {"model": "coder", "max_tokens": 5, "system": system, "messages": [user("hi")]}
+    first = read_request(json.dumps(body).encode(), MESSAGES).messages[0]
+    assert json.loads(first) == {"role": "system", "content": "Never push to main."}
 
 
 async def test_custom_tools_and_namespaces_are_functions_to_the_engine(gateway):

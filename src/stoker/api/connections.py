@@ -102,8 +102,9 @@ class Requests(web.RequestHandler):
             self._census.add(self)
 
     def widen_window(self) -> None:
-        if self._narrow and self.transport:
-            self._narrow, raw = False, self.transport.get_extra_info("socket")
+        # With TLS, a transport whose client has just left has no socket.
+        if self._narrow and self.transport and (raw := self.transport.get_extra_info("socket")):
+            self._narrow = False
             if raw.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP) < READ_BYTES:
                 raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, READ_BYTES)
 

@@ -176,7 +176,7 @@ class OpenCalls:
         counts = timing.prompt_tokens, timing.cached_tokens, timing.output_tokens
         answer = Answered(first.id, reply.message, reply.finish_reason, *counts)
         if current_rules() > 3:
-            answer.reasoning_tokens = timing.reasoning_tokens
+            answer.reasoning_tokens, answer.stop = timing.reasoning_tokens, future._stop
         try:
             seq = self._tell(answer)
         except TooLarge as refusal:

@@ -151,3 +151,5 @@ class Entry(Struct, array_like=True, gc=False, tag=0):
     """The object that `state` belongs to, if it has been passed between agents."""
     pool: str = ""
     """That of a step. Empty before format 4."""
+    stop: str = ""
+    """As in `Result`. Empty before format 4."""

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import math
 from array import array
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from copy import copy as shallow_copy
 from functools import lru_cache, partial
 from typing import Any, TypeVar, overload
@@ -38,7 +38,7 @@ from stoker.workflow.messages import (
     finish,
     system_message,
 )
-from stoker.workflow.prompts import NamedMessage
+from stoker.workflow.prompts import NamedMessage, Prompt
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import WorkflowRun, current
 
@@ -209,6 +209,7 @@ class _Ask(Work):
 
     def _read(self, entry: Entry) -> tuple[Any, bytes]:
         if self.returns is Reply:
+            self.future._stop = entry.stop
             read = partial(_read_reply, entry.value, entry.finish_reason)
             data = msgspec.json.encode(reply := read())
             if (timing := entry.timing) is not None:
@@ -494,6 +495,12 @@ class Chat(Owned):
         copy._added = copy._edit(partial(_unpack, copy._log, self._run), [packed])
         copy._additions = [each for each in self._additions if each.matters()]
         return copy
+
+    def _has_its_prompts_in(self, prompts: Mapping[str, Prompt]) -> bool:
+        try:
+            return all(NamedMessage.unpack(it.packed(), prompts) for it in self._log.named.values())
+        except KeyError:
+            return False
 
     def _as_argument(self) -> Future[Any]:
         return self._edit(partial(_pack, self._model, self._log, self._run), self._needed_edits())

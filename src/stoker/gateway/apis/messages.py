@@ -164,8 +164,7 @@ def translate(fields: Json) -> Json:
     request, chat = take_fields(fields, _MessagesRequest), ChatBuilder()
     if (editing := request.context_management) and any(e != _KEEPS_ALL for e in editing.edits):
         raise BadRequest("the gateway does not do `context_management`: edit the chat yourself")
-    system = _parts(request.system or [])
-    if system := [part for part in system if not part["text"].startswith(_BILLING_LABEL)]:
+    if system := _without_billing(_parts(request.system or [])):
         chat.say("system", system)
     for message in request.messages:
         _add(chat, message)
@@ -191,6 +190,17 @@ def translate(fields: Json) -> Json:
 def translate_count(fields: Json) -> Json:
     ask_for_count(fields)
     return translate(fields)
+
+
+def _without_billing(system: list[Json]) -> list[Json]:
+    """A proxy may have joined the label's block to the prompt, so only its line goes."""
+    kept = []
+    for part in system:
+        if not part["text"].startswith(_BILLING_LABEL):
+            kept.append(part)
+        elif rest := part["text"].partition("\n")[2].lstrip("\n"):
+            kept.append(text_part(rest))
+    return kept
 
 
 def _add(chat: ChatBuilder, message: _InputMessage) -> None:

@@ -154,6 +154,11 @@ class BlockWriter(ReplyWriter):
     def heartbeat(self) -> bytes:
         return self._begin() or self._idle()
 
+    def _rest_of(self, message: Json) -> list[Delta] | None:
+        """A tool call that has begun is finished first, since its block cannot be opened again."""
+        rest = super()._rest_of(message)
+        return rest and sorted(rest, key=lambda delta: not self._may_show(delta))
+
     def _may_show(self, delta: Delta) -> bool:
         return type(self._part) is not int or _split(delta)[0] == self._part
 

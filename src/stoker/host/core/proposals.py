@@ -172,7 +172,7 @@ class Proposals:
         entry.state, entry.state_version = result.state, result.state_version
         if result.state_version:
             entry.lent = future.call.lent
-        entry.pool = step.pool
+        entry.pool, entry.stop = step.pool, result.stop
         entry.holds = result.holds
         if result.cache_shared:  # These would tell one tenant what another has asked.
             entry.timing = replace(result.timing, cached_tokens=-1, recompute_s=0.0, warmed_s=0.0)
