@@ -9,7 +9,7 @@ from pathlib import Path
 import click
 
 from audit import checks, network, probes, record, runs, sabotage, suite
-from audit.plan import Plan
+from audit.plan import GRACE_S, Plan
 from audit.schedule import PROFILES
 
 _folder = click.argument("folder", type=click.Path(path_type=Path, resolve_path=True))
@@ -27,6 +27,7 @@ def _planning(command):
         click.option("--members", type=click.Choice([3, 5]), default=3),
         click.option("--cells", default=1),
         click.option("--shards", default=64),
+        click.option("--grace", default=GRACE_S, help="The cluster's `lease_grace_s`."),
         click.option("--policy", default="aware"),
         _older,
         _folder,

@@ -17,6 +17,8 @@ from audit.steps import Attempt
 from audit.witness import Talk, Witness
 
 Values = list[str]
+CAN_LEND = not os.environ.get("AUDIT_UPGRADING")
+"""An earlier release cannot pass an object to a child."""
 
 
 _LINES: list[str] = []
@@ -125,10 +127,22 @@ def _add_steps(app):
     )
 
 
+def _add_borrower(app, parts, kind):
+    @app.agent(name=f"borrow{kind.__name__}")
+    async def borrower(name: str, box: kind) -> str:
+        await Moves(Witness(name), parts).borrow(box)
+        note("made", value=(value := f"{name}#{stoker.uuid().hex[:10]}"), fail=False, own=True)
+        return value
+
+    return borrower
+
+
 def build(version, previous=()):
     app = stoker.App("audit", version=version, previous=previous)
     parts = _add_steps(app)
     parts.model = app.model("mock", temperature=0.5)
+    lendable = [*parts.outward_classes[:2], *parts.plain_classes] if CAN_LEND else []
+    parts.borrowers = {kind: _add_borrower(app, parts, kind) for kind in lendable}
 
     @app.agent
     async def helper(name: str, given: str, chat: stoker.Chat, messages: list[Any]) -> str:

@@ -46,7 +46,7 @@ class Chat:
         messages = [*self.messages, {"role": "user", "content": f"ask {label} 0.4"}]
         note("prompt", label=label, digest=digest(messages))
         reply = await self.wire.once("POST", PATH, self.tenant, _body(messages), self.headers)
-        if reply.status not in (0, 503) and (answer := self._note(label, reply)):
+        if reply.status not in (0, 503) and (answer := self._note(label, reply, keyed=False)):
             self.messages = [*messages, {"role": "assistant", "content": answer}]
 
     async def read_back(self):
@@ -61,11 +61,11 @@ class Chat:
                 return answer
             await asyncio.sleep(0.3)
 
-    def _note(self, label, reply, misuse=False):
-        answer = _content(reply.body) if reply.status == 200 else None
+    def _note(self, label, reply, misuse=False, keyed=True):
+        answer = content(reply.body) if reply.status == 200 else None
         about = {"session": self.id, "label": label, "named": bool(self.headers), "misuse": misuse}
         seen = {"status": reply.status, "value": answer, "body": None if answer else reply.body}
-        note("chat", since=reply.since, **about, **seen)
+        note("chat", since=reply.since, keyed=keyed, **about, **seen)
         return answer
 
 
@@ -74,7 +74,7 @@ def _body(messages):
     return {"model": "mock", "messages": messages, "temperature": 0.5, "stream": stream}
 
 
-def _content(body):
+def content(body):
     """None for a stream that ended with an error, or too soon."""
     if isinstance(body, dict):
         return body["choices"][0]["message"]["content"]

@@ -14,10 +14,15 @@ async def sleep_until(at):
         await asyncio.sleep(min(left_s, 0.5))
 
 
-def _methods_running(entries, node):
+def _methods_running(entries, node, for_s=0):
     last = {each["value"]: each for each in entries if each["kind"] in ("tick", "made")}
     ticks = (each for each in last.values() if each["kind"] == "tick" and each.get("object"))
-    return [each for each in ticks if each["instance"] == f"{node.name}-i"]
+    here = (each for each in ticks if each["instance"] == f"{node.name}-i")
+    return [each for each in here if each.get("left_s", 0) >= for_s]
+
+
+def _holders(calls):
+    return [[each["session"], each["fence"]] for each in calls]
 
 
 class Machine:
@@ -83,8 +88,8 @@ class Machine:
         await (self._mend.wait() if fault.seconds == FOREVER else asyncio.sleep(fault.seconds))
 
     async def _kill(self, node, fault):
-        if fault.how == "children":
-            return node.kill_children()
+        if fault.how in ("children", "blobs"):
+            return node.kill_children(scope=fault.how)
         gently = fault.how == "gently"
         async with node.down("main" if gently else fault.how, gently):
             await self._last(fault)
@@ -95,16 +100,19 @@ class Machine:
 
     async def _ambush(self, node, fault):
         """Pauses a sandbox while a method runs there. Its workers go on first, so that nothing but
-        the lease can have stopped them."""
-        deadline = now() + fault.seconds
+        the lease can have stopped them. Given links, it cuts those for less than a method lasts."""
+        deadline, for_s = now() + fault.seconds, fault.seconds if fault.how else 0
         with contextlib.closing(follow()) as news:
-            while not (calls := _methods_running(next(news), node)) and now() < deadline:  # noqa: ASYNC110
+            while not (calls := _methods_running(next(news), node, for_s)) and now() < deadline:  # noqa: ASYNC110
                 await asyncio.sleep(0.05)
+            if fault.how:
+                with self.network.cut(fault.how):
+                    await self._last(fault)
+                    return note("ambush", holders=_holders(calls), cut=True)
             async with node.paused("main"):
                 async with node.paused("tree"):
                     await self._last(fault)
-                    calls = _methods_running([*calls, *next(news)], node)
-                    note("ambush", holders=[[each["session"], each["fence"]] for each in calls])
+                    note("ambush", holders=_holders(_methods_running([*calls, *next(news)], node)))
                 await asyncio.sleep(1)
 
     async def _copy(self, node, fault):

@@ -51,6 +51,16 @@ With `hang+TROUBLE`, a server's first try never ends, and only its second has th
 _tries = Counter()
 
 
+def tokens_of(value):
+    """The prompt's tokens, for a label that begins with `books`. Each attempt has its own count."""
+    return 100 + int(value.partition("#")[2][:2], 16)
+
+
+def _usage(value, tokens=2):
+    counted = {"prompt_tokens": tokens_of(value)} if value.startswith("books") else {}
+    return {"completion_tokens": tokens, **counted}
+
+
 async def version(_):
     """Of a vLLM that keeps salts. Private calls go to no server that does not say."""
     return web.json_response({"version": "0.36.0"})
@@ -67,12 +77,16 @@ async def complete(request):
         note("salted", value=messages[-1]["content"].removeprefix("ask "), salt=salt)
     if body.get("max_tokens") == 1:  # Stoker warms a cache. Nobody may ever see this reply.
         return _whole("warming#0")
+    if body.get("tools"):
+        return await _use_tools(messages)
     _, label, seconds, *trouble = messages[-1]["content"].split()
     value = fresh(label)
     # A probe's chats run to hundreds of turns, and nothing reads their inputs.
     recent = messages[-2:] if trouble else messages
     inputs = [each for message in recent for each in VALUE.findall(message["content"])]
     fields = {"digest": digest(messages), "heat": body.get("temperature"), "server": request.host}
+    if label.startswith("books"):
+        fields["words"] = [it["content"].split()[0] for it in messages if it["role"] != "assistant"]
     note("asked", value=value, inputs=inputs, **fields)
     if trouble and trouble[0].startswith("hang+"):
         _tries[label] += 1
@@ -97,25 +111,43 @@ async def complete(request):
         return _whole(value)
     response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
     await response.prepare(request)
-    await response.write(_chunk(value[:-5]))
+    await response.write(_chunk(value, value[:-5]))
     await asyncio.sleep(float(seconds) + hang_s)
     if aborts:
-        await response.write(_chunk("", "abort") + b"data: [DONE]\n\n")
+        await response.write(_chunk(value, "", "abort") + b"data: [DONE]\n\n")
     elif luck > 2 * BREAK_SHARE:
         note("made", value=value, fail=False)
-        await response.write(_chunk(value[-5:], "stop") + b"data: [DONE]\n\n")
+        await response.write(_chunk(value, value[-5:], "stop") + b"data: [DONE]\n\n")
     return response
+
+
+async def _use_tools(messages):
+    """It answers a user with two calls, and their results with a value and those results."""
+    texts = [message.get("content") or "" for message in messages]
+    label = next(text for text in reversed(texts) if text.startswith("ask ")).split()[1]
+    note("asked", value=(value := fresh(label)), inputs=VALUE.findall(" ".join(texts)))
+    await asyncio.sleep(0.1)
+    if messages[-1]["role"] == "tool":
+        return _whole(" ".join([value, *texts[-2:]]))
+    calls = []
+    for name in "ab":
+        arguments = json.dumps({"label": f"{label}/{name}", "seconds": random.choice([0, 0.3])})
+        function = {"name": "work", "arguments": arguments}
+        calls.append({"id": fresh(name), "type": "function", "function": function})
+    message = {"role": "assistant", "content": None, "tool_calls": calls}
+    return web.json_response({"choices": [{"message": message, "finish_reason": "tool_calls"}]})
 
 
 def _whole(content, finish="stop"):
     choice = {"message": {"role": "assistant", "content": content}, "finish_reason": finish}
-    return web.json_response({"choices": [choice]})
+    usage = {"usage": _usage(content)} if content.startswith("books") else {}
+    return web.json_response({"choices": [choice], **usage})
 
 
-def _chunk(content, finish=None):
+def _chunk(value, content, finish=None):
     """Each holds one token, and a stream has two."""
     choice = {"index": 0, "delta": {"content": content}, "finish_reason": finish, "token_ids": [1]}
-    chunk = {"choices": [choice], "usage": {"completion_tokens": 2 if finish else 1}}
+    chunk = {"choices": [choice], "usage": _usage(value, 2 if finish else 1)}
     return f"data: {json.dumps(chunk)}\n\n".encode()
 
 

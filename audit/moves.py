@@ -16,6 +16,10 @@ SYSTEM = "You answer with one word. " * 40
 LARGE = 1_500_000
 FERTILITY = {"families": 20, "marathon": 1, "upgrade": 1, "staged": 1, "rolling": 1}
 """By profile, the weight of the move that starts a deep or wide family."""
+CLINGING = dict.fromkeys(["sandboxes", "holders", "leftovers", "outages"], (0.15, 9))
+CLINGING["ambushes"] = 0.3, 14
+"""By profile, the share of methods that are long, and their seconds."""
+BORROWED_CALLS = 4
 THOUGHT_S = 0.07
 """More than a host lets an agent compute on its loop."""
 SWARM = 400
@@ -32,7 +36,7 @@ class Moves:
         self._profile = re.match("[a-z]*", me.name)[0]
         """A session is named after its run's profile."""
         self._bulky = self._profile == "bulk"
-        self._clinging = self._profile in ("sandboxes", "holders", "leftovers")
+        self._long_share, self._long_s = CLINGING.get(self._profile, (0, 0))
         self._fertility = FERTILITY.get(self._profile, 0)
         self.modern = self._profile not in UPGRADES
         """An earlier release promised nothing of leftovers, globals or unawaited failures."""
@@ -44,7 +48,8 @@ class Moves:
             self.failure: 2,
             self.race: 2,
             self.deadline: 2,
-            self.state: 15 if self._clinging else 5,
+            self.state: 15 if self._long_s else 5,
+            self.lend: (3 + 20 * (self._profile == "lending")) * bool(self.parts.borrowers),
             self.chat: 5,
             self.family: 2 if self.depth < 3 else 0,
             Family(self).begin: self._fertility if self.depth == 1 else 0,
@@ -106,7 +111,8 @@ class Moves:
         for _ in range(dice.randint(1, 4)):
             label, fail, timed = self.me.label(), dice.random() < 0.2, dice.random() < 0.1
             write = box.write.options(timeout=0.3) if timed else box.write
-            seconds = 9 if self._clinging and dice.random() < 0.15 else self.seconds()
+            is_long = self._long_s and dice.random() < self._long_share
+            seconds = self._long_s if is_long else self.seconds()
             leave = dice.choice(LEFTOVERS) if dice.random() < self._untidy else ""
             call = write(label, inputs, seconds, fail, leave)
             may = ["ValueError"] * fail + ["Timeout"] * timed
@@ -118,6 +124,25 @@ class Moves:
         if doomed is not None:
             await self._within(0.2, doomed)
         return await self.me.settle([*inputs, *calls])
+
+    async def lend(self):
+        """A child writes to its parent's object, and the parent then sees what is left."""
+        kind = self.dice.choice([*self.parts.borrowers])
+        box, name, label = kind(), self.me.label(), self.me.label()
+        child = self.me.watch(name, self.parts.borrowers[kind](name, box))
+        outcomes = await self.me.settle([child])
+        earlier = [f"{name}/{number + 1}" for number in range(BORROWED_CALLS)]
+        call = self.me.watch(label, box.write(label, [], 0, False, ""), earlier=earlier)
+        return [*outcomes, *await self.me.settle([call])]
+
+    async def borrow(self, box):
+        """Each call is cancelled at about the time that it ends."""
+        earlier = []
+        for _ in range(BORROWED_CALLS):
+            call = box.write(label := self.me.label(), [], 0.05, False, "")
+            self.me.watch(label, call, may=CANCEL, earlier=[*earlier])
+            await self._within(self.dice.uniform(0.05, 0.15), call)
+            earlier.append(label)
 
     async def chat(self):
         talk, dice = self.talk, self.dice

@@ -47,7 +47,7 @@ def _ip(lines, prefix=()):
 class Network:
     def __init__(self, places):
         assert os.environ[_INSIDE] != os.readlink("/proc/self/ns/net"), "call `enter` first"
-        self._ips = {place.name: place.ip for place in places}
+        self._ips = {}
         self._rules = itertools.count(1)
         self.prefixes = {}
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
@@ -58,6 +58,7 @@ class Network:
     def connect(self, place):
         """Returns the words that run a command there."""
         name, ip = place.name, place.ip
+        self._ips[name] = ip
         holder = subprocess.Popen(
             ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE
         )

@@ -17,6 +17,8 @@ CROWDS = ("crowd", "waking")
 """The profiles with too few slots for their users, and no faults."""
 UPGRADES = ("upgrade", "staged", "rolling")
 """The profiles that begin on an older release."""
+GRACE_S = 30.0
+"""As `stoker init` sets it."""
 SUBNET = "10.9"
 """Used only inside the run's own network namespaces."""
 
@@ -88,9 +90,22 @@ class Plan:
             cell = None if role == "mock" else number // counts[role]
             self.places.append(Place(f"{role}-{number}", role, machine, ip, mine, cell))
 
-    def write(self, **settings):
+    def write(self, grace=GRACE_S, **settings):
+        if not self.older:  # An older release knows no such key.
+            settings["lease_grace_s"] = grace
         self.folder.mkdir(parents=True)
         self.config.parent.mkdir()
+        tls = {"ca": "../tls/ca.crt", "cert": "../tls/node.crt", "key": "../tls/node.key"}
+        config = {"app": "audit.app:app", "data": "../data", "tls": tls, **settings}
+        self.config.write_text(tomli_w.dumps(config | self.tables()))
+        _stoker("certs", self.config)
+        for tenant in (*TENANTS, RACERS_TENANT):
+            self.tokens[tenant] = _stoker("token", self.config, tenant)
+        self.tokens["operator"] = _stoker("token", self.config, "operator", "--operator")
+        fields = {key: value for key, value in asdict(self).items() if key != "folder"}
+        (self.folder / "plan.json").write_text(json.dumps(fields))
+
+    def tables(self):
         members = [
             {
                 "name": p.name,
@@ -105,15 +120,7 @@ class Plan:
             for cell, each in enumerate(self.ledgers)
         ]
         nodes = [self.node(place) for place in self.of("host", "global", "sandbox", "models")]
-        tls = {"ca": "../tls/ca.crt", "cert": "../tls/node.crt", "key": "../tls/node.key"}
-        config = {"app": "audit.app:app", "data": "../data", "tls": tls, **settings}
-        self.config.write_text(tomli_w.dumps({**config, "ledgers": ledgers, "nodes": nodes}))
-        _stoker("certs", self.config)
-        for tenant in (*TENANTS, RACERS_TENANT):
-            self.tokens[tenant] = _stoker("token", self.config, tenant)
-        self.tokens["operator"] = _stoker("token", self.config, "operator", "--operator")
-        fields = {key: value for key, value in asdict(self).items() if key != "folder"}
-        (self.folder / "plan.json").write_text(json.dumps(fields))
+        return {"ledgers": ledgers, "nodes": nodes}
 
     def node(self, place):
         node = {"name": place.name, "role": place.role, "address": place.address(1)}

@@ -32,7 +32,7 @@ def environment(source=""):
 class Node:
     def __init__(self, plan, place, prefix=()):
         self.name, self.role = place.name, place.role
-        self.version = "1"
+        self.version, self.variables = "1", {"AUDIT_UPGRADING": plan.older}
         self.skew = str(SKEW_S) if plan.profile == "clocks" else ""
         if plan.profile == "calendar" and self.name == plan.names("host")[plan.seed % 3]:
             self.skew = str(CALENDAR_SKEW_S)
@@ -69,7 +69,7 @@ class Node:
         with self._log.open("a") as log:
             self._process = psutil.Popen(
                 command,
-                env=environment(self.source) | {"AUDIT_VERSION": self.version},
+                env=environment(self.source) | {"AUDIT_VERSION": self.version} | self.variables,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -80,16 +80,19 @@ class Node:
         )
 
     def _pick(self, scope):
-        """`main` is the node's own process, `children` those below it, and `tree` both."""
+        """`main` is the node's own process, `children` those below it, and `tree` both.
+        `blobs` is a member's blob server."""
         with contextlib.suppress(psutil.NoSuchProcess):
             if self._process:
                 main, children = [self._process], self._process.children(recursive=True)
+                if scope == "blobs":
+                    return [each for each in children if each.name() != "etcd"]
                 return {"main": main, "children": children, "tree": main + children}[scope]
         return []
 
-    def kill_children(self, leaves=False):
+    def kill_children(self, leaves=False, scope="children"):
         """With `leaves`, only those that have no children of their own."""
-        children = self._pick("children")
+        children = self._pick(scope)
         _signal([each for each in children if not (leaves and _is_parent(each))], signal.SIGKILL)
 
     @contextlib.asynccontextmanager
@@ -108,8 +111,8 @@ class Node:
                 self._process = None
 
     @contextlib.asynccontextmanager
-    async def paused(self, scope="tree", only=lambda pid: True):
-        victims, process = [each for each in self._pick(scope) if only(each.pid)], self._process
+    async def paused(self, scope="tree"):
+        victims, process = self._pick(scope), self._process
         for each in victims:
             self._pauses[each] = self._pauses.get(each, 0) + 1
         _signal(victims, signal.SIGSTOP)

@@ -52,6 +52,7 @@ EDITS = {
         ("limits.py", "LEASE_S = 3.5", "LEASE_S = 60.0"),
         ("limits.py", "LEASE_WAIT_S = 4.0", "LEASE_WAIT_S = 0.0"),
     ],
+    "every-promise": [("sandbox/grace.py", "return min(host.promise", "return max(host.promise")],
     "state": [("sandbox/state.py", "target.state_version != held.version", "not held.present")],
     "chat-digest": [
         (
@@ -79,6 +80,19 @@ EDITS = {
     "blob-catch-up": [("blobs/server.py", "wanted := await self._compare(peer)", "wanted")],
     "blob-scrub": [("blobs/server.py", "self._keep_scrubbing, ", "")],
     "blob-own-log": [("blobs/quorum.py", "await self._settle(member.name)", "pass")],
+    "blob-deletes": [("blobs/server.py", "store.erase, now - KEEP_S", "store.erase, -1")],
+    "billed-mark": [("host/shards/contents.py", "seq > self._billed and ", "")],
+    "prompt-names": [("workflow/prompts.py", "= use, was\n", "= use, text\n")],
+    "lost-shells": [
+        (
+            "workspace/ready.py",
+            "self._lost_shell |= self._has_shell and",
+            "self._lost_shell |= False and",
+        )
+    ],
+    "lost-cell": [
+        ("cluster/data/admission.py", "if (founded or cell in atlas.cards) and", "if False and")
+    ],
     "supervisor": [
         (
             "ledger/supervisor/shell.py",
@@ -102,6 +116,7 @@ _THRESHOLDS = {
     "host/storage/queues.py": {"RECORD_COST_MIN": 16_000},
     "host/core/sessions.py": {"CALLS_AT_ONCE": 2},
     "host/core/agents.py": {"LAUNCHES_MAX": 2},
+    "host/core/timelines.py": {"STORE_AFTER_S": 0.2},
     "host/core/calls.py": {"STEPS_BEYOND_SLOTS": 2},
     "host/core/proposals.py": {"UNSETTLED_BYTES_MAX": 4000},
     "host/shards/reconciler.py": {"STEPS_A_SYNC": 8, "SLICE_KEYS": 2},
@@ -121,6 +136,11 @@ def _sleep_before(file, line, seconds):
     return file, f"\n{line}", f"\n{indent}await __import__('asyncio').sleep({seconds})\n{line}"
 
 
+ERASE = [
+    ("blobs/interface.py", "\nKEEP_S = ", "\nKEEP_S = 0.1  # "),
+    ("blobs/server.py", "\n_ERASE_EVERY_S = ", "\n_ERASE_EVERY_S = 0.2  # "),
+]
+"""Members erase what is deleted at once, so that a wrong deletion shows."""
 DAWDLE = [
     _sleep_before("host/storage/blobs.py", "            await self._store.put(", 2),
     _sleep_before("host/storage/spilling.py", "                    log.on_spilled(", 0.7),
@@ -130,11 +150,9 @@ DAWDLE = [
         "self._tasks.pop(number).cancel()",
         "self._rt.clock.call_later(3, self._tasks.pop(number).cancel)",
     ),
-    ("blobs/interface.py", "\nKEEP_S = ", "\nKEEP_S = 0.1  # "),
-    ("blobs/server.py", "\n_ERASE_EVERY_S = ", "\n_ERASE_EVERY_S = 0.2  # "),
+    *ERASE,
 ]
-"""Makes seconds of the moments around a blob's write, and of a deposed host's last sweep. Members
-erase what is deleted at once, so that a wrong deletion shows."""
+"""Makes seconds of the moments around a blob's write, and of a deposed host's last sweep."""
 
 
 _installed = []

@@ -20,6 +20,10 @@ PROFILES = {
     "families": "mostly on hosts, with deep and wide families that fail, restart and are cancelled",
     "sandboxes": "mostly on sandboxes",
     "leftovers": "the same, with calls that leave threads, timers, tasks and processes running",
+    "ambushes": "only aimed faults: a sandbox is paused in a method, or cut off with one host",
+    "outages": "a storm on long methods, in which the ledger often has no majority",
+    "blobs": "a storm, in which blob servers are also killed and paused, often two at once",
+    "lending": "mostly on hosts, with children that cancel their calls on a parent's object",
     "thinkers": "mostly on hosts and their workers, with agents that compute a lot",
     "swarms": "a storm, with fan-outs that are wider than the pool",
     "engines": "a storm, with model replies that are aborted, broken or never end",
@@ -59,6 +63,7 @@ class Drawing:
         self.weights = {"ledger": 3, "host": 5, "global": 1, "sandbox": 4, "models": 2, "mock": 1}
         focuses = {"ledger": "ledger", "sandboxes": "sandbox", "leftovers": "sandbox"}
         focuses |= dict.fromkeys(["hosts", "bulk", "marathon", "families", "thinkers"], "host")
+        focuses["lending"] = "host"
         if focus := focuses.get(plan.profile):
             self.weights[focus] = 40
 
@@ -68,6 +73,8 @@ class Drawing:
             return []
         if plan.profile == "tangle":
             return self.tangle()
+        if plan.profile == "ambushes":
+            return self.only_ambushes()
         if plan.profile in ("deposed", "closes"):
             return self.depositions()
         disks = 4 if plan.profile == "ledger" else 1
@@ -76,6 +83,9 @@ class Drawing:
             self.roles: 2, self.drain: 1.5, self.flap: 1, self.majority: 0.5, self.disk: disks,
             self.trap: disks / 3, self.blackout: 0.15,
             self.workers: 12 * (plan.profile == "thinkers"),
+            self.outage: 8 * (plan.profile == "outages"),
+            self.blob_servers: 15 * (plan.profile == "blobs"),
+            self.whole_cell: 2 * (len(self.ledgers) > 1),
         }  # fmt: skip
         faults, at, gap = [], 3.0, dice.choice([1.5, 2.5, 4.0])
         for turn in itertools.count():
@@ -143,6 +153,24 @@ class Drawing:
         names = self.dice.sample(self.members, len(self.members) // 2 + 1)
         return [Fault(at, seconds, self.dice.choice(["kill", "pause"]), names, "tree")]
 
+    def outage(self, at, seconds):
+        """It outlasts a lease. A sandbox finds the ledger late, perhaps with one host."""
+        late = [self.dice.choice(self.plan.names(role)) for role in ("sandbox", "host")]
+        others = self.dice.choice([self.members, None])
+        cut = self.cut(at + 2, 4 + seconds, late[: self.dice.randint(1, 2)], others)
+        return [*self.majority(at, 4.5), cut]
+
+    def blob_servers(self, at, seconds):
+        names = self.dice.sample(self.members, self.dice.randint(1, 2))
+        return [Fault(at, seconds, self.dice.choice(["kill", "pause"]), names, "blobs")]
+
+    def whole_cell(self, at, seconds):
+        cell = self.plan.ledgers.index(self.members)
+        names = [place.name for place in self.plan.of(*NODES) if place.cell == cell]
+        if do := self.dice.choice(["kill", "pause", ""]):
+            return [Fault(at, seconds, do, names, "tree")]
+        return [self.cut(at, seconds, names, how=self.dice.choice(["both", "out", "in"]))]
+
     def blackout(self, at, seconds):
         return [Fault(at, seconds / 4, "kill", self.everyone, "tree")]
 
@@ -168,6 +196,15 @@ class Drawing:
         names = self.plan.names("sandbox")
         gap = self.plan.seconds / (len(names) + 1)
         return [Fault(gap * (n + 0.5), 10, "ambush", [name]) for n, name in enumerate(names)]
+
+    def only_ambushes(self):
+        """With no other fault, a new holder always has somewhere to go."""
+        faults, names = [], itertools.cycle(self.plan.names("sandbox"))
+        for turn, at in enumerate(range(5, int(self.plan.seconds) - 10, 15)):
+            island = [next(names), self.dice.choice(self.plan.names("host"))]
+            links = self.cut(at, 0, island).how if turn % 2 else None
+            faults.append(Fault(at, 10, "ambush", island[:1], links))
+        return faults
 
     def deploy(self):
         names = self.plan.names("sandbox") + self.plan.names("host")

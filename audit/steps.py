@@ -67,9 +67,9 @@ class Attempt:
         note("begin", key=step.key, inputs=inputs, state=state, pid=os.getpid(), **self.fields)
 
     async def wait(self, seconds):
-        for _ in range(int(seconds / TICK_S)):
+        for left in reversed(range(int(seconds / TICK_S))):
             await asyncio.sleep(TICK_S)
-            note("tick", **self.fields)
+            note("tick", left_s=left * TICK_S, **self.fields)
 
     def block(self, seconds):
         for _ in range(int(seconds / TICK_S)):

@@ -12,6 +12,7 @@ from typing import NamedTuple
 CORES_A_JOB = 3
 JOB_S_MAX = 900
 _FINDING = re.compile(r"BROKEN ([^:\n]{1,70})")
+_UNTRIED = re.compile(r" 0 (paused|cut off) holders overtaken")
 
 
 class Job(NamedTuple):
@@ -31,12 +32,16 @@ def _probes(*names):
     return Job(names[0], f"probe {' '.join(names)}")
 
 
-def _without(safeguard, profile, *checks):
-    arguments = f"run --profile {profile} --seconds 45 --users 12 --without {safeguard}"
+def _without(safeguard, profile, *checks, seconds=45):
+    arguments = f"run --profile {profile} --seconds {seconds} --users 12 --without {safeguard}"
     return Job(f"without-{safeguard}", arguments, checks)
 
 
 JOBS = [
+    _probes("books_while_cells_change"),
+    _probes("lost_cells"),
+    _probes("books_in_a_deploy"),
+    _probes("frameworks_in_a_storm"),
     _probes("expiry"),
     _probes("neighbours"),
     _probes("unruly_agents"),
@@ -66,7 +71,9 @@ JOBS = [
     ),
     *map(_run, ["storm", "thinkers", "leftovers", "closes", "swarms", "engines", "bulk"]),
     *map(_run, ["ledger", "deploy", "tangle", "overload", "clocks", "crowd"]),
-    _run("growing", "--hurried"),
+    *map(_run, ["ambushes", "outages", "lending"]),
+    _run("sandboxes", "--grace 0"),
+    *(_run(profile, "--hurried") for profile in ["growing", "blobs"]),
     _run("waking")._replace(known=("short_steps_on_time",)),
     *(_run(profile, "--hurried") for profile in ["families", "calendar", "marathon", "deposed"]),
     Job(
@@ -74,7 +81,8 @@ JOBS = [
         "probe blobs_on_every_disk --without blob-catch-up",
         ("no blob is lost",),
     ),
-    _without("lease", "leftovers", "one_holder"),
+    _without("lease", "ambushes", "one_holder", seconds=75),
+    _without("every-promise", "ambushes", "one_holder", seconds=75),
     _without("fence", "deposed", "one_value", "same_events", "right_ending", "idempotent_chats"),
     _without("saved-state", "sandboxes", "right_state"),
     _without("unhandled", "families", "real_value"),
@@ -93,8 +101,8 @@ def verdict(job, code, output):
     found = list(dict.fromkeys(each.strip() for each in _FINDING.findall(output)))
     if caught := [name for name in found if name in job.must_break]:
         return True, f"caught by {', '.join(caught)}"
-    if "one_holder" in job.must_break and " 0 paused holders overtaken" in output:
-        return False, "INCONCLUSIVE: no holder was replaced while it was paused in a method"
+    if "ambushes" in job.arguments and not found and _UNTRIED.search(output):
+        return False, "INCONCLUSIVE: no holder was replaced while it was paused or cut off"
     if job.must_break:
         return False, f"NOT CAUGHT (exit {code})"
     if new := [name for name in found if name not in job.known]:

@@ -28,6 +28,7 @@ def report(record):
         f"{sum(saw['replaying'] for saw in record.of('saw'))} outcomes replayed, "
         f"{holders.moves(record)} moves of a holder, "
         f"{holders.overtaken(record)} paused holders overtaken, "
+        f"{holders.overtaken(record, cut=True)} cut off holders overtaken, "
         f"{sum(end - start for start, end in record.no_majority):.0f} s with no majority",
         f"{sum(saw['in_worker'] for saw in record.of('saw'))} of {len(record.of('saw'))} "
         "outcomes seen in a host's worker, "

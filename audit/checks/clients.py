@@ -1,5 +1,6 @@
 """What the HTTP API and the OpenAI-compatible routes promise to clients."""
 
+import re
 from collections import defaultdict
 
 from audit.plan import UPGRADES
@@ -138,7 +139,7 @@ def never_back_in_time(record):
                 undone = then["state"] in ENDED and any(
                     now[key] != then[key] for key in ("state", "result", "error", "events")
                 )
-                if undone or now["events"] < then["events"] or now["version"] != then["version"]:
+                if undone or now["events"] < then["events"] or now["version"] < then["version"]:
                     yield (
                         f"{session}: {reply['op']} at {reply['host']}, {record.when(reply)}, gave "
                         f"{now['state']} with {now['events']} events. {earlier['op']} at "
@@ -164,7 +165,6 @@ def expected_replies(record):
 
 def right_ending(record):
     asked = {entry["session"]: entry["how"] for entry in record.of("ending")}
-    events = _events(record)
     upgraded = record.of("run")[-1]["profile"] in UPGRADES
     for reply in _statuses(record.of("reply")):
         session, status = reply["session"], reply["body"]
@@ -172,10 +172,22 @@ def right_ending(record):
         stopped = status["state"] not in LIVE and not (upgraded and awaits_resume(status))
         if (stopped or reply["op"] in ("final", "close")) and status["state"] != wanted:
             yield f"{session} is {status['state']}, not {wanted}: {status['error']}"
-        for event in events[session].values() if reply["op"] == "final" else ():
-            if f"/v{status['version']}." not in event["value"]["from"]:
-                yield f"{session} is of version {status['version']}, but ran other code"
     yield from _needless_parks(record)
+
+
+def right_version(record):
+    """A session moves only forwards, only as it restarts, and just when its status says so."""
+    replies = record.by("reply", "session")
+    for session, events in _events(record).items():
+        lives = {}
+        for seq, event in events.items():
+            version, life = re.search(r"/v(\d+)\.(\d+)", event["value"]["from"]).groups()
+            if lives.setdefault(life, version) != version:
+                yield f"{session} ran two versions in its life {life}"
+            for status in (reply["body"] for reply in _statuses(replies[session])):
+                said = status["version"]
+                if version > said if seq <= status["events"] else version < said:
+                    yield f"{session}'s event {seq} is of version {version}, though {status}"
 
 
 def _needless_parks(record):
@@ -237,6 +249,7 @@ CHECKS = [
     never_back_in_time,
     expected_replies,
     right_ending,
+    right_version,
     tenants_apart,
     complete_lists,
     idempotent_chats,

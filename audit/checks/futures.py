@@ -26,10 +26,12 @@ def real_value(record):
 
 
 def majority_first(record):
-    """With no majority, no new result is shown and no new message is acknowledged."""
+    """With no majority, no new result is shown and no new message is acknowledged.
+    Only a gateway request with no idempotency key needs no ledger."""
     for value, entry in record.outcomes.values():
         made = record.made.get(value)
-        if made and not made.get("own") and record.without_majority(made["t"], entry["t"]):
+        stored = made and not made.get("own") and entry.get("keyed", True)
+        if stored and record.without_majority(made["t"], entry["t"]):
             yield f"{value} was made and seen at {record.when(entry)}, with no majority"
     sent = {(s["session"], int(s["text"].split()[1])): s["t"] for s in record.of("sending")}
     for reply in record.of("reply"):

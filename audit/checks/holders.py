@@ -14,14 +14,15 @@ def moves(record):
     return len(holders) - len({session for session, _ in holders})
 
 
-def overtaken(record):
-    """How many holders were paused in a method until another had begun."""
+def overtaken(record, cut=False):
+    """How many holders were paused or cut off in a method until another had begun."""
     effects = _effects(record)
     return sum(
         any(
             e["session"] == session and e["fence"] > fence and e["t"] < ambush["t"] for e in effects
         )
         for ambush in record.of("ambush")
+        if ambush.get("cut", False) == cut
         for session, fence in set(map(tuple, ambush["holders"]))
     )
 

@@ -7,9 +7,12 @@ from audit.machine import Machine
 from audit.probes import (
     agents,
     blobs,
+    books,
+    cells,
     client,
     door,
     files,
+    frameworks,
     guards,
     large,
     ledger,
@@ -43,6 +46,9 @@ _MODULES = (
     reuse,
     large,
     files,
+    books,
+    cells,
+    frameworks,
 )
 PROBES = {probe.__name__: probe for module in _MODULES for probe in module.PROBES}
 PROBE_S = 1500

@@ -5,8 +5,6 @@ import itertools
 import os
 import time
 
-import psutil
-
 from audit.probes.operations import emptied
 from audit.runs import beside
 
@@ -73,7 +71,7 @@ async def frozen_blob_servers(lab):
     bulk = await Bulk(lab).open()
     await lab.members_running()
     for member in lab.nodes("ledger"):
-        async with member.paused("children", lambda pid: psutil.Process(pid).name() != "etcd"):
+        async with member.paused("blobs"):
             longest_s = max([await bulk.round() for _ in range(10)])
         lab.expect(f"nobody waits for {member.name}: {longest_s:.1f} s", longest_s < 3, True)
     await lab.restart()

@@ -120,7 +120,10 @@ async def deleting_in_a_storm(lab):
                 continue
             await lab.wire.insist("PUT", f"{path}/messages/m1", "red", "old")
             await asyncio.sleep(random.choice([0, 0.1, 0.5, 4]))
-            await lab.wire.insist("DELETE", path, "red")
+            reply = await lab.wire.insist("DELETE", path, "red")
+            if reply.status == 428:  # A try that got no answer has left a tombstone, and no more.
+                reply = await lab.call("DELETE", path)
+            assert reply.status in (200, 404), reply
             ids.append(id)
             returned.extend([id] * (not await is_gone(id)))
 

@@ -34,7 +34,7 @@ def test_a_short_storm_breaks_no_promise_and_each_check_can_fail(etcd, tmp_path)
         assert any(check(checks.Record(entries + forged[check.__name__]))), check.__name__
 
 
-@pytest.mark.parametrize("edits", [*sabotage.EDITS.values(), sabotage.HURRY])
+@pytest.mark.parametrize("edits", [*sabotage.EDITS.values(), sabotage.HURRY, sabotage.DAWDLE])
 def test_each_edit_of_the_product_still_fits(edits, tmp_path):
     source = Path(sabotage.changed(edits, tmp_path), "stoker")
     for file, _, new in edits:
@@ -44,10 +44,15 @@ def test_each_edit_of_the_product_still_fits(edits, tmp_path):
 
 
 def test_a_run_that_never_tried_the_lease_is_inconclusive():
-    job = suite.Job("job", "", ("one_holder",))
-    for count, word in ((0, "INCONCLUSIVE"), (10, "NOT CAUGHT")):
-        passed, words = suite.verdict(job, 0, f"3 moves, {count} paused holders overtaken")
-        assert not passed and words.startswith(word)
+    jobs = {job.name: job for job in suite.JOBS}
+    for name, count, word in (
+        ("without-lease", 0, "INCONCLUSIVE"),
+        ("without-lease", 10, "NOT CAUGHT"),
+        ("ambushes", 0, "INCONCLUSIVE"),
+    ):
+        for how in "paused", "cut off":
+            passed, words = suite.verdict(jobs[name], 0, f"3, {count} {how} holders overtaken")
+            assert not passed and words.startswith(word)
 
 
 def test_the_suite_names_only_what_exists():
@@ -147,6 +152,9 @@ def forgeries(entries):
         "never_back_in_time": [like(opening, since=end)],
         "expected_replies": [like(opening, op="send", status=429)],
         "right_ending": [like(opening, body={**status, "state": "parked"})],
+        "right_version": [
+            like(opening, session=event["session"], body={**status, "version": "2", "events": 0})
+        ],
         "tenants_apart": [like(opening, op="trespass")],
         "complete_lists": [
             like(first("list"), tenant=status["tenant"], listed={}, complete=True, since=end)
