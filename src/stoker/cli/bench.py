@@ -88,7 +88,7 @@ def _job(**options: Any) -> RunRequest:
 
 
 def _stop_on_sigterm() -> None:
-    """As on Ctrl-C, which a shell makes its background commands ignore."""
+    """Make SIGTERM act as Ctrl-C. Restore that too, since a shell's background jobs ignore it."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
 

@@ -21,7 +21,7 @@ def echo(text: str = "", *, err: bool = False, nl: bool = True, fg: str | None =
 
 
 def echo_json(value: object) -> None:
-    """One line, so that a stream of them is JSON Lines."""
+    """Print a value on one line, so that a stream of values is JSON Lines."""
     echo(msgspec.json.encode(value).decode())
 
 

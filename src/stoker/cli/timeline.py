@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 ROWS_MAX = 25
 _BAR_COLUMNS = 32
 _PARTS = {"waiting": ".", "recomputing": "r", "service": "#", "under way": "?", "commit": "c"}
-"""In the order of `Split`."""
+"""The mark for each part of a step's time, in the order of `Split`."""
 
 
 def echo_timeline(timeline: Timeline, every: bool) -> None:

@@ -6,7 +6,7 @@ QUIET_S = 0.5
 
 
 class Interleaver:
-    """One call has the floor and is shown as it comes. The others wait until it falls quiet."""
+    """Shows one call's output as it comes. That of other calls waits until it falls quiet."""
 
     def __init__(self) -> None:
         self._speaker: str | None = None

@@ -421,7 +421,7 @@ class AsyncSession:
         return (await self._client._ask(request, requests.SessionGeneration)).generation
 
     async def _read_rivals_generation(self) -> str:
-        """Of the session that opened first. That may be the work of a copy of our own request."""
+        """Read the generation of the session that opened first, perhaps by our own retry."""
         try:
             return await self._read_generation()
         except NotFound:

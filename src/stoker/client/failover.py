@@ -217,7 +217,7 @@ class Failover:
         return outage
 
     def _choose(self, session: str, instead_of: KnownHost | None) -> KnownHost:
-        """Any other host than the session's owner would only pass the request on."""
+        """Prefer the session's owner, since any other host would only pass the request on."""
         self._watch()
         others = [host for host in self._hosts if host is not instead_of]
         usable = [host for host in others if host.usable]

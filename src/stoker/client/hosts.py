@@ -66,7 +66,7 @@ class KnownHost:
         self.usable = True
         """Whether new requests should come here. A probe that finds it ready restores this."""
         self.lost = False
-        """It could not be reached, or fell silent, and has not answered a probe since."""
+        """The host could not be reached, or fell silent, and has not answered a probe since."""
         self.ticks = 0
         self.heard_at = 0
         self.quiet_ticks = 0

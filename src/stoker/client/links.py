@@ -32,8 +32,8 @@ from stoker.protocol.sharding import OWNED_HEADER, OWNER_HEADER, decode_owned, s
 T = TypeVar("T")
 
 _CONNECTIONS_MAX = {"quick": 512, "waiting": 0, "probes": 1}
-"""For each host. Quick requests share a bounded pool, so that 40,000 at once need few sockets.
-A wait needs a socket of its own (0 is no limit). A probe must not queue behind either."""
+"""The sizes of a host's pools. Quick requests share one, so 40,000 at once need few sockets. A wait
+needs a socket of its own (0 is no limit). A probe must not queue behind either."""
 _IDLE_S = 55.0
 """Sockets outlast an outage, so that its end is no storm of handshakes. Hosts and the usual load
 balancers allow a minute or more."""

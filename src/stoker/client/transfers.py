@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextvars import ContextVar
 
 _TCP_INFO = struct.Struct("=2xB21xI124xI36xI")
-"""Of Linux's `tcp_info`: `retransmits`, `unacked`, `data_segs_in` and `delivered`."""
+"""Reads `retransmits`, `unacked`, `data_segs_in` and `delivered` from Linux's `tcp_info`."""
 
 
 class TransferProgress:
@@ -45,7 +45,7 @@ class TransferProgress:
 
 
 TRANSFER = ContextVar[TransferProgress]("transfer")
-"""Of the try that this task is making."""
+"""The progress of the try that this task is making."""
 
 
 def current_transfer() -> TransferProgress:

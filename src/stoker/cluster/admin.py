@@ -149,7 +149,7 @@ def _doubts(config: ClusterConfig) -> Iterator[str]:
 
 
 def pools_of(app: str) -> list[str]:
-    """Those of every version that it serves."""
+    """Return the model pools of every version of the app."""
     versions = load_app(app).versions().values()
     return list(dict.fromkeys(pool for version in versions for pool in version.pools))
 

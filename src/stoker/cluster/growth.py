@@ -36,7 +36,7 @@ SETTLE_S = 3.0
 
 
 class Cell(NamedTuple):
-    """As its own ledger shows it."""
+    """A cell, as its own ledger shows it."""
 
     shards: set[int]
     leaving: dict[int, int]
@@ -48,7 +48,7 @@ class Cell(NamedTuple):
 
 class Survey(NamedTuple):
     cells: dict[int, Cell]
-    """Those that are part of the cluster, and have answered."""
+    """The cells that are part of the cluster, and have answered."""
     silent: list[int]
     retired: set[int]
     plan: CellPlan | None
@@ -63,7 +63,7 @@ class Survey(NamedTuple):
 
 
 async def _hand_over_usage(ledger: Ledger, cell: int, heir: Ledger) -> None:
-    """Each total first gets a name of its own, so that a repeat cannot count it twice."""
+    """Move a cell's totals. Each first gets a unique name, so a repeat cannot count it twice."""
     await Adder(ledger, cell, datetime.now(UTC).date).add_up()
     for key, value in (await ledger.read([Range.prefix(USED)]))[0]:
         parting = Put(b"%b%b.%b" % (_PARTING, key, secrets.token_hex(4).encode()), value)
@@ -117,13 +117,13 @@ class CellAdmin:
             await with_retries(partial(settings.merge, {PLAN_SETTING: entry}))
 
     def capacity(self, cell: int) -> int:
-        """Its model servers in the file, or if some cell has none, its instances of any kind."""
+        """Count the cell's model servers, or all its instances if some cell has no model server."""
         instances = {it: self._config.of_cell(it).instances for it in self._config.cells}
         servers = {n: sum(it.pool != SANDBOX_POOL for it in its) for n, its in instances.items()}
         return servers[cell] if all(servers.values()) else len(instances[cell])
 
     async def wait(self, say: Callable[[str], None]) -> Survey:
-        """Until every shard is where the plan puts it."""
+        """Wait until every shard is where the plan puts it."""
         said = set[str]()
         while left := (survey := await self.survey()).misplaced() or len(survey.silent):
             lines = {f"The ledger of cell {cell} does not answer." for cell in survey.silent}
@@ -159,7 +159,7 @@ class CellAdmin:
         return Survey(cells, silent, retired, stored.decode(newest, CellPlan) if newest else None)
 
     async def _look(self, cell: int) -> Cell | Unavailable | None:
-        """None if it has not been added."""
+        """Read a cell's state. None if the cell has not been added."""
         try:
             return await with_retries(partial(self._read, cell), ANSWER_S)
         except LedgerUnavailable as error:

@@ -72,7 +72,7 @@ async def replace(config: ClusterConfig, name: str) -> str:
 
 
 def _check_no_original(folder: MemberFolder, alone: bool) -> None:
-    """As it replays its log, even an etcd that is to stand alone calls the members it names."""
+    """Refuse to start a copy while its original runs: as etcd replays, it calls the old members."""
     moved = f"{folder.data} served at another address"
     if not alone:
         raise ConfigError(f"{moved}, so it can start only with --alone")

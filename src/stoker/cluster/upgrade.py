@@ -33,7 +33,7 @@ class UpgradeFindings(Struct):
 
 
 def check_cluster(file: Path, app: str) -> UpgradeFindings:
-    """It reads the ledger and its blobs as of one moment, and puts no load on the hosts."""
+    """Check a backup of the running cluster, taken now. It puts no load on the hosts."""
     load_app(app)  # A mistake in it need not wait for the copy.
     with tempfile.TemporaryDirectory() as folder:
         asyncio.run(take_backup(parse_config(file), copy := Path(folder, "backup")))

@@ -83,7 +83,7 @@ class _RequestHandler:
         self._old_threads = Threads(seed=0)
         self._options: dict[str, dict[str, Any]] = {}
         self._texts = defaultdict[str, _RequestLines](_RequestLines)
-        """Of the requests whose last part is still to come."""
+        """The text so far of each request whose last part is still to come."""
 
     @property
     def weight(self) -> float:

@@ -18,7 +18,7 @@ from stoker.gateway.orders import chain, digest_of
 from stoker.limits import VALUE_BYTES_MAX
 
 MESSAGES_MAX = 50_000
-"""Each costs its host about a microsecond, in one stretch."""
+"""Each message costs the host about a microsecond, in which it can do nothing else."""
 TIMEOUT_MAX_S = 86_400
 CONTAINERS_MAX = 500_000
 """JSON with more lists and objects than this would take too much memory to decode."""

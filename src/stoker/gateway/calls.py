@@ -68,14 +68,14 @@ def _is_same(stored: str, new: str) -> bool:
 class OpenCalls:
     def __init__(self, memory: Memory, tell: Callable[[Notice], int]) -> None:
         self.futures: dict[str, Future[Reply]] = {}
-        """By the id of the request that began each."""
+        """The open calls, by the id of the request that began each."""
         self._memory = memory
         self._tell = tell
         self._loop = asyncio.get_running_loop()
         self._by_key: dict[str, _OpenCall] = {}
         self._by_waiter: dict[str, _OpenCall] = {}
         self._hosts: dict[str, str] = {}
-        """Of those that wait, by request."""
+        """The host that holds each waiting request's connection."""
         self._given_up: dict[str, int] = {}
         """For each key, how often its call was cancelled because nobody waited."""
 
@@ -126,7 +126,8 @@ class OpenCalls:
             self._give_up(call)
 
     def forget_clients(self, started: HostStarted) -> None:
-        """Each is told, in case its process is the later one after all."""
+        """Drop the requests of a host that has gone. Each is failed, in case the host still
+        runs."""
         fate = "was taken for lost" if started.lost else "was replaced"
         for id in [id for id, host in self._hosts.items() if started.replaces(host)]:
             self.leave(Abort(id, started.grace_s))

@@ -49,7 +49,7 @@ IGNORED = frozenset(
         "max_tool_calls", "stream_options", "truncation",
     }
 )  # fmt: skip
-"""None of them changes the answer."""
+"""The fields that are dropped. None of them changes the answer."""
 _KNOWN = READ_HERE | PASSED_ON | IGNORED
 
 _ASKS_NOTHING = {

@@ -20,7 +20,7 @@ _HASHED = re.compile(rf"{PREFIX}[0-9a-f]{{32}}")
 
 
 class ClientIdentity(NamedTuple):
-    """From the request's token and headers. All but the tenant may be empty."""
+    """Who sent a request, by its token and headers. All but the tenant may be empty."""
 
     tenant: str
     session: str

@@ -13,7 +13,7 @@ OVERDUE = 4
 STORED_BYTES_MAX = SESSION_BYTES_MAX * 3 // 4
 """From here on they wait however long that takes. The rest is for those calls' replies."""
 CALLS_MAX = 8192
-"""Under way at once. With their notices they must stay under `PENDING_CALLS_MAX`."""
+"""The most calls under way at once. With their notices they must fit `PENDING_CALLS_MAX`."""
 
 
 class Intake:

@@ -9,7 +9,7 @@ from stoker.errors import BadRequest
 
 _PROSE = ("text", "thinking", "refusal", "content")
 _NOT_READ = ("annotations", "citations")
-"""They list an earlier reply's sources."""
+"""These fields only list an earlier reply's sources."""
 _NOT_MEDIA = {
     ("content", "tool_use"): "input",
     ("content", "server_tool_use"): "input",

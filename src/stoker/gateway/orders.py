@@ -26,7 +26,7 @@ class Request(Struct, tag=True, omit_defaults=True):
     thread: str
     base_count: int
     digests: dict[int, str]
-    """Of the first so many messages, in rising order: the base, and what may be a later base."""
+    """The digest of the first N messages, by rising N: the base, and what may be a later base."""
     options_digest: str
     option_count: int | None
     """None: the options are left out."""
@@ -77,7 +77,7 @@ class Abort(Struct, tag=True, omit_defaults=True):
     grace_s: float = 0.0
     timeout_s: float = 0.0
     left_s: float = 0.0
-    """Of the request's `timeout_s`, if it has one. Only its host knows how long it has waited."""
+    """What is left of the request's `timeout_s`. Only its host knows how long it has waited."""
 
 
 class HostStarted(Struct, tag=True, omit_defaults=True):

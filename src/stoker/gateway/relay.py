@@ -66,7 +66,7 @@ class RequestRelay:
         self._args = msgspec.json.encode({"quiet_s": QUIET_S / speed})
         self._grace_s = GRACE_S / speed
         self._followers: dict[tuple[str, str], Follower] = {}
-        """By session and generation."""
+        """One follower for each session and generation."""
         self._uploading = defaultdict[str, asyncio.Lock](asyncio.Lock)
         """A tenant's long requests are stored one part at a time. Many would slow every commit."""
         self._tickets: OrderedDict[str, str] = OrderedDict()
@@ -173,7 +173,7 @@ class RequestRelay:
                 del self._followers[key]
 
     async def _session_of(self, who: ClientIdentity, chat: ChatRequest) -> rq.SessionStatus:
-        """Each request asks. A session that others here still follow may have been deleted."""
+        """Find or open the session. Each request asks again, since it may have been deleted."""
         name, under_way = session_id(who), bool(chat.replies)
         if found := await self._find(name, who, spares=int(len(self._tenants) > 1)):
             return found

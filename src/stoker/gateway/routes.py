@@ -34,7 +34,7 @@ _HOPELESS = ("CrashesEngine", "NoPrivateCache", "QuotaSpent", "UnknownEngine")
 
 
 def _model(pool: str, context_tokens: int) -> dict[str, object]:
-    """In OpenAI's words and in Anthropic's. Agents look for the context's length under any name."""
+    """Describe a pool for OpenAI's clients and Anthropic's, with every name for its context."""
     lengths = ("context_length", "max_model_len", "max_input_tokens") if context_tokens else ()
     return {
         "id": pool, "object": "model", "created": 0, "owned_by": "stoker", "type": "model",

@@ -45,7 +45,7 @@ class Thread:
         self.messages: list[bytes] = []
         """What the chat holds once its edits have had their turn."""
         self.digests = {0: ""}
-        """Of the first so many messages, in rising order."""
+        """The digest of the first N messages, by rising N."""
         self.reply_texts: list[bytes] = []
         self.reply_digest = ""
 

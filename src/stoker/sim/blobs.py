@@ -44,7 +44,7 @@ class SimMember:
 
     @contextmanager
     def stopped(self) -> Iterator[None]:
-        """It loses its power, and starts again after the block."""
+        """The member loses its power, and starts again after the block."""
         self._stops += 1
         running_loop().kill(self.process)
         self.disk.cut_power(self._disks.rng)
@@ -71,7 +71,7 @@ class SimDisks:
             member.start()
 
     def names(self) -> list[str]:
-        """Of the blobs that any member has, and has not deleted."""
+        """List the blobs that any member has, and has not deleted."""
         return sorted({name for member in self.members for name in member.store.names()})
 
     def routes(self, place: str, process: Process) -> list["_Route"]:
@@ -90,8 +90,8 @@ class SimDisks:
 
 
 class _Route:
-    """From one process to one member. A request that was sent may arrive after its sender has died
-    or given up."""
+    """The way from one process to one member. A request that was sent may arrive after its sender
+    has died or given up."""
 
     def __init__(self, disks: SimDisks, member: SimMember, place: str, process: Process) -> None:
         self.name = member.name

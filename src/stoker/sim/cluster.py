@@ -102,7 +102,7 @@ class SimCluster:
         self._rng = Random(seed)
         self.network = SimNetwork(self.weather, self._fork())
         self.ledgers = [SimLedger(self.network, self._fork()) for _ in config.cells]
-        """By cell."""
+        """The ledger of each cell."""
         self._founders = founders or len(self.ledgers)
         self._engines = engines
         self._stopped = False

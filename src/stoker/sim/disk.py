@@ -17,7 +17,7 @@ class _Folder:
     files: dict[str, _SimFile] = field(default_factory=dict)
     synced_files: dict[str, _SimFile] = field(default_factory=dict)
     synced: bool = False
-    """Its own name is."""
+    """The folder's own entry in its parent has been synced."""
 
 
 class SimDisk:

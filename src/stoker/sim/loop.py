@@ -20,7 +20,7 @@ from msgspec import Struct
 T = TypeVar("T")
 
 _CALLBACKS_AT_ONCE_MAX = 5_000_000
-"""After this many at one instant, the loop is taken to be stuck."""
+"""After this many callbacks at one instant, the loop is taken to be stuck."""
 _UNWIND_MAX = 1_000_000
 _WINDOW_S = 1 / 16
 """Only the present window's timers are kept in order. A power of two divides times exactly."""
@@ -86,7 +86,7 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         """A heap of those that are due before `_horizon_s`."""
         self._horizon_s = _WINDOW_S
         self._later: dict[float, list[_Timer]] = {}
-        """The rest, by the start of their window. Most are cancelled before it comes."""
+        """The other timers, by the start of their window. Most are cancelled before it comes."""
         self._windows: list[float] = []
         self._count = 0
         self._harmed = False

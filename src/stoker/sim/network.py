@@ -27,7 +27,7 @@ class Weather:
     """How the network and the ledger behave. It may be changed at any time."""
 
     latency_s: float = 0.0002
-    """One way, plus up to as much again at random."""
+    """The time that a message takes one way, plus up to as much again at random."""
     commit_s: float = 0.002
     """A ledger write, plus up to as much again at random."""
     loss: float = 0.0
@@ -58,7 +58,7 @@ class SimNetwork:
     def __init__(self, weather: Weather, rng: Random) -> None:
         self.weather = weather
         self.endpoints: dict[str, SimEndpoint] = {}
-        """By address."""
+        """The endpoint at each address."""
         self._rng = rng
         self._loop = running_loop()
         self._cuts: list[Cut] = []

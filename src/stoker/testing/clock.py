@@ -16,7 +16,7 @@ import psutil
 
 
 def living_children() -> set[int]:
-    """Those that live. `psutil` reads every process of the machine, so it is asked last."""
+    """List the living children. `psutil` reads every process, so it is asked last."""
     found = set()
     with suppress(ChildProcessError):
         if sys.platform == "linux":

@@ -80,7 +80,7 @@ class ConcurrentCalls:
 
 
 class RehearsedGuard(AppGuard):
-    """For one call. If others run beside it, it answers only for what its own steps did."""
+    """Guards one call. If others run beside it, it answers only for what its own steps did."""
 
     def __init__(
         self, imported: Imported, is_alone: Callable[[], bool], seeded: list[Reader]
@@ -138,7 +138,7 @@ class RehearsedGuard(AppGuard):
         return self._is_alone() or finding in self._own or finding not in self._before_the_step
 
     def empty_caches(self) -> list[str]:
-        """Those that the call was the first to fill. Returns the advice on them."""
+        """Empty the caches that the call was the first to fill, and return the advice on them."""
         advice = self.advice()
         for each, first in self._caches:
             if not first.currsize:

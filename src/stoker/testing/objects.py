@@ -38,7 +38,7 @@ class _RehearsedObject:
     pids: set[int] = field(default_factory=set)
 
     def programs(self) -> list[psutil.Process]:
-        """Those that it has started, and the orphans of theirs that have kept its mark."""
+        """List the processes that the object started, and orphans of theirs that kept its mark."""
         found = []
         for pid in living_children() if self.pids else ():
             with suppress(psutil.Error):

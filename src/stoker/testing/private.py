@@ -29,7 +29,7 @@ _HOLD_NO_ANSWER = (
 
 
 class PrivateState:
-    """All that is in the libraries' objects in the app's globals, as it is when this is made."""
+    """A record of all that libraries' objects in the app's globals hold, to compare with later."""
 
     def __init__(self, imported: Imported, may_remember: Collection[str]) -> None:
         self._seen = {*imported.made, *imported.jars}

@@ -19,7 +19,7 @@ all its agents follow those rules until its first agent restarts, which records 
 KNOWN_LOOP_RULES = range(1, LOOP_RULES + 1)
 """The rules that this release can replay."""
 UNREAD = "$unread"
-"""Beside the arguments of a restart: messages that were committed, but that nobody read."""
+"""A key beside a restart's arguments. It holds committed messages that nobody read."""
 OF_A_TIMEOUT = b'{"timeout":true}'
 """The arguments of a sleep that is for any other timer than `asyncio.sleep`."""
 
@@ -83,7 +83,7 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     object: ObjectState | None = None
     length: Length = Length.UNKNOWN
     label: str = ""
-    """For its provisional output. It is no part of the fingerprint."""
+    """The label of its provisional output. It is no part of the fingerprint."""
     schema: bytes = b""
     """For a question: the JSON Schema of its answer."""
     lent: tuple[str, int] | None = None
@@ -104,9 +104,9 @@ class RunStart(NamedTuple):
     first_index: int = 0
     """Where calls, chats and objects are numbered from. Above 0 after a restart."""
     loop_rules: int = LOOP_RULES
-    """Those that its session recorded."""
+    """The rules that its session recorded."""
     args_rules: int = 0
-    """Those by which `args` were encoded, after a restart. 0: by `loop_rules`."""
+    """The rules by which `args` were encoded, after a restart. 0 stands for `loop_rules`."""
     confirmed: bool = False
     """Its session was resumed after it had parked with `Unconfirmed`."""
 
@@ -117,7 +117,7 @@ class RunEnded(NamedTuple):
     next_index: int
     """Above every number that a call, chat or object of this run has."""
     fits: tuple[str, ...] = ()
-    """Of a first agent's restart: the newer versions of the app that would take its arguments."""
+    """If the first agent restarted: the newer versions of the app that take its arguments."""
 
 
 class Parked(Exception):
@@ -129,7 +129,7 @@ class Blocking(Parked):
 
 
 class Unconfirmed(Parked):
-    """It is about to make a call that its session's first release would have held back."""
+    """The agent is about to make a call that its session's first release would have held back."""
 
 
 class MessagesDropped(Parked):

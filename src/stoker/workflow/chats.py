@@ -69,7 +69,7 @@ _MESSAGE = earlier.codec_for(dict[str, Any])
 
 
 def _stored(limits: Limits) -> Any:
-    """With no declared duration they are a pair, as in the fingerprints of older journals."""
+    """Limits with no duration are stored as a pair, as in the fingerprints of older journals."""
     return limits if limits.length else limits[:2]
 
 
@@ -142,14 +142,14 @@ class _Log:
         self.named: dict[int, NamedMessage] = {}
         """The messages that are prompts, by position."""
         self.marks: array[int] | None = None
-        """Once there is one: like the transcript's digests, but with each prompt's mark."""
+        """Like the transcript's digests, but with each prompt's mark. None until there is one."""
 
     def __del__(self) -> None:
         # The run keeps the state until it ends, but nothing can read these messages again.
         self.state.transcript = _NO_MESSAGES
 
     def read(self, run: WorkflowRun) -> Transcript:
-        """In a worker, the messages that the host has been sent may have been blanked."""
+        """Return the transcript, or replay the run if its worker has dropped the messages."""
         transcript = self.state.transcript
         if transcript.messages and not transcript.messages[0]:
             run.abandon_step(MessagesDropped())
@@ -343,7 +343,7 @@ class _Addition:
         return sum(map(_looks_at, (self.edit, *self.barriers))) == self._known
 
     def is_removed_by(self, count: int) -> bool:
-        """Its turn must have come. If it goes, a failure that was handled is no news again."""
+        """Whether truncating to `count` removes this `add`, whose turn must have come."""
         if self.place._exception or int(self.place._data) < count:
             return False
         if not any(each._log_traceback for each in self._sources):

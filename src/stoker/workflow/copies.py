@@ -95,7 +95,7 @@ class Copies:
             self._store.add({key: code})
 
     def take_folder(self, root: str) -> None:
-        """It gives up below two folders in a row with no code, so as not to walk through data."""
+        """Copy a folder's code. It stops below two folders with none, which may be data."""
         if (done := f"copied {os.path.normpath(root)}") in self._walked or done in self._store:
             return
         names: dict[str, set[str]] = {}

@@ -52,7 +52,7 @@ def changed_data(store: FileStore) -> str | None:
 
 
 def _digest(path: str) -> bytes:
-    """Empty for what is not a file with a size, such as a pipe or a file of the kernel's."""
+    """Hash a file's start and size. Empty for a pipe, a file of the kernel's or an empty file."""
     with suppress(OSError):
         if os.path.isfile(path) and (size := os.path.getsize(path)):
             with open(path, "rb") as file:

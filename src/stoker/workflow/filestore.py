@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 
 _SIZES = struct.Struct("QQ")
-"""Of a key and its value, which follow."""
+"""A record's header: the sizes of its key and its value, which follow."""
 
 
 def nameless_file() -> int:
@@ -37,7 +37,7 @@ class FileStore:
         self._lock = threading.RLock()
 
     def _size(self) -> int | None:
-        """None in a tool's fork that has closed it, and may have used its number again."""
+        """Return its size, or None in a fork that closed it and may have reused its number."""
         with suppress(OSError):
             if os.path.samestat(status := os.fstat(self.descriptor), self._identity):
                 return status.st_size

@@ -66,8 +66,8 @@ class Keeping(Struct, array_like=True, frozen=True):
 
 
 def keeping_of(cls: type, shared: bool, **given: Any) -> Keeping | None:
-    """From the decorator's options that are not None, over the class's `stateful_options`.
-    None if nothing but its snapshot outlives a call."""
+    """Merge the decorator's options that are not None over the class's `stateful_options`. Returns
+    None if nothing but an object's snapshot outlives a call."""
     name, has_process = cls.__name__, hasattr(cls, "restore")
     options = dict(getattr(cls, "stateful_options", {}))
     options |= {key: value for key, value in given.items() if value is not None}

@@ -42,7 +42,7 @@ class ToolCall(Struct):
     id: str
     name: str
     arguments: str
-    """As the model wrote them."""
+    """The JSON text, as the model wrote it."""
 
     @property
     def args(self) -> dict[str, Any]:
@@ -62,7 +62,7 @@ class ToolCall(Struct):
 
 
 class TokenUsage(NamedTuple):
-    """As the engine counted them, or 0. The cached tokens are among those of the prompt."""
+    """A call's tokens as the engine counted them, or 0. The prompt's include the cached ones."""
 
     prompt_tokens: int = 0
     cached_tokens: int = 0

@@ -24,7 +24,7 @@ class Use(Struct, array_like=True, frozen=True):
 
     name: str
     values: dict[str, Any] | None = None
-    """None if it was not formatted."""
+    """The values that it was formatted with, or None if it was not formatted."""
 
 
 class Prompt(MereText):
@@ -75,7 +75,7 @@ class NamedMessage(bytes):
         return message
 
     def packed(self) -> dict[str, Any]:
-        """Without its words."""
+        """Return the message with the prompt's name and values in place of its words."""
         return self.fields | {"content": self.fields["content"].use}
 
     @classmethod

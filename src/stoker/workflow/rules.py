@@ -21,7 +21,7 @@ follow = _RULES.set
 
 
 def current_rules() -> int:
-    """Those of the nearest `following`, else of the running agent, else the newest."""
+    """Return the rules of the nearest `following`, else of the running agent, else the newest."""
     return _RULES.get() or getattr(asyncio._get_running_loop(), "rules", LOOP_RULES)
 
 

@@ -25,7 +25,7 @@ LEASE_GRACE_S = 30.0
 def spread(
     app: str, machines: Sequence[str], models: Sequence[InstanceConfig], cells: int = 1
 ) -> ClusterConfig:
-    """Each cell gets a run of the machines, and a share of the model servers."""
+    """Give each cell some of the machines, in order, and a share of the model servers."""
     if len(set(machines)) < max(3 * cells, len(machines)):
         raise ConfigError(
             f"name at least {3 * cells} machines, each once. For one machine, use `stoker up`"
@@ -40,7 +40,7 @@ def spread(
 
 
 def deal(models: Sequence[InstanceConfig], cells: int) -> list[list[InstanceConfig]]:
-    """Each pool's servers go to the cells in turn. If they are fewer, cells share their slots."""
+    """Give each pool's servers to the cells in turn. If they are fewer, cells share their slots."""
     shares: list[list[InstanceConfig]] = [[] for _ in range(cells)]
     for pool in dict.fromkeys(each.pool for each in models):
         servers = [each for each in models if each.pool == pool]

@@ -78,7 +78,7 @@ def listeners(config: ClusterConfig) -> Iterator[Listener]:
 
 
 def _sockets(config: ClusterConfig) -> Iterator[str]:
-    """One spelling for each port of each machine. A wildcard takes the port on its node's own."""
+    """Yield each address in a normal form. A wildcard counts as its node's own machine."""
     everyone = list(listeners(config))
     machines = {each.owner: each.host for each in everyone if each.key == "address"}
     for each in everyone:

@@ -19,7 +19,7 @@ from stoker.protocol.cells import Card
 from stoker.protocol.sharding import encode_owned
 
 _FACTS = (SERVED_WITH_KEY, LINEAGE, PRIVATE_KEY, TICKET_KEY)
-"""They are true of the whole cluster, and each cell reads its own copy."""
+"""The keys that are true of the whole cluster. Each cell reads its own copy."""
 
 
 async def admit(config: ClusterConfig, ledgers: Mapping[int, Ledger], cell: int) -> None:
@@ -51,7 +51,7 @@ async def _admit(config: ClusterConfig, ledgers: Mapping[int, Ledger], cell: int
 
 
 async def dismiss(ledgers: Mapping[int, Ledger], cell: int) -> None:
-    """For a cell that has no shards. No host asks it anything again."""
+    """Retire a cell that has no shards. No host asks it anything again."""
     first, *rest = (Atlas(ledger) for other, ledger in ledgers.items() if other != cell)
     await with_retries(partial(first.set_retired, cell, True))
     for atlas in rest:

@@ -150,7 +150,7 @@ async def _pages(ledgers: Sequence[Ledger], shapes: list[Shape]) -> AsyncIterato
 
 
 def _is_open(head: bytes) -> bool:
-    """One that is damaged is saved as it is."""
+    """Whether a head's shard is in this cell. A damaged head counts, and is saved as it is."""
     try:
         return stored.decode(head, Head).state == "open"
     except (DecodeError, ConfigError):
@@ -184,7 +184,7 @@ def summarise(path: Path) -> BackupSummary:
 
 
 def load(path: Path) -> tuple[Header, MemoryLedger]:
-    """All its ledgers in one, for reading. No two of them hold the same shard."""
+    """Read all of a backup's ledgers into one. No two of them hold the same shard."""
     records, ledger = read_records(path), MemoryLedger()
     header = next(records)
     assert isinstance(header, Header)

@@ -17,7 +17,7 @@ from stoker.ledger.retry import with_retries
 _BATCHES_A_CALL = 16
 
 Names = Sequence[Sequence[str]]
-"""For each ledger."""
+"""The names of the blobs of each ledger."""
 
 
 class BlobsGone(BlobMissing):

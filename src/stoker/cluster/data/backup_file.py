@@ -29,14 +29,14 @@ _READ_BYTES = 4096
 
 class Header(Struct, tag=True):
     stored_format: ClassVar[int] = stored.FORMAT
-    """So an earlier release refuses the file before it writes any of it."""
+    """Always the newest, so that an earlier release refuses the file before it restores any."""
     shards: int
     ledgers: int
     taken_at: float
     token_digests: list[str] | None = None
-    """Those in the cluster's file. The ledger learns of a revocation only when a host starts."""
+    """The tokens in the cluster's file. The ledger sees a revocation only at a host's start."""
     cells: list[Shape] = []
-    """Of each ledger, by the position that its pages have. Earlier releases had only founders."""
+    """The shape of each ledger, by `Page.position`. An earlier release's backup has none."""
 
     @property
     def shapes(self) -> list[Shape]:

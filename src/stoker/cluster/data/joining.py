@@ -103,7 +103,7 @@ def _renamed(config: ClusterConfig, membership: Membership) -> Iterator[str]:
 
 
 async def _read_identity(ledger: Ledger) -> bytes | None:
-    """As it is stored, which may be in an earlier format than this release would write."""
+    """Return the identity's stored bytes, which may be in an earlier format."""
     return await until_answered(partial(read_key, ledger, IDENTITY_KEY))
 
 

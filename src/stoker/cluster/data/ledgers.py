@@ -12,7 +12,7 @@ from stoker.ledger.sqlite import SqliteLedger
 
 @contextlib.asynccontextmanager
 async def open_ledgers(config: ClusterConfig) -> AsyncIterator[list[Ledger]]:
-    """In the order of their cells. A configuration with no ledgers is one of `stoker dev`."""
+    """Open them in the order of their cells. With none configured, use `stoker dev`'s SQLite."""
     tables = sorted(config.ledgers, key=lambda ledger: ledger.cell)
     ledgers: list[Ledger] = [EtcdLedger(ledger, config.tls) for ledger in tables]
     ledgers = ledgers or [SqliteLedger(Path(config.data) / "ledger.sqlite")]

@@ -82,7 +82,7 @@ def _in_shard(shard: int, key: bytes) -> bytes:
 
 
 class _Splitter:
-    """For one cell."""
+    """Splits the shards of one cell."""
 
     def __init__(self, shape: Shape, shards: int, saved: SavedBlobs) -> None:
         self.blobs: dict[str, Callable[[], bytes]] = {}
@@ -165,7 +165,7 @@ class _Splitter:
         return tuple(renamed)
 
     def _tail(self, shard: int, names: tuple[str, ...]) -> tuple[str, ...]:
-        """Its records may name blobs. It is packed again when it is saved, to spare memory."""
+        """Rename a chunk and the blobs that it names. It is packed again later, to spare memory."""
 
         def parts() -> list[bytes]:
             records = finish(chunks.records_in(self._saved[name] for name in names))

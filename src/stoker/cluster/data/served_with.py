@@ -30,7 +30,7 @@ class ServedWith(Struct, frozen=True):
     pools_unknown: bool = False
     """The data is from a backup that does not show what served its pools."""
     tenants: dict[str, TenantConfig] | None = None
-    """Those with tokens, when a host last started. None if no host has recorded them."""
+    """The tenants with tokens when a host last started. None if no host has recorded them."""
     limits_s: dict[str, float] = field(default_factory=dict)
     """The values of `LIMITS` when a host last started. Earlier formats did not record them."""
 
@@ -66,7 +66,7 @@ class ServedWith(Struct, frozen=True):
                 )
 
     def lend_settings(self, config: ClusterConfig) -> dict[str, object]:
-        """Those that a new cluster's file takes from a backup, where it has none of its own."""
+        """Return the backup's settings that a new cluster takes, since its file lacks them."""
         settings: dict[str, object] = {
             key: value
             for key, value in self.limits_s.items()
@@ -78,7 +78,7 @@ class ServedWith(Struct, frozen=True):
         return settings
 
     def keeping_tokens(self, digests: Collection[str]) -> "ServedWith":
-        """Any other tenant keeps its name, so that the cluster is still known to have had some."""
+        """Drop all other tokens. Their tenants' names stay, to show that the cluster had some."""
         tenants = self.tenants and {
             name: each if each.token_sha256 in digests else TenantConfig()
             for name, each in self.tenants.items()

@@ -27,7 +27,7 @@ class Damage(NamedTuple):
 
 
 def live_sessions(ledger: MemoryLedger, shards: int) -> Iterator[LiveSession | Damage]:
-    """One at a time, since a history is several times the size of its chunks."""
+    """Yield them one at a time, since a history is several times the size of its chunks."""
     for shard in range(shards):
         contents, (rows, copies, log) = Contents(), map(ledger.scan, ranges_of(shard))
         try:

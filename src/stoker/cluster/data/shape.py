@@ -57,7 +57,7 @@ async def check_shape(ledgers: Sequence[Ledger], shards: int) -> None:
 
 
 async def read_shape(ledger: Ledger) -> Shape:
-    """Of one that has been stamped."""
+    """Read the shape of a ledger that has been stamped."""
     return stored.decode(await read_key(ledger, SHAPE_KEY) or b"", Shape)
 
 

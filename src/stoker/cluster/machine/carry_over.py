@@ -40,7 +40,7 @@ def carry_nodes(earlier: list[NodeConfig], planned: list[NodeConfig]) -> list[No
 
 
 def port_if_free(url: str) -> int:
-    """For a stand-in that served at this URL. 0 asks for any port."""
+    """Return the port of a stand-in's earlier URL if it is free, or else 0 for any port."""
     address = url.removeprefix("http://")
     return split_address(address)[1] if _is_free(address) else 0
 
@@ -66,7 +66,7 @@ def differences(earlier: ClusterConfig, config: ClusterConfig) -> Iterator[str]:
 
 
 def _settings(config: ClusterConfig) -> dict[str, dict[str, object]]:
-    """By owner. A ledger's settings are left out, since `folder.ledgers` keeps them all."""
+    """List the settings by owner, but for the ledgers', which `folder.ledgers` always keeps."""
     found = {"the cluster": asdict(replace(config, ledgers=[], nodes=[]))}
     for node in config.nodes:
         found[node.name] = asdict(replace(node, instances=[]))

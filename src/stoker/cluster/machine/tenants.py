@@ -20,7 +20,7 @@ class TenantWatch:
         self._path, self._say = path, say
         self._seen: bytes | None = None
         self.config = config
-        """That of the start, with the latest tenants."""
+        """The configuration as it was at the start, with the latest tenants."""
         self.serving = True
         """False while a token has been revoked in a file that no node can start with."""
 

@@ -52,7 +52,7 @@ def check_apart_from_app(config: ClusterConfig, file: Path | None) -> None:
 
 
 def _folders(config: ClusterConfig, file: Path | None) -> dict[Path, str]:
-    """Each with what it is hidden for. A link's folder counts too, as a file may replace it."""
+    """Map each hidden folder to why. A link's folder counts too, as a file may replace the link."""
     if not (config.hide_node_files and (config.tls or config.token_holders)):
         return {}
     files = [file] if file else []

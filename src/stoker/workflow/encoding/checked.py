@@ -85,7 +85,7 @@ class _Origin(Enum):
 
 
 def write_plain(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
-    """For a model: a prompt or an option."""
+    """Write a prompt or an option for a model, as JSON with no notes."""
     return _write_untyped(what, True, value, (), holes)
 
 
@@ -210,7 +210,7 @@ class CheckedCodec:
         return check_size(as_output(data), what) if outward else data
 
     def _respelt(self, marked: Any, data: bytes, what: str) -> Any:
-        """Each `Number` becomes text if a `Decimal` is made from it, and else a float."""
+        """Turn each `Number` into text if it becomes a `Decimal`, or else into a float."""
         self._compare(marked, data, what, Terms.LOOSE | Terms.FOREIGN, ())
         try:
             return records.copied(
@@ -302,7 +302,7 @@ class CheckedCodec:
             raise BadRequest(f"{what} would not survive as JSON: {change}") from None
 
     def decode(self, data: bytes | msgspec.Raw, what: str, sealed: bool = False) -> Any:
-        """For what `encode` wrote. If `sealed`, a chat in it is only compared or passed on."""
+        """Read what `encode` wrote. If `sealed`, a chat in it is only compared or passed on."""
         if len(data) > LARGE_BYTES and gc.isenabled():
             with uncollected(data):
                 return self.decode(data, what, sealed)
@@ -388,7 +388,7 @@ class CheckedCodec:
         terms: Terms,
         source: _Origin = _Origin.ANYONE,
     ) -> tuple[Any, bytes]:
-        """For JSON that no `encode` has checked: its value, and JSON that `decode` reads so."""
+        """Read JSON that no `encode` has checked. Returns its value, and the JSON to store."""
         try:
             with uncollected(data):
                 return self._take(data, notes, what, terms, source)

@@ -103,7 +103,7 @@ def _trial(part: Any, what: str) -> tuple[CheckedCodec, Any, Terms] | None:
 
 
 def _outermost_records(value: Any) -> Iterator[Any]:
-    """Those whose type no record around them declares."""
+    """Yield the records in a value whose type no record around them declares."""
     if records.field_names(type(value)) is not None:
         yield value
         value = [getattr(value, name, None) for name in records.open_fields(type(value))]

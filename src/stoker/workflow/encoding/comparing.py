@@ -37,7 +37,7 @@ _Place = tuple[Any, Any, Any] | None
 
 
 class ValueChanged(Exception):
-    """Its message says how."""
+    """A value did not come back as it was sent. The message says how."""
 
 
 class Number:
@@ -58,13 +58,13 @@ class Number:
 class Terms(IntFlag):
     NONE = 0
     EXACT = auto()
-    """Its validators have already had their say, so nothing may change."""
+    """The value's validators have already run, so nothing may change."""
     FOREIGN = auto()
-    """It is JSON that a client or a model wrote, so it had no types to lose."""
+    """The value is JSON that a client or a model wrote, so it had no types to lose."""
     PARTIAL = auto()
     """The reader may leave out keys that its type lacks."""
     LOOSE = auto()
-    """It may become whatever its JSON fits, as long as nothing of it is lost."""
+    """The value may become whatever its JSON fits, as long as nothing of it is lost."""
     OWN_CODE = auto()
     """The record that holds it may leave some of it out."""
     RULES = auto()
@@ -438,7 +438,7 @@ def _as_read(key: Any, new_key: Any) -> Any:
 
 
 def _pair_sets(sent: Any, back: Any) -> tuple[list[Any], list[Any]]:
-    """In matching orders, and without the repeats of a list."""
+    """List two sets' items in matching orders, without the repeats that a list may have."""
     ours: Iterable[Any] = sent
     if len(kinds := {*map(type, sent), *map(type, back)}) == 1 and kinds <= {str, int, float}:
         return sorted(set(sent)), sorted(back)

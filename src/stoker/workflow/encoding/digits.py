@@ -16,7 +16,7 @@ from stoker.workflow.encoding.comparing import Number
 from stoker.workflow.encoding.records import copied
 
 _SPELLINGS: WeakKeyDictionary[Any, dict[int, tuple[float, str]]] = WeakKeyDictionary()
-"""For each agent's loop, by the float's id. The float is kept so that its id is not used again."""
+"""Such floats and their digits, by agent and by id. Keeping a float keeps its id unique."""
 
 
 def read_number(text: str) -> float:

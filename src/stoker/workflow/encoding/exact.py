@@ -36,7 +36,7 @@ def exactness(kind: Any) -> Callable[[Any], bool]:
 
 
 def _fields(kind: Any) -> dict[str, Any]:
-    """Empty unless it is a record that decoding fills without running any code of its own."""
+    """Return a record's field types, or nothing if decoding it runs any code of its own."""
     if not isinstance(kind, type) or hasattr(kind, "__post_init__"):
         return {}
     if issubclass(kind, msgspec.Struct):

@@ -68,7 +68,7 @@ class Gap:
 
 
 def once(source: bytes, key: Hashable, make: Callable[[], T]) -> T:
-    """All the calls that take a future are filled in one step, so they share the work on it."""
+    """Cache `make()` on a future's JSON, since its consumers are all filled in one step."""
     if not isinstance(source, FutureJson):
         return make()
     source.shared = source.shared or {}

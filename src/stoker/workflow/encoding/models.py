@@ -68,7 +68,7 @@ def unwrap_binary(plain: Any) -> Any:
 
 
 def dump_model(value: Any, binary: bool) -> Any:
-    """With `binary`, its bytes need not be text."""
+    """Write a model. With `binary`, its bytes need not be text."""
     kind: Any = type(value)
     try:
         data = value.model_dump_json(by_alias=True, round_trip=True)

@@ -46,11 +46,11 @@ class Note(Struct, omit_defaults=True, forbid_unknown_fields=True):
     """The name of a fixed offset."""
     fold: int = 0
     binary: bool = False
-    """It was bytes, and must not be read as anything else."""
+    """The part was bytes, and must not be read as anything else."""
     literal: bool = False
     """Throughout the value, text and dicts stay as they are in a union that allows them."""
     key: bool = False
-    """It is about the last key of `at`, and not that key's value."""
+    """The note is about the last key of `at`, and not that key's value."""
     run: tuple[int, int] | None = None
     """A step of `at` that is a position, and how many positions from there on have this note."""
 
@@ -72,7 +72,7 @@ def unwrap(data: bytes | Raw) -> tuple[bytes, list[Note]]:
 
 
 def open_envelope(data: bytes, at: tuple[str, ...] = ()) -> tuple[bytes, list[Note]]:
-    """Its JSON, and its notes with their runs, as those of the part `at` of a larger value."""
+    """Return an envelope's JSON and unspread notes, as the part `at` of a larger value."""
     if not data.startswith(ENVELOPE_OPENING):
         return data, []
     envelope = msgspec.json.decode(data, type=_Envelope)
@@ -83,14 +83,14 @@ def open_envelope(data: bytes, at: tuple[str, ...] = ()) -> tuple[bytes, list[No
 
 
 def close_envelope(data: bytes, runs: list[Note]) -> bytes | None:
-    """None if its reader would refuse those runs."""
+    """Wrap JSON with unspread notes. None if its reader would refuse those runs."""
     if not runs:
         return wrap(data, [])
     return msgspec.json.encode(_Envelope(runs, Raw(data))) if _are_few(runs, data) else None
 
 
 def read_notes(notes: bytes | Raw, data: bytes | Raw) -> list[Note]:
-    """Those of an event or a result, whose JSON is `data`."""
+    """Read the notes of an event or a result, whose JSON is `data`."""
     return _spread_all(msgspec.json.decode(notes, type=list[Note]), data) if len(notes) else []
 
 
@@ -200,8 +200,8 @@ def _ordered(items: Any) -> list[Any]:
 
 
 class NoteTaker:
-    """With `binary`, it also notes the bytes that are written as base64. With `literal`, it names
-    every field that was set, since any serializer may have left it out."""
+    """Makes a value's notes. With `binary`, it also notes the bytes that are written as base64.
+    With `literal`, it names every field that was set, which a serializer may have left out."""
 
     def __init__(self, binary: bool = False, literal: bool = False) -> None:
         self._binary, self._literal = binary, literal

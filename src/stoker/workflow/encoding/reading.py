@@ -43,7 +43,7 @@ class ReadMode(NamedTuple):
     sealed: bool = False
     """A chat is not made a chat of the running agent."""
     literal: bool = False
-    """As `Note.literal`."""
+    """See `Note.literal`."""
     zones: Zones | None = None
 
 
@@ -218,8 +218,8 @@ def _shadow(kind: Any, zoned: bool = False) -> Any:
 
 
 def _apart(members: tuple[Any, ...]) -> list[Any]:
-    """Those of msgspec's union that run code, which no other member's JSON fits, and then the rest
-    as one union, so that msgspec still chooses between such as `float` and `int`."""
+    """Split a union into its members that run code, which no other member's JSON fits, and one
+    union of the rest, so that msgspec still chooses between such as `float` and `int`."""
     coded = [each for each in members if any(map(records.may_rearrange, types_within(each)))]
     rest = tuple(each for each in members if each not in coded)
     return [*coded, typing.Union[rest]] if rest else coded  # noqa: UP007

@@ -32,7 +32,7 @@ T = TypeVar("T")
 
 
 def cached_by_type(function: Callable[[Any], T]) -> Callable[[Any], T]:
-    """For a function of a type."""
+    """Cache a function whose one argument is a type."""
     return lru_cache(maxsize=4096)(function)
 
 
@@ -43,7 +43,7 @@ def class_of(kind: Any) -> Any:
 
 @cached_by_type
 def field_names(kind: Any) -> tuple[str, ...] | None:
-    """None unless it is a record."""
+    """Return a record class's field names, or None for any other class."""
     if issubclass(kind, Struct):
         return tuple(kind.__struct_fields__)
     if dataclasses.is_dataclass(kind):
@@ -288,7 +288,7 @@ def fields_of(record: Any) -> dict[str, Any]:
 
 
 def written_fields(record: Any) -> dict[str, Any]:
-    """Without those that Pydantic excludes, which may lead back to the record."""
+    """Return a record's fields but for those that Pydantic excludes, which may lead back to it."""
     fields = fields_of(record)
     for name in _excluded(type(record)):
         del fields[name]
@@ -438,7 +438,7 @@ def copied(value: Any, leaf: Callable[[Any], Any], keys: bool = False) -> Any:
 
 
 def _plain_attributes(record: Any) -> dict[str, Any]:
-    """Those that are no fields and hold no record, which could lead back to this one."""
+    """Return the attributes that are no fields and hold no record, so cannot lead back here."""
     fields = field_names(type(record)) or ()
     found = {} if is_model(record.__class__) else attributes_of(record)
     return {k: v for k, v in found.items() if k not in fields and not _holds_record(v)}
@@ -470,7 +470,7 @@ def field_types(kind: Any) -> dict[str, Any]:
 
 @cached_by_type
 def open_fields(kind: Any) -> frozenset[str]:
-    """Those whose type depends on a generic class's parameters, which an instance does not know."""
+    """Name the fields whose type depends on a generic class's parameters, which instances lack."""
     if is_pydantic(kind) or not getattr(kind, "__parameters__", ()):
         return frozenset()
     with suppress(NameError):
@@ -511,13 +511,13 @@ def members_of(kind: Any) -> Iterator[Any]:
 
 
 def all_types_within(kind: Any) -> Iterator[Any]:
-    """Also those inside Pydantic's classes."""
+    """As `types_within`, with the annotations inside Pydantic's classes too."""
     return types_within(kind, in_models=True)
 
 
 def types_within(kind: Any, in_models: bool = False) -> Iterator[Any]:
-    """It, and every annotation inside it. Those inside Pydantic's classes are left to Pydantic,
-    unless `in_models`."""
+    """Yield an annotation and every one inside it. Those inside Pydantic's classes are left to
+    Pydantic, unless `in_models`."""
     waiting, seen = [kind], {}
     while waiting:
         if id(each := unaliased(waiting.pop())) in seen:

@@ -35,7 +35,7 @@ _CONSTANT_CLASSES = (
 
 @records.cached_by_type
 def why_unusable(kind: Any) -> str:
-    """Empty if values of this type can travel. Otherwise the cause and the fix."""
+    """Return the cause and the fix if values of this type cannot travel, or else ""."""
     for each in records.all_types_within(kind):
         with suppress(NameError):  # Pydantic can resolve names that `typing` cannot.
             if fault := next(_faults(each), ""):
@@ -83,7 +83,7 @@ def _has_aliases(cls: Any) -> bool:
 
 @records.cached_by_type
 def why_incomplete(kind: Any) -> str:
-    """Empty unless it has a field that is not written. Nothing checks an event against the type
+    """Say which field of the type is not written, if any. Nothing checks an event against the type
     that a client reads it as, so such a field would silently take its default."""
     for cls in map(class_of, records.all_types_within(kind)):
         fields = records.pydantic_fields(cls).items() if records.is_pydantic(cls) else ()
@@ -98,7 +98,7 @@ def why_incomplete(kind: Any) -> str:
 
 
 def why_unclear(kind: Any) -> str:
-    """Empty unless the same JSON could stand for two members of a union within it."""
+    """Say which two members of a union within the type could have the same JSON, if any."""
     return next(filter(None, map(why_alike, _unions(kind))), "")
 
 
@@ -115,8 +115,8 @@ def why_alike(members: list[Any], plain: Any = Any) -> str:
 
 
 def why_either(members: list[Any], plain: dict[Any, Any], taken: type) -> str:
-    """Empty unless a dict that became the record `taken` has the keys for another member too. A
-    clear union allows that if a tag has a default, or if the dict has the fields of both."""
+    """Say which other member a dict also fits, if any, when it became the record `taken`. A clear
+    union allows that if a tag has a default, or if the dict has the fields of both."""
     for other in members:
         keys, is_taken = _keys(other), class_of(other) is taken
         if keys and not is_taken and plain.keys().isdisjoint(_tag_keys(taken, other)):
@@ -215,7 +215,7 @@ def _tag_keys(one: Any, other: Any) -> list[str]:
 
 
 def _tags(kind: Any) -> dict[str, list[Any]]:
-    """For each key of a record's JSON, its `_values`."""
+    """Map each key of a record's JSON to the `Literal` or enum values that it may have."""
     cls, hints = class_of(kind), records.field_types(kind)
     if isinstance(cls, type) and issubclass(cls, Struct) and cls.__struct_config__.tag_field:
         return {cls.__struct_config__.tag_field: [cls.__struct_config__.tag]}

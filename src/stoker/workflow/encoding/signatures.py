@@ -27,7 +27,7 @@ _UNION_FIX = ". Annotate one of the union's members, or make them Pydantic model
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
 _Parameter = tuple[Codec, bytes, str]
-"""Its codec, its key in the JSON object after a comma, and what errors call it."""
+"""A parameter's codec, its key in the JSON object after a comma, and what errors call it."""
 _Writing = tuple[int, bytes, Callable[..., bytes], str]
 """An argument's position in a call, its key, what encodes it, and what errors call it."""
 
@@ -222,7 +222,7 @@ def _copy_or_share(part: Any) -> Any:
 
 
 def _is_mutable(default: Any) -> bool:
-    """Any other object may be a marker, which is known by its identity."""
+    """Whether a default needs copying. Any other object may be a marker, known by its identity."""
     if type(default) is tuple:
         return any(map(_is_mutable, default))
     if field_names(type(default)):

@@ -34,7 +34,7 @@ _OWN_WAYS = ("model_validate_json", "__get_pydantic_core_schema__", "__getattrib
 _FIELD_RULES = ("validation_alias", "serialization_alias", "exclude", "exclude_if", "discriminator")
 _BOUNDS = {("annotated_types", name) for name in ("Gt", "Ge", "Lt", "Le", "MinLen", "MaxLen")}
 spell = msgspec.json.Encoder(enc_hook=vars).encode
-"""For a value of a simple type."""
+"""Writes a value of a simple type."""
 
 
 class Simple(Struct):
@@ -45,7 +45,7 @@ class Simple(Struct):
     """A model's field has a limit, which a value that was changed in place may be beyond."""
 
     def write(self, value: Any, notes: list[Note]) -> bytes:
-        """Empty if the value needs the whole check, which says what is wrong with it."""
+        """Return the JSON, or b"" if the value needs the whole check, which says what is wrong."""
         try:
             data = spell(value) if self.fits(value, notes) else b""
             if self.has_bounds:
@@ -134,7 +134,7 @@ class _GeneratedSource:
             raise _NotSimple
 
     def _union(self, members: tuple[Any, ...], place: _Place) -> None:
-        """Of scalars, or of one type and None."""
+        """Require a union of scalars, or of one type and None."""
         *others, last = sorted(members, key=lambda each: each not in SIMPLE)
         if others != [NoneType] and not all(each in _SCALARS for each in members):
             raise _NotSimple
@@ -204,7 +204,7 @@ class _GeneratedSource:
         self._parts(parts, place._replace(in_model=True))
 
     def _parts(self, parts: Iterable[tuple[str, str, Any]], place: _Place) -> None:
-        """Each has its step, an expression for it, and its annotation."""
+        """Require each part, given as its step, an expression for it, and its annotation."""
         for step, expression, kind in parts:
             self._add(f"{(name := f'part{len(self.lines)}')} = {expression}", place)
             self.require(kind, place._replace(name=name, steps=(*place.steps, repr(step))))
@@ -267,7 +267,7 @@ def _is_bare_model(kind: Any) -> bool:
 
 
 def _needs_no_note(moment: datetime) -> bool:
-    """It is naive, or in Python's or Pydantic's UTC."""
+    """Whether a time is naive, or in Python's or Pydantic's UTC."""
     zone = moment.tzinfo or UTC
     is_bare = zone is UTC or type(zone).__module__.startswith("pydantic_core")
     return is_bare and not (moment.fold or moment.utcoffset())

@@ -38,7 +38,7 @@ class _Indivisible(Exception):
 
 
 def split(kind: Any, value: Any) -> list[SplicedPart]:
-    """Empty if only the whole can tell what its parts become."""
+    """Split a value around its futures. Empty if only the whole can tell what its parts become."""
     try:
         parts = list(_parts(SplicedPart((), kind, value)))
         hash(tuple(part.kind for part in parts))  # Codecs are kept by their annotations.
@@ -95,8 +95,8 @@ def _kinds(kind: Any, value: Any) -> Iterator[Any]:
 
 @records.cached_by_type
 def _plain_fields(kind: Any) -> dict[str, _Field]:
-    """Empty unless it is a record or a `TypedDict` that is filled by its fields' own names, each
-    as if it stood alone."""
+    """Return the fields of a record or a `TypedDict` that is filled by their own names, each as if
+    it stood alone. Empty for any other type."""
     origin = records.class_of(kind)
     if not isinstance(origin, type) or records.may_rearrange(kind) or not is_msgspecs(kind):
         return {}

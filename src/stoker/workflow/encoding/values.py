@@ -50,7 +50,7 @@ _TEXT = frozenset({str})
 MERGED_KEYS = "two keys of a dict would be the same text in JSON"
 _encode_plain = msgspec.json.Encoder().encode
 _encode_text_keys = msgspec.msgpack.Encoder(order="deterministic").encode
-"""It raises `TypeError` for a dict with any other keys, since it sorts them."""
+"""Raises `TypeError` for a dict with keys that are not text, since it sorts them."""
 _UNENCODABLE = (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError)
 
 
@@ -240,7 +240,7 @@ def assign(record: Any, name: str, value: Any) -> None:
 
 
 def _differs(sent: Any, back: Any) -> bool:
-    """For what a field's `exclude`, serializer or validator may have altered."""
+    """Whether a field's `exclude`, serializer or validator has altered it."""
     if type(sent) is not type(back):
         return sent is None
     if isinstance(sent, list | tuple | dict | set | frozenset):
@@ -281,7 +281,7 @@ def _change(sent: Any, back: Any) -> str | None:
 
 
 def sort_set(items: Any) -> list[Any]:
-    """In an order that is the same in every process."""
+    """List a set's items in an order that is the same in every process."""
     return sorted(items, key=lambda item: to_json(_without_sets(item), "a set's item"))
 
 
@@ -311,7 +311,7 @@ def _holds_set(info: Any, seen: list[Any]) -> bool:
 
 
 class Codec:
-    """One annotated type. Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
+    """The codec of one type. Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
     __slots__ = ("_adapter", "_decode", "_is_exact", "_plain", "_sort", "kind")
 
@@ -380,7 +380,7 @@ class Codec:
 
 
 def schema_of(kind: Any, definitions: dict[str, Any]) -> dict[str, Any]:
-    """For a class that msgspec does not know."""
+    """Return the JSON Schema of a class that msgspec does not know."""
     if is_model(kind):
         return without_definitions(kind.model_json_schema(), definitions)
     if _is_open_dict(kind):

@@ -139,7 +139,7 @@ class JsonWriter:
         self._owned, self.literal, self._bare = owned, literal, bare
         self._outward, self._what = outward or bare, "it"
         self.noteworthy = False
-        """It has met something of which JSON may not say everything."""
+        """The writer has met something of which JSON may not say everything."""
 
     def write(self, value: Any, what: str) -> bytes:
         self._what = what

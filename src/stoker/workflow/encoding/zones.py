@@ -64,7 +64,7 @@ def read_with_zones(
 
 
 def _contents(value: Any, above: tuple[int, ...] = ()) -> Any:
-    """As its JSON, which names no zone, but with the attributes that are no fields."""
+    """Return a value's JSON, which names no zone, and also the attributes that are no fields."""
     is_record = records.field_names(type(value)) is not None
     parts = records.attributes_of(value) if is_record else parts_of(value)
     above = (*above, id(value))

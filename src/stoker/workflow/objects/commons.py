@@ -35,7 +35,7 @@ log = logging.getLogger(__name__)
 
 
 def share_process(deferred: Deferred) -> None:
-    """For a shared worker, which alone knows whose timers and jobs are whose."""
+    """Call this in a shared worker, which alone knows whose timers and jobs are whose."""
     global _deferred
     _deferred = deferred
 
@@ -70,7 +70,7 @@ class Commons(AppGuard):
         return leftovers.threads(self._imported.package)
 
     def _compare(self) -> None:
-        """Also before a step, since a thread or a callback may have changed something."""
+        """End the worker at any change. This runs before a step too, for threads and callbacks."""
         if self._settings.changed() or self._imported.changed():
             for complaint in self._changes():
                 _stop_sharing(complaint)

@@ -16,7 +16,7 @@ from stoker.workflow.objects.imported import names_in
 from stoker.workflow.objects.kinds import is_the_apps
 
 UNRECORDED = {"*": 0}
-"""In place of the digests of an object from before format 4."""
+"""Stands for the digests of an object that was saved before format 4."""
 
 
 def _constructing(cls: type) -> list[CodeType]:

@@ -13,7 +13,7 @@ _ENTROPY_LEAST = 1 << 96
 """numpy takes 128 bits from the system for a generator with no seed. People's seeds are smaller."""
 
 copied: list[Reader] = []
-"""Those that the forker has found, wherever they are kept. Only it sees the whole import."""
+"""The seeded generators that the forker has found. Only it sees the whole import."""
 
 
 def has_a_seed(bit_generator: Any) -> bool:

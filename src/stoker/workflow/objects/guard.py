@@ -30,7 +30,7 @@ def left_running(what: str) -> str:
 
 
 class AppGuard:
-    """For a process that runs one call at a time. Make it before any of the class's code runs."""
+    """Guards a process that runs one call at a time. Make it before the class's code runs."""
 
     def __init__(
         self, imported: Imported, settings: ProcessSettings, programs: Programs = tuple

@@ -202,7 +202,7 @@ class Imported:
         return [*map(itemgetter(0), self.changed_holders()), *self._surfaces.changed()]
 
     def changed_holders(self) -> list[tuple[str, ImportedContainer]]:
-        """All are compared at once, by identity. Only a mismatch is looked into."""
+        """List the containers that changed. All are first compared at once, by identity."""
         parts = gc.get_referents(*self._values)
         parts += chain.from_iterable(map(dict.keys, self._dicts))
         sizes, known = list(map(len, self._sized)), self._unchanged

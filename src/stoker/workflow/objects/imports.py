@@ -10,7 +10,7 @@ from types import ModuleType
 from typing import Any
 
 Around = Callable[[ModuleType], AbstractContextManager[None]]
-"""It is entered while the module's code runs."""
+"""Makes a context that is entered while a module's code runs."""
 
 
 class _Finder:

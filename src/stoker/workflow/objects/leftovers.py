@@ -26,7 +26,7 @@ _TEMPORARY: ContextVar[list[Any]] = ContextVar("stoker.temporary")
 
 
 def programs(pids: Collection[int]) -> Running:
-    """All but the helpers that `multiprocessing` keeps for itself."""
+    """Name each program, but for the helpers that `multiprocessing` keeps for itself."""
     found = dict.fromkeys(pids, "a program")
     for name, field in ("resource_tracker", "_pid"), ("forkserver", "_forkserver_pid"):
         helper = getattr(sys.modules.get(f"multiprocessing.{name}"), f"_{name}", None)
@@ -38,7 +38,7 @@ def programs(pids: Collection[int]) -> Running:
 
 
 def threads(package: str) -> Running:
-    """Those of the app's code. A library's thread or task is its private state."""
+    """Name the threads that run the app's code. A library's thread is its private state."""
     return {
         thread: f"the thread of `{name}`"
         for thread in threading.enumerate()
@@ -106,6 +106,6 @@ def _listen() -> None:
 
 
 def temporary_files(made: list[Any]) -> list[str]:
-    """Those that are still there, in this machine's own temporary folder."""
+    """Return the paths in `made` that still exist in this machine's own temporary folder."""
     paths = (os.path.abspath(os.fsdecode(path)) for path in made if os.path.exists(path))
     return [path for path in paths if os.path.dirname(path) == tempfile.gettempdir()]

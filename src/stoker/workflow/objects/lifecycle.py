@@ -82,7 +82,7 @@ class LiveObject:
     instance: Any = ABSENT
     state: bytes = b""
     digests: Mapping[str, int] = field(default_factory=dict)
-    """Of the constructors that made it and its parts."""
+    """The digests of the constructors that made it and its parts."""
     temporary: list[Any] = field(default_factory=list)
     """The temporary files that this call has made."""
     resources: Resources = field(default_factory=Resources)
@@ -158,7 +158,7 @@ class Lifecycle:
         refuse(refusal)
 
     def why_parked(self, state: bytes) -> str:
-        """Empty if the snapshot opens. It runs no constructor, method or `adopt`."""
+        """Say why a snapshot does not open, if so. It runs no constructor, method or `adopt`."""
         try:
             if isinstance(found := self._read(state), Older) and not self._adopt:
                 self._convert(found)

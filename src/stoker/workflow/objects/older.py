@@ -97,7 +97,7 @@ class _Reader(GraphReader):
         return next((each for each in found if each is not ABSENT), ABSENT)
 
     def _follow(self, path: Path) -> Any:
-        """By names and keys. Another process may have another value at the same position."""
+        """Follow a path by names and keys only, since positions may differ in another process."""
         root, *steps = path
         name = steps.pop(0) if steps and root != CLASS else ""
         value: Any = self._cls if root == CLASS else self._finder.named(root, name)

@@ -29,13 +29,13 @@ _CURRENT: ContextVar[Resources | None] = ContextVar("stoker.resources", default=
 
 
 class Resources:
-    """Those that one call has made."""
+    """The resources that one call has made."""
 
     def __init__(self) -> None:
         self._made: dict[int, tuple[Surface, list[Any]]] = {}
 
     def collect(self, package: str, named: Collection[str]) -> None:
-        """For the rest of this task. `named` has the names that the app's code uses."""
+        """Note resources for the rest of this task. `named` has the names that the app uses."""
         self._package, self._named = package, named
         _CURRENT.set(self)
 

@@ -27,11 +27,11 @@ _DRAWS = "seeded generators"
 _last_mask = 0o022
 _seeds = 0
 _counters: dict[int, Callable[..., Any]] = {}
-"""By the id of the function that each stands for."""
+"""The wrapper that counts each seeding function's calls, by that function's id."""
 
 
 def _umask() -> int:
-    """Only setting it tells it. The likeliest value is set, which no other thread will notice."""
+    """Read the umask, which takes setting it. The likeliest value is set, so no thread notices."""
     global _last_mask
     if (mask := os.umask(_last_mask)) != _last_mask:
         os.umask(_last_mask := mask)
@@ -100,16 +100,16 @@ def _counting(seed: Callable[..., Any]) -> Callable[..., Any]:
 
 
 class ProcessSettings:
-    """As they are when this is made."""
+    """A record of the process's settings, to compare with later."""
 
     def __init__(self, only_data: bool = False) -> None:
-        """With `only_data` it has those through which objects could pass data on."""
+        """With `only_data`, record only the settings through which objects could pass data on."""
         names = [name for name in _OF_OBJECTS if not (only_data and name in _HOLD_NO_DATA)]
         self.first: dict[str, Any] = {name: _OF_OBJECTS[name]() for name in names}
         self._readers = _OF_OBJECTS
 
     def watch_draws(self, seeded: list[Reader]) -> None:
-        """Not for tools, whose worker lives on and so draws the next number."""
+        """Count a draw from these as a change. Tools need not, since their worker lives on."""
         if seeded:
             self._readers = _OF_OBJECTS | {_DRAWS: lambda: [read() for read in seeded]}
             self.accept([_DRAWS])

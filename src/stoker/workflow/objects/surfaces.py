@@ -57,7 +57,7 @@ def surface_of(value: Any, named: Collection[str]) -> Surface | None:
 
 
 class Variables:
-    """Of a library's module or class. One with `__getattr__` may add to them by itself."""
+    """Reads a library's module or class. One with `__getattr__` may add variables by itself."""
 
     def __init__(self, owner: Any, named: Collection[str]) -> None:
         space = vars(owner)
@@ -76,7 +76,7 @@ class Variables:
 
 
 class Surfaces:
-    """Each as it was when it was added. Most are `Variables`, which are all compared at once."""
+    """Surfaces with their first readings. Most are `Variables`, which are compared at once."""
 
     def __init__(self) -> None:
         self._variables: list[tuple[str, Surface, list[Any]]] = []
@@ -112,7 +112,7 @@ def _changed(surfaces: list[tuple[str, Surface, list[Any]]]) -> list[str]:
 
 
 def _is_an_iterator(value: Any) -> bool:
-    """One of Python's own, and not a file or a cursor."""
+    """Whether it is one of Python's own iterators, and not a file or a cursor."""
     cls = type(value)
     if not (is_standard(cls) and (hasattr(cls, "__next__") or hasattr(cls, "__anext__"))):
         return False
@@ -120,7 +120,7 @@ def _is_an_iterator(value: Any) -> bool:
 
 
 def _position(iterator: Any) -> list[Any]:
-    """Only its memory shows how far it is, and that of the iterators from which it reads."""
+    """Read an iterator's memory, and that of its sources. Nothing else shows how far it is."""
     found, start = [iterator], object.__basicsize__
     state: list[Any] = []
     for each in found:
@@ -132,7 +132,7 @@ def _position(iterator: Any) -> list[Any]:
 
 
 def _is_an_array(value: Any) -> bool:
-    """One that can be written, and is no view of a file."""
+    """Whether it is an array that can be written, and is no view of a file."""
     with suppress(TypeError, ValueError, BufferError), memoryview(value) as view:
         return not (view.readonly or hasattr(type(value), "flush"))
     return False
@@ -144,7 +144,7 @@ def _contents(array: Any) -> list[Any]:
 
 
 def _attributes(value: Any, named: Collection[str]) -> list[str]:
-    """Those that can be set, as of now. A client may add others on its first use."""
+    """Name the attributes that can be set, as of now. A client may add others on its first use."""
     members = (each for base in type(value).__mro__ for each in vars(base).items())
     names = [name for name, member in members if type(member) is property and member.fset]
     return [

@@ -20,9 +20,9 @@ class Alarms:
 
     def __init__(self) -> None:
         self.out: dict[int, Call] = {}
-        """By index, latest wake time first."""
+        """The alarms that are with the host, by index, latest wake time first."""
         self._live_from = 0
-        """Those with a lower index have been cancelled."""
+        """Alarms with a lower index have been cancelled."""
 
     def cover(self, timer: Callback, pending: PendingCalls) -> Call | None:
         """A new alarm, unless one rings by then already."""

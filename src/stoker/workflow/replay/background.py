@@ -38,8 +38,8 @@ class Background:
 
 
 def cancel_with_followers(work: Work, made_before: int, tasks: Iterable[asyncio.Task[Any]]) -> None:
-    """Also what waits for it: calls from before the clean-up, which would start or fail, and tasks,
-    whose own clean-ups would be cut short."""
+    """Cancel a call and what waits for it: calls from before the clean-up, which would start or
+    fail, and tasks, whose own clean-ups would be cut short."""
     doomed = [work]
     for each in doomed:
         for other in (*(each.dependents or ()), *(each.call_queue or ())):

@@ -54,7 +54,7 @@ class Ending:
         self.began_at = -1
         """The index that its next call had when it was first cancelled or failed."""
         self.restarting = False
-        """It has called `restart`, whatever has become of that, so no receive is served."""
+        """The agent has called `restart`, whatever has become of that, so no receive is served."""
         self.only_calls_left = False
         """No task is left, and the calls that this outcome cancels have been cancelled."""
         self._run = run
@@ -84,7 +84,7 @@ class Ending:
         self.status, self._value, self._holes, self.only_calls_left = status, value, (), False
 
     def on_raised(self, error: BaseException) -> None:
-        """By the agent's function."""
+        """The agent's function has raised this error."""
         if self.asked_to_stop and isinstance(error, asyncio.CancelledError):
             self.settle(OutcomeStatus.CANCELLED)
         elif self.status is None or (
@@ -120,7 +120,7 @@ class Ending:
         self._overrule(OutcomeStatus.FAILED, msgspec.json.encode(failure))
 
     def outcome(self, what: str) -> tuple[OutcomeStatus, bytes]:
-        """Once every call has settled, and with it each future in a restart's arguments."""
+        """Ask only once every call has settled, and so each future in a restart's arguments."""
         assert self.status is not None
         if not self._holes:
             return self.status, self._value
@@ -201,7 +201,7 @@ class Ending:
                 task.cancel()
 
     def _fail_by_contract(self, reason: str) -> None:
-        """For a deadlock that earlier rules might not have met."""
+        """Fail for a deadlock. A session of earlier rules, which might not have met it, parks."""
         if self._run.rules < CONTRACT_RULES:
             refuse(StokerError(reason))
         self._fail(StokerError(reason))
@@ -222,7 +222,7 @@ class Ending:
                 work.future.cancel()
 
     def spare(self, work: Work) -> bool:
-        """Its future has just been cancelled. True: the call runs to its end all the same."""
+        """Whether a call whose future has just been cancelled runs to its end all the same."""
         if work.call.index not in self._spared or not self.has_returned:
             return False
         old = work.future

@@ -24,7 +24,7 @@ from stoker.workflow.rules import CONTRACT_RULES
 _FAILURE = msgspec.json.Decoder(Raised)
 _EMIT, _QUESTION = CallKind.EMIT, CallKind.QUESTION
 _MADE_TOO_LATE = -(1 << 62)
-"""As `Work.waiting`: a dependency had failed before the call was made. Any below 0 means failed."""
+"""A value of `Work.waiting`: a dependency failed before the call was made. All below 0 fail."""
 
 
 class PendingCalls:
@@ -37,7 +37,7 @@ class PendingCalls:
         self._loop = loop
         self.next_index = first_index
         self.open: dict[int, Work] = {}
-        """By index, oldest first."""
+        """The unsettled calls by index, oldest first."""
         self.cancels: list[int] = []
         self.cause: tuple[int, ...] = ()
         """The index of the entry being fed."""
@@ -151,7 +151,7 @@ class PendingCalls:
             self._leave_call_queue(work)
 
     def is_resting(self) -> bool:
-        """It waits at most for the user or a timer."""
+        """Whether the agent waits for nothing but the user or a timer."""
         return all(work.call.kind in FROM_THE_USER for work in self.open.values())
 
     def starting(self) -> list[Work]:
@@ -192,7 +192,7 @@ class PendingCalls:
             self._advance()
 
     def cancel(self, work: Work) -> None:
-        """Its future has just been cancelled."""
+        """Cancel a call whose future has just been cancelled."""
         self._tell_dependents(work, succeeded=False)
         if 0 <= work.started < self.fed:
             self.cancels.append(work.call.index)
@@ -214,7 +214,7 @@ class PendingCalls:
         self._advance()
 
     def renew(self, work: Work) -> None:
-        """Its future has just been cancelled, but the call goes on, with one that nobody awaits."""
+        """Give a call that goes on a new future, which nobody awaits. The old one was cancelled."""
         old = work.future
         new: Future[Any] = Future(loop=self._loop)
         new._serial, new._index, new._needs = old._serial, old._index, old._needs

@@ -14,7 +14,7 @@ REPEATS_MAX = 100
 
 
 class Scopes:
-    """Of one step. `ready` is always the loop's list of callbacks for its next turn."""
+    """The scopes' cancellations in one step. `ready` is the loop's callbacks for its next turn."""
 
     __slots__ = ("_counts", "_resting", "_spinning", "_woken")
 
@@ -35,7 +35,7 @@ class Scopes:
         return cancelled
 
     def arrange(self, ready: list[Any]) -> None:
-        """Before each turn."""
+        """Before each turn, put woken tasks in order of age, and set spinning scopes aside."""
         oldest_first = [ready[place] for _, place in sorted(self._woken)]
         for (_, place), callback in zip(self._woken, oldest_first, strict=True):
             ready[place] = callback
@@ -45,5 +45,5 @@ class Scopes:
         self._woken, self._spinning = [], []
 
     def resume(self, ready: list[Any]) -> None:
-        """At the start of the next step."""
+        """At the start of the next step, let the scopes that were set aside run again."""
         ready += self._resting

@@ -11,6 +11,6 @@ _UNTIL_2, _OF_3 = (defstruct("Timing", _FIELDS[:n], array_like=True, gc=False) f
 
 
 def shown_timing(timing: Timing, rules: int) -> Any:
-    """For rules up to 3."""
+    """Return a timing with only the fields that sessions of rules 1 to 3 saw."""
     earlier = _OF_3 if rules == 3 else _UNTIL_2
     return earlier(*structs.astuple(timing)[: len(earlier.__struct_fields__)])
