@@ -2,7 +2,7 @@
 
     python benchmarks/interfaces.py [--sessions 40000] [--streams 5000] [PART...]
 
-Runs a replicated cluster on this machine, under the `sticky` policy so that no door is timed.
+Runs a replicated cluster on this machine, under the `sticky` policy so admission is not timed.
 """
 
 import argparse

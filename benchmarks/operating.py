@@ -37,21 +37,8 @@ def costs_of_a_step() -> None:
     def span(n: int) -> Span:
         timing = Timing(f"coder-{n % 7}", draw(), draw(), 0.0, int(1e5 * draw()), 900 * n, 3 * n)
         times = [1.8e9 + 5 * n + draw() for _ in range(4)]
-        return Span(
-            "0.3",
-            n,
-            "model",
-            "coder",
-            (n - 1,),
-            *times[:3],
-            OK,
-            timing,
-            draw(),
-            None,
-            n - 1,
-            None,
-            times[3],
-        )
+        known = {"timing": timing, "unsent_s": draw(), "cause": n - 1, "sent_at": times[3]}
+        return Span("0.3", n, "model", "coder", (n - 1,), *times[:3], OK, **known)
 
     spans = [*map(span, range(40))]
     count_s = min(timeit.repeat(lambda: tally.count("t", "coder", spans[1].timing), number=10**4))

@@ -4,7 +4,8 @@ pip install cython setuptools
 python experiments/host-compiled/build.py out/compiled host/core host/storage host/runtime.py
 PYTHONPATH=out/compiled python benchmarks/host_cost.py scenarios/peak.toml --sessions 400
 
-journal/host-commits.md has the figures, and says why Stoker is not built this way.
+That benchmark is in release 0.3.0. journal/host-commits.md has the figures, and says why Stoker is
+not built this way.
 """
 
 import os
