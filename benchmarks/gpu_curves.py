@@ -1,4 +1,4 @@
-"""The curves against load on GPU-like engines, as docs/benchmarks.md shows them.
+"""The curves against load on GPU-like engines, as journal/earlier-figures.md shows them.
 
     python benchmarks/gpu_curves.py OUT [--again sim] [--again real] [--jobs N]
 

@@ -26,7 +26,7 @@ Nodes of two cells exchange only requests. Without that filter, a node that had 
 
 `benchmarks/cells.py` gives every cell the same light load, and checks each answer. The rows are in `benchmarks/results/cells.jsonl`. Each is one run on a machine that others were loading, so trust the counts more than the CPU.
 
-![Each role's CPU, memory, connections and messages against the number of cells](../docs/images/cells.png)
+![Each role's CPU, memory, connections and messages against the number of cells](images/cells.png)
 
 | Simulated | 1 cell | 2 | 10 | 32 | 100 |
 |---|---|---|---|---|---|

@@ -16,6 +16,6 @@ I was wrong to suspect a bug in scheduling. In `no-op` each host's agent worker 
 
 ## All the fixes, on `peak`
 
-[The published figures](../docs/benchmarks.md#the-cost-of-a-step-today) are of `15e60d1`. The same three pairs with `ff0d193` gave 6.10 cores (5.74 to 6.22) against 3.97 (3.67 to 4.45), and 9.3 GB against 3.1. The ratio is 1.54 there and 1.52 later, so the last fixes, class notes on events among them, cost nothing that this shows.
+[The published figures](earlier-figures.md#the-cost-of-a-step-today) are of `15e60d1`. The same three pairs with `ff0d193` gave 6.10 cores (5.74 to 6.22) against 3.97 (3.67 to 4.45), and 9.3 GB against 3.1. The ratio is 1.54 there and 1.52 later, so the last fixes, class notes on events among them, cost nothing that this shows.
 
 I had not expected the memory, which `no-op` had hidden by having one tenant, and first took it for a leak. At scale 0.02, with 40 tenants, the sandboxes had 114 processes with 834 MB of proportional memory, and the log showed 31 further imports. No worker serves two tenants now, and the workload's own import counts as making a value that they may not share. I did not measure those two fixes apart.

@@ -113,7 +113,7 @@ Where the fleet is overloaded, a short window is chaotic. Five simulations that 
 So one such run cannot show agreement within 10%, and the figures in bold **miss** it.
 
 Whole runs of `gpu-peak` on `0731c29`, on three seeds, agree within 1% on slowdown and throughput. Simulated short steps are 5, 10 and **22%** too low, in step with
-the real runs' overhead, whose p99 was 47, 74 and 165 ms. [docs/benchmarks.md](../docs/benchmarks.md) has the other scenarios.
+the real runs' overhead, whose p99 was 47, 74 and 165 ms. [earlier-figures.md](earlier-figures.md) has the other scenarios.
 
 One fault was found on the way. The numbers of simulated hosts and nodes followed the cores that the run could use, so at large scales one seed
 gave different results on different machines. A simulation is now laid out as on 32 cores.

@@ -4,7 +4,7 @@ Release 0.4.0 had only been run at a tenth of `peak`. At the whole size it made 
 a host that paused for 36 s, and 99 GB of memory. This entry covers the hosts and controllers. The sandboxes' processes and the checks of values were changed too, and are in the totals.
 
 It now makes 5,838 steps a second in 17.7 GB, with short steps at 1.63. **It still misses its target for CPU:** 611 steps a CPU-second against 650.
-The three alternate pairs gave 620 against format 2's 760, 611 against 692, and 543 against 653. [The docs](../docs/benchmarks.md#the-cost-of-a-step-today) have the table.
+The three alternate pairs gave 620 against format 2's 760, 611 against 692, and 543 against 653. [The docs](earlier-figures.md#the-cost-of-a-step-today) have the table.
 
 ## What each change gains by itself
 

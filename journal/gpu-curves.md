@@ -1,7 +1,7 @@
 # The curves on GPU-like engines
 
 **The next policy is measured against commit `31e2721`, and the ranges of `stoker bench --draw` are frozen from that commit on.**
-[docs/benchmarks.md](../docs/benchmarks.md#on-gpu-like-engines) has the curves and the method, and [roofline.md](roofline.md) has each scenario's ceiling.
+[earlier-figures.md](earlier-figures.md#on-gpu-like-engines) has the curves and the method, and [roofline.md](roofline.md) has each scenario's ceiling.
 
 ## The problem
 

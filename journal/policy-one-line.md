@@ -46,7 +46,7 @@ The same count limits a pool of lanes. With less spreading and fewer held contex
 
 ## How it was judged, and the misses
 
-[Benchmarks](../docs/benchmarks.md#on-gpu-like-engines) has the figures on fresh seeds and draws. A draw's peer was `sticky` with no cap and, in twelve draws, one or two caps: the best that kept the 3x, or else the lowest p99. `blind` did not run.
+[Benchmarks](earlier-figures.md#on-gpu-like-engines-1) has the figures on fresh seeds and draws. A draw's peer was `sticky` with no cap and, in twelve draws, one or two caps: the best that kept the 3x, or else the lowest p99. `blind` did not run.
 
 | Miss | Where the slowest 1% lost their time | What is known |
 |---|---|---|

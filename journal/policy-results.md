@@ -89,7 +89,7 @@ model, and 101 once on real processes (`c976cab`: 1.04 / 2.86); tuning was on se
 - Five peer runs on one VM overloaded it, and are left out: 4.69 and 4.80 at 31,000, and 3.80 to 3.94 / 3.11 to 3.42 under a cap of 6,800.
 - `saturated` was not run at speed 1. `cache-thrash` was stopped in its warm-up, to unload its VM, and `stock` as a workflow was not run.
 
-The ablations of this commit are in `benchmarks/results/policy-model-ablations.jsonl` and docs/benchmarks.md. **All that follows is from earlier commits.**
+The ablations of this commit are in `benchmarks/results/policy-model-ablations.jsonl` and [earlier-figures.md](earlier-figures.md). **All that follows is from earlier commits.**
 
 ## On real processes
 

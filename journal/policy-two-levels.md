@@ -46,7 +46,7 @@ A hold makes a step late, so the gate holds only turns with many steps, and the 
 
 Draws 306 and 312 ran again at the end, and gave 19.1 and 48.5, against 21.6 and 51.9. Draws 306, 310 and 311 led to changes, so only their first runs are unbiased.
 
-[Benchmarks](../docs/benchmarks.md#on-gpu-like-engines) has the tables. The runs span the commits from `97ab9b6` to `78039ec`, since fixes landed meanwhile. The runs at twice the load have the tuning runs' lengths, and the mechanisms' runs 800, 1,000 and 300 s.
+[Benchmarks](earlier-figures.md#on-gpu-like-engines-1) has the tables. The runs span the commits from `97ab9b6` to `78039ec`, since fixes landed meanwhile. The runs at twice the load have the tuning runs' lengths, and the mechanisms' runs 800, 1,000 and 300 s.
 Dependencies and consumers earn nothing on `gpu-prefixes`. They feed pacing, slack and ranks, so the trace, `head-of-line` and `peak` are where to look, and those were not run. No run had a host just restarted, but for `chaos`.
 That ran once under `--sim` at scale 0.01: 1.33 / 1.68, a longest stall of 9 s, and no violation. Its published 1.15 is from ten times the fleet.
 
