@@ -106,7 +106,7 @@ class TenantConfig(_Table, kw_only=True):
     """Its claim on a full pool, beside other tenants'."""
     tokens_per_day: TokenBudget | None = None
     tokens_per_month: TokenBudget | None = None
-    """Of prompts and output together. Once either is used up, it can start nothing new."""
+    """Both count prompts and output. Once either is used up, the tenant starts nothing new."""
 
 
 class ClusterConfig(_Table, kw_only=True):
@@ -157,7 +157,7 @@ class ClusterConfig(_Table, kw_only=True):
         return sorted(ledger.cell for ledger in self.ledgers) or [0]
 
     def of_cell(self, cell: int) -> "ClusterConfig":
-        """The same without the ledgers and nodes of the other cells."""
+        """Return this configuration without the ledgers and nodes of the other cells."""
         ledgers = [ledger for ledger in self.ledgers if ledger.cell == cell]
         return replace(self, ledgers=ledgers, nodes=[it for it in self.nodes if it.cell == cell])
 
@@ -184,8 +184,8 @@ class ClusterConfig(_Table, kw_only=True):
 
 
 def shards_for(hosts: int) -> int:
-    """For a new cluster on one machine. With under three a host, a dead host's work would fall on
-    few survivors."""
+    """Choose the shards of a new cluster on one machine. With under three a host, a dead host's
+    work would fall on few survivors."""
     return 3 * max(hosts, 4)
 
 

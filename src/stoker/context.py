@@ -45,7 +45,7 @@ class NodeContext:
     other_hosts: Mapping[int, Sequence[str]] = field(default_factory=dict)
     """The addresses that the file gives for the hosts of the other cells."""
     open_ledger: Callable[[LedgerConfig], Ledger] | None = None
-    """For another cell's. The caller closes it."""
+    """Opens another cell's ledger. The caller closes it."""
 
     @property
     def born(self) -> range:

@@ -93,7 +93,7 @@ class Membership:
         self.servers: dict[str, AddedServer] = {}
         self.placements: dict[str, InstancePlacement] = {}
         self.settings = Replica(ledger, SETTINGS, self._new_version)
-        """Those of the whole cluster that change while it runs. Hosts pass them between cells."""
+        """The cluster's settings that change while it runs. Hosts pass them between cells."""
 
     async def keep(self, describe: Callable[[], EnrolledNode]) -> None:
         """Stay enrolled and up to date until cancelled. The entry is compared on each poll, since

@@ -50,7 +50,7 @@ class Tenants(dict[str, TenantConfig]):
 
     def __init__(self, in_file: Mapping[str, TenantConfig]) -> None:
         self.weights: dict[str, float] = {}
-        """Those that are not 1."""
+        """The tenants' weights that are not 1."""
         self.by_digest: dict[str, str] = {}
         self._in_file = in_file
         self._entries: dict[str, bytes] = {}

@@ -67,7 +67,7 @@ class TimeShare:
         self._least_s = least_s
         self._accounts = defaultdict[str, _Account](lambda: _Account(slice_s))
         self._busy: dict[_Account, None] = {}
-        """Those with a debt or a queue. While there are any, `_tick` runs in every turn."""
+        """The accounts with a debt or a queue. While there are any, `_tick` runs in every turn."""
         self._turn_began_s = 0.0
         self._charged_s = 0.0
 

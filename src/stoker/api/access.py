@@ -72,7 +72,7 @@ class Access:
             raise Forbidden("a page on another origin may not call this cluster")
 
     def tenant_named_in(self, head: bytes) -> str:
-        """From a request that is not parsed yet. It only chooses a queue, and allows nothing."""
+        """Guess an unparsed request's tenant. That only chooses a queue, and allows nothing."""
         found = _BEARER.search(head)
         return self._by_digest.get(sha256(found[1]).hexdigest(), "") if found else ""
 

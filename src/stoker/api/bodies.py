@@ -135,7 +135,7 @@ STREAM_ITEMS: dict[bytes, type[StreamItem]] = {
     b"tokens": Provisional,
     b"end": Status,
 }
-"""By the name of the server-sent event."""
+"""The type of each item of a stream, by the name of its server-sent event."""
 
 
 def read_opening(body: bytes) -> tuple[str, bytes, str]:
@@ -149,7 +149,7 @@ def read_opening(body: bytes) -> tuple[str, bytes, str]:
 
 
 def encode_timeline(packed: bytes) -> bytes:
-    """From a host's reply as MessagePack to what a client sees, for a worker process to call."""
+    """Turn a host's MessagePack reply into a client's JSON. A worker process calls this."""
     return msgspec.json.encode(present(msgspec.msgpack.decode(packed, type=requests.TimelineReply)))
 
 
@@ -181,7 +181,7 @@ def attach_values(encoded: bytes, values: list[bytes]) -> list[bytes]:
 
 
 def on_one_line(json: bytes) -> bytes:
-    """In JSON a line break can only be white space."""
+    """Replace line breaks, which in JSON can only be white space."""
     return json.replace(b"\n", b" ").replace(b"\r", b" ")
 
 

@@ -19,7 +19,7 @@ BUDGET_BYTES = 512 * MIB
 FREE_BYTES = 64 << 10
 """A request may hold this much without asking, so small ones never wait behind large ones."""
 WAITING_UPLOADS_MAX = 256
-"""Of one tenant. Each holds what the server had read before it could stop, up to 200 KB."""
+"""The limit for one tenant. Each upload holds up to 200 KB that the server had already read."""
 STALL_S = 30.0
 """A client that takes longer than this over one piece of a body or a reply is dropped."""
 CROWDED_STALL_S = 2.0

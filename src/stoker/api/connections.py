@@ -16,7 +16,7 @@ from aiohttp import StreamReader, web
 from stoker.timeshare import TimeShare, TimeSlice
 
 HEAD_BYTES_MAX = 32 << 10
-"""Of a request's line and headers."""
+"""The limit on a request's line and headers together."""
 READ_AHEAD_BYTES = 4 << 10
 """aiohttp stops reading a body that waits once it holds twice this, or 2,048 chunks."""
 READ_BYTES = 64 << 10

@@ -28,9 +28,9 @@ PIECE_BYTES = 256 << 10
 """A client must send or take this much within the time that `Reservation.transferring` allows."""
 LINGER_S = 10.0
 _CLOSED_SHARE = 0.1
-"""Of the connections that get a 503, so that a client behind a load balancer finds another host.
-Closing all would cost a TLS handshake for each retry of an outage. Clients of other APIs try only
-three times, so theirs are always closed."""
+"""The share of connections closed after a 503, so that a client behind a load balancer finds
+another host. Closing all would cost a TLS handshake for each retry of an outage. Clients of other
+APIs try only three times, so theirs are always closed."""
 _ZLIB_WINDOW_BITS = {"gzip": 16 + zlib.MAX_WBITS, "deflate": zlib.MAX_WBITS}
 _FIELD = re.compile(rb'\s*\{\s*"')
 
@@ -38,7 +38,7 @@ ErrorShape = Callable[[int, str, str], object]
 """Makes an error's body of its status, its code and its message."""
 
 ERROR_SHAPES: web.AppKey[dict[str, ErrorShape]] = web.AppKey("error_shapes")
-"""By path, for the routes that follow another's API."""
+"""How errors are written, by path, for the routes that follow another's API."""
 ROOM = web.RequestKey("room", Reservation)
 PARSERS = web.AppKey("parsers", Parsers)
 
@@ -73,14 +73,14 @@ async def read_body(request: web.Request) -> bytes:
 
 
 async def refuse_fields(request: web.Request) -> None:
-    """For a route that takes no body. Many clients send `{}` or the like, which does no harm."""
+    """Refuse a body on a route that takes none. An empty one such as `{}` does no harm."""
     async with aclosing(_received(request)) as received:
         if _FIELD.match(await anext(received, b"")):
             raise BadRequest("this route takes no body: its options go in the query")
 
 
 def release_body(request: web.Request) -> None:
-    """For a long request that has dropped its body, and all that it made from it."""
+    """Give back the room of a long request that has dropped its body, and all made from it."""
     request[ROOM].hold(0)
 
 
@@ -172,7 +172,7 @@ async def write(request: web.Request, response: web.StreamResponse, *parts: byte
 
 
 def recut(parts: Iterable[bytes], size: int) -> Iterator[bytes]:
-    """The same bytes, in pieces of this size."""
+    """Yield the same bytes in pieces of this size."""
     piece = bytearray()
     for part in parts:
         rest = memoryview(part)

@@ -59,7 +59,7 @@ class SharedPolls:
                     del self._groups[key]
 
     async def _wait(self, group: _SharedPoll, poll: Poll) -> Poll:
-        """Until there is news, nobody polls, or time is up. Returns what is left of `poll`."""
+        """Wait until there is news, nobody polls, or time is up. Returns what is left of `poll`."""
         now = asyncio.get_running_loop().time
         deadline_s = now() + poll.wait_s
         with suppress(TimeoutError):

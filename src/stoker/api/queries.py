@@ -13,7 +13,7 @@ from stoker.protocol.requests import State
 
 
 def _whole(pattern: str) -> str:
-    """In Python, `$` alone also matches before a last newline."""
+    """Anchor a pattern at both ends. In Python, `$` alone also matches before a last newline."""
     return rf"^({pattern})(?!\n)$"
 
 

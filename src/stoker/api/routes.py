@@ -50,7 +50,7 @@ POLLS = web.AppKey("polls", SharedPolls)
 SURVEYS = web.AppKey[dict[tuple[str, bool], asyncio.Semaphore]]("surveys")
 SESSIONS = web.AppKey[requests.Sessions]("sessions")
 SHARDS = web.AppKey[tuple[Container[int], int]]("shards")
-"""Those that this host owns, and how many the cluster has."""
+"""The shards that this host owns, and how many the cluster has."""
 WATCH = web.AppKey("watch", OverviewCache)
 
 Handler = Callable[[web.Request, Any], Awaitable[web.StreamResponse]]

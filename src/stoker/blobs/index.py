@@ -15,7 +15,7 @@ _PAGE_NAMES = 20_000
 class Index:
     def __init__(self) -> None:
         self.digests = [0] * BUCKETS
-        """Of each bucket: the exclusive or of its names' hashes."""
+        """Each bucket's digest: the exclusive or of its names' hashes."""
         self.size_bytes = 0
         self._buckets: defaultdict[int, dict[str, None]] = defaultdict(dict)
         self._shards: defaultdict[int, dict[str, None]] = defaultdict(dict)

@@ -86,4 +86,4 @@ class Blobs(Protocol):
     async def space(self) -> BlobSpace: ...
 
     async def members(self) -> dict[str, MemberState | None]:
-        """For an operator, by name. None for one that does not answer."""
+        """Report each member's state by name, with None for one that does not answer."""

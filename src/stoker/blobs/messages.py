@@ -27,7 +27,7 @@ class List(BlobMessage):
 class Delete(BlobMessage):
     names: list[str]
     incarnation: str
-    """Of the server, as it was before the sender made sure that the deletion is safe there."""
+    """The server's, as it was before the sender made sure that the deletion is safe there."""
     writes: int | None = None
     """Its count of writes at that time. If given, the shards written to since then are spared."""
 

@@ -51,9 +51,9 @@ class LayerName(NamedTuple):
     session: str
     """As `session_mark` gives it."""
     epoch: int
-    """Of the owner that sent the call."""
+    """The epoch of the owner that sent the call."""
     number: int
-    """Of its layer. It is random."""
+    """The number of its layer, which is random."""
 
 
 def session_mark(uid: str) -> str:

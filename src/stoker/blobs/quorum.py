@@ -37,7 +37,7 @@ from stoker.blobs.names import shard_of_prefix
 from stoker.errors import Unavailable
 
 LAG_BYTES_MAX = 64 << 20
-"""Of calls that go on to a slow member after a majority has answered. It copies the rest later."""
+"""The most that may go on to a slow member after a majority has answered. It copies the rest."""
 _CALL_BYTES = 64 << 10
 """What a call counts for beside its blobs."""
 _DELETES_AT_ONCE = 10_000

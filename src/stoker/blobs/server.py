@@ -34,7 +34,7 @@ T = TypeVar("T")
 
 COMPARE_EVERY_S = 10.0
 _COMPARING_SHARE = 0.02
-"""Of its time, at most. Listings are long while a member holds much that the others deleted."""
+"""The most of its time for comparing. Listings are long while it holds what others deleted."""
 _RETRY_S = 0.5
 _ARRIVAL_S = 0.5
 """What another member has only just been sent is probably on its way here too."""

@@ -113,7 +113,7 @@ class Store:
             self._deleted_bytes -= parse_name(name).size
 
     def read(self, names: Iterable[str]) -> dict[str, bytes]:
-        """Those of which it has a whole copy."""
+        """Read the blobs of which this member has a whole copy."""
         return {name: data for name in names if (data := self._read(name)) is not None}
 
     def _read(self, name: str) -> bytes | None:
@@ -208,7 +208,7 @@ class Store:
             return self._held.differences(digests, start)
 
     def lacking(self, names: Iterable[str]) -> list[str]:
-        """Those of another member's names that it should copy."""
+        """Pick out the names, of another member's, that this one should copy."""
         known = self._held, self._deleted, self._erased
         return [
             name

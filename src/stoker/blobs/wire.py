@@ -89,7 +89,7 @@ async def serve_connection(
     greeting: Sequence[str],
     answer: Callable[[Request], Awaitable[BlobAnswer]],
 ) -> None:
-    """Until the client leaves or sends nonsense. `MARK` has been read."""
+    """Serve until the client leaves or sends nonsense. `MARK` has been read."""
     loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(_PIECE_BYTES)
     with suppress(*_BROKEN):
         accepted.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

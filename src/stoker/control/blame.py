@@ -30,7 +30,7 @@ CLEAN = Suspicion()
 
 
 class Trials:
-    """Those of one server. Most suspects were only unlucky, so they run together until a strike."""
+    """One server's trials. Most suspects were only unlucky, so they run together until a strike."""
 
     def __init__(self) -> None:
         self._entry, self._empty = asyncio.Lock(), asyncio.Event()

@@ -23,7 +23,7 @@ _REPLY_OPTIONS = ("max_completion_tokens", "min_tokens", "n", "prediction", "res
 class _RememberedChat:
     transcript: Transcript
     options: bytes = b"{}"
-    """Those of its last step. Engines put `tools` into the prefix that they cache."""
+    """The options of its last step. Engines put `tools` into the prefix that they cache."""
     cache_salt: str = ""
     salt_optional: bool = False
     charged_bytes: int = 0

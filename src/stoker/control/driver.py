@@ -91,7 +91,7 @@ class EngineDriver:
         self._requests: dict[str, SentRequest] = {}
         """Oldest first."""
         self._watched: dict[str, SentRequest] = {}
-        """Those that have a suspicion. Each tick takes out the ones that have ended."""
+        """The requests that have a suspicion. Each tick takes out the ones that have ended."""
         self._trials = Trials()
         self._tried_s = -inf
         """When the engine last went down with a suspect."""
@@ -478,7 +478,7 @@ class EngineDriver:
         self._count = None
 
     def _copy(self, request: SentRequest, controller: Controller, now: float) -> None:
-        """To each peer once, since the server may be to blame, and then to this server."""
+        """Send a copy to each peer once, since the server may be to blame, and then to this one."""
         silence = request.silence
         if peer := controller.copy(request.run, request.peers):
             request.peers += (peer,)

@@ -26,7 +26,7 @@ class Mover:
         self._last_seen: dict[str, tuple[str, int]] = {}
         self.addresses: Mapping[str, str] = {}
         self.loads: dict[str, Load] = {}
-        """Of the peers that may be offered a step."""
+        """The loads of the peers that may be offered a step."""
         self.open: dict[int, tuple[HeldJob, str]] = {}
         """By move, oldest first: the step and the peer."""
 

@@ -26,7 +26,7 @@ class SentRequest(Struct, gc=False):
     copy: asyncio.Future[Result] | None = None
     """The same request, sent again to this server."""
     peers: tuple[str, ...] = ()
-    """Those that have been sent a copy."""
+    """The peers that have been sent a copy."""
     checked: bool = False
     """It has failed, and `reply` adds whether the server is to blame."""
 

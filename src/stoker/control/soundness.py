@@ -35,7 +35,7 @@ _DOUBTFUL = (
 
 
 class Soundness:
-    """Of one server. `load` gives the number of requests that it owes a reply, and its slots."""
+    """Judges one server. `load` gives how many requests it owes a reply, and its slots."""
 
     def __init__(
         self,

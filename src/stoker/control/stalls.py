@@ -45,7 +45,7 @@ class RecentMax:
 
 
 class Silence(Struct, gc=False):
-    """Of one request."""
+    """The silence of one request."""
 
     since_s: float
     copies: int = 0
@@ -53,7 +53,7 @@ class Silence(Struct, gc=False):
 
 
 class StallDetector:
-    """For one server. Events and the time go in, and the driver asks what is due."""
+    """Watches one server. Events and the time go in, and the driver asks what is due."""
 
     def __init__(self) -> None:
         self.answered_s = -inf
@@ -173,7 +173,7 @@ class StallDetector:
         self._counted_s, self._all_held = now, all_held
 
     def overdue(self, silence: Silence, now: float) -> bool:
-        """Of a request that has outlasted `late_after_s`: whether nothing excuses that."""
+        """Whether nothing excuses a request that has outlasted `late_after_s`."""
         if silence.copies or now - silence.since_s >= ACCOUNTED_S:
             return True
         return not self._all_held and self._counted_s >= silence.since_s + self.late_after_s(now)

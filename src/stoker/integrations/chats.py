@@ -89,7 +89,7 @@ class _Conversation:
 
 
 class Conversations:
-    """Those of one agent. A chat that has a call under way is not among them."""
+    """One agent's chats. A chat that has a call under way is not among them."""
 
     def __init__(self) -> None:
         self._idle: dict[Model, list[_Conversation]] = {}

@@ -52,7 +52,7 @@ def unseal(key: bytes, data: bytes) -> bytes:
 
 
 def strip(key: bytes, data: bytes) -> bytes:
-    """For a value that may or may not have been copied with its checksum. Raises `Damaged`."""
+    """Remove a value's checksum, if it was copied with one. Raises `Damaged`."""
     return unseal(key, data) if data.startswith(_MARK) else data
 
 

@@ -15,7 +15,7 @@ def clock_put(member: str, wall: float) -> Put:
 
 
 def read_clocks(found: Items) -> dict[str, float]:
-    """By member. They have no checksum, and one that is damaged is one vote fewer."""
+    """Read each member's clock. They have no checksum, and a damaged one is one vote fewer."""
     walls = {}
     for key, value in found:
         with suppress(checksums.Damaged):

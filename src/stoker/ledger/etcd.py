@@ -36,7 +36,7 @@ _PAGE_KEYS_MAX = 4096
 _READ_ATTEMPTS = 3
 _ETCD_OPS_MAX = 128
 _CALLS_AT_ONCE = 48
-"""Of reads, and of writes, which so never wait behind reads. With TLS etcd may refuse 250."""
+"""The limit on reads, and apart from it on writes. With TLS etcd may refuse 250 at once."""
 _SURVEY_GAP_S = 0.5
 _ASKING_S = 2.0
 NO_WRITE = Range.key(ABSENT_KEY)

@@ -37,7 +37,7 @@ class RollbackDetector:
         return self._marked_term >= self.term
 
     def note(self, header: pb.Header) -> None:
-        """Of a transaction that went through the log, so that the term is that of the revision."""
+        """Note a transaction that went through the log, so that its term is its revision's."""
         self.revision = max(self.revision, header.revision)
         self.term = max(self.term, header.raft_term)
 
@@ -47,7 +47,7 @@ class RollbackDetector:
             self._mark, self._marked_term = mark, term
 
     async def is_contradicted(self, read: Read) -> bool:
-        """By the copy of one member, which may lag."""
+        """Whether one member's copy, which may lag, contradicts what this client has seen."""
         if not (revision := self.revision):
             return False
         mark, marked_term, start = self._mark, self._marked_term, _key(self.term + 1)

@@ -12,7 +12,7 @@ from stoker.ledger.vetting import same_ledger
 
 
 def remote_members(config: LedgerConfig, tls: TlsConfig | None) -> list[RemoteMember]:
-    """In a random order, so that readers spread over them."""
+    """List the members in a random order, so that readers spread over them."""
     context = partial(member_context, tls) if tls else None
     belongs = partial(same_ledger, ours=[member.peer for member in config.members])
     members = random.SystemRandom().sample(config.members, len(config.members))

@@ -82,7 +82,7 @@ async def _seal_replicas(ledger: EtcdLedger) -> None:
 
 
 async def _await_room(ledger: EtcdLedger) -> int:
-    """Until the ledger is not tight, or the old copies so far have gone. Returns its quota."""
+    """Wait until the ledger is not tight, or the old copies have gone. Returns its quota."""
     past = pb.RangeRequest(key=CURSOR_KEY, revision=ledger.revision - 1, serializable=True)
     while True:
         health = await ledger.health()

@@ -10,7 +10,7 @@ _loaded: dict[tuple[str, ...], ssl.SSLContext] = {}
 
 
 def member_context(tls: TlsConfig, *protocols: str) -> ssl.SSLContext:
-    """From the files as they last loaded, since a renewal replaces them one at a time."""
+    """Use the files as they last loaded, since a renewal replaces them one at a time."""
     key = tls.ca, tls.cert, tls.key, *protocols
     try:
         context = client_context(tls)

@@ -19,7 +19,7 @@ class CommitTick:
         self.long_s = LONG_TICKS * period_s
 
     def left_s(self, wall: float) -> float:
-        """Until the next tick."""
+        """Return the time until the next tick."""
         return -wall % self.period_s
 
     def wait_s(self, wall: float) -> float:

@@ -36,7 +36,7 @@ class Pipe(asyncio.Protocol, Generic[T]):
         self._unwritten: list[Buffer] = []
         self._batch: list[bytes] = []
         self.batch_bytes = 0
-        """Of the small messages that wait for the end of this turn."""
+        """The size of the small messages that wait for the end of this turn."""
 
     async def open(self) -> None:
         await self._loop.create_unix_connection(lambda: self, sock=self._socket)

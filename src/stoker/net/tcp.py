@@ -25,7 +25,7 @@ from stoker.net.tls import client_context, server_context
 from stoker.protocol.messages import Message
 
 OUTBOX_BYTES_MAX = 2 * FRAME_BYTES_MAX
-"""For each peer. A message that would pass it is dropped, unless it is tiny."""
+"""The limit for each peer. A message that would pass it is dropped, unless it is tiny."""
 TINY_BYTES, TINY_RESERVE_BYTES = 16_384, 4_194_304
 """Heartbeats still fit in an outbox that large messages have filled."""
 UNSENT_S = 1.0
@@ -42,9 +42,9 @@ UNUSED_S = FORGET_S + 5
 """A connection to another cell is closed after this long with no message, or they would pile up."""
 WRITES_PER_TURN = 8
 WINDOW_FRAMES = 8
-"""Of large messages, on their way to one peer. Small messages wait behind no more than these."""
+"""The most frames of large messages on their way to a peer. Small ones wait behind no more."""
 LARGE_SHARE = 0.25
-"""Of a node's time, for taking large messages in. Their pieces fill fresh memory, which is slow."""
+"""The share of a node's time for taking in large messages, which fill fresh memory slowly."""
 REST_MAX_S = 0.1
 """So that a pause of the process is not taken for work."""
 WARN_EVERY_S = 10.0

@@ -71,7 +71,7 @@ class NodeMetrics:
         self._sessions = sessions
         self.pauses = Pauses()
         self.requests = Counter[tuple[str, int]]()
-        """By route and status."""
+        """The count of requests by route and status."""
         self._registry = CollectorRegistry()
         self._registry.register(_Collected(self._collect))
         ProcessCollector(registry=self._registry)

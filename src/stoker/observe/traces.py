@@ -21,7 +21,7 @@ from stoker.protocol.requests import TimelineReply
 
 SHARE_DEFAULT = 0.02
 SPANS_MAX = 1000
-"""Of one turn, the critical path first."""
+"""The most spans exported for one turn, the critical path first."""
 TURNS_QUEUED_MAX = 16
 """More are dropped, and counted as `traces_dropped`."""
 

@@ -19,7 +19,7 @@ class Binding(Struct, array_like=True, frozen=True):
     incarnation: str
     fence: int
     grace_s: float = 0.0
-    """That of the holder's node, which a later owner of the shard may never have known."""
+    """The grace of the holder's node, which a later owner of the shard may never have known."""
 
 
 def binding_key(session: str) -> bytes:

@@ -9,7 +9,7 @@ from stoker.protocol.steps import Wire
 
 
 class TableEntry(Struct, array_like=True, frozen=True, order=True):
-    """Of a table that every cell has a copy of. Of two with one name, the greater wins."""
+    """An entry of a table that every cell has a copy of. Of two with one name, the greater wins."""
 
     stored_format: ClassVar[int] = 4
     at_us: int
@@ -25,7 +25,7 @@ class Card(Struct, frozen=True):
     hosts: list[str]
     """The addresses of those that are alive, in order."""
     shards: str
-    """Those that are open in it, as `encode_owned` gives them."""
+    """The shards that are open in it, as `encode_owned` gives them."""
 
 
 class Compare(Wire):

@@ -35,7 +35,7 @@ Delta = str | Reasoning | ToolDelta
 
 
 def reasoning_of(fields: dict[str, Any]) -> Reasoning | None:
-    """Of a message or a stream's delta. Some vLLM releases send it under both names."""
+    """Find the reasoning in a message or a delta. Some vLLM releases send it under both names."""
     for name in REASONING_FIELDS:
         if (text := fields.get(name)) and type(text) is str:
             return Reasoning(text, name)

@@ -6,7 +6,7 @@ from msgspec import Struct, field
 
 BINS = 40
 EDGES = [0.0, *(2 ** (n / 2 - 5) for n in range(BINS))]
-"""From 1/32 to about 23,000, each 1.41 times the last."""
+"""The bins' edges go from 1/32 to about 23,000, each 1.41 times the last."""
 
 
 class Histogram(Struct, array_like=True):

@@ -28,7 +28,7 @@ class Used(Struct, omit_defaults=True):
     cached_tokens: int
     output_tokens: int
     seconds: float
-    """For which its steps were in service. In the pool `sandbox`, this is sandbox time."""
+    """How long its steps were in service. In the pool `sandbox`, this is sandbox time."""
     day: date | None = None
 
 

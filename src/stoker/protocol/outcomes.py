@@ -44,9 +44,9 @@ class Timing(Struct, array_like=True, gc=False):
 
     instance: str = ""
     queued_s: float = 0.0
-    """In local controllers' queues."""
+    """The time in local controllers' queues."""
     service_s: float = 0.0
-    """From the start on the instance to its end."""
+    """The time from its start on the instance to its end."""
     recompute_s: float = 0.0
     """The estimated part of `service_s` spent on a lost context or on restoring state."""
     prompt_tokens: int = 0
@@ -150,6 +150,6 @@ class Entry(Struct, array_like=True, gc=False, tag=0):
     lent: tuple[str, int] | None = None
     """The object that `state` belongs to, if it has been passed between agents."""
     pool: str = ""
-    """That of a step. Empty before format 4."""
+    """A step's pool. Empty before format 4."""
     stop: str = ""
     """As in `Result`. Empty before format 4."""

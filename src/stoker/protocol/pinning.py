@@ -38,8 +38,8 @@ async def poll_one_session(ask: Asker, poll: Poll) -> rq.Reply:
 
 
 def pin_change(change: Change, generation: str) -> Change:
-    """For a change that came with no generation. Its sender must still be waiting now that one is
-    known, or this may be a try that it gave up on before that session was opened."""
+    """Give a generation to a change that came with none. Its sender must still be waiting, or this
+    may be a try that it gave up on before that session was opened."""
     if not rq.CALLER_WAITS.get()():
         raise Unavailable("the request's sender has left")
     return replace(change, generation=generation)

@@ -33,7 +33,7 @@ class Credential(Struct, array_like=True, frozen=True):
 
 
 CREDENTIAL = ContextVar[Credential | None]("credential", default=None)
-"""Of the request that this task serves. None without tokens, and in a host's own work."""
+"""The credential of this task's request. None without tokens, and in a host's own work."""
 
 
 class _Bounded(Wire, kw_only=True):
@@ -247,7 +247,7 @@ class Provisional(Struct, omit_defaults=True):
     """The engine's name for the reasoning in a message."""
     tool_call: ToolDelta | None = None
     label: str = ""
-    """That of the nearest `stoker.label` block around the call."""
+    """The label of the nearest `stoker.label` block around the call."""
     tool: str = ""
     """The tool or method that wrote `text`. Empty for a model."""
 
@@ -303,7 +303,7 @@ class Span(Struct, array_like=True, gc=False):
     """The call of its agent whose outcome let it start."""
     cancelled_by: int | None = None
     sent_at: float = 0.0
-    """Of its last attempt."""
+    """When its last attempt was sent."""
     resumed_at: float = 0.0
     """When a replay took it up, after its host had stopped or its session had parked."""
 
@@ -370,7 +370,7 @@ class CellStats(Struct):
     global_controller: str | None = None
     directive: Directive | None = None
     nodes: list[NodeConfig] = []
-    """Those that its file names."""
+    """The nodes that the cell's file names."""
     ledger: bytes = b""
     """If asked for: its `Health` and each member's `MemberState`, as MessagePack."""
 
@@ -439,7 +439,7 @@ class Forwarded(Wire, tag="Ask"):
     id: int
     request: Question
     of_cell: bool = False
-    """From all the shards of your cell."""
+    """Answer from all the shards of your cell."""
     credential: Credential | None = None
     """For your cell to check, since the asker's may have missed a change to the tenant."""
 

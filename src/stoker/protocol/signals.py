@@ -167,7 +167,7 @@ class Demand(Struct):
     largest: dict[str, float] = {}
     """The tenants that have the most of `wanting`."""
     steps: int = 0
-    """Those that the concurrency limit has let go, and have yet to commit."""
+    """The steps that the concurrency limit has let go, and that have yet to commit."""
     replies: Histogram | None = None
     """Their lengths in tokens. It comes with the tallies."""
     late_per_s: float = 0.0
@@ -176,7 +176,7 @@ class Demand(Struct):
 
 
 class Allowance(Struct, array_like=True, frozen=True):
-    """So many agents may run, of so many that want to, on all hosts together."""
+    """How many agents may run, and how many want to, on all hosts together."""
 
     limit: float
     wanting: float
@@ -225,10 +225,10 @@ class Summary(Struct):
     waiting_sessions: int = 0
     """Refused admission, and expected back."""
     share: float = 0.0
-    """Of the shards."""
+    """The host's share of the shards."""
     pools: dict[str, Demand] = {}
     tallies: dict[str, Tally] = {}
-    """By kind. They come only every few seconds."""
+    """The tallies by kind of session. They come only every few seconds."""
     extra: tuple[float, ...] = ()
     """For a user's own policy."""
 
@@ -243,4 +243,4 @@ class Directive(Struct):
     """For a user's own policy."""
     pools: dict[str, PoolPlan] = {}
     tables: dict[str, Table] = {}
-    """By kind. Each directive renews only some."""
+    """The tables by kind of session. Each directive renews only some."""

@@ -83,7 +83,7 @@ class Run(Wire):
     tries: int = 1
     """For the tool to see: how often this owner has sent the step. `attempt` is only a token."""
     fingerprint: int = 0
-    """Of the call. An agent that strays on a replay may make another call under the same key."""
+    """The call's fingerprint. An agent that strays may make another call under the same key."""
     pool: str = ""
     """No instance of another may run it. The sender may not know that a name has changed hands."""
     clean_up: bool = False
@@ -102,7 +102,7 @@ class Done(Wire):
     result: Result
     fence: int = 0
     fingerprint: int = 0
-    """That of the `Run` which it answers."""
+    """The fingerprint of the `Run` that it answers."""
     age_ms: int = 0
     """How long the result has waited. A new owner replays the session of the oldest first."""
 
@@ -215,7 +215,7 @@ class Holding(Wire):
     """Instance, then shard."""
     takeover: int | None = None
     queued: list[str] = []
-    """Those of the keys that have not begun."""
+    """The keys of the steps that have not begun."""
 
 
 class Advise(Wire):

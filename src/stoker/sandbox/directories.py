@@ -71,7 +71,7 @@ class Directories:
         self._held: dict[str, _Held] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        """By path. A job is reported as stopped at once, while its copying may take a moment."""
+        """A lock for each path. A job is reported stopped at once, while its copying goes on."""
         self._room = Headroom()
 
     # What the sandbox state asks for.

@@ -103,7 +103,7 @@ class LeasedRunner(JobRunner, Protocol):
     async def run(self, events: RunnerEvents) -> None: ...
 
     def keeping(self, job: SandboxJob) -> Keeping | None:
-        """That of its class. None if the app has no such method."""
+        """Return what the job's class keeps. None if the app has no such method."""
 
     def programs(self, object_id: str) -> Programs:
         """What it returns may be called from any thread."""

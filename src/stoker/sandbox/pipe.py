@@ -140,7 +140,7 @@ class Received(Wire, tag=11):
 
 
 class Shown(Wire, tag=12):
-    """From `stoker.show`. A task that the call has left may say it after `CallEnded`."""
+    """Text from `stoker.show`. A task that the call has left may send it after `CallEnded`."""
 
     number: int
     text: str

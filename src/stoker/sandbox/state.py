@@ -22,9 +22,9 @@ from stoker.sandbox.jobs import ObjectRunner, Prepare, Refusal, SandboxJob
 @dataclass(slots=True, eq=False)
 class _Object:
     order: float = -1
-    """Of the latest call."""
+    """The order of the latest call."""
     version: str = ""
-    """Of the copy in memory. Empty from the start of a call until it succeeds."""
+    """The version of the copy in memory. Empty from the start of a call until it succeeds."""
     kept: SandboxJob | None = None
     """The last call, if what it did stays although it may not have counted."""
     job: SandboxJob | None = None

@@ -125,7 +125,7 @@ class Sources:
             finder._path_cache = self._names(finder.path, finder._path_cache)
 
         def list_modules(finder: FileFinder, prefix: str = "") -> Iterator[tuple[str, bool]]:
-            """Those of the release. A tool may be looking for a new one, so it is told."""
+            """List the release's modules. A tool may be looking for a new one, so it is told."""
             found = dict(plain_list(finder))
             if (kept := self._copies.names_in(finder.path)) is not None:
                 had = {inspect.getmodulename(name) or name for name in kept} - {"__init__"}

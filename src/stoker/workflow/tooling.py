@@ -45,7 +45,7 @@ class Step(Struct, frozen=True, gc=False):
     session: str
     """The session's id, then `~` and a token, since an expired id can be used again."""
     attempt: int
-    """From 1. The count starts again if the session moves to another host."""
+    """Counts from 1. The count starts again if the session moves to another host."""
     object: str | None = None
     """For a method: the stateful object's id, unique in the cluster."""
     fence: int = 0

@@ -12,7 +12,7 @@ from stoker.errors import ConfigError
 from stoker.limits import MIB
 
 TEXT_BYTES_MAX = 2 * MIB
-"""Of output, or of a file that is read. JSON can make it six times as long, which still fits."""
+"""The limit on output, or on a file that is read. JSON six times as long still fits."""
 WAYS_OUT = (
     "Install bubblewrap on each sandbox's machine, as with `apt install bubblewrap`, and allow "
     "user namespaces there (docs/workspaces.md). To run commands unconfined instead, give the "
@@ -40,11 +40,11 @@ class Confinement:
     """Further files and folders to show, read-only and at their own paths."""
     env: Mapping[str, str] = field(default_factory=dict)
     timeout_s: float = 600.0
-    """For one command. A call may ask for less."""
+    """The limit for one command. A call may ask for less."""
     output_bytes: int = 32_000
     """Of longer output, the start and the end are kept."""
     memory_bytes: int = 4096 * MIB
-    """For all the workspace's processes and temporary files together."""
+    """The limit for all the workspace's processes and temporary files together."""
     processes: int = 1024
     """Each thread counts as one."""
     bubblewrap: bool = True

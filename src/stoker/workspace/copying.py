@@ -47,7 +47,7 @@ def _target(cursor: Cursor, path: bytes) -> bytes:
 def differing(
     top: int, tree: ScannedTree, stack: Sequence[Layer], paths: Iterable[bytes]
 ) -> set[bytes]:
-    """Those that are not on the disk as they are in the layers."""
+    """Return the paths that are not on the disk as they are in the layers."""
 
     def differs(path: bytes) -> bool:
         item, stamp = find(stack, path), _saved_stamp(tree, path)

@@ -18,7 +18,7 @@ _NAME = re.compile(r"stoker-[0-9a-f]{20}")
 
 
 def path_for(base: str, key: str = "") -> str:
-    """The same for one key on every machine. With no key, a new one."""
+    """Return a path that is the same for one key on every machine. With no key, a new one."""
     digest = sha256(key.encode()).hexdigest() if key else secrets.token_hex()
     return os.path.join(base, f"stoker-{digest[:20]}")
 

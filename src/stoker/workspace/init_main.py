@@ -27,10 +27,10 @@ if TYPE_CHECKING:
 
 SHOW_S, SHOWN_BYTES_MAX = 0.05, 64_000
 GRACE_S = 0.3
-"""From asking a command's processes to end, to killing them."""
+"""The time from asking a command's processes to end until they are killed."""
 CHECK_S = 0.1
 UNASKED_BYTES_MAX = 4000
-"""Of what the shell's background programs print between its commands."""
+"""The most that is kept of what the shell's background programs print between its commands."""
 
 _PR_SET_DUMPABLE, _PR_SET_CHILD_SUBREAPER = 4, 36
 _READ_BYTES = 1 << 16

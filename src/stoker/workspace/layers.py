@@ -61,12 +61,12 @@ class Manifest(Struct, array_like=True, gc=False):
 
 class Layer(NamedTuple):
     name: str
-    """Of its manifest."""
+    """The name of its manifest."""
     manifest: Manifest
     stored_bytes: int
     """Before compression."""
     cost: int
-    """Of saving its paths again."""
+    """The cost of saving its paths again."""
 
     @classmethod
     def of(cls, name: str, manifest: Manifest) -> "Layer":

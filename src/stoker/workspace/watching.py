@@ -97,9 +97,9 @@ class Watcher:
 
 
 def mapped_inodes(pids: Iterable[int]) -> set[int]:
-    """Of the files that these processes can write through memory. Nothing else shows a second
+    """Find the files that these processes can write through memory. Nothing else shows a second
     write to such a page, not even the file's times. A confined process knows them by other paths,
-    and some file systems show other devices here, so the number alone is used."""
+    and some file systems show other devices here, so only the inode's number is used."""
     found: set[int] = set()
     for pid in pids:
         with suppress(OSError):

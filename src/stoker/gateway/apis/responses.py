@@ -112,7 +112,7 @@ _Item = _MessageItem | _Reasoning | _FunctionCallItem | _CustomCall | _Result | 
 
 
 class _ResponsesTool(Struct):
-    """Or a choice of tools."""
+    """A tool, or a choice of tools."""
 
     type: str
     name: str = ""

@@ -52,7 +52,7 @@ class Cells:
         self._now = asyncio.get_running_loop().time
 
     def others(self) -> list[int]:
-        """In the order of the ring, from the next one."""
+        """List the other cells in the order of the ring, from the next one."""
         own, known = self._ctx.node.cell, {*self._ctx.other_hosts, *self.atlas.cards}
         return sorted(known - self.atlas.removed - {own}, key=lambda cell: (cell < own, cell))
 
@@ -138,7 +138,7 @@ class Cells:
     async def _pass_on(
         self, group: asyncio.TaskGroup, tasks: dict[int, asyncio.Task[bool]]
     ) -> None:
-        """To the next cell that answers. One that is slow does not hold up those beyond it."""
+        """Compare with the next cell that answers. A slow one does not hold up those beyond it."""
         for cell in self.others():
             if cell not in tasks or tasks[cell].done():
                 task = tasks[cell] = group.create_task(self._compare_with(cell))

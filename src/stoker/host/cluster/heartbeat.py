@@ -50,14 +50,14 @@ class Heartbeat(Struct, array_like=True):
     """Its own clock, right or wrong."""
     overloaded: bool = False
     versions: tuple[str, ...] = ()
-    """Of the app, newest first."""
+    """The versions of the app, newest first."""
     adopted: Adoption = Adoption()
     """The latest that it knows of."""
     shift_s: float | None = None
     """How far the time that it uses is ahead of `wall`, once that is settled."""
     draining: bool = False
     writes_versions: bool = False
-    """Of the owners. A host of release 0.4.0 or earlier moves shards without."""
+    """It writes the owners' versions. A host of release 0.4.0 or earlier does not."""
 
 
 @dataclass(slots=True)
@@ -77,7 +77,7 @@ class HeartbeatMonitor:
         self.hosts: dict[str, Heartbeat] = {}
         """The live hosts, by incarnation."""
         self.watches: dict[str, HostLiveness] = {}
-        """Of every host that has ever sent a heartbeat here, by name."""
+        """The liveness of every host that has ever sent a heartbeat here, by name."""
         self.count = 0
         """How many of its own heartbeats are known to have landed."""
         self.full = False
@@ -113,7 +113,7 @@ class HeartbeatMonitor:
         return self.silent_s < CONFIRMED_S
 
     async def last_adoption(self) -> Adoption:
-        """Of this node's earlier process, whose heartbeat the first of this one replaces."""
+        """Read the adoption in the last heartbeat of this node's earlier process."""
         (found,) = (await self._ledger.txn([], [], [Range.key(self._key)])).reads
         return stored.decode(found[0][1], Heartbeat).adopted if found else Adoption()
 

@@ -69,7 +69,7 @@ class Peers:
         return self._clock.settled and self.prepared()
 
     def membership_version(self) -> bytes | None:
-        """Of this host's copy, if its heartbeats are keeping that up to date."""
+        """Return the version of this host's copy, if its heartbeats keep that up to date."""
         return self._membership.version if self.confirmed else None
 
     def others(self) -> list[Heartbeat]:

@@ -40,7 +40,7 @@ TURN_SPANS_MAX = 20_000
 OUTAGE_S = 5.0
 """A longer delay than a takeover causes."""
 UNHANDLED_CHARS_MAX = 300
-"""Of a failure's message. Each host keeps all its sessions' rows in memory."""
+"""The limit on a failure's message. Each host keeps all its sessions' rows in memory."""
 _SLEEP, _AGENT = CallKind.SLEEP, CallKind.AGENT
 _ENDINGS: dict[OutcomeStatus, Ending] = {
     OutcomeStatus.OK: "done",
@@ -407,7 +407,7 @@ def _was_held_up(span: Span) -> bool:
 
 
 def _end_index(next_index: int) -> int:
-    """That of the span which marks the end of a run, and so the start of the next."""
+    """Return the index of the span that marks the end of a run, and the start of the next."""
     return CANCEL_INDEX - 1 - next_index
 
 

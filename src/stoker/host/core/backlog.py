@@ -21,7 +21,7 @@ class Heard:
     holders: dict[str, dict[str, None]] = field(default_factory=dict)
     """The instances, by the step's key."""
     results: dict[str, dict[str, Done]] = field(default_factory=dict)
-    """By key, then instance."""
+    """The results that controllers have offered, by step and then by instance."""
     running: set[str] = field(default_factory=set)
     """The names of the agents that have a step with a controller."""
     awaited: set[str] = field(default_factory=set)
@@ -49,7 +49,7 @@ class Heard:
 
 
 class Backlog:
-    """Those of one shard, and what controllers have said of their steps."""
+    """One shard's sessions that wait for a replay, and what controllers said of their steps."""
 
     def __init__(self) -> None:
         self.known = False
@@ -58,7 +58,7 @@ class Backlog:
         self.unfetched: dict[str, str] = {}
         """Why each of those that cannot be fetched for now cannot."""
         self.begun: set[str] = set()
-        """Those that are in memory by now, but may have agents whose replay was put off."""
+        """The sessions that are in memory by now, but may have agents whose replay was put off."""
         self._heard: dict[str, Heard] = {}
         self.on_awaited: Callable[[str, float], None] | None = None
         """Gets a session that a result or a request waits for, and how long that has waited."""

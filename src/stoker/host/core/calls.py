@@ -31,7 +31,7 @@ from stoker.protocol.outcomes import OutcomeStatus, failed
 from stoker.workflow.calls import Call, CallKind
 
 STEPS_BEYOND_SLOTS = 32
-"""So many more than its pool has slots, so that no slot idles while results are committed."""
+"""A session may send this many more steps than its pool has slots, so that none idles."""
 BRIEF_STEP_S, BRIEF_STEPS_PER_S = 0.01, 500
 """A fan-out that ends this many tool calls of at most this length has no need of its slots. If its
 calls grow longer, or its commits slower, it falls below that rate and gets them back."""
@@ -57,7 +57,7 @@ class CallHandler:
         self._reports = reports
         self._turns = turns
         self._brief_steps = Counter[SessionState]()
-        """Of fan-outs, since the last tick."""
+        """How many brief steps each session's fan-out has ended since the last tick."""
         self._narrowed: dict[SessionState, AgentTree] = {}
         self._ticked_s = self._shared_s = -inf
 

@@ -42,7 +42,7 @@ SHORT_STEP_FLOOR_S = 0.05
 """For the count of late short steps: a step is never late before it is this old."""
 LISTENING_S = 60.0
 DROPS_BYTES_MAX = MIB
-"""Of committed results that controllers keep until the next tick."""
+"""The most bytes of committed results that controllers keep until the next tick."""
 NO_ATTEMPT = -1
 """No failure counts. The last attempt was given up, or an earlier owner left two and so had given
 one of them up. A success still does, and a step that nobody claims is sent again."""

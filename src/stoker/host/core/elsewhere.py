@@ -17,7 +17,7 @@ _NAMED_MAX = 8
 
 
 def candidates(step: StepState, servers: Mapping[str, InstanceState]) -> list[InstanceState]:
-    """Those that are not ruled out, and of those the ones that have not failed it, if any."""
+    """List the servers that may take a step, preferring any that have not failed it."""
     tried = step.tried or Tried()
     able = [
         server

@@ -78,14 +78,14 @@ class Recovered(Struct):
 
 
 class Replay(Struct):
-    """Of a recovered session's agents: all, or for now only those that cannot wait."""
+    """Replay a recovered session's agents: all, or for now only those that cannot wait."""
 
     session: SessionState
     whole: bool
 
 
 class ReadFailed(Struct):
-    """In place of `Loaded` or `Recovered`."""
+    """A session could not be read. This comes in place of `Loaded` or `Recovered`."""
 
     shard: ShardState
     id: str
@@ -201,7 +201,7 @@ class TenantsPaused(Struct):
 
     reasons: dict[str, str]
     overdrawn: frozenset[str] = frozenset()
-    """Those of them whose agents' results wait too."""
+    """The paused tenants whose agents' results wait too."""
 
 
 # Time

@@ -33,7 +33,7 @@ class _FetchWindow:
 class Fetcher:
     def __init__(self, state: HostState, outbox: Outbox) -> None:
         self.windows: dict[str, _FetchWindow] = {}
-        """By tenant."""
+        """Each tenant's window."""
         self._state = state
         self._outbox = outbox
 

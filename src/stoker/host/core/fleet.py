@@ -72,10 +72,10 @@ class FleetHealth:
     def __init__(self, policy: Dispatcher) -> None:
         self.servers: dict[str, InstanceState] = {}
         self.nodes: dict[str, NodeState] = {}
-        """By address."""
+        """The node at each address."""
         self.pools: set[str] = set()
         self.slots: Counter[str] = Counter()
-        """Of all the instances in the membership, by pool."""
+        """The slots of all the instances in the membership, by pool."""
         self.promises = Promises()
         self._expected: set[str] = set()
         self._policy = policy
@@ -118,7 +118,7 @@ class FleetHealth:
         self.pools.update(self.slots)
 
     def expect_pools(self, pools: set[str], now: float) -> None:
-        """Those of the added servers. Their calls wait while they have no instance."""
+        """Note the added servers' pools. Their calls wait while they have no instance."""
         self._forgotten_s |= dict.fromkeys(self._expected - pools, now)
         self._expected = pools
         self.pools |= pools
@@ -196,8 +196,8 @@ class FleetHealth:
         return dict(Counter([s.instance.pool for s in self.servers.values() if s.usable]))
 
     def proven_reach(self, now: float) -> dict[str, int]:
-        """Of those, the ones that have just reported. A host that is new, was away or has grown
-        patient has yet to miss the instances that the other hosts know to be dead."""
+        """Count, by pool, the instances that have just reported. A host that is new, was away or
+        has longer timeouts has yet to miss the instances that the other hosts know to be dead."""
         since_s = max(now - SILENCE_S, self._excused_s + BACKLOG_S)
         heard = [s for s in self.servers.values() if s.heard_s > since_s and s.load is not None]
         return dict(Counter([s.instance.pool for s in heard if s.usable]))
@@ -217,7 +217,7 @@ class FleetHealth:
         return list(self._missed)
 
     def _absent_pools(self) -> dict[str, NodeState]:
-        """Those whose every instance is lost, and a node that had each."""
+        """Map each pool whose every instance is lost to a node that had one."""
         servers = self.servers.values()
         heard = {
             server.instance.pool for server in servers if not server.lost or server.stateless_only

@@ -30,7 +30,7 @@ class _Node:
 class Promises:
     def __init__(self) -> None:
         self._nodes: dict[str, _Node] = {}
-        """By incarnation."""
+        """Each node's state, by its incarnation."""
         self._needed_s = -inf
 
     def tick(

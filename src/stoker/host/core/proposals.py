@@ -39,7 +39,7 @@ class Proposals:
         self._state = state
         self._outbox = outbox
         self._deadlines_s: dict[SessionState, float] = {}
-        """Of the cancelled sessions that wait for room."""
+        """The deadline of each cancelled session that waits for room."""
 
     def wall(self, session: SessionState) -> float:
         return session.wall(self._state.now, self._state.wall)

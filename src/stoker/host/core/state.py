@@ -44,7 +44,7 @@ SKEW_S = 1.0
 UNJUDGED_BYTES_MAX = 128_000
 """Once the core has proposed this much, space is judged before another session's calls go on."""
 HELD_RESULT_BYTES_MAX = 256 * MIB
-"""Of paused tenants' results that a host takes from draining instances. Then a drain waits."""
+"""The most of paused tenants' results that a host takes from draining instances."""
 
 Timed: TypeAlias = "StepState | FutureState | SessionState"
 """What a timer can be for: a step's backoff, a sleep, or a session's revoked lease."""
@@ -81,14 +81,14 @@ class ShardState:
     """The shell wants to move it to another cell, so its sessions must hold no sandbox."""
     sessions: dict[str, SessionState] = field(default_factory=dict)
     rows: dict[str, Row] = field(default_factory=dict)
-    """Of the sessions that are neither in memory nor in the backlog."""
+    """The rows of the sessions that are neither in memory nor in the backlog."""
     backlog: Backlog = field(default_factory=Backlog)
     unreadable: dict[str, Stored] = field(default_factory=dict)
     """The sessions that could not be read. `rows` has a stand-in for each."""
     live: int = 0
     """How many of its sessions have not ended."""
     unbilled: UsageCounts = field(default_factory=UsageCounts)
-    """Of the steps that have committed since its last bill was made."""
+    """The usage of the steps that have committed since the shard's last bill."""
     abandoned: list[SessionState] = field(default_factory=list)
     """Once it is not owned: the sessions that have yet to be unloaded."""
 
@@ -108,7 +108,7 @@ class AgentTree:
     """A session's agents while they are in memory, and the calls that they have made."""
 
     live: dict[str, AgentState] = field(default_factory=dict)
-    """By path."""
+    """The agents that have not ended, by path."""
     unlaunched: deque[AgentState] = field(default_factory=deque)
     dormant: dict[AgentState, None] = field(default_factory=dict)
     """After a takeover: agents whose replay is put off, since a controller still has their step."""
@@ -133,7 +133,7 @@ class AgentTree:
     """Its tool calls are so brief that it may have only a few in flight."""
     receivers: deque[FutureState] = field(default_factory=deque)
     questions: dict[tuple[str, int], FutureState] = field(default_factory=dict)
-    """By agent and index."""
+    """The open questions, by agent and index."""
     loans: dict[tuple[str, int], Borrowers] = field(default_factory=dict)
     last_receive: int | None = None
     """The index of the latest call that was handed a message."""
@@ -203,9 +203,9 @@ class DirectCaller:
     on_piece: Listener | None
     on_result: Callable[[Result], None]
     step: StepState | None = None
-    """Until the call has ended."""
+    """The call's step, until it has ended."""
     instance: str | None = None
-    """From then on, where it was last sent."""
+    """Once the call has ended, the instance to which it was last sent."""
 
 
 @dataclass(slots=True, eq=False)
@@ -370,7 +370,7 @@ class AgentState(AgentTask):
     replayed_spans: list[Span] | None = field(default_factory=list)
     """None once it has reached the end of its journal. None of its calls is acted on before."""
     spans: list[Span] = field(default_factory=list)
-    """Those that are open, or have yet to be stored."""
+    """The spans that are open, or have yet to be stored."""
     cause: int = 0
     cause_at: float = 0.0
     """The index and the time of the last entry that it has had."""
@@ -493,7 +493,7 @@ class StepState(StepInfo):
 class HostState:
     config: ClusterConfig
     versions: list[str]
-    """Of the app, and of Stoker's own agents."""
+    """The versions of the app, and of Stoker's own agents."""
     policy: Dispatcher
     fleet: FleetHealth
     rng: Random
@@ -515,19 +515,19 @@ class HostState:
     bound: dict[str, SessionState] = field(default_factory=dict)
     """Sessions that have a binding, by uid."""
     steps: dict[str, StepState] = field(default_factory=dict)
-    """By key."""
+    """Every step on this host, by key."""
     unplaced: dict[StepState, None] = field(default_factory=dict)
     chats: dict[str, tuple[ChatState, SessionState]] = field(default_factory=dict)
     timers: Timers[Timed] = field(default_factory=Timers)
     paused: dict[str, str] = field(default_factory=dict)
     """The tenants that may store nothing more, and why."""
     overdrawn: frozenset[str] = frozenset()
-    """Those of them that are so far past their shares that their agents' results wait too."""
+    """The paused tenants that are so far past their shares that agents' results wait too."""
     held_results: dict[StepState, int] = field(default_factory=dict)
     """The sizes of the results that wait here for room, so that their instances can drain."""
     held_result_bytes: int = 0
     proposed_bytes: int = 0
-    """By the event in hand."""
+    """The bytes that the event in hand has proposed."""
     round: int = 0
     stirred: dict[SessionState, None] = field(default_factory=dict)
     """Sessions to look at before the event in hand ends."""

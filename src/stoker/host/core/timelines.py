@@ -15,7 +15,7 @@ from stoker.host.storage.records import Traced
 from stoker.protocol.requests import Span
 
 STORE_AFTER_S = 1.0
-"""From the end of a turn. A commit of its own at once would delay a quick next turn."""
+"""The wait after a turn's end. A commit of its own at once would delay a quick next turn."""
 SPANS_A_RECORD = 250
 
 
@@ -78,7 +78,7 @@ def _take(agents: Iterable[AgentState]) -> list[Span]:
 
 
 def spans_between(session: SessionState, since: float, until: float) -> list[Span]:
-    """Those of the calls that were open at some time in between, in the order made."""
+    """Return the spans of the calls that were open at some time in between, in the order made."""
     found: dict[tuple[str, int], Span] = {}
     records = [*session.history.traces, *session.tracing]
     stored = (unpack(it.value, list[Span]) for it in records if it.since < until and it.at >= since)

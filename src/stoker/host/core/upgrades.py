@@ -31,7 +31,7 @@ def why_unknown(history: History, versions: Collection[str]) -> str:
 
 
 def why_ends(start: RunStart, ended: RunEnded | None) -> str:
-    """Of an agent that was waiting. Empty unless its replay has taken it to an end."""
+    """Say how a waiting agent's replay has taken it to an end, or return "" if it has not."""
     if ended is None or ended.status is OutcomeStatus.RESTARTED:
         return ""
     how = "end"
@@ -54,7 +54,7 @@ def was_at_rest(row: Row | None, tail: list[Record]) -> bool:
 
 
 def why_in_doubt(start: RunStart) -> str:
-    """For a session that was not at rest, and whose agent is not plain after its replay."""
+    """Say why a working session parks when its agent is not plain after its replay."""
     return (
         f"an earlier release was running the agent {start.name} when Stoker was upgraded. Its "
         "journal replays, but it was ending, held a failure, had an unfinished generator or had "

@@ -41,7 +41,7 @@ class Incidents:
         return self._agents_until_s.get((tenant, agent), -inf) > self._clock()
 
     def remember_heavy(self, start: RunStart) -> None:
-        """So that the run goes straight to a heavy worker when its session wakes or comes back."""
+        """Note the run, so that it goes straight to a heavy worker when its session comes back."""
         self._heavy[start.uid, start.agent, start.first_index] = None
         if len(self._heavy) > _HEAVY_RUNS_MAX:
             del self._heavy[next(iter(self._heavy))]

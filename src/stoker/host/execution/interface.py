@@ -21,7 +21,7 @@ class AgentTask:
 
     start: RunStart
     version: str
-    """Of the app."""
+    """The version of the app."""
 
 
 class StartAgent(Struct, gc=False):
@@ -111,4 +111,4 @@ class Executor(Protocol):
         """Raises `BadRequest` if the receive call `index` could not take this value."""
 
     async def run(self) -> None:
-        """Until cancelled. Then it stops every run and worker."""
+        """Run until cancelled, and then stop every run and worker."""

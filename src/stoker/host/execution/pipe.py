@@ -16,7 +16,7 @@ class WorkerPipe(Pipe[T]):
     """Acts on all that one read has brought, with no turn of the loop in between."""
 
     async def open_on(self, connection: socket.socket) -> None:
-        """For an end that takes messages before it has a socket."""
+        """Attach a socket to an end that was already taking messages."""
         self._socket = connection
         await self.open()
 

@@ -11,7 +11,7 @@ CORES_LEFT_MAX = 4
 
 
 def give_way(place: WorkerKind) -> None:
-    """For good. A priority is not enough: whoever wakes still waits for the end of a time slice."""
+    """Lower its priority for good, and confine it: others would still wait out its time slice."""
     os.nice(NICENESS[place])
     confine(os.getpid(), True)
 

@@ -38,7 +38,7 @@ INQUEST_S_MAX = 2.0
 _BUFFER_BYTES = 1 << 20
 """No more than this crosses a connection in one turn of the host's loop."""
 _CHARGE_S_MAX = 0.25
-"""For one look, since a paused virtual machine can look like a long step."""
+"""The most that one look counts, since a paused virtual machine can look like a long step."""
 
 
 class Loss(Enum):
@@ -145,7 +145,7 @@ class WorkerProcess:
         self.place = place
         self.jobs: dict[int, WorkerJob] = {}
         self.replay_entries = 0
-        """Of the journals that it is replaying."""
+        """The number of entries in the journals that it is replaying."""
         self.held_s = 0.0
         """How long it has shown no progress. Waiting for a core does not count."""
         self.used_s = asyncio.get_running_loop().time()
@@ -210,7 +210,7 @@ class WorkerProcess:
         return self.jobs.get(self._seen.job)
 
     async def run(self, connect: Callable[[], ForkerProcess]) -> None:
-        """Until the process has died, has been ended or has failed to start. Then `reap` it."""
+        """Run until the process has died, has been ended or has failed to start. Then `reap` it."""
         try:
             await self._run(connect)
         except OSError as error:

@@ -84,7 +84,7 @@ class RemoteRun:
         self.halted = False
         self.worker: WorkerProcess | None = None
         self.number = 0
-        """Of the job, while a worker has it."""
+        """The job's number, while a worker has it."""
         self._place, self._pool, self._work, self._emit = place, pool, work, emit
         self._replica = StateReplica()
         self._replaying, self._replay_count = order.replaying, len(order.journal)

@@ -46,7 +46,7 @@ class _Wire(Struct, array_like=True, gc=False):
 class BeginRun(_Wire, tag=1):
     start: RunStart
     args: bytes
-    """Those of `start`. Here a large value is sent without a copy."""
+    """The arguments of `start`. Here a large value is sent without a copy."""
     version: str
     replaying: bool
     replay_count: int

@@ -38,7 +38,7 @@ _FED = Entry("", 0, 0, OutcomeStatus.OK, b"", 0.0)
 
 class Apps(NamedTuple):
     programs: dict[str, Program]
-    """By version."""
+    """The app of each version."""
     error: str
     """Why a version may be missing."""
 
@@ -115,7 +115,7 @@ class AgentWorker:
         self._at = 0, 0
 
     async def serve(self) -> None:
-        """Until the host closes the connection."""
+        """Serve until the host closes the connection."""
         try:
             watchdog.WATCHDOG.start(SLEEP_TICK_S)
         except RuntimeError as error:

@@ -51,7 +51,7 @@ def _blob_bytes(shard: Shard) -> int:
 
 
 def _versions(shard: Shard) -> set[str]:
-    """Of the app, that its sessions still need."""
+    """Return the versions of the app that a shard's sessions still need."""
     stored = {row.version for row in shard.rows.values() if row.state not in ENDINGS}
     return stored | {s.history.opened.version for s in shard.sessions.values() if not s.finishing}
 
@@ -65,7 +65,7 @@ def _kept_warm(shard: Shard) -> list[str]:
 
 
 def _first(shards: Iterable[Shard], size: Callable[[Shard], int], room: int) -> Iterator[Shard]:
-    """Those with the least to replay, until the room is used. There is at least one."""
+    """Yield the shards with the least to replay until the room is used, and at least one."""
     for count, shard in enumerate(sorted(shards, key=lambda it: (_replay_bytes(it), it.number))):
         if ((room := room - size(shard)) < 0 and count) or count == SHARDS_MAX:
             return
@@ -104,7 +104,7 @@ class Exporter:
                 await self._report(" ".join(troubles))
 
     async def _report(self, trouble: str) -> None:
-        """Also in the ledger, which is all that the command that waits for the move reads."""
+        """Warn, and say so in the ledger, which is all that the waiting command reads."""
         ctx = self._ctx
         if trouble != ctx.warnings.get("moving", ""):
             value = stored.encode((ctx.incarnation, trouble))
@@ -138,7 +138,7 @@ class Exporter:
                 await with_retries(partial(transfer.finish, sealed))
 
     async def _movable(self, shards: list[Shard], target: TargetCell) -> list[Shard]:
-        """Those whose sessions would run in the other cell as here. Raises if none would."""
+        """Pick the shards whose sessions would run in the other cell as here. Raises if none."""
         target.require_pools(self._rt.fleet.reach())
         causes = {shard: await self._obstacle(shard, target) for shard in shards}
         if causes and all(causes.values()):

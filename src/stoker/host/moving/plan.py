@@ -24,9 +24,9 @@ RUNS_MIN = 32
 class CellPlan(Struct, frozen=True):
     stored_format: ClassVar[int] = 4
     cells: tuple[int, ...]
-    """By shard."""
+    """The cell of each shard."""
     capacities: dict[int, float] = {}
-    """Of the cells for which an operator has given one."""
+    """The capacities that an operator has given, by cell."""
 
 
 def plan_in(settings: Replica) -> CellPlan | None:
@@ -50,7 +50,7 @@ def shares(shards: int, capacities: Mapping[int, float]) -> dict[int, int]:
 
 
 def rebalance(cells: Sequence[int], capacities: Mapping[int, float]) -> tuple[int, ...]:
-    """From the cell of each shard now. It moves as few as it can."""
+    """Plan each shard's cell, given where it is now. It moves as few as it can."""
     wanted, held, planned = Counter(shares(len(cells), capacities)), Counter(cells), list(cells)
     leaving = [
         shard

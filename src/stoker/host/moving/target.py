@@ -12,7 +12,7 @@ from stoker.protocol import stored
 TROUBLES = b"moving/trouble/"
 """By host: its incarnation, and why it cannot send shards away."""
 FULL_SHARE = 0.6
-"""Of a quota. Beyond it, a large tenant would soon be refused there."""
+"""The share of a quota beyond which a large tenant would soon be refused there."""
 CALM_WAIT_S = 5.0
 
 
@@ -25,7 +25,7 @@ class TargetCell:
 
     def __init__(self, ledger: Ledger) -> None:
         self.hosts: list[Heartbeat] = []
-        """Those that were alive and fit at the last look."""
+        """The hosts that were alive and fit at the last look."""
         self._ledger = ledger
         self._now = asyncio.get_running_loop().time
 
@@ -41,7 +41,7 @@ class TargetCell:
             raise Unfit("none of its hosts is ready")
 
     async def await_calm(self) -> None:
-        """Until its hosts have replayed the last shards that came."""
+        """Wait until the cell's hosts have replayed the last shards that came."""
         until_s = self._now() + CALM_WAIT_S
         await self.look()
         while any(host.recovering for host in self.hosts) and self._now() < until_s:
@@ -53,7 +53,7 @@ class TargetCell:
                 raise Unfit(f"it has no instance of the pool {pool!r}")
 
     def lacks(self, versions: Collection[str]) -> list[str]:
-        """Of these versions of the app."""
+        """Name those of these versions of the app that some host lacks."""
         return sorted({it for it in versions for host in self.hosts if it not in host.versions})
 
     async def require_room(self, blob_bytes: int) -> None:

@@ -35,9 +35,9 @@ from stoker.protocol import stored
 logger = logging.getLogger(__name__)
 
 SHARDS_MAX = 32
-"""In one transfer, so that a transaction can guard and write all their heads."""
+"""The most shards in one transfer, so that a transaction can guard and write their heads."""
 CLEAR_SHARDS = 8
-"""In one transaction."""
+"""How many shards are cleared in one transaction."""
 
 Found = Mapping[int, bytes | None]
 """Heads as they were read, by shard."""

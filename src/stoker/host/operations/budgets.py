@@ -13,7 +13,7 @@ from stoker.settings import Tenants
 
 FRESH_S = 2.0
 WAIT_S = 1.0
-"""For a newer reading. After that the last one counts, so a lost cell refuses nobody."""
+"""The wait for a newer reading. Then the last one counts, so a lost cell refuses nobody."""
 
 
 @dataclass(slots=True)

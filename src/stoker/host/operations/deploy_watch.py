@@ -26,7 +26,7 @@ A deploy that breaks many shows among the first."""
 
 
 def _untried_row(shard: Shard, id: str) -> Row | None:
-    """That of a waiting session, unless this host has woken it."""
+    """Return the row of a waiting session, unless this host has woken it."""
     row, session = shard.row_of(id), shard.sessions.get(id)
     if session and (session.tree or session.state != "waiting"):
         return None

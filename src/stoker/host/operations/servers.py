@@ -67,7 +67,7 @@ class ServerAdmin:
     # Requests
 
     async def answer(self, request: OfServers) -> ServerList:
-        """For this cell's servers."""
+        """Answer a request about this cell's servers."""
         if isinstance(request, ReadServers):
             return ServerList([*map(self._view, self._own().values())])
         if isinstance(request, AddServer):

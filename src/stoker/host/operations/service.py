@@ -61,7 +61,7 @@ class Operations:
     # Requests
 
     async def ask(self, request: op.Operation) -> op.OperationReply:
-        """For the whole cluster."""
+        """Answer for the whole cluster."""
         if isinstance(request, op.ReadUsage):
             return await self._read_usage(request, whole=True)
         await self._membership.refresh()
@@ -78,7 +78,7 @@ class Operations:
         return await self.answer(request)
 
     async def answer(self, request: Question) -> op.OperationReply:
-        """For this cell."""
+        """Answer for this cell."""
         if isinstance(request, op.CatchUp):
             hosts = self._peers.others() if request.whole_cell else ()
             asking = (self._forwarder.ask(host.address, op.CatchUp(False)) for host in hosts)

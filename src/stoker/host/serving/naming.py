@@ -35,7 +35,7 @@ def require_unambiguous(shard: Shard, request: rq.SessionRequest) -> None:
 
 
 def free_key(shard: Shard, request: rq.Open) -> str:
-    """For a tenant that has no session of this id."""
+    """Choose the key of a new session, whose tenant has none of this id."""
     require_unused(shard, request)
     if not shard.has(request.session):
         return request.session
@@ -55,7 +55,7 @@ def tombstone_names(request: rq.SessionRequest) -> tuple[str, str]:
 
 
 def require_first_use(shard: Shard, request: rq.SessionRequest) -> None:
-    """Of a request with no generation, which may be a late copy of one for an earlier session."""
+    """Refuse a request with no generation if it may be a late copy for an earlier session."""
     if any(map(shard.tombstones.was_deleted, tombstone_names(request))):
         raise GenerationRequired(
             f"the id {request.session!r} has had an earlier session, so add ?generation= to say "

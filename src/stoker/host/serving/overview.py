@@ -26,7 +26,7 @@ def accounted_for(runtime: Runtime) -> list[Shard]:
 async def list_sessions(
     runtime: Runtime, ownership: Ownership, query: rq.ListSessions
 ) -> rq.SessionList:
-    """Of the shards that prove to be ours, which the reply names."""
+    """List the sessions of the shards that prove to be ours, which the reply names."""
     shards = accounted_for(runtime)
     proved = await ownership.prove(LIST_WAIT_S)
     listing, reply, looked_at = views.PageBuilder(runtime, query), rq.SessionList([]), 0
@@ -97,7 +97,7 @@ def merge_drains(request: rq.Drain, replies: Sequence[rq.Reply], shards: int | N
 def merge_lists(
     query: rq.ListSessions, replies: Sequence[rq.Reply], shards: int | None
 ) -> tuple[rq.SessionList, bool]:
-    """Also says whether some host has more. By id, the list ends where the first of those does."""
+    """Merge the hosts' lists, and say whether any has more. By id, it ends where that one does."""
     parts = cast(Sequence[rq.SessionList], replies)
     ends = [part.sessions[-1].id for part in parts if len(part.sessions) == query.limit]
     # A session whose shard moved meanwhile may be in two parts.

@@ -162,7 +162,7 @@ class SessionService:
     async def _await_replay(
         self, shard: Shard, session: SessionState, wait_s: float = STATUS_WAIT_S
     ) -> None:
-        """Until the session's first agent has replayed, and for a short while the others too."""
+        """Wait until the first agent has replayed, and for a short while for the others too."""
         if session.waking or not session.root_replayed:  # as after a restart
             began_s = self._rt.now()
             shard.backlog.ask_for(session.id)
@@ -504,7 +504,7 @@ def _is_repeat(session: SessionState, request: rq.Send, digest: int) -> bool:
 
 
 def _same(one: bytes, other: bytes) -> bool:
-    """Of two sets of arguments, each of which has its own notes."""
+    """Whether two sets of arguments are the same, given that each has its own notes."""
     if one == other:
         return True
     try:

@@ -76,7 +76,7 @@ def _failure_in(value: bytes) -> Failure:
 
 
 def messages_of(session: SessionState) -> list[tuple[float, bytes]]:
-    """Those of its first agent's current run, then those that wait, as `ReadMessages` says."""
+    """List the messages of the first agent's current run, and then those that wait."""
     history, mark = session.history, receive_call().fingerprint
     found: list[tuple[float, bytes]] = []
     if (again := history.restarts.get(ROOT)) is not None:
@@ -93,7 +93,7 @@ def event_of(history: History, seq: int) -> SessionEvent:
 
 
 def as_output(message: bytes) -> bytes:
-    """In the form of an event, whose notes follow its JSON. One that waits may not have been
+    """Write a message as an event, whose notes follow its JSON. One that waits may not have been
     checked yet, so whatever is not an envelope is shown as it is."""
     if message.startswith(ENVELOPE_OPENING):
         with suppress(msgspec.DecodeError, RecursionError):
@@ -105,7 +105,7 @@ def as_output(message: bytes) -> bytes:
 
 
 def timeline_of(runtime: Runtime, session: SessionState, turn: int) -> TimelineReply:
-    """Of the turn with this number, or with 0 the latest."""
+    """Return the timeline of the turn with this number, or with 0 of the latest."""
     history = session.history
     times, turn = [*history.turn_times, inf], turn or history.turns
     if not (first := history.turns + 2 - len(times)) <= turn <= history.turns:
@@ -142,7 +142,7 @@ def _without_notes(args: bytes) -> bytes:
 def timeline_with(
     runtime: Runtime, session: SessionState, spans: list[Span], length_s: float
 ) -> TimelineReply:
-    """Of the work that it has done since it last waited."""
+    """Return the timeline of the work that a session has done since it last waited."""
     status = status_of(runtime, session.id, session)
     status.turn_s = length_s
     return TimelineReply(status, runtime.wall_of(session), spans)

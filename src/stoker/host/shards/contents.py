@@ -59,15 +59,15 @@ class Contents:
         self._billed = billed
         self._tenants: dict[str, str] = {}
         self.unbilled = UsageCounts()
-        """Of the log's steps after the sequence number `billed`."""
+        """The usage of the log's steps after the sequence number `billed`."""
         self.idle: dict[str, Row] = {}
         self.active: dict[str, Stored] = {}
-        """Those that must be replayed, each with its records that are in no chunk."""
+        """The sessions that must be replayed, each with its records that are in no chunk."""
         self.live = 0
         self.weights: Counter[str] = Counter()
-        """Of each tenant's records in the log."""
+        """The weight of each tenant's records in the log."""
         self.spilled_bytes: Counter[str] = Counter()
-        """Of each tenant's blobs that the log names, and no row."""
+        """The size of each tenant's blobs that the log names, and no row."""
         self.copied: dict[str, int] = {}
         """For each session with records that were copied aside: the last one's sequence number."""
 

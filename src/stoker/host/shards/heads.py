@@ -12,7 +12,7 @@ from stoker.protocol import stored
 
 VERSIONS = Range.prefix(OWNER_VERSIONS)
 TAKE_SHARDS_MAX = TXN_OPS_MAX - 1
-"""In one transaction, whose last write is their block's version."""
+"""The most shards taken in one transaction, whose last write is their block's version."""
 _UNBORN = Head(0, "", 0)
 
 
@@ -50,7 +50,7 @@ class Heads:
         self.here = set(born)
         """The shards that are open in this cell."""
         self.owned = defaultdict[str, set[int]](set, {"": set(born)} if born else {})
-        """Those of each incarnation that has any. Those of "" have been let go."""
+        """The shards of each incarnation that has any. Those under "" have been let go."""
         self._ledger = ledger
         self._on_moved = on_moved
         self._heads = dict.fromkeys(range(shards), _UNBORN)

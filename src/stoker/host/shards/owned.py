@@ -54,7 +54,7 @@ class OwnedShards:
         self._maintenance = maintenance
         self._epochs: dict[int, int] = {}
         self._stopped: set[int] = set()
-        """Those of `_epochs` that it no longer runs."""
+        """The shards in `_epochs` that it no longer runs."""
         self._logs: dict[int, ShardLog] = {}
         self._unloading: dict[int, Shard] = {}
         self._tasks: dict[int, asyncio.Future[None]] = {}
@@ -133,7 +133,7 @@ class OwnedShards:
             self._unloading[number] = shard
 
     async def _unload(self) -> None:
-        """In one go, many sessions would stop the host for long enough to lose it the others."""
+        """Unload a few sessions at a time. All at once would stall the host, and lose it shards."""
         while self._unloading:
             await asyncio.sleep(UNLOAD_GAP_S)
             shard = next(iter(self._unloading.values()))

@@ -35,7 +35,7 @@ REPLAY_WAIT_S = 0.5
 """A session that takes longer leaves the window, so that slow agents hold up no others."""
 WINDOW_LOOK_S = 0.005
 UNHURRIED_SHARE = 1 / 4
-"""Of the window, for replays that nothing waits for yet."""
+"""The share of the window for replays that nothing waits for yet."""
 SESSION_BYTES = 10_000
 """What starting a session counts for, of a slice."""
 
@@ -74,7 +74,7 @@ class _Waking(NamedTuple):
     shard: Shard
     session: SessionState
     share: float
-    """Of the window."""
+    """Its share of the window."""
     until_s: float
 
 
@@ -83,10 +83,10 @@ class Replayer:
         self._rt = runtime
         self._cpu_s = cpu_s
         self._waited_s = 0.0
-        """For the window. It is counted in looks, which are rare on a busy host."""
+        """The wait for the window. It is counted in looks, which are rare on a busy host."""
         self._queue = ReplayQueue[Shard]()
         self._shards: dict[Shard, Recovery] = {}
-        """Those whose sessions are in the queue."""
+        """The shards whose sessions are in the queue."""
         self._fetching: set[tuple[Shard, str]] = set()
         self._window: list[_Waking] = []
         self._stirred = asyncio.Event()
@@ -207,7 +207,7 @@ class Replayer:
             yield self._replay(shard, shard.sessions[id])
 
     def _replay(self, shard: Shard, session: SessionState) -> int:
-        """Of the agents that results wait for, or of all. Returns about the size of that work."""
+        """Replay the agents that results wait for, or all. Returns about the size of that work."""
         id, tree = session.id, session.tree
         whole = not (_is_divisible(session) and self._queue.has_only_results(shard, id))
         size = SESSION_BYTES + session.history.size

@@ -19,7 +19,7 @@ from stoker.protocol import stored
 logger = logging.getLogger(__name__)
 
 READ_SHARDS = 128
-"""So many are served as soon as they have been read."""
+"""Shards are read this many at a time, and each batch is served at once."""
 
 
 class Takeovers:
@@ -43,7 +43,7 @@ class Takeovers:
         return bool(self._unfinished)
 
     def recover(self, taken: list[Recovery]) -> Coroutine[None, None, None]:
-        """For shards whose heads have just moved. It is `busy` from now."""
+        """Recover shards whose heads have just moved. It is `busy` from now."""
         for each in taken:
             self._unfinished.append(each.shard)
             self.replayer.watch(each.shard)

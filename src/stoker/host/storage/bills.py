@@ -52,7 +52,7 @@ def pack(lines: Iterable[Line]) -> bytes:
 
 
 def unpack(value: bytes) -> list[Line]:
-    """In order."""
+    """Return a bill's lines, in order."""
     return packing.unpack(stored.decode(value, bytes), list[Line])
 
 

@@ -107,7 +107,7 @@ class Loan(Struct, array_like=True, frozen=True, gc=False):
     count: int = 0
     """How often it has changed hands."""
     saved: Entry | None = None
-    """That of the last call to leave a snapshot since it was first lent."""
+    """The entry of the last call to leave a snapshot since the object was first lent."""
 
     @property
     def size(self) -> int:
@@ -121,7 +121,7 @@ class History(Struct):
     size: int
     turns: int = 1
     journals: dict[str, list[Entry]] = {}
-    """Of the agents that have not ended."""
+    """The journals of the agents that have not ended."""
     restarts: dict[str, Restarted] = {}
     inbox: list[bytes] = []
     message_ids: dict[str, int | None] = {}
@@ -144,13 +144,13 @@ class History(Struct):
     leaving: dict[str, LooseEnds] = {}
     """By agent, until its end commits. A takeover in between makes its `Left` again."""
     left: LooseEnds = NO_LOOSE_ENDS
-    """By the runs that have ended."""
+    """What the runs that have ended have left."""
     events_dropped: int = 0
     """How many came before `events`."""
     questions: dict[int, EventEmitted] = {}
     """The open ones, without their values, by the number of their event."""
     loans: dict[str, dict[int, Loan]] = {}
-    """By the agent that made the object, and its number there."""
+    """The loans, by the agent that made the object and its number there."""
     traces: list[Traced] = []
     traces_bytes: int = 0
     traced_through: float = 0.0
@@ -159,7 +159,7 @@ class History(Struct):
     turn_times: list[float] = []
     """When the latest turns began. `turn_at` is when the last was taken up after a question."""
     restart_count: int = 0
-    """Of its first agent."""
+    """How often its first agent has restarted."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -178,12 +178,12 @@ class History(Struct):
         return (again and again.loop_rules) or self.opened.loop_rules
 
     def first_start(self, name: str) -> RunStart:
-        """That of the first agent's first run. `name` is the id that the tenant knows."""
+        """Return the start of the first agent's first run. `name` is the tenant's id for it."""
         opened = self.opened
         return RunStart(name, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at)
 
     def current_start(self, start: RunStart) -> RunStart:
-        """From the start of any run of an agent, that of the run whose journal this holds."""
+        """Given the start of any run of an agent, return that of the run whose journal is here."""
         confirmed = self.adopted is not None and self.adopted.confirmed
         start = start._replace(loop_rules=self.loop_rules, args_rules=0, confirmed=confirmed)
         if again := self.restarts.get(start.agent):

@@ -73,7 +73,7 @@ class Commit(Struct):
     seq: int
     head: Head
     head_guard: Guard
-    """For the commits after this one."""
+    """The guard for the commits after this one."""
     writes: list[Write]
     size: int
     batch: RecordBatch
@@ -81,7 +81,7 @@ class Commit(Struct):
     """About how many of the ledger's bytes each record of the batch takes."""
 
     def fate(self, found: list[bytes | None]) -> Literal["landed", "fenced", "open"]:
-        """From the values that the guards' keys now have."""
+        """Tell what became of the commit from the values that its guards' keys now have."""
         if found[0] not in (self.guards[0].value, self.head_guard.value):
             return "fenced"
         return "open" if found == [guard.value for guard in self.guards] else "landed"
@@ -120,9 +120,9 @@ class Spill:
     record: Record
     stub: Spilled
     size: int
-    """Of its blobs. Until they are made, its weight."""
+    """The size of its blobs. Until they are made, its weight."""
     seq: int = 0
-    """Of the commit that logged it."""
+    """The sequence number of the commit that logged it."""
 
 
 @dataclass(slots=True)
@@ -161,7 +161,7 @@ class ShardLog:
         self._head_guard = Guard(head_key(shard), stored.encode(head))
         self._background_writes: deque[BackgroundWrite] = deque()
         self._spilling: dict[int, Spill] = {}
-        """Those that have not committed, by the `id` of their stubs."""
+        """The spills that have not committed, by the `id` of their stubs."""
         self._has_files = False
         """Some entry has added blobs to a directory."""
         self._purges = 0

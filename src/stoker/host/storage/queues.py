@@ -21,7 +21,7 @@ SMALL_BYTES = 8_000
 RECORD_COST_MIN = 1_200
 """Applying a record holds the event loop for about 40 microseconds, however small it is."""
 BINDINGS_MAX = 6
-"""In one batch. Each writes up to two keys."""
+"""The most bindings in one batch. Each writes up to two keys."""
 
 Callback = Callable[[], None]
 
@@ -71,7 +71,7 @@ class RecordQueues:
         """Since the last batch was taken."""
         self._barriers: list[tuple[str | None, Callback]] = []
         self.backlog: OrderedDict[str, _SessionQueue] = OrderedDict()
-        """Of the sessions whose records did not fit in a batch, in the order of their turns."""
+        """The queues of sessions whose records did not fit a batch, in the order of their turns."""
 
     @property
     def ready(self) -> bool:

@@ -47,7 +47,7 @@ def blobs_named(key: bytes, value: bytes) -> list[str] | None:
 
 
 async def blobs_needed(ledger: Ledger, items: Items) -> list[str]:
-    """Those that the items name. One that cannot be decoded may name any blob of its shard."""
+    """List the blobs that the items name. A damaged item may name any blob of its shard."""
     names, damaged = list[str](), set[str]()
     for key, value in items:
         if (named := blobs_named(key, value)) is None:

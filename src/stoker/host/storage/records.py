@@ -92,11 +92,11 @@ class Restarted(_Record, tag=5):
     first_index: int
     at: float
     loop_rules: int = 0
-    """Of the next run. 0 before format 3: they are still those that the session was opened with."""
+    """The next run's rules. Before format 3 it is 0, for those that the session opened with."""
     args_rules: int = 0
-    """Of the run that encoded `args`."""
+    """The rules of the run that encoded `args`."""
     version: str = ""
-    """Of the app, if the session moves to a newer one."""
+    """The app's version, if the session moves to a newer one."""
 
 
 class Finished(_Record, tag=6):
@@ -246,7 +246,7 @@ class Head(Struct, array_like=True, frozen=True):
     owner: str
     """A host's incarnation, or empty once it has let the shard go."""
     seq: int
-    """Of the last commit that wrote the head. The log may have later ones."""
+    """The number of the last commit that wrote the head. The log may have later ones."""
     uptime_s: float = 0.0
     """Added to its ledger's uptime, this gives the shard's, in which expiry counts."""
     billed: int = 0
@@ -269,7 +269,7 @@ class Piece(Struct, array_like=True):
     last: bool
     data: bytes
     blobs: tuple[str, ...] = ()
-    """Those that its records name."""
+    """The blobs that its records name."""
 
 
 class Row(Struct, array_like=True, gc=False):
@@ -295,7 +295,7 @@ class Row(Struct, array_like=True, gc=False):
     stored_bytes: int
     """The chunks' size before compression."""
     packed_bytes: int | None = None
-    """That of `chunks`, after compression. None in format 1."""
+    """The size of `chunks` after compression. None in format 1."""
     since_s: float = 0.0
     """The shard's uptime when the row was made. The session has not changed since."""
     generation: str = ""
@@ -303,7 +303,7 @@ class Row(Struct, array_like=True, gc=False):
     holds_unread: bool = False
     """Format 3's form of `held`."""
     held: LooseEnds | None = None
-    """By the agents that have not ended."""
+    """The loose ends of the agents that have not ended."""
     loose_ends: LooseEnds | None = None
     """Those, with what ended agents have left and the messages that no agent has been given."""
     base: tuple[str, ...] = ()
@@ -341,7 +341,7 @@ def head_key(shard: int) -> bytes:
 
 
 def shard_prefixes(shard: int) -> list[bytes]:
-    """Of all that moves with a shard to another cell."""
+    """Return the prefixes of all the keys that move with a shard to another cell."""
     return [b"%s/%04d/" % (kind, shard) for kind in SHARD_KINDS]
 
 

@@ -85,7 +85,7 @@ class SupervisorReport(Struct, frozen=True):
     steady: bool = False
     """Its connections to a majority have held of late."""
     stop: str = ""
-    """Of a stopped member. It changes whenever the member may have left a new token."""
+    """Names a member's stop. It changes whenever the member may have left a new token."""
 
     @property
     def used(self) -> bool:

@@ -64,7 +64,7 @@ async def examine(ledger: EtcdLedger, own: Channel) -> tuple[DataVerdict, bool]:
 
 
 def judge(sizes: Sequence[int], damaged: Sequence[bool], majority: int) -> DataVerdict:
-    """Of the first of several groups that differ. Damage may have been copied to a majority."""
+    """Judge the first of several groups that differ. Damage may have spread to a majority."""
     right = [n for n, bad in enumerate(damaged) if not bad or all(damaged)]
     if 0 not in right:
         return DataVerdict.WRONG

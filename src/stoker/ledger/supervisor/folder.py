@@ -42,7 +42,7 @@ class DiskStamp(Struct, frozen=True):
     alone: bool = False
     """See `Log.alone`."""
     checksum: int = 0
-    """Of the rest. Earlier releases wrote none."""
+    """The checksum of the other fields. Earlier releases wrote none."""
 
     def sealed(self) -> "DiskStamp":
         rest = stored.encode(replace(self, checksum=0))
@@ -68,14 +68,14 @@ class MemberFolder:
                 raise ConfigError(f"cannot keep data in {self.path}: {error.strerror}") from None
 
     def read_log(self) -> Log | None:
-        """Of a stopped member."""
+        """Read the log of a stopped member."""
         log, stamp = read_log(self.data), self.read_stamp()
         if not (log and log.readable):
             return log
         return replace(log, founding=stamp.founding, alone=stamp.alone)
 
     def digest_log(self) -> str:
-        """Of a stopped member's last segment. Empty if there is none."""
+        """Hash a stopped member's last segment. Empty if there is none."""
         with contextlib.suppress(FileNotFoundError):
             for last in segments(self.data)[-1:]:
                 return digest(last, last.read_bytes())
@@ -159,7 +159,7 @@ class MemberFolder:
         return False
 
     def clear_leftovers(self) -> None:
-        """Of a stopped member: copies that it was receiving, and a disk that it was deleting."""
+        """Delete the copies that a stopped member was receiving, and a half-deleted disk."""
         shutil.rmtree(self.path / "discarded", ignore_errors=True)
         for partial in self.data.glob("member/snap/tmp*"):
             partial.unlink(missing_ok=True)

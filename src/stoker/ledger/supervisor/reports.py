@@ -22,7 +22,7 @@ from stoker.ledger.vetting import same_ledger
 from stoker.net.tls import server_context
 
 EVERYONE = ""
-"""In place of the name of a token's member."""
+"""Stands in place of the name of a token's member."""
 NO_ANSWER = (aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
 _PATH = "/v1/report"
 _CHECK_PATH = "/v1/check"

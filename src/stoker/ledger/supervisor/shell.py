@@ -44,7 +44,7 @@ FREE_BYTES_MIN = 160 << 20
 _COMPLAINT_GAP_S = 5.0
 _DISTRUST_S = 10.0
 _START_TIMEOUT_S = 10.0
-"""For an etcd that does not answer. It doubles with each start that hangs."""
+"""The wait for an etcd that does not answer. It doubles with each start that hangs."""
 _START_TIMEOUT_MAX_S = 160.0
 _EXIT_WAIT_S = 3.0
 _TRANSIT_S = 4.0
@@ -100,7 +100,7 @@ class Supervisor:
                 await self._pass_proof_on()
 
     async def _interrupt(self, running: asyncio.Task[None]) -> None:
-        """Not between the spending of one proof and the making of the next."""
+        """Cancel the task, but not between the spending of one proof and the making of the next."""
         try:
             for _ in range(round(_TRANSIT_S / POLL_S)):
                 spent = self._vouching and not self._proof

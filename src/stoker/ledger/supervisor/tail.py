@@ -63,7 +63,7 @@ class Tail:
                 stack.pop_all()
 
     def digest(self) -> str:
-        """Of the log, once etcd has exited. Empty unless it surely has all that etcd wrote."""
+        """Hash the log once etcd has exited. Empty unless it surely has all that etcd wrote."""
         if self._shared is None:
             return ""
         segment, shared = self._shared

@@ -47,7 +47,7 @@ class Witnesses:
         """What the file is to hold, in case the disk did not take it."""
 
     def reserve_room(self) -> None:
-        """For the record of the next stop, which a full disk may cause."""
+        """Reserve room for the record of the next stop, which a full disk may cause."""
         with contextlib.suppress(OSError):
             self._room.write_bytes(secrets.token_bytes(_ROOM_BYTES))
 

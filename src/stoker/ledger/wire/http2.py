@@ -53,7 +53,7 @@ class Http2:
     def __init__(self) -> None:
         self.streams: dict[int, _Stream] = {}
         self.pings: list[bytes] = []
-        """Those that wait for `answer_pings`."""
+        """The pings that wait for `answer_pings`."""
         self._next_stream = 1
         self._out: list[bytes | memoryview] = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"]
         self._in = bytearray()

@@ -64,7 +64,7 @@ class Forker:
                 self._free.append(reaper._replace(fate=reaper.fate.dup()))
 
     def end_idle_reapers(self) -> None:
-        """Those that have been free since this was last called."""
+        """End the reapers that have been free since this was last called."""
         for reaper in self._free_since_last_round:
             reaper.fate.close()
         self._free_since_last_round, self._free = self._free, []

@@ -52,7 +52,7 @@ class ToolWorker:
         self.stateful, self.shared, self._forker = stateful, shared, forker
         self.ready = False
         self.killed = False
-        """By the node, on purpose."""
+        """The node has killed it on purpose."""
         self.idle_since = asyncio.get_running_loop().time()
         """Until it is ready, when it was asked for."""
         self.quiet = True
@@ -62,7 +62,7 @@ class ToolWorker:
         self.session = ""
         """Whose stateless call left something, if one has."""
         self.results: dict[int, Result] = {}
-        """Of the calls that are reported only once all that they have left is dead."""
+        """The results of calls that are reported only once all that they have left is dead."""
         self.blocked_rounds = 0.0
         """For how many rounds one step has held its loop, less any wait for a core."""
         self._progress = -1

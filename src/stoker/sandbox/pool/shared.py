@@ -38,7 +38,7 @@ class SharedCrew(Crew):
         self._width = width
         self._tenants: dict[str, _TenantWorkers] = {}
         self._short: dict[_TenantWorkers, None] = {}
-        """Those whose jobs wait for a new worker, in the order of asking."""
+        """The tenants whose jobs wait for a new worker, in the order of asking."""
 
     def take(self, job: SandboxJob, tenant: str) -> ToolWorker | None:
         """One worker gets all of a loop turn's jobs, which makes them one write."""

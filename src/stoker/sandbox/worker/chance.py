@@ -32,7 +32,7 @@ class RandomGenerators:
         random.Random.seed = noted  # type: ignore[method-assign, assignment]
 
     def find(self) -> None:
-        """In the forker, before its heap is frozen. Python renews `random`'s own generator."""
+        """Find them in the forker, before its heap is frozen. Python renews `random`'s own."""
         random.Random.seed = self._seed  # type: ignore[method-assign]
         self._renewals = [generator.seed for generator in self._unseeded.values()]
         copied[:] = [partial(random.Random.getstate, each) for each in self._seeded.values()]
@@ -45,7 +45,7 @@ class RandomGenerators:
                         self._renewals.append(partial(_renew_numpy, each))
 
     def renew(self) -> None:
-        """In a new worker."""
+        """Reseed them in a new worker."""
         for renew in self._renewals:
             renew()
 

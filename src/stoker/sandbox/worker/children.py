@@ -145,7 +145,7 @@ def _environment(pid: int) -> dict[str, str] | None:
 
 
 def _children_and_orphans() -> list[int]:
-    """In that order, since a process can move from the first to the second."""
+    """List children and then orphans, since a process can move from the first to the second."""
     own = children_of(os.getpid()) if may_have_children() else []
     return own + [pid for pid in children_of(_reaper) if pid != os.getpid()]
 

@@ -38,8 +38,8 @@ from stoker.system.hiding import Covers
 from stoker.workflow.sources import Sources
 
 NICENESS = 5
-"""Of workers that run one call at a time. Dozens may be busy at once, and every other session's
-step needs the nodes on their machine. See journal/brief-steps.md."""
+"""The niceness of workers that run one call at a time. Dozens may be busy at once, and every other
+session's step needs the nodes on their machine. See journal/brief-steps.md."""
 HUNG_S = 2.0
 
 

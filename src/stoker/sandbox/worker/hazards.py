@@ -85,7 +85,7 @@ def _code_of(thread: threading.Thread) -> object:
 
 
 def descriptors() -> list[int]:
-    """Those that are open, less the one that lists them."""
+    """List the open descriptors, less the one that lists them."""
     listed = os.listdir("/proc/self/fd")
     return [int(name) for name in listed if os.path.lexists(f"/proc/self/fd/{name}")]
 

@@ -58,7 +58,7 @@ async def cancel(scope: Scope) -> None:
 
 
 class NewPrograms:
-    """Those that a worker's only object starts from now on, with their descendants."""
+    """The programs that a worker's only object starts from now on, with their descendants."""
 
     def __init__(self, scope: Scope) -> None:
         scope.mark += 1

@@ -31,11 +31,11 @@ class Scope(Struct, eq=False):
     """
 
     mark: int
-    """Of its processes: the number of its first call."""
+    """The mark on its processes: the number of its first call."""
     number: int = 0
-    """Of its latest call."""
+    """The number of its latest call."""
     task: asyncio.Task[None] | None = None
-    """Of the call that is running."""
+    """The task of the call that is running."""
     work: dict[asyncio.Future[Any] | Future[Any], object] = {}
     """A job in a pool of threads has its function here."""
     children: list[Subprocess] = []

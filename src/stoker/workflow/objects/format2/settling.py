@@ -21,7 +21,7 @@ def may_settle(value: Any) -> bool:
 
 
 def settled(owner: Any, variables: Mapping[Any, Any]) -> dict[Any, Any]:
-    """Those that the class or module `owner` annotates. Their parts are changed in place."""
+    """Settle the variables that `owner` annotates. Their parts are changed in place."""
     found = {}
     for name, value in variables.items():
         with suppress(Exception):  # A validator may raise anything. The value is saved as it is.

@@ -173,7 +173,7 @@ class GraphReader:
         fill(value, self._values(node.items))
 
     def _set_attributes(self, number: int) -> None:
-        """Those that exist so far, in their order."""
+        """Set the attributes that exist so far, in their order."""
         node, value = self._graph.nodes[number], self.made[number]
         if type(value) is Lost:
             return

@@ -20,7 +20,7 @@ from stoker.limits import VALUE_BYTES_MAX
 
 _GRAPH, _PACKED = b"\x03stoker:graph:2\x00", b"\x03stoker:graph:2:zstd\x00"
 _GRAPH_3, _PACKED_3 = b"\x03stoker:graph:1\x00", b"\x03stoker:graph:1:zstd\x00"
-"""Of format 3. They are as long as the present ones."""
+"""The marks of format 3. They are as long as the present ones."""
 OWN_BYTES = b"\x03stoker:bytes:1\x00"
 """Goes before what a class's own `snapshot` gives."""
 
@@ -39,7 +39,7 @@ class Origin(Struct, array_like=True, omit_defaults=True):
 
     paths: list[Path]
     digest: int = 0
-    """Of what the import had made."""
+    """A digest of what the import had made."""
     changed: bool = False
     """The object has changed something in it, so it is the object's even after a deploy."""
     refill: bool = False
@@ -150,6 +150,6 @@ def pairs(by_turns: list[Any]) -> list[tuple[Any, Any]]:
 
 
 def mark_of(member: Enum) -> str | None:
-    """By this it is found once renamed. A number will not do, since `auto` gives those again."""
+    """Return the mark that finds a renamed member. A number will not do: `auto` reuses those."""
     value = member._value_
     return xxh3_64(ascii(value).encode()).hexdigest() if type(value) is str else None
