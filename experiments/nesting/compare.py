@@ -9,7 +9,8 @@ from itertools import accumulate
 
 import msgspec
 
-from stoker.api.checks import NESTING_MAX, _nests_too_deep
+from stoker.api.checks import NESTING_MAX
+from stoker.workflow.encoding.nesting import nests_deeper
 
 _STRING = rb'"(?:[^"\\]++|\\.)*+"'
 
@@ -43,6 +44,10 @@ def one_regex(json, pattern=_unrolled()):  # noqa: B008
     return pattern.fullmatch(json) is None
 
 
+def peel_pairs(json):
+    return nests_deeper(json, NESTING_MAX)
+
+
 def nested(depth):
     return nested(depth - 1).join([b"[", b"]"]) if depth else b"1"
 
@@ -55,7 +60,7 @@ VALUES = {
 }
 
 print(f"{'ms':16}", *(f"{name:>9}" for name in VALUES))
-for way in (parse_and_walk, running_sum, one_regex, _nests_too_deep):
+for way in (parse_and_walk, running_sum, one_regex, peel_pairs):
     assert way(nested(NESTING_MAX + 1)) and not way(nested(NESTING_MAX))
     took_ms = []
     for value in VALUES.values():

@@ -4,7 +4,8 @@
     python3.13 -m experiments.replay.constructs b.json a.json
 
 Each construct is mixed into 250 seeded random agents. Given a second file, it prints how many of
-them made other calls than they did there.
+them made other calls than they did there. It uses test helpers that have since changed, so run it
+in a checkout of commit 4508fb40.
 """
 
 import asyncio

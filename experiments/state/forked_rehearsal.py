@@ -1,6 +1,7 @@
 """A design that lost: a rehearsal runs each call of a plain class in a fork, as a cluster does.
 
-It prints what a test would see with and without the fork.
+It prints what a test would see with and without the fork. It patches a method that has since gone,
+so run it in a checkout of commit 6577dd4e.
 """
 
 import asyncio
@@ -9,12 +10,12 @@ import threading
 from unittest import mock
 
 import msgspec
+from stoker.testing.stage import Stage
 
 import stoker
 from stoker.protocol.outcomes import Result
 from stoker.testing import Rehearsal
 from stoker.testing.clock import SkippingLoop
-from stoker.testing.host import Stage
 
 app = stoker.App("forked")
 API, PRIVATE = mock.Mock(), threading.Event()
