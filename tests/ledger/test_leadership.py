@@ -1,4 +1,4 @@
-"""A leader with a slow disk or a flaky link hands the lead to a member that has neither."""
+"""A leader with a slow disk, a flaky link or a backlog hands the lead to a member with none."""
 
 import asyncio
 import os
@@ -14,7 +14,7 @@ from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import sockets
 from stoker.ledger.supervisor.etcd_process import EtcdProcess, MemberSetting
 from stoker.ledger.supervisor.folder import MemberFolder
-from stoker.ledger.supervisor.leadership import SLOW_S, Leadership, faster_disks
+from stoker.ledger.supervisor.leadership import SLOW_S, Leadership, faster_disks, further_ahead
 from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.raft_membership import RaftMembership
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -78,21 +78,52 @@ async def test_a_commit_that_times_out_counts_as_a_slow_one(trio, monkeypatch, u
     assert leading and commit_s > SLOW_S
 
 
-async def test_a_supervisor_hands_the_lead_over_when_its_etcds_syncs_are_slow(
-    make_members, etcd, tmp_path, until
-):
-    """The syncs are really delayed, by `strace`, and the supervisor is left to notice."""
-    trio, program = make_members(), tmp_path / "slow.sh"
-    delay = "-D -f --seccomp-bpf -e trace=fdatasync -e inject=fdatasync:delay_enter=200000"
+async def with_a_slow_member(make_members, etcd, folder, call, delay_ms):
+    """The first member's system call is really delayed, by `strace`."""
+    trio, program = make_members(), folder / "slow.sh"
+    delay = f"-D -f --seccomp-bpf -e trace={call} -e inject={call}:delay_enter={delay_ms}000"
     program.write_text(
         f'#!/bin/sh\ncase "$*" in *--version) exec {etcd} "$@";; esac\n'
         f'exec strace {delay} -o /dev/null {etcd} "$@"\n'
     )
     program.chmod(0o700)
-    slow = trio.members[0]
-    trio.launches = {slow: Launch(env={"STOKER_ETCD": os.fspath(program)})}
+    trio.launches = {trio.members[0]: Launch(env={"STOKER_ETCD": os.fspath(program)})}
     await trio.bring_up()
-    await until(partial(await lead_giver(trio, slow), "its disk is slow"))
+    return trio
+
+
+async def test_a_supervisor_hands_the_lead_over_when_its_etcds_syncs_are_slow(
+    make_members, etcd, tmp_path, until
+):
+    trio = await with_a_slow_member(make_members, etcd, tmp_path, "fdatasync", 200)
+    await until(partial(await lead_giver(trio, trio.members[0]), "its disk is slow"))
+
+
+def test_only_a_member_that_is_far_ahead_counts():
+    assert further_ahead("a", {"a": 1000, "b": 9000, "c": 9001}) == ["c", "b"]
+    assert further_ahead("a", {"a": 1000, "b": 1100, "c": 10}) == []
+    assert further_ahead("a", {"b": 9000, "c": 10}) == []
+
+
+async def test_a_leader_that_falls_behind_in_applying_hands_the_lead_over(
+    make_members, etcd, tmp_path, until
+):
+    """etcd writes its file with `pwrite64` and its log with `write`, so its syncs stay quick."""
+    trio = await with_a_slow_member(make_members, etcd, tmp_path, "pwrite64", 3)
+
+    async def keep_writing(number):
+        put = pb.PutRequest(key=b"load/%d" % number, value=b"x" * 2000)
+        while True:
+            with suppress(LedgerUnavailable):
+                await trio.client.channels[1].call("KV/Put", put, pb.Ack, 5)
+            await asyncio.sleep(0.02)
+
+    writers = [asyncio.create_task(keep_writing(number)) for number in range(20)]
+    try:
+        await until(partial(await lead_giver(trio, trio.members[0]), "behind in applying"))
+    finally:
+        for writer in writers:
+            writer.cancel()
 
 
 async def lead_giver(cluster, name):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
@@ -283,12 +284,13 @@ class EtcdProcess:
             own = ledger.channels[self._ledger.members.index(self._member)]
             while len(ledger.channels) > 1:
                 await asyncio.sleep(MAINTENANCE_S)
-                leading, began = self._leading, clock()
-                with contextlib.suppress(LedgerUnavailable):
+                leading, began, commit_s = self._leading, clock(), math.inf
+                with contextlib.suppress(LedgerUnavailable):  # One far behind refuses at once.
                     if leading:
                         await own.commit_nothing()
+                    commit_s = clock() - began
                 with contextlib.suppress(LedgerUnavailable):
-                    await self._leadership.step(leading, clock() - began)
+                    await self._leadership.step(leading, commit_s)
 
     async def _watch_links(self, pid: int) -> None:
         """Its metrics cost an idle etcd more than all its other calls. No link has broken while it

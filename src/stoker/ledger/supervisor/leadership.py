@@ -17,6 +17,9 @@ _SLOW_STEPS = 3
 _TRANSFER_S = 0.6
 """Raft gives a transfer up after an election timeout, and etcd does not say so."""
 _TIMES_FASTER = 4
+BEHIND_ENTRIES = 250
+"""About half a second of a busy ledger's log. Members' counts are not read at one moment."""
+_APPLIED = re.compile(rb"^etcd_server_proposals_applied_total (\S+)$", re.MULTILINE)
 _SYNCS = re.compile(rb"^etcd_disk_wal_fsync_duration_seconds_(sum|count) (\S+)$", re.MULTILINE)
 
 
@@ -30,9 +33,15 @@ def faster_disks(name: str, sync_s: Mapping[str, float]) -> list[str]:
     return faster if own_s > SLOW_S and 2 * len(faster) > len(sync_s) else []
 
 
+def further_ahead(name: str, applied: Mapping[str, float]) -> list[str]:
+    """The members that have applied far more of the log than this one, the furthest first."""
+    ahead = (m for m in applied if applied[m] - applied.get(name, applied[m]) > BEHIND_ENTRIES)
+    return sorted(ahead, key=applied.__getitem__, reverse=True)
+
+
 class Leadership:
-    """A leader with a slow disk or a flaky link sends enough heartbeats in time to put elections
-    off, and makes every commit late."""
+    """A leader with a slow disk, a flaky link or a backlog of entries to apply sends enough
+    heartbeats in time to put elections off, and makes every commit late."""
 
     def __init__(
         self, ledger: LedgerConfig, name: str, tls: TlsConfig | None, membership: RaftMembership
@@ -42,6 +51,8 @@ class Leadership:
         self._tls = tls
         self._membership = membership
         self._totals: dict[str, tuple[float, float]] = {}
+        self._applied: dict[str, float] = {}
+        """From the metrics, since a member that is busy with its file is slow to give a status."""
         self._slow_steps = 0
 
     async def step(self, leading: bool, commit_s: float) -> None:
@@ -50,9 +61,11 @@ class Leadership:
             self._totals, self._slow_steps = {}, 0
             return
         faster = faster_disks(self._name, await self._sync_times())
-        self._slow_steps = self._slow_steps + 1 if faster else 0
+        ahead = further_ahead(self._name, self._applied)
+        self._slow_steps = self._slow_steps + 1 if faster or ahead else 0
         if self._slow_steps >= _SLOW_STEPS:
-            await self.hand_over(faster, "its disk is slow")
+            why = "its disk is slow" if faster else "it is behind in applying the log"
+            await self.hand_over(faster or ahead, why)
 
     async def leave_flaky_link(self) -> None:
         """It goes by one report, since each call over such a link may well fail."""
@@ -80,7 +93,7 @@ class Leadership:
 
     async def _sync_times(self) -> dict[str, float]:
         """Each member's mean since the last call."""
-        before, self._totals = self._totals, {}
+        before, self._totals, self._applied = self._totals, {}, {}
         await asyncio.gather(*map(self._read_totals, self._ledger.members))
         return {
             name: (seconds - before[name][0]) / (count - before[name][1])
@@ -90,8 +103,10 @@ class Leadership:
 
     async def _read_totals(self, member: LedgerMember) -> None:
         try:
-            found = dict(_SYNCS.findall(await reports.fetch(member.client, "/metrics", self._tls)))
+            metrics = await reports.fetch(member.client, "/metrics", self._tls)
         except reports.NO_ANSWER:
             return
-        if len(found) == 2:
+        if applied := _APPLIED.search(metrics):
+            self._applied[member.name] = float(applied[1])
+        if len(found := dict(_SYNCS.findall(metrics))) == 2:
             self._totals[member.name] = float(found[b"sum"]), float(found[b"count"])
