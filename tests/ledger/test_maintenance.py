@@ -3,9 +3,11 @@
 import pytest
 
 from stoker.config import LedgerConfig
+from stoker.ledger.binary import Version
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.snapshot import HOLDS
 from stoker.ledger.supervisor.maintenance import Maintenance, compaction_due
+from stoker.ledger.supervisor.member import _renamed_tuning
 from stoker.ledger.wire import etcd_pb2 as pb
 
 QUOTA = 1000
@@ -115,3 +117,20 @@ async def test_a_full_ledger_is_compacted_though_a_lapsed_hold_cannot_be_deleted
     for now in (0, 31):
         await maintenance._compact(now)
     assert compacted == [9]
+
+
+@pytest.mark.parametrize(
+    ("version", "batch", "rests"),
+    [
+        ("3.4.23", 250, False),
+        ("3.5.15", 250, False),
+        ("3.5.16", 1000, True),
+        ("3.5.19", 250, False),
+    ],
+)
+def test_an_etcd_that_would_compact_without_a_pause_gets_larger_and_rarer_batches(
+    version, batch, rests
+):
+    flags = _renamed_tuning(Version.parse(version), 250)
+    assert f"--experimental-compaction-batch-limit={batch}" in flags
+    assert ("--experimental-compaction-sleep-interval=40ms" in flags) == rests

@@ -75,7 +75,7 @@ def etcd_command(
         f"--log-level={'info' if log.isEnabledFor(logging.DEBUG) else 'error'}",
         *_TUNING,
     ]
-    command += _renamed_tuning(version.series, _compaction_batch(shards))
+    command += _renamed_tuning(version, _compaction_batch(shards))
     for side in ("", "peer-") if tls else ():
         assert tls is not None
         command += [f"--{side}cert-file={tls.cert}", f"--{side}key-file={tls.key}"]
@@ -89,10 +89,16 @@ def _compaction_batch(shards: int) -> int:
     return max(100, min(8 * shards, 250))
 
 
-def _renamed_tuning(series: tuple[int, int], batch: int) -> list[str]:
+def _renamed_tuning(version: Version, batch: int) -> list[str]:
     """Flags whose names depend on the version."""
-    flags = [f"--{'experimental-' if series < (3, 6) else ''}compaction-batch-limit={batch}"]
-    if series == (3, 4):
+    prefix, flags = "--experimental-" if version.series < (3, 6) else "--", []
+    if (3, 5, 16) <= version < (3, 5, 19):
+        # These count their pause of 10 ms from a batch's start, so a slow machine never pauses and
+        # applies almost nothing. Most of a batch's time is its sync. See journal/many-machines.md.
+        batch *= 4
+        flags.append(f"{prefix}compaction-sleep-interval=40ms")
+    flags.append(f"{prefix}compaction-batch-limit={batch}")
+    if version.series == (3, 4):
         # The default since. The other list is scanned for every large value, and stalls a big file.
         flags.append("--experimental-backend-bbolt-freelist-type=map")
     return flags
