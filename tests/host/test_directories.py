@@ -15,6 +15,7 @@ from stoker.host.core import proposals
 from stoker.host.storage.reader import blobs_needed
 from stoker.ledger.interface import Range
 from stoker.sandbox.directories import Directories
+from stoker.workspace import layers
 from tests.host.rig import blobs, crash_hosts, reach, reach_state, simulated, turn
 from tests.host.test_history_in_blobs import COMPACTED_S, SWEPT_S, failing, owner, watched
 from tests.sim.custody import WatchedBlobs
@@ -208,3 +209,25 @@ async def test_a_class_that_has_lost_its_directory_parks_its_objects(c, monkeypa
         await reach_state(session, "parked")
     await session.resume()
     assert (await session.next_event()).value == ["ab", 1]
+
+
+@pytest.mark.parametrize(("count", "room"), [(1, 0.8), (4, 2)])
+@simulated(shards=1)
+async def test_saves_that_do_not_fit_hold_nothing_and_stop_nobody(c, monkeypatch, count, room):
+    for name in "PIECE_BYTES", "PACK_BYTES", "INLINE_BYTES_MAX":
+        monkeypatch.setattr(layers, name, SIZE // 40)
+    first, breaches = await begin(c)
+    store, other = c.ledgers[0].store.blobs, await c.user.open("mirror")
+    writers = [first] + [await c.user.open("writer") for _ in range(count - 1)]
+    store.quota_bytes = int(room * SIZE)
+    await asyncio.gather(*(each.send(f"w{n}") for n, each in enumerate(writers)))
+    await asyncio.sleep(300)
+    assert file_bytes(c) < 1.1 * SIZE * (count > 1) + 1
+    assert await asyncio.wait_for(turn(other, "hello"), 5) == "hello"
+    assert any("A call of Disk.add in session" in it for it in (await c.user.overview()).warnings)
+    store.quota_bytes = 100 * SIZE
+    for n, each in enumerate(writers):
+        assert (await each.next_event()).value == [f"w{n}", 0]
+    await crash_sandboxes(c)
+    assert await turn(first, "x") == ["w0x", 1]
+    assert not breaches and not (await c.user.overview()).warnings

@@ -8,8 +8,9 @@ from random import Random
 import pytest
 
 import stoker
+from stoker.blobs.interface import HEADROOM
 from stoker.config import TenantConfig
-from stoker.host.storage.quotas import HEADROOM, Quotas, Space
+from stoker.host.storage.quotas import Quotas, Space
 from stoker.host.storage.usage import NOTHING, BytesByTenant, UsageMeter
 from stoker.ledger.interface import Health, LedgerUnavailable
 from stoker.limits import MIB

@@ -12,12 +12,18 @@ Check = Callable[[], Awaitable[object]]
 
 KEEP_S = 120.0
 """How long a deleted blob stays readable, and how long a pin lasts."""
+HEADROOM = 1.25
+"""A store takes writes up to this many times the quota that tenants share."""
 
 
 class BlobSpace(NamedTuple):
     used_bytes: int
     quota_bytes: int
     """What is used, and what more a majority of the members has room for."""
+
+    def fits(self, size: int) -> bool:
+        """Whether so many more bytes would leave the headroom free."""
+        return self.used_bytes + size <= self.quota_bytes / HEADROOM
 
 
 class MemberState(Struct, frozen=True):

@@ -28,10 +28,12 @@ from stoker.sandbox.pool.blame import worker_lost
 from stoker.sandbox.pool.crew import TIGHT_IDLE_S
 from stoker.sandbox.pool.room import TIGHT_BYTES_MAX, TIGHT_SHARE, Headroom
 from stoker.workflow.tooling import result_of
-from stoker.workspace.directory import DurableDirectory, RunInThread
+from stoker.workspace.directory import DurableDirectory, NoRoom, RunInThread
 from stoker.workspace.folders import path_for
 
 T = TypeVar("T")
+
+ROOM_GAP_S, ROOM_GAP_MAX_S = 1.0, 60.0
 
 _threads = ThreadPoolExecutor(32, "stoker-files")
 
@@ -177,13 +179,35 @@ class Directories:
         return failed("Unavailable", why, Retry.FREE if may_pass else Retry.PARK)
 
     async def _save(self, held: _Held, job: SandboxJob, result: Result) -> None:
-        run, files = job.run, held.files
-        prefix = layer_prefix(run.session, run.epoch, self._ctx.rng.getrandbits(64))
+        run, files, gap_s = job.run, held.files, ROOM_GAP_S
+        while True:
+            prefix = layer_prefix(run.session, run.epoch, self._ctx.rng.getrandbits(64))
+            try:
+                await files.save(result, prefix, self._runner.programs(_object(job)))
+            except NoRoom as lack:
+                await self._await_room(files, job, lack.least_bytes, gap_s)
+                gap_s = min(2 * gap_s, ROOM_GAP_MAX_S)
+                continue
+            except Exception as error:
+                job.intact, result = False, result_of(error)
+            return self._finish(held, job, result if files.is_in_place else self._displaced(job))
+
+    async def _await_room(
+        self, files: DurableDirectory, job: SandboxJob, size: int, gap_s: float
+    ) -> None:
+        """Saves that have crowded each other out try again at different times."""
+        self._ctx.warnings[topic := f"save {job.number}"] = (
+            f"A call of {job.invoke.name} in session {job.run.session.partition('~')[0]} waits, "
+            f"because its directory needs at least {size:,} bytes in the blob store. Delete "
+            "sessions, cancel that one, or give the ledger's members more room."
+        )
         try:
-            await files.save(result, prefix, self._runner.programs(_object(job)))
-        except Exception as error:
-            job.intact, result = False, result_of(error)
-        self._finish(held, job, result if files.is_in_place else self._displaced(job))
+            while True:
+                await asyncio.sleep(gap_s * self._ctx.rng.uniform(0.5, 1))
+                if await files.has_room(size):
+                    return
+        finally:
+            del self._ctx.warnings[topic]
 
     def _displaced(self, job: SandboxJob) -> Result:
         """Something has removed the folder or taken its path, so the call runs again."""

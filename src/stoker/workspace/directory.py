@@ -12,8 +12,8 @@ from contextlib import asynccontextmanager, closing
 from math import inf
 from typing import Any, Protocol, TypeVar
 
-from stoker.blobs.interface import BlobMissing, Blobs
-from stoker.blobs.names import name_blob, parse_layer
+from stoker.blobs.interface import BlobMissing, Blobs, BlobsFull
+from stoker.blobs.names import name_blob, parse_layer, parse_name
 from stoker.errors import TooLarge
 from stoker.ledger.retry import with_retries
 from stoker.protocol import stored
@@ -32,6 +32,13 @@ PACKS_AT_ONCE = 3
 ROUNDS_MAX = 3
 """A save ends with a scan that finds nothing new, and is then a picture of one moment. Programs
 that never stop writing get this many tries."""
+
+
+class NoRoom(Exception):
+    """A save has not fitted in the blob store, and has taken back what it wrote."""
+
+    def __init__(self, least_bytes: int) -> None:
+        self.least_bytes = least_bytes
 
 
 class RunInThread(Protocol):
@@ -90,14 +97,20 @@ class DurableDirectory:
 
     async def save(self, result: Result, prefix: str, pids: Programs = tuple) -> None:
         """Write what has changed as blobs, and name them in a call's result. `prefix` begins the
-        names of a new layer. Raises `TooLarge` and `OSError`."""
+        names of a new layer. Raises `TooLarge`, `NoRoom` and `OSError`."""
         written: list[str] = []
         if plan := await self._offload(self._plan, pids):
             below, paths = plan
             packer = Packer(self._top, self._tree, below)
-            await self._put_all(prefix, self._packs(packer, paths), written)
-            packer.manifest.packs = written[:]
-            await self._put_all(prefix, (stored.encode(it) for it in [packer.manifest]), written)
+            try:
+                await self._put_all(prefix, self._packs(packer, paths), written, is_bulk=True)
+                packer.manifest.packs = written[:]
+                manifest = (stored.encode(it) for it in [packer.manifest])
+                await self._put_all(prefix, manifest, written, is_bulk=False)
+            except BlobsFull:
+                names = [f"{self._shard}/{name}" for name in written if name]
+                await with_retries(lambda: self._blobs.delete(names), inf)
+                raise NoRoom(sum(parse_name(name).size for name in names)) from None
             self._saved = [*below, await self._offload(Layer.of, written[-1], packer.manifest)]
         stack = self._saved or self._stack
         result.state_version += f" {_root(stack)}"
@@ -112,6 +125,9 @@ class DurableDirectory:
         await self._offload(self.remove_now)
 
     # The blob store. An outage only delays a call, as one of the ledger does.
+
+    async def has_room(self, size: int) -> bool:
+        return (await with_retries(self._blobs.space, inf)).fits(size)
 
     async def _get(self, names: list[str]) -> list[bytes]:
         names = [f"{self._shard}/{name}" for name in names]
@@ -138,13 +154,18 @@ class DurableDirectory:
                 await start(fill(pack))
 
     async def _put_all(
-        self, prefix: str, packs: Generator[bytes, None, None], names: list[str]
+        self, prefix: str, packs: Generator[bytes, None, None], names: list[str], is_bulk: bool
     ) -> None:
+        """No tenant is charged for a save until it commits, so its bulk stays out of the headroom
+        that keeps every other session going."""
+
         async def put(number: int, pack: bytes) -> None:
             blob = await self._offload(compress, pack)
             name = name_blob(self._shard, f"{prefix}{number:x}", blob)
             names[number] = name.partition("/")[2]
-            await with_retries(lambda: self._blobs.put({name: blob}), inf)
+            if is_bulk and not await self.has_room(len(blob)):
+                raise BlobsFull("the blob store is at its quota")
+            await with_retries(lambda: self._blobs.put({name: blob}), inf, unless=BlobsFull)
 
         with closing(packs):
             async with _pipeline() as start:

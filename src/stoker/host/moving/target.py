@@ -3,9 +3,9 @@
 import asyncio
 from collections.abc import Collection
 
+from stoker.blobs.interface import HEADROOM
 from stoker.errors import Unavailable
 from stoker.host.cluster.heartbeat import HEARTBEAT_S, HEARTBEATS, SUSPECT_S, Heartbeat
-from stoker.host.storage.quotas import HEADROOM
 from stoker.ledger.interface import Ledger, Range
 from stoker.protocol import stored
 

@@ -10,10 +10,11 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from math import inf
 
+from stoker.blobs.interface import HEADROOM
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.storage.accounts import Accounts
-from stoker.host.storage.quotas import HEADROOM, Quotas
+from stoker.host.storage.quotas import Quotas
 from stoker.host.storage.records import HOLDINGS
 from stoker.host.storage.usage import UsageMeter
 from stoker.ledger.interface import LedgerUnavailable, Range

@@ -26,8 +26,8 @@ SHARED = Thresholds(refuse=2, pause=3, refuse_all=1.1)
 """One large tenant is refused at 67% of the quota, and paused at 75%."""
 ALONE = Thresholds(refuse=4, pause=9, refuse_all=0.8)
 """80% and 90%."""
-PAUSE_ALL, HEADROOM = 1.15, 1.25
-"""Of the quota. Writes are taken up to the second, and the rest is for closing and deleting."""
+PAUSE_ALL = 1.15
+"""Of the quota. The rest of the store's headroom is for closing and deleting."""
 RESERVE = 0.25
 """Of the quota, in equal parts. A tenant within its part is not held back by what others hold."""
 RESUME = 0.9
