@@ -8,4 +8,6 @@
 
 **Fix.** Being retired is an entry of its own, which only `stoker cell add` clears. The command repeats the hand-over until it sees no bill, and after that no total.
 
-**Tests.** In `tests/cells/test_growing.py`: `test_a_retired_cell_stays_out_whatever_card_it_writes_until_it_is_added` and `test_a_retiring_cell_hands_over_the_bills_that_its_host_is_adding_up`.
+**A third fault.** Shards could enter a cell after its retirement had returned, and be wiped with it. A host's batch kept the plan that it began with, and the command allowed 3 s for that. A host now writes an intent before it seals, guarded by the plan, and the command waits for every live intent. Reading the plan again would have left a gap for a paused host. Guarding the seal itself would have changed the group commit.
+
+**Tests.** In `tests/cells/test_growing.py`: `test_a_retired_cell_stays_out_whatever_card_it_writes_until_it_is_added`, `test_no_shard_enters_a_cell_once_its_retirement_has_returned` and `test_a_retiring_cell_hands_over_the_bills_that_its_host_is_adding_up`.

@@ -24,6 +24,7 @@ from stoker.errors import ConfigError, NotFound, Unavailable
 from stoker.gateway import orders
 from stoker.gateway.agent import app as gateway_app
 from stoker.host.moving import turns
+from stoker.host.moving.intents import INTENTS, Intents
 from stoker.host.moving.plan import rebalance, shares
 from stoker.host.moving.transfer import ShardTransfer, sweep
 from stoker.host.moving.turns import hold_moves
@@ -344,3 +345,27 @@ async def test_a_retired_cell_stays_out_whatever_card_it_writes_until_it_is_adde
         assert not c.hosts["host-0.1"].cells.others()
         await c.growth.add(0, 1)
         assert all(await counts(c)) and c.hosts["host-0.1"].cells.others() == [0]
+
+
+@pytest.mark.parametrize("held_up", ["for its turn", "just before its seal"])
+def test_no_shard_enters_a_cell_once_its_retirement_has_returned(held_up, monkeypatch):
+    async def declare_and_stall(*given):
+        shards = await declare(*given)
+        await asyncio.sleep(30 * bool(shards))
+        return shards
+
+    async def main():
+        async with first_cell() as c:
+            async with hold_moves(c.stores if held_up == "for its turn" else [], "backup"):
+                await add(c, 1)
+                await asyncio.sleep(10)
+                await c.growth.retire(1, c.said.append)
+            sealed = c.counters()["shards_sealed"]
+            await asyncio.sleep(100)
+            assert c.counters()["shards_sealed"] == sealed and await counts(c) == [16]
+            assert bool(sealed) == (held_up != "for its turn")
+            assert not [key for it in c.stores for key in it.items if key.startswith(INTENTS)]
+
+    declare = Intents.declare
+    monkeypatch.setattr(Intents, "declare", declare_and_stall)
+    sim.run(main())

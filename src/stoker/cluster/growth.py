@@ -17,6 +17,7 @@ from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.config import SANDBOX_POOL, ClusterConfig
 from stoker.errors import ConfigError, Conflict, Unavailable
 from stoker.host.cluster.atlas import Atlas
+from stoker.host.moving.intents import INTENTS, live_intents
 from stoker.host.moving.plan import PLAN_SETTING, CellPlan, rebalance
 from stoker.host.moving.target import TROUBLES
 from stoker.host.operations.totals import USED, Adder
@@ -32,7 +33,7 @@ from stoker.protocol.sharding import born_in
 POLL_S, ANSWER_S = 1.0, 5.0
 _PARTING = b"parting/"
 SETTLE_S = 3.0
-"""A retired cell must stay empty for this long, since a host may yet act on the earlier plan."""
+"""For the hosts of an emptied cell to write their last bills."""
 
 
 class Cell(NamedTuple):
@@ -40,7 +41,7 @@ class Cell(NamedTuple):
 
     shards: set[int]
     leaving: dict[int, int]
-    """The cell that each of its sealed shards is going to."""
+    """The cell that each of its shards is going to, if it is sealed or about to be."""
     plan: TableEntry
     retired: set[int]
     troubles: set[str]
@@ -168,7 +169,7 @@ class CellAdmin:
     async def _read(self, cell: int) -> Cell | None:
         ledger = self._ledgers[cell]
         spans = [Range.key(SHAPE_KEY), Range.prefix(HEADS), Range.prefix(TROUBLES)]
-        stamp, found, troubles = await ledger.read(spans)
+        stamp, found, troubles, intents = await ledger.read([*spans, Range.prefix(INTENTS)])
         if not stamp:
             return None
         (shape := stored.decode(stamp[0][1], Shape)).require(self._config.shards, cell)
@@ -179,7 +180,8 @@ class CellAdmin:
         said = dict(stored.decode(value, tuple[str, str]) for _, value in troubles)
         return Cell(
             {shard for shard, head in heads.items() if head.state == "open"},
-            {shard: head.cell or 0 for shard, head in heads.items() if head.state == "sealed"},
+            {shard: head.cell or 0 for shard, head in heads.items() if head.state == "sealed"}
+            | dict(live_intents(intents, heads)),
             membership.settings.entries.get(PLAN_SETTING, TableEntry(0, b"")),
             atlas.removed,
             {said[head.owner] for head in heads.values() if said.get(head.owner)},

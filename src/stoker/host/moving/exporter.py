@@ -12,6 +12,7 @@ from functools import partial
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.core.events import ReleaseSandbox
+from stoker.host.moving.intents import Intents
 from stoker.host.moving.plan import CellPlan
 from stoker.host.moving.target import TROUBLES, TargetCell, Unfit
 from stoker.host.moving.transfer import SHARDS_MAX, ShardTransfer
@@ -87,6 +88,7 @@ class Exporter:
         self._rt = runtime
         self._owned = owned
         self._open_ledger = open_ledger
+        self._intents = Intents(ctx.ledger)
 
     async def run(self, plan: Callable[[], CellPlan | None]) -> None:
         moved = False
@@ -101,6 +103,7 @@ class Exporter:
                     troubles.append(f"Shards cannot move to cell {cell}: {error}.")
             moved = self._ctx.counters["shards_sealed"] > before
             with suppress(Unavailable):
+                await self._intents.withdraw(plan())
                 await self._report(" ".join(troubles))
 
     async def _report(self, trouble: str) -> None:
@@ -172,7 +175,7 @@ class Exporter:
             for id in _kept_warm(manager.shard):
                 with suppress(Unreadable):
                     await manager.load(id)
-        shards = await self._movable(shards, target)
+        shards = await self._intents.declare(await self._movable(shards, target), cell)
         for shard in shards:
             shard.state.leaving = True
             for session in list(shard.sessions.values()):
