@@ -23,7 +23,7 @@ KNOBS = {
 async def set_plan(cluster, cells, cell=0):
     """As a command does that reaches one ledger. The hosts pass it on."""
     membership = Membership(cluster.ledgers[cell].store, str(cluster.wall()))
-    await membership.change_setting(PLAN_SETTING, stored.encode(CellPlan(cells)), cluster.wall())
+    await membership.settings.change(PLAN_SETTING, stored.encode(CellPlan(cells)), cluster.wall())
 
 
 class MovingTrial(Trial):
