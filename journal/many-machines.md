@@ -12,3 +12,9 @@ A cell gets 18 machines and 60 cores: three ledger members on 4 cores each, eigh
 2. Ten cells, with the same build, only if one cell held.
 
 Each run warms up for 750 s, measures for 600 s, and drains until 99% of the measured turns have ended. The three faults come in the second half of the window, so that the first half shows the cluster undisturbed.
+
+## The plan, changed after the runs of one cell
+
+One cell kept up on these machines only with 16 hosts, and with its blobs on a larger disk. Even then it missed the target for short steps, because about one machine in six is starved. So ten cells will probably miss it too. They can still answer the question, which is whether anything gets worse with their number.
+
+The build has changed since, so the baseline runs again, beside the ten cells and at the same time. Each cell gets 18 machines and 73 cores, with two hosts on each of eight machines of 4.
