@@ -215,7 +215,7 @@ async def test_a_deleted_session_stays_deleted_and_its_id_is_free(c, agent, age_
         assert (await session.status()).events == 1
         await session.delete()
     await reach(lambda: not stored(c), within_s=100)
-    assert not sum(shard.live for h in c.hosts.values() for shard in h._rt.shards.values())
+    assert not sum(shard.state.live for h in c.hosts.values() for shard in h._rt.shards.values())
 
 
 @simulated()

@@ -99,7 +99,7 @@ async def test_idle_and_new_sessions_are_served_meanwhile_and_idle_ones_not_repl
     assert await (await c.user.open("once", {"label": "new"})).result() == "new@1"
     with pytest.raises(NotFound):
         await heir.ask(rq.Describe("nobody", None))
-    assert shard.recovering and shard.live == COUNT + 3
+    assert shard.recovering and shard.state.live == COUNT + 3
     await reach(lambda: not shard.recovering)
     assert set(shard.rows) == {"idle-1", "idle-2"} and len(resumed) == COUNT
 

@@ -17,7 +17,7 @@ async def test_two_requests_that_wait_for_one_id_open_one_session(c):
     host._rt.policy.admit = lambda tenant, root, waited_s, now: 0.04 * (waited_s < 0.2)
     statuses = await asyncio.gather(host.ask(OPENING), host.ask(OPENING))
     assert [status.id for status in statuses] == ["s", "s"]
-    assert sum(shard.live for shard in host._rt.shards.values()) == 1
+    assert sum(shard.state.live for shard in host._rt.shards.values()) == 1
     assert not host._rt.counters["refused"]
 
 
