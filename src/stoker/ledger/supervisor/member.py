@@ -94,7 +94,7 @@ def _renamed_tuning(version: Version, batch: int) -> list[str]:
     prefix, flags = "--experimental-" if version.series < (3, 6) else "--", []
     if (3, 5, 16) <= version < (3, 5, 19):
         # These count their pause of 10 ms from a batch's start, so a slow machine never pauses and
-        # applies almost nothing. Most of a batch's time is its sync. See journal/many-machines.md.
+        # applies almost nothing. Most of a batch's time is its sync. See journal/ten-cells.md.
         batch *= 4
         flags.append(f"{prefix}compaction-sleep-interval=40ms")
     flags.append(f"{prefix}compaction-batch-limit={batch}")
