@@ -304,11 +304,17 @@ async def test_a_host_that_starts_during_a_pause_agrees_with_the_others(c, monke
         await asyncio.sleep(10)
         return sum(bool(host._space.quotas.paused) for host in c.hosts.values())
 
-    held = {"noisy": QUOTA // 2 // c.config.shards}
-    monkeypatch.setattr(
-        UsageMeter, "read", lambda *_: NOTHING._replace(ledger=BytesByTenant(held, {}))
-    )
-    monkeypatch.setattr(UsageMeter, "take_change", lambda _: True)
+    def holding_its_part(meter):
+        meter._rows.add("noisy", QUOTA // 2 // c.config.shards)
+        return meter
+
+    def report_to(meter, changes, report_to=UsageMeter.report_to):
+        report_to(meter if meter.size else holding_its_part(meter), changes)
+
+    monkeypatch.setattr(UsageMeter, "report_to", report_to)
+    for host in c.hosts.values():
+        for meter in host._space._accounts._meters.values():
+            holding_its_part(meter)
     monkeypatch.setattr(c.ledgers[0], "health", with_overhead)
     assert [await hosts_that_pause(share) for share in (0.825, 0.85, 0.825)] == [0, 3, 3]
     await c.fault("kill", "host", ["host-0"], 0.3)

@@ -31,7 +31,6 @@ NOTICE_BYTES_FIRST = MIB
 UNSEEN_HOSTS_MAX = 4
 """A tenant's large results can reach every host in the same moment. So each host counts the records
 that it has yet to commit as if the others had as many, up to this many times."""
-COUNTED_AT_ONCE = 100
 
 
 class SpaceMonitor:
@@ -103,20 +102,12 @@ class SpaceMonitor:
                 await stale.wait()
         stale.clear()
 
-    async def _recount(self) -> None:
-        """A thousand shards in one go would hold up every step for 50 ms."""
-        for _ in range(self._ctx.cluster.shards // COUNTED_AT_ONCE):
-            if self._accounts.count_changed(COUNTED_AT_ONCE):
-                break
-            await asyncio.sleep(0)
-        self._accounts.recount()
-
     async def _publish(self) -> None:
         accounts = self._accounts
         self._stale.append(stale := asyncio.Event())
         while True:
             await self._until_due(stale)
-            await self._recount()
+            accounts.recount()
             if writes := accounts.changes():
                 with suppress(LedgerUnavailable):
                     await self._ctx.ledger.txn([], writes)
@@ -131,7 +122,7 @@ class SpaceMonitor:
                 self._have_read.add(read)
                 growth = accounts.growth
                 growth.bytes_left = min(growth.bytes_left, self._allowance())
-                await self._recount()
+                accounts.recount()
                 self._review()
             await asyncio.sleep(gap_s)
             await self._until_due(stale)

@@ -6,8 +6,8 @@ is deleted once they have reported all of them.
 """
 
 import logging
+from collections import Counter
 from heapq import nlargest
-from math import inf
 from operator import itemgetter
 
 from msgspec import DecodeError, Struct
@@ -16,7 +16,7 @@ from stoker.errors import ConfigError
 from stoker.host.storage.log import LogGrowth
 from stoker.host.storage.quotas import BLOB_STORE, Space
 from stoker.host.storage.records import HOLDINGS, OLD_USAGES
-from stoker.host.storage.usage import NOTHING, BytesByTenant, StoredBytes, UsageMeter
+from stoker.host.storage.usage import NOTHING, StorageChanges, StoredBytes, BytesByTenant, UsageMeter
 from stoker.ledger.interface import TXN_OPS_MAX, Items, Put, Range, Write
 from stoker.protocol import stored
 
@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 TENANTS_MAX = 500
 """A host reports only its largest. What the others hold counts as overhead."""
+_WAITING = "waiting"
 
 
 class HostStorageUsage(Struct, array_like=True):
@@ -54,9 +55,11 @@ class Accounts:
         self._meters: dict[int, UsageMeter] = {}
         """Of the shards that this host owns and has read."""
         self._own = Space(), Space()
+        self._changes = StorageChanges.none()
         self._epochs: dict[int, int] = {}
         """Of those shards, and of the ones that it had and that no other host has reported yet."""
         self._sizes: dict[int, int] = {}
+        """Of the latter."""
         self._published = b""
         self._others: dict[bytes, HostStorageUsage] = {}
         self._compared: list[tuple[bytes, dict[int, int]]] = []
@@ -65,32 +68,33 @@ class Accounts:
 
     def watch(self, meter: UsageMeter) -> None:
         log = meter.log
+        if earlier := self._meters.get(log.shard):
+            self.forget(earlier)
         self._meters[log.shard], self._epochs[log.shard] = meter, log.head.epoch
         log.growth = self.growth
+        self._keep(log.shard, NOTHING)
+        meter.report_to(self._changes)
 
     def forget(self, meter: UsageMeter) -> None:
         if self._meters.get(shard := meter.log.shard) is meter:
             del self._meters[shard]
-            self._count(shard, held := meter.read(), held)
-
-    def count_changed(self, most: float = inf) -> bool:
-        """Of this host's shards. Returns whether that was all of them."""
-        for shard, meter in self._meters.items():
-            if meter.take_change():
-                held = meter.read()
-                self._count(
-                    shard, held, meter.read(self._waiting_times) if meter.log.busy else held
-                )
-                if (most := most - (not meter.log.busy)) <= 0:  # A busy one changes every time.
-                    return False
-        return True
+            self._keep(shard, meter.read())
+            meter.report_to(StorageChanges.none())
 
     def recount(self) -> None:
-        self.count_changed()
+        """Its work follows the records since the last one, whatever shards they are in."""
+        log, coming = Counter[str](), Counter[str]()
+        for meter in self._meters.values():
+            if meter.log.written:
+                meter.collect()
+            if meter.log.busy:
+                meter.add_waiting(log, coming)
+        self._take_changes()
+        self._count_waiting(log, log + coming)
         self._find_moved()
         for shard in self._moved.pop(self._key, ()):
             if shard not in self._meters:
-                self._count(shard, NOTHING, NOTHING)
+                self._keep(shard, NOTHING)
                 del self._epochs[shard]
             self._compared = []
         for key, other in self._others.items():
@@ -120,7 +124,8 @@ class Accounts:
             )
             for own, space in zip(self._own, self.spaces, strict=True)
         )  # fmt: skip
-        value = stored.encode(HostStorageUsage(StoredBytes(*usages), self._epochs, self._sizes))
+        sizes = {shard: size for shard, meter in self._meters.items() if (size := meter.size)}
+        value = stored.encode(HostStorageUsage(StoredBytes(*usages), self._epochs, self._sizes | sizes))
         if self._epochs and value != self._published:
             writes += [] if self._published else [Range.prefix(OLD_USAGES)]
             writes.append(Put(self._key, value))
@@ -130,8 +135,25 @@ class Accounts:
         if isinstance(writes[-1], Put):
             self._published = writes[-1].value
 
-    def _count(self, shard: int, held: StoredBytes, judged: StoredBytes) -> None:
-        self._judge_by(shard, judged)
+    def _take_changes(self) -> None:
+        self._changes.spilled.update(self._changes.log)  # The log is on its way to blobs too.
+        for ledger, store in (self._own, self.spaces):
+            sums = ledger.chunks, store.chunks, ledger.log, store.log
+            for totals, sizes in zip(sums, self._changes, strict=True):
+                for tenant, size in sizes.items():
+                    totals.add(tenant, size)
+        for sizes in self._changes:
+            sizes.clear()
+
+    def _count_waiting(self, *waiting: Counter[str]) -> None:
+        for own, space, sizes in zip(self._own, self.spaces, waiting, strict=True):
+            own.update(_WAITING, BytesByTenant({}, sizes))
+            judged = {tenant: size * self._waiting_times for tenant, size in sizes.items()}
+            space.update(_WAITING, BytesByTenant({}, judged))
+
+    def _keep(self, shard: int, held: StoredBytes) -> None:
+        """What a shard held as it left this host."""
+        self._judge_by(shard, held)
         for own, usage in zip(self._own, held, strict=True):
             own.update(shard, usage)
         if size := sum(sum(it.chunks.values()) + sum(it.log.values()) for it in held):

@@ -20,8 +20,10 @@ from stoker.ledger.interface import (
 from stoker.net.commit_tick import CommitTick
 
 RETRY_S = 0.02
-TXNS_A_ROUND_MAX = 4
-"""A transaction has room for the guards of 50 shards. More go in others, side by side."""
+TXNS_A_ROUND_MAX = 24
+"""A transaction has room for the guards of 50 shards. More go in others, side by side, so that a
+host whose rounds are slow does more in each. This is half of what the ledger's client sends at
+once, and leaves room for beats."""
 _URGENT = attrgetter("urgent")
 
 Batch = list[tuple[ShardLog, Commit]]

@@ -2,6 +2,7 @@
 
 from collections.abc import Generator, Iterable, Iterator
 from functools import cache
+from itertools import chain
 from typing import Any, TypeVar
 
 import msgspec
@@ -42,8 +43,17 @@ def split(data: bytes, part_bytes: int) -> list[bytes]:
 def compressing(whole: Iterable[bytes], part_bytes: int) -> Iterator[tuple[int, list[bytes]]]:
     """One compressed stream, in slices: how many bytes each took in, and the parts that it made.
     Only the last slice takes in none."""
+    slices, ahead, size = _sliced(whole), list[bytes](), 0
+    for data in slices:
+        ahead.append(data)
+        if (size := size + len(data)) > SLICE_BYTES:
+            break
+    else:  # It is too small to pay for a stream's buffers.
+        yield size, []
+        yield 0, split(_compress(b"".join(ahead)), part_bytes)
+        return
     chunker: Any = zstandard.ZstdCompressor(level=1).chunker(chunk_size=part_bytes)
-    for data in _sliced(whole):
+    for data in chain(ahead, slices):
         yield len(data), list(chunker.compress(data))
     yield 0, list(chunker.finish())
 

@@ -75,7 +75,9 @@ class Space:
         """The parts of the hosts that have paused a tenant."""
 
     def update(self, part: Hashable, usage: BytesByTenant) -> None:
-        """A part is a shard of this host, or another host."""
+        """Of one part of the totals, such as another host's."""
+        if self._parts.get(part) is usage:
+            return
         old = self._parts.pop(part, None) or BytesByTenant({}, {})
         if usage.chunks or usage.log:
             self._parts[part] = usage

@@ -64,6 +64,32 @@ class Totals:
             self.add(tenant, -old[tenant])
 
 
+class _ShardTotals(Totals):
+    """One shard's part of a sum. It notes what the sum has yet to take in."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.changes = Counter[str]()
+
+    def add(self, tenant: str, size: int) -> None:
+        before = self.total
+        super().add(tenant, size)
+        self.changes[tenant] += self.total - before
+
+
+class StorageChanges(NamedTuple):
+    """Bytes by tenant, since they were last added up."""
+
+    rows: Counter[str]
+    blobs: Counter[str]
+    log: Counter[str]
+    spilled: Counter[str]
+
+    @classmethod
+    def none(cls) -> "StorageChanges":
+        return cls(Counter(), Counter(), Counter(), Counter())
+
+
 def packed_bytes(row: Row) -> int:
     """Format 1 did not record the size of a session's chunks, so there this is an upper bound."""
     if row.packed_bytes is not None:
@@ -75,24 +101,33 @@ class UsageMeter:
     def __init__(self, log: ShardLog, tenant_of: Callable[[str], str | None]) -> None:
         self.log = log
         self._tenant_of = tenant_of
-        self._rows, self._blobs, self._log, self._spilled = Totals(), Totals(), Totals(), Totals()
+        self._parts = _ShardTotals(), _ShardTotals(), _ShardTotals(), _ShardTotals()
+        self._rows, self._blobs, self._log, self._spilled = self._parts
         self._replaced: list[tuple[Row | None, Row]] = []
-        self._changed = True
 
-    def take_change(self) -> bool:
-        """Whether a reading may differ from the one after the last call."""
-        busy = self.log.busy
-        changed, self._changed = self._changed or busy or bool(self.log.written), busy
-        return changed
+    def report_to(self, changes: StorageChanges) -> None:
+        """All that it holds, which leaves those that it has reported to so far, and each change."""
+        for part, sizes in zip(self._parts, changes, strict=True):
+            part.changes.subtract(part.by_tenant)
+            part.changes = sizes
+            sizes.update(part.by_tenant)
 
-    def read(self, waiting_times: int = 1) -> StoredBytes:
-        """Records that have yet to commit count `waiting_times`."""
-        self._collect()
-        log, coming = Counter(self._log.by_tenant), Counter(self._spilled.by_tenant)
+    @property
+    def size(self) -> int:
+        """Of all that it has reported, in the ledger and the blob store together."""
+        return self._rows.total + self._blobs.total + 2 * self._log.total + self._spilled.total
+
+    def add_waiting(self, log: Counter[str], coming: Counter[str]) -> None:
+        """The records that have yet to commit, and their blobs."""
         for sizes, waiting in ((log, self.log.waiting()), (coming, self.log.spilling())):
             for id, size in waiting:
                 if (tenant := self._tenant_of(id)) is not None:
-                    sizes[tenant] += waiting_times * round(size)
+                    sizes[tenant] += round(size)
+
+    def read(self) -> StoredBytes:
+        self.collect()
+        log, coming = Counter(self._log.by_tenant), Counter(self._spilled.by_tenant)
+        self.add_waiting(log, coming)
         rows, blobs = self._rows.by_tenant.copy(), self._blobs.by_tenant.copy()
         return StoredBytes(BytesByTenant(rows, dict(log)), BytesByTenant(blobs, dict(log + coming)))
 
@@ -109,7 +144,7 @@ class UsageMeter:
         self._spilled.replace({}, sizes)
 
     def seal(self) -> Sealed:
-        self._collect()
+        self.collect()
         return self._log.by_tenant.copy(), self._spilled.by_tenant.copy()
 
     def replace_row(self, old: Row | None, new: Row) -> None:
@@ -126,25 +161,23 @@ class UsageMeter:
         """That much of the log has been trimmed."""
         for totals, sizes in zip((self._log, self._spilled), sealed, strict=True):
             totals.replace(sizes, {})
-        self._changed = True
 
     def delete(self, id: str, row: Row | None, spilled_bytes: int) -> None:
         """Call it while the session is still known."""
-        self._collect()
+        self.collect()
         self._add_row(row, -1)
         self._spilled.add(self._tenant_of(id) or "", -spilled_bytes)
 
     def _add_row(self, row: Row | None, sign: int) -> None:
-        self._changed = True
         if row is not None:
             names = len(row.base) + len(row.tails) + len(row.spilled) + len(row.files)
             self._rows.add(row.tenant, sign * (ROW_BYTES + NAME_BYTES * names + packed_bytes(row)))
             self._blobs.add(row.tenant, sign * (row.blob_bytes + size_of(row.files)))
 
-    def _collect(self) -> None:
+    def collect(self) -> None:
+        """Take in what has committed."""
         for totals, sizes in ((self._log, self.log.written), (self._spilled, self.log.spilled)):
             for id, size in sizes.items():
                 if (tenant := self._tenant_of(id)) is not None:
                     totals.add(tenant, round(size))
-                    self._changed = True
             sizes.clear()
