@@ -9,12 +9,14 @@ import sys
 from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
+from random import Random
 
 import msgspec
 import pytest
 
 import stoker
 from stoker import sim
+from stoker.blobs.memory import MemoryBlobs
 from stoker.config import InstanceConfig
 from stoker.limits import MIB
 from tests.host.rig import Parrot, crash_hosts, noise
@@ -23,6 +25,8 @@ STEP_BYTECODES_MAX = 13_000
 ENTRY_BYTECODES_MAX = 3_500
 """About 10% above the counts on Python 3.11."""
 MANY_TENANTS_FACTOR_MAX = 1.1
+STORAGE_BYTECODES_MAX = 2_000
+"""Of a step's, on a host that has a thousand shards and falls behind."""
 
 SESSIONS, WORKING, ROUNDS = 2000, 50, 10
 STEPS = 2 * WORKING * ROUNDS
@@ -58,6 +62,18 @@ async def coder() -> None:
             page = await search(Query(f"cd repo && grep -r name {number}", ["src", "tests"]))
             await chat.ask(page.text)
         stoker.emit("done")
+
+
+@app.tool
+async def build(name: str) -> str:
+    await asyncio.sleep(Random(name).uniform(1, 5))
+    return noise(name, 2000)
+
+
+@app.agent
+async def builder(name: str) -> None:
+    for number in range(1_000_000):
+        await build(f"{name}.{number}")
 
 
 @pytest.fixture
@@ -145,3 +161,33 @@ def test_steps_and_replays_keep_to_their_budgets_with_2_tenants_and_with_2000():
         assert 1000 < step < STEP_BYTECODES_MAX
         assert 100 < entry < ENTRY_BYTECODES_MAX
     assert all(m < MANY_TENANTS_FACTOR_MAX * f for f, m in zip(few, many, strict=True))
+
+
+async def measure_many_shards(monkeypatch):
+    """The ledger is slow, so most shards that have work also have records waiting. Every shard
+    compacts meanwhile."""
+    calls, instances = Counter(), [InstanceConfig(name="s", slots=999)]
+    layout = sim.layout("budgets", [instances], hosts=1, shards=1024)
+    async with sim.SimCluster(layout, app, Parrot, 0) as c:
+        user, put = c.client(timeout_s=600), MemoryBlobs.put
+        monkeypatch.setattr("stoker.host.shards.manager.COMPACT_EVERY_S", 20.0)
+        for first in range(0, 500, 100):
+            names = map(str, range(first, first + 100))
+            await asyncio.gather(*(user.open("builder", {"name": name}) for name in names))
+        await asyncio.sleep(60)
+        c.weather.commit_s, before = 0.1, c.counters()
+        monkeypatch.setattr(MemoryBlobs, "put", lambda *args: calls.update("p") or put(*args))
+        with counting_bytecodes() as by_folder:
+            await asyncio.sleep(15)
+        counts = c.counters() - before
+    each("a step", counts["steps"], by_folder)
+    print(counts, calls)
+    storage = by_folder["host/storage"] + by_folder["host/shards"]
+    return storage / counts["steps"], calls["p"] / counts["folds"]
+
+
+def test_a_host_with_a_thousand_shards_keeps_to_its_budgets_while_it_is_behind(monkeypatch):
+    bytecodes, puts_a_compaction = sim.run(measure_many_shards(monkeypatch))
+    print(f"{bytecodes:.0f} bytecodes of storage, {puts_a_compaction:.2f} puts a compaction")
+    assert 100 < bytecodes < STORAGE_BYTECODES_MAX
+    assert 0 < puts_a_compaction < 0.25

@@ -124,8 +124,8 @@ async def test_a_blob_that_cannot_be_read_is_never_taken_for_an_empty_one(c, age
 async def test_the_blob_of_a_host_that_died_before_its_commit_is_swept(c, monkeypatch):
     breaches, put, orphans = await watched(c), ShardBlobs.put, set()
 
-    async def put_and_die(self, parts):
-        await put(self, parts)
+    async def put_and_die(self, parts, *can_wait):
+        await put(self, parts, *can_wait)
         monkeypatch.setattr(ShardBlobs, "put", put)
         orphans.update(parts)
         c.kill(owner(c))
@@ -181,9 +181,9 @@ async def test_a_sweep_leaves_the_blobs_of_a_commit_whose_fate_is_unknown(c, mon
 async def test_a_large_value_is_written_once_and_a_long_session_has_few_blobs(c, monkeypatch):
     written, put = [], ShardBlobs.put
 
-    def counting(self, parts):
+    def counting(self, parts, *can_wait):
         written.extend(map(len, parts.values()))
-        return put(self, parts)
+        return put(self, parts, *can_wait)
 
     monkeypatch.setattr(ShardBlobs, "put", counting)
     monkeypatch.setattr("stoker.host.shards.manager.COMPACT_EVERY_S", 2.0)

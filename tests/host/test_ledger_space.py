@@ -11,7 +11,7 @@ import stoker
 from stoker.blobs.interface import HEADROOM
 from stoker.config import TenantConfig
 from stoker.host.storage.quotas import Quotas, Space
-from stoker.host.storage.usage import NOTHING, BytesByTenant, UsageMeter
+from stoker.host.storage.usage import BytesByTenant, UsageMeter
 from stoker.ledger.interface import Health, LedgerUnavailable
 from stoker.limits import MIB
 from stoker.protocol import requests as rq

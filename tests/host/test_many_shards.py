@@ -92,9 +92,9 @@ async def test_quiet_shards_are_all_swept_and_then_seldom(c, monkeypatch):
     await reach(lambda: min(sweeps.values()) > 1)
 
 
-@simulated(shards=200, hosts=1, policy="blind")
-async def test_a_slow_ledger_takes_more_shards_at_once_than_one_transaction_holds(c):
-    ids = {shard_of(id, 200): id for id in map(str, range(3000))}.values()
+@simulated(shards=1024, hosts=1, policy="blind")
+async def test_a_slow_ledger_takes_all_of_a_hosts_shards_in_one_round(c):
+    ids = {shard_of(id, 1024): id for id in map(str, range(3000))}.values()
     sessions = await asyncio.gather(*(c.user.open("mirror", id=id) for id in ids))
     await asyncio.sleep(1)
     c.weather.commit_s, now = 0.1, asyncio.get_running_loop().time

@@ -92,7 +92,7 @@ def trim_the_log_without_compaction(patch):
 def name_blobs_before_they_are_written(patch):
     put = ShardBlobs.put
 
-    async def put_the_last_ones(self, blobs):
+    async def put_the_last_ones(self, blobs, *_):
         self.last, last = blobs, getattr(self, "last", {})
         await put(self, last)
 

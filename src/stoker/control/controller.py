@@ -162,9 +162,10 @@ class Controller:
             return {shard: [k for k in keys if k not in failures] for shard, keys in held.items()}
         return held
 
-    def queued(self, shards: Container[int]) -> list[str]:
-        steps = (step for step in self._steps.values() if step.run.shard in shards)
-        return [step.key for step in steps if step.phase in (QUEUED, BLOCKED)]
+    def queued(self, held: dict[int, list[str]]) -> list[str]:
+        """Of those that `on_sync` has listed."""
+        steps, waiting = self._steps, (QUEUED, BLOCKED)
+        return [key for keys in held.values() for key in keys if steps[key].phase in waiting]
 
     def on_directive(self, directive: Directive, now: float) -> None:
         """Takes effect at the next event or tick."""

@@ -231,7 +231,7 @@ class Compactor:
                 if len(self._unstored) >= BATCH_SESSIONS:
                     await self._store_batch()
                 await breathe(SESSION_BYTES)
-            await self._store_batch()
+            await self._store_batch(can_wait=True)
         finally:
             self._blobs.free(name for chunk in self._unstored for name in chunk.parts)
             self._unsent, self._unstored = {}, []
@@ -289,13 +289,13 @@ class Compactor:
                 await self._send()
             await breathe(work)
 
-    async def _send(self) -> None:
+    async def _send(self, can_wait: bool = False) -> None:
         if unsent := self._unsent:
             self._unsent = {}
-            await self._blobs.put(unsent)
+            await self._blobs.put(unsent, can_wait)
 
-    async def _store_batch(self) -> None:
-        await self._send()
+    async def _store_batch(self, can_wait: bool = False) -> None:
+        await self._send(can_wait)
         for chunk in self._unstored:
             self._store(chunk)
         self._unstored = []

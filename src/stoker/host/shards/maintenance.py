@@ -8,6 +8,7 @@ from typing import Protocol
 from stoker.context import NodeContext
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.space import SpaceMonitor
+from stoker.host.storage.batching import BatchedBlobs
 from stoker.host.storage.blobs import ShardBlobs
 from stoker.host.storage.spilling import Spiller
 from stoker.host.storage.uptime import Uptime
@@ -31,6 +32,7 @@ class Tended(Protocol):
 class ShardMaintenance:
     def __init__(self, ctx: NodeContext, space: SpaceMonitor) -> None:
         self.space = space
+        self.blobs = BatchedBlobs(ctx.ledger.blobs)
         self.spiller = Spiller(ctx.counters)
         self.uptime = Uptime(ctx.ledger, ctx.wall)
         self.moving = asyncio.Lock()
@@ -45,7 +47,8 @@ class ShardMaintenance:
     async def run(self, managers: Mapping[int, Tended]) -> None:
         """`managers` are those of the shards that the host has, now and later."""
         async with asyncio.TaskGroup() as group:
-            group.create_task(self.space.run())
+            for part in (self.space, self.blobs.put, self.blobs.delete):
+                group.create_task(part.run())
             group.create_task(self.uptime.run(lambda: bool(managers)))
             rested_s = 0.0
             for serial in count():

@@ -90,7 +90,7 @@ class ShardManager:
         self._space = maintenance.space
         self._uptime = maintenance.uptime
         serial = runtime.rng.getrandbits(24)
-        self.blobs = ShardBlobs(ledger.blobs, shard.number, shard.epoch, serial)
+        self.blobs = ShardBlobs(maintenance.blobs, shard.number, shard.epoch, serial)
         self._date_s = partial(_date_s, shard, self._uptime)
         self._compactor = Compactor(shard, self.blobs, self._date_s)
         self.recovery = Recovery(shard, ledger, self._compactor)

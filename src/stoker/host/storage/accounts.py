@@ -16,7 +16,13 @@ from stoker.errors import ConfigError
 from stoker.host.storage.log import LogGrowth
 from stoker.host.storage.quotas import BLOB_STORE, Space
 from stoker.host.storage.records import HOLDINGS, OLD_USAGES
-from stoker.host.storage.usage import NOTHING, StorageChanges, StoredBytes, BytesByTenant, UsageMeter
+from stoker.host.storage.usage import (
+    NOTHING,
+    BytesByTenant,
+    StorageChanges,
+    StoredBytes,
+    UsageMeter,
+)
 from stoker.ledger.interface import TXN_OPS_MAX, Items, Put, Range, Write
 from stoker.protocol import stored
 
@@ -124,8 +130,8 @@ class Accounts:
             )
             for own, space in zip(self._own, self.spaces, strict=True)
         )  # fmt: skip
-        sizes = {shard: size for shard, meter in self._meters.items() if (size := meter.size)}
-        value = stored.encode(HostStorageUsage(StoredBytes(*usages), self._epochs, self._sizes | sizes))
+        sizes = self._sizes | {n: size for n, it in self._meters.items() if (size := it.size)}
+        value = stored.encode(HostStorageUsage(StoredBytes(*usages), self._epochs, sizes))
         if self._epochs and value != self._published:
             writes += [] if self._published else [Range.prefix(OLD_USAGES)]
             writes.append(Put(self._key, value))

@@ -12,8 +12,9 @@ import re
 from collections.abc import Iterable, Mapping
 from itertools import count
 
-from stoker.blobs.interface import Blobs, BlobsUnavailable
+from stoker.blobs.interface import BlobsUnavailable
 from stoker.blobs.names import LAYER_KIND, name_blob, parse_name, session_mark
+from stoker.host.storage.batching import BatchedBlobs
 
 KIND = "h"
 """Begins the label of every blob of a session's history."""
@@ -25,13 +26,13 @@ def size_of(names: Iterable[str]) -> int:
 
 
 class ShardBlobs:
-    def __init__(self, store: Blobs, shard: int, epoch: int, first_serial: int) -> None:
+    def __init__(self, batched: BatchedBlobs, shard: int, epoch: int, first_serial: int) -> None:
         """`first_serial` is random, since an epoch can come again in a restored ledger."""
         self.trouble = ""
         """Why the last write failed, if it did."""
         self.freed: dict[str, int] = {}
         """Those that no row will name, each with the last sequence number at which the log may."""
-        self._store = store
+        self._store, self._batched = batched.store, batched
         self._shard = shard
         self._epoch = epoch
         self._serials = count(first_serial)
@@ -43,9 +44,9 @@ class ShardBlobs:
         self._under_way.add(name := name_blob(self._shard, label, data))
         return name
 
-    async def put(self, blobs: Mapping[str, bytes]) -> None:
+    async def put(self, blobs: Mapping[str, bytes], can_wait: bool = False) -> None:
         try:
-            await self._store.put(blobs)
+            await (self._batched if can_wait else self._store).put(blobs)
         except BlobsUnavailable as error:
             self.trouble = str(error)
             raise
@@ -63,7 +64,7 @@ class ShardBlobs:
     async def collect(self, trimmed: int) -> None:
         """Every write that has freed a blob must have landed."""
         if names := [name for name, seq in self.freed.items() if seq <= trimmed]:
-            await self._store.delete(names)
+            await self._batched.delete(dict.fromkeys(names))
             for name in names:
                 del self.freed[name]
 
