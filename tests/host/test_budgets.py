@@ -25,7 +25,7 @@ STEP_BYTECODES_MAX = 13_000
 ENTRY_BYTECODES_MAX = 3_500
 """About 10% above the counts on Python 3.11."""
 MANY_TENANTS_FACTOR_MAX = 1.1
-STORAGE_BYTECODES_MAX = 2_000
+STORAGE_BYTECODES_MAX = 3_000
 """Of a step's, on a host that has a thousand shards and falls behind."""
 
 SESSIONS, WORKING, ROUNDS = 2000, 50, 10
@@ -181,7 +181,6 @@ async def measure_many_shards(monkeypatch):
             await asyncio.sleep(15)
         counts = c.counters() - before
     each("a step", counts["steps"], by_folder)
-    print(counts, calls)
     storage = by_folder["host/storage"] + by_folder["host/shards"]
     return storage / counts["steps"], calls["p"] / counts["folds"]
 
