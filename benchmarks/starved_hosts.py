@@ -38,7 +38,7 @@ def processes(bench: subprocess.Popen) -> dict[psutil.Process, str]:
     for process in psutil.Process(bench.pid).children(recursive=True):
         with suppress(psutil.Error):
             command = " ".join(process.cmdline())
-            found |= {process: role for mark, role in ROLES.items() if mark in command}
+            found.update((process, role) for mark, role in ROLES.items() if mark in command)
     return found
 
 
