@@ -67,7 +67,7 @@ def watch(label: str, seconds: float, bench: subprocess.Popen, out: Path) -> Non
         name: (after[name] - before[name]) / (after["at_s"] - before["at_s"]) for name in after
     }
     events = (f"{name} {rates[name]:.0f}" for name in EVENTS if rates.get(name))
-    cores = (f"{role} {rates[role]:.2f}" for role in ROLES.values())
+    cores = (f"{role} {rates.get(role, 0):.2f}" for role in ROLES.values())
     print(f"{label}: a second:", *events, "| cores:", *cores, f"| pause {after['pause_s']:.3f} s")
 
 
@@ -75,7 +75,7 @@ def main(args: argparse.Namespace, out: Path) -> None:
     sets = [
         f"run.warmup_s={args.warmup_s}",
         f"run.measure_s={args.measure_s}",
-        f"run.drain_s={args.starve_s and args.starve_s + 10}",
+        f"run.drain_s={args.starve_s and args.starve_s + 16}",
         "load.bursts=[{at_s=0,for_s=45,factor=4}]",
         *args.set,
     ]
@@ -87,12 +87,13 @@ def main(args: argparse.Namespace, out: Path) -> None:
         watch("free", args.measure_s - 7, bench, out)
         if args.starve_s:
             next(line for line in bench.stdout if "measuring" not in line)
+            time.sleep(2)  # so that the window's last steps end
             cores = sorted(os.sched_getaffinity(0))[: 2 * args.cores : 2]
             for process, role in processes(bench).items():
                 if role in ("hosts", "agents"):
                     process.cpu_affinity(cores)
-            for _ in range(2):
-                watch("starved", args.starve_s / 2, bench, out)
+            with suppress(OSError, psutil.Error):  # Its hosts may not answer before the run ends.
+                watch("starved", args.starve_s, bench, out)
         bench.communicate()
     report = json.loads((out / "report.json").read_text())
     for name in ("valid", "invalid", "repeated_runs", "steps_per_s", "overhead_ms"):
@@ -103,7 +104,7 @@ def main(args: argparse.Namespace, out: Path) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    defaults = {"cores": 2, "warmup-s": 85, "measure-s": 35, "starve-s": 30, "seed": 4402}
+    defaults = {"cores": 2, "warmup-s": 80, "measure-s": 25, "starve-s": 14, "seed": 4402}
     for option, default in defaults.items():
         parser.add_argument(f"--{option}", type=int, default=default)
     parser.add_argument("--set", action="append", default=[])

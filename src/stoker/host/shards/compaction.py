@@ -420,6 +420,6 @@ class Compactor:
         marks = {start + session_mark(shard.uid_of(id)) for id in (*busy, *shard.unreadable)}
         return spared | {name for name in files if name.partition(".")[0] in marks}
 
-    async def collect(self) -> None:
+    async def collect(self, can_wait: bool = True) -> None:
         await self.confirm([])
-        await self._blobs.collect(self.trimmed)
+        await self._blobs.collect(self.trimmed, can_wait)

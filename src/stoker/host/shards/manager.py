@@ -456,7 +456,7 @@ class ShardManager:
         if deletes:
             await self._delete(deletes, purge=True)
             with self._putting_off():
-                await self._compactor.collect()
+                await self._compactor.collect(can_wait=False)
             if self._space.quotas.pressed:
                 self._space.refresh()
 

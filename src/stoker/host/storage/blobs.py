@@ -61,10 +61,13 @@ class ShardBlobs:
             self._under_way.discard(name)
             self.freed[name] = logged_through
 
-    async def collect(self, trimmed: int) -> None:
+    async def collect(self, trimmed: int, can_wait: bool) -> None:
         """Every write that has freed a blob must have landed."""
         if names := [name for name, seq in self.freed.items() if seq <= trimmed]:
-            await self._batched.delete(dict.fromkeys(names))
+            if can_wait:
+                await self._batched.delete(dict.fromkeys(names))
+            else:
+                await self._store.delete(names)
             for name in names:
                 del self.freed[name]
 
