@@ -36,7 +36,7 @@ def test_a_process_is_strained_if_it_is_late_often_or_busy_and_not_if_it_was_awa
         overload = OverloadDetector()
         for gap_s in gaps:
             overload.on_work(gap_s, cpu_s)
-            overload.on_beat(gap_s)
+            overload.on_heartbeat(gap_s)
         return overload.overloaded
 
     prompt = [0.2] * 30

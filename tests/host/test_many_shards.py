@@ -128,7 +128,7 @@ def test_a_head_that_changes_meanwhile_is_left_and_the_rest_of_its_batch_is_take
 @simulated(shards=8, hosts=2)
 async def test_a_deposed_host_lists_none_of_the_shards_that_it_had(c, monkeypatch):
     stale = c.hosts["host-0"]
-    monkeypatch.setattr(stale._peers, "beat", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(stale._peers, "send_heartbeat", lambda *_: asyncio.Event().wait())
     monkeypatch.setattr("stoker.host.cluster.heartbeat.CONFIRMED_S", 60)
     await reach(lambda: shard_counts(c) == [4, 8])
     assert (await stale._router.answer(rq.ListSessions())).shards == []

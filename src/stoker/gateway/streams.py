@@ -34,7 +34,9 @@ class ReplyStream(web.StreamResponse):
         self._transport = request.transport
         self._writer = writer
         self._framed = request.version >= HttpVersion11
-        self._beat = asyncio.get_running_loop().call_later(HEARTBEAT_S, self._send_heartbeat)
+        self._heartbeat_timer = asyncio.get_running_loop().call_later(
+            HEARTBEAT_S, self._send_heartbeat
+        )
 
     @property
     def keep_alive(self) -> bool:
@@ -53,7 +55,7 @@ class ReplyStream(web.StreamResponse):
             self._reset_at_close(False)
 
     def stop_heartbeats(self) -> None:
-        self._beat.cancel()
+        self._heartbeat_timer.cancel()
 
     def break_off(self) -> None:
         """A graceful close of TLS would pass for the end of the reply too."""
@@ -75,7 +77,9 @@ class ReplyStream(web.StreamResponse):
     def _send_heartbeat(self) -> None:
         if not self._transport.get_write_buffer_size():
             self._send(self._writer.heartbeat())
-        self._beat = asyncio.get_running_loop().call_later(HEARTBEAT_S, self._send_heartbeat)
+        self._heartbeat_timer = asyncio.get_running_loop().call_later(
+            HEARTBEAT_S, self._send_heartbeat
+        )
 
     def _send(self, frames: bytes) -> None:
         if not frames or self._transport.is_closing():

@@ -144,7 +144,7 @@ class Host:
                 self._spawn(self._owned_shards.reconciler.ask())
                 self._spawn(self._owned_shards.reconciler.read())
                 self._spawn(self._membership.keep(self._member))
-                self._spawn(self._presence.retire_drained(self._peers.heartbeat))
+                self._spawn(self._presence.retire_drained(self._peers.monitor))
                 self._spawn(self._maintenance.run(self._owned_shards.managers))
                 self._spawn(self._router.watch_hosts())
                 self._spawn(self._operations.run())
@@ -285,8 +285,8 @@ class Host:
     def _poke_hosts(self) -> None:
         def poke() -> None:
             self._poke_due = False
-            for beat in self._peers.others():
-                self._rt.send(beat.address, rq.Poke())
+            for heartbeat in self._peers.others():
+                self._rt.send(heartbeat.address, rq.Poke())
 
         if not self._poke_due:
             self._poke_due = True
@@ -342,8 +342,8 @@ class Host:
             slept_s = rt.now()
             await asyncio.sleep(period_s)
             now = rt.now()
-            stalled = now - slept_s > SILENCE_S / 2 or self._peers.heartbeat.overdue
-            self._presence.on_heard(self._peers.beating(), now)
+            stalled = now - slept_s > SILENCE_S / 2 or self._peers.monitor.overdue
+            self._presence.on_heard(self._peers.known_alive(), now)
             for shard in () if self._peers.confirmed else rt.shards.values():
                 shard.interrupt()
             if not self._owned_shards.takeovers.busy:  # A replay takes all that is spare.

@@ -19,13 +19,13 @@ def review(
     known: Adoption, own: Sequence[str], watches: Collection[HostLiveness], now: float
 ) -> Adoption:
     """The latest adoption, which may be a new one of `own[0]`. Lists have the newest first."""
-    last, version = max(known, *(watch.beat.adopted for watch in watches)), own[0]
+    last, version = max(known, *(watch.heartbeat.adopted for watch in watches)), own[0]
     if version == last.version or (_has_missed(last, own) and _is_awaited(last, watches, now)):
         return last
     present = (w for w in watches if not w.dead or (w.proven and now - w.fit_s < RETURNING_S))
-    if any(version not in watch.beat.versions for watch in present):
+    if any(version not in watch.heartbeat.versions for watch in present):
         return last
-    lists = [watch.beat.versions for watch in watches if watch.beat.versions]
+    lists = [watch.heartbeat.versions for watch in watches if watch.heartbeat.versions]
     older = dict.fromkeys([last.version, *own, *(each[0] for each in lists), *last.replaced])
     replaced = tuple(each for each in older if each not in ("", version))
     return Adoption(last.serial + 1, version, replaced[:REPLACED_MAX])
@@ -35,7 +35,11 @@ def passed_over(last: Adoption, watches: Collection[HostLiveness], now: float) -
     """The incarnations of the hosts that must leave every shard to the others."""
     if not _is_awaited(last, watches, now):
         return set()
-    return {watch.beat.incarnation for watch in watches if _has_missed(last, watch.beat.versions)}
+    return {
+        watch.heartbeat.incarnation
+        for watch in watches
+        if _has_missed(last, watch.heartbeat.versions)
+    }
 
 
 def _has_missed(last: Adoption, versions: Sequence[str]) -> bool:
@@ -43,4 +47,6 @@ def _has_missed(last: Adoption, versions: Sequence[str]) -> bool:
 
 
 def _is_awaited(last: Adoption, watches: Collection[HostLiveness], now: float) -> bool:
-    return any(last.version in w.beat.versions and now - w.fit_s < RETURNING_S for w in watches)
+    return any(
+        last.version in w.heartbeat.versions and now - w.fit_s < RETURNING_S for w in watches
+    )

@@ -173,16 +173,19 @@ class Cells:
 
     def _own_hosts(self) -> list[str]:
         """One that drains is left out, unless all do."""
-        beats = self._peers.hosts.values()
+        heartbeats = self._peers.hosts.values()
         return sorted(
-            [it.address for it in beats if not it.draining] or [it.address for it in beats]
+            [it.address for it in heartbeats if not it.draining]
+            or [it.address for it in heartbeats]
         )
 
     def _hosts_of(self, cell: int) -> list[str]:
         """The best first. The file's come after the card's, which may all have moved since."""
         hosts = list(card.hosts if (card := self.atlas.cards.get(cell)) else ())
         me, since_s = self._ctx.endpoint.address, self._now() - SHUN_S
-        rank = sum(beat.address < me for beat in self._peers.hosts.values()) % (len(hosts) or 1)
+        rank = sum(heartbeat.address < me for heartbeat in self._peers.hosts.values()) % (
+            len(hosts) or 1
+        )
         order = dict.fromkeys([*hosts[rank:], *hosts[:rank], *self._ctx.other_hosts.get(cell, ())])
         refused = self._ctx.endpoint.refused
         return sorted(

@@ -62,7 +62,7 @@ class Heartbeat(Struct, array_like=True):
 
 @dataclass(slots=True)
 class HostLiveness:
-    beat: Heartbeat
+    heartbeat: Heartbeat
     fit_s: float
     """When it was last seen alive and fit, or else first seen, unless it was draining then."""
     silent_s: float = 0.0
@@ -90,7 +90,7 @@ class HeartbeatMonitor:
         self._gaps_s = deque([0.0], maxlen=3)
         """Between the ledger's latest answers."""
         self._now = asyncio.get_running_loop().time
-        self._beaten = (self._now(), ctx.cpu_s())
+        self._last_sent = (self._now(), ctx.cpu_s())
         """When the last heartbeat that landed was sent, and the CPU time used by then."""
 
     @property
@@ -117,15 +117,15 @@ class HeartbeatMonitor:
         (found,) = (await self._ledger.txn([], [], [Range.key(self._key)])).reads
         return stored.decode(found[0][1], Heartbeat).adopted if found else Adoption()
 
-    async def beat(self, beat: Heartbeat, reads: list[Range]) -> list[Items]:
+    async def send(self, heartbeat: Heartbeat, reads: list[Range]) -> list[Items]:
         """Write the heartbeat, and read the other hosts' with `reads`. Raises
         `LedgerUnavailable`."""
         asked_s, cpu_s = self._now(), self._ctx.cpu_s()
-        gap_s = asked_s - self._beaten[0]
+        gap_s = asked_s - self._last_sent[0]
         if self.count:
-            self._overload.on_work(gap_s, cpu_s - self._beaten[1])
-        beat.overloaded = self._overload.overloaded
-        put = Put(self._key, stored.encode(beat))
+            self._overload.on_work(gap_s, cpu_s - self._last_sent[1])
+        heartbeat.overloaded = self._overload.overloaded
+        put = Put(self._key, stored.encode(heartbeat))
         try:
             reply = await self._ledger.txn([], [put], [Range.prefix(HEARTBEATS), *reads])
         except LedgerUnavailable as error:
@@ -136,44 +136,46 @@ class HeartbeatMonitor:
                 watch.silent_s = 0.0
             raise
         self.count += 1  # only now, so that a host which hears no answers looks dead
-        self._beaten = (asked_s, cpu_s)
-        self._overload.on_beat(gap_s)
+        self._last_sent = (asked_s, cpu_s)
+        self._overload.on_heartbeat(gap_s)
         self._observe(reply.reads[0])
         self._gaps_s.append(min(self.silent_s, CONFIRMED_S))
         self._confirmed_s, self.full = self._now(), False
         return reply.reads[1:]
 
-    def _observe(self, beats: Items) -> None:
+    def _observe(self, heartbeats: Items) -> None:
         now = self._now()
         gap_s = self.silent_s
         if self.hosts and self._overload.overloaded:
             self.detector.heard_after(gap_s, now)  # what slowed our heartbeat may slow theirs
         elapsed_s = min(gap_s, 1.5 * HEARTBEAT_S)
         self.hosts = {}
-        for key, value in beats:
+        for key, value in heartbeats:
             name = key[len(HEARTBEATS) :].decode()
-            beat, watch = stored.decode(value, Heartbeat), self.watches.get(name)
-            if watch is None or watch.beat.incarnation != beat.incarnation:
-                watch = self.watches[name] = HostLiveness(beat, -inf if beat.draining else now)
-            elif watch.beat.count != beat.count:
-                if (watch.silent_s or watch.dead) and self._may_be_starved(beat):
+            heartbeat, watch = stored.decode(value, Heartbeat), self.watches.get(name)
+            if watch is None or watch.heartbeat.incarnation != heartbeat.incarnation:
+                watch = self.watches[name] = HostLiveness(
+                    heartbeat, -inf if heartbeat.draining else now
+                )
+            elif watch.heartbeat.count != heartbeat.count:
+                if (watch.silent_s or watch.dead) and self._may_be_starved(heartbeat):
                     self.detector.heard_after(inf if watch.dead else watch.silent_s, now)
                 watch.silent_s, watch.dead, watch.proven = 0.0, False, True
             else:
                 watch.silent_s += elapsed_s
-                watch.dead = watch.dead or watch.silent_s > self._limit_s(beat, now)
-            watch.beat = beat
+                watch.dead = watch.dead or watch.silent_s > self._limit_s(heartbeat, now)
+            watch.heartbeat = heartbeat
             if not watch.dead:
-                self.hosts[beat.incarnation] = beat
-                watch.fit_s = now if beat.fit else watch.fit_s
+                self.hosts[heartbeat.incarnation] = heartbeat
+                watch.fit_s = now if heartbeat.fit else watch.fit_s
 
-    def _may_be_starved(self, beat: Heartbeat) -> bool:
+    def _may_be_starved(self, heartbeat: Heartbeat) -> bool:
         """A replay can starve a host with no warning, and so can what slows two others."""
-        overloaded = sum(w.beat.overloaded and not w.dead for w in self.watches.values())
-        return beat.overloaded or beat.recovering or overloaded > 1
+        overloaded = sum(w.heartbeat.overloaded and not w.dead for w in self.watches.values())
+        return heartbeat.overloaded or heartbeat.recovering or overloaded > 1
 
-    def _limit_s(self, beat: Heartbeat, now: float) -> float:
+    def _limit_s(self, heartbeat: Heartbeat, now: float) -> float:
         """How long a host may be silent. One that was prompt until then is absent, not slow."""
-        if self._may_be_starved(beat) and not self._ctx.endpoint.refused(beat.address):
+        if self._may_be_starved(heartbeat) and not self._ctx.endpoint.refused(heartbeat.address):
             return self.detector.limit_s(now)
         return SUSPECT_S

@@ -36,7 +36,7 @@ class Peers:
     def __init__(
         self, ctx: NodeContext, own: Condition, membership: Membership, versions: tuple[str, ...]
     ) -> None:
-        self.heartbeat = HeartbeatMonitor(ctx, ctx.ledger)
+        self.monitor = HeartbeatMonitor(ctx, ctx.ledger)
         self.cut_off = False
         """Most of them are out of this one's reach, so their clients cannot get at its shards."""
         self.prepared: Callable[[], bool] = lambda: True
@@ -46,7 +46,7 @@ class Peers:
         self._membership = membership
         self._versions = versions
         self._adopted = Adoption()
-        self._beats_cut_off = self._beats_behind = 0
+        self._heartbeats_cut_off = self._heartbeats_behind = 0
         self._now = asyncio.get_running_loop().time
         self._clock = ClusterClock(ctx.node.name, self._now(), ctx.wall())
 
@@ -57,12 +57,12 @@ class Peers:
     @property
     def hosts(self) -> dict[str, Heartbeat]:
         """The live hosts of the cell, by incarnation."""
-        return self.heartbeat.hosts
+        return self.monitor.hosts
 
     @property
     def confirmed(self) -> bool:
         """Whether the ledger has answered lately."""
-        return self.heartbeat.confirmed
+        return self.monitor.confirmed
 
     @property
     def may_own(self) -> bool:
@@ -73,32 +73,32 @@ class Peers:
         return self._membership.version if self.confirmed else None
 
     def others(self) -> list[Heartbeat]:
-        return [beat for name, beat in self.hosts.items() if name != self._ctx.incarnation]
+        return [host for name, host in self.hosts.items() if name != self._ctx.incarnation]
 
-    def beating(self) -> list[str]:
+    def known_alive(self) -> list[str]:
         """The incarnations of the hosts that are known to be alive."""
-        watches = self.heartbeat.watches.values() if self.confirmed else ()
-        return [watch.beat.incarnation for watch in watches if watch.proven and not watch.dead]
+        watches = self.monitor.watches.values() if self.confirmed else ()
+        return [watch.heartbeat.incarnation for watch in watches if watch.proven and not watch.dead]
 
     def candidates(self) -> dict[str, bool]:
         """The hosts that may keep shards, by incarnation, and whether each is fit to."""
-        outdated = adoption.passed_over(self._adopted, self.heartbeat.watches.values(), self._now())
-        return {name: beat.fit for name, beat in self.hosts.items() if name not in outdated}
+        outdated = adoption.passed_over(self._adopted, self.monitor.watches.values(), self._now())
+        return {name: host.fit for name, host in self.hosts.items() if name not in outdated}
 
-    async def beat(self, read: Range) -> Items:
+    async def send_heartbeat(self, read: Range) -> Items:
         """Send a heartbeat, with a read of the caller's. Raises `LedgerUnavailable`."""
-        heartbeat = self.heartbeat
-        if not heartbeat.count:
-            earlier = await heartbeat.last_adoption()
+        monitor = self.monitor
+        if not monitor.count:
+            earlier = await monitor.last_adoption()
             self._adopted = max(self._adopted, earlier)
         asked_s, reads = self._now(), [read, Range.prefix(CLOCKS), Range.key(VERSION)]
         try:
-            found, clocks, membership = await heartbeat.beat(self._describe(), reads)
+            found, clocks, membership = await monitor.send(self._describe(), reads)
         finally:
-            self._warn("ledger full", f"{FULL[0].upper()}{FULL[1:]}." if heartbeat.full else "")
+            self._warn("ledger full", f"{FULL[0].upper()}{FULL[1:]}." if monitor.full else "")
         for _, version in membership:
             self._membership.on_version(version)
-        watches = heartbeat.watches.values()
+        watches = monitor.watches.values()
         self._adopted = adoption.review(self._adopted, self._versions, watches, self._now())
         self._observe_clocks(clocks, asked_s)
         return found
@@ -106,24 +106,25 @@ class Peers:
     def _describe(self) -> Heartbeat:
         ctx, own, able = self._ctx, self._own, not self._own.draining()
         reach, starved = own.reach() if able else {}, own.starved_pools(self._now())
-        cut = self._beats_cut_off = (self._beats_cut_off + 1) * self.cut_off
+        cut = self._heartbeats_cut_off = (self._heartbeats_cut_off + 1) * self.cut_off
         behind = any(
             is_better(
                 other, reach, starved, cut > HEARTBEATS_CUT_OFF_MIN and name != ctx.incarnation
             )
             for name, other in self.hosts.items()
         )
-        beats = self._beats_behind = self._beats_behind + 1 if behind else 0
-        trusted = self._clock.settled or not self.heartbeat.count
-        fit = able and trusted and self.prepared() and beats < HEARTBEATS_BEHIND_MAX
+        lag = self._heartbeats_behind = self._heartbeats_behind + 1 if behind else 0
+        trusted = self._clock.settled or not self.monitor.count
+        fit = able and trusted and self.prepared() and lag < HEARTBEATS_BEHIND_MAX
         proven = own.proven_reach(self._now()) if able else {}
-        beat = Heartbeat(
-            ctx.incarnation, ctx.endpoint.address, self.heartbeat.count, fit, 0, proven
+        heartbeat = Heartbeat(
+            ctx.incarnation, ctx.endpoint.address, self.monitor.count, fit, 0, proven
         )
-        beat.cut_off, beat.recovering = self.cut_off, own.recovering()
-        beat.wall, beat.shift_s, beat.draining = ctx.wall(), self._clock.shift_s, not able
-        beat.versions, beat.adopted, beat.writes_versions = self._versions, self._adopted, True
-        return beat
+        heartbeat.cut_off, heartbeat.recovering = self.cut_off, own.recovering()
+        heartbeat.wall, heartbeat.shift_s = ctx.wall(), self._clock.shift_s
+        heartbeat.versions, heartbeat.adopted = self._versions, self._adopted
+        heartbeat.draining, heartbeat.writes_versions = not able, True
+        return heartbeat
 
     def _warn(self, topic: str, text: str) -> None:
         if text:
@@ -133,8 +134,8 @@ class Peers:
 
     def _observe_clocks(self, members: Items, asked_s: float) -> None:
         readings = {name: ClockReading(wall, False) for name, wall in read_clocks(members).items()}
-        for name, watch in self.heartbeat.watches.items():
-            if not watch.dead and (beat := watch.beat).incarnation != self._ctx.incarnation:
-                readings[name] = ClockReading(beat.wall, True, beat.count, beat.shift_s)
+        for name, watch in self.monitor.watches.items():
+            if not watch.dead and (last := watch.heartbeat).incarnation != self._ctx.incarnation:
+                readings[name] = ClockReading(last.wall, True, last.count, last.shift_s)
         self._clock.observe(readings, asked_s, self._now(), self._ctx.wall())
         self._warn("clocks", self._clock.warning)

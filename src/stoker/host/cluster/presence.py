@@ -39,13 +39,13 @@ class Presence:
         incarnations = {member.incarnation for member in self._membership.members.values()}
         self._heard_s = {name: s for name, s in self._heard_s.items() if name in incarnations}
 
-    async def retire_drained(self, heartbeat: HeartbeatMonitor) -> None:
+    async def retire_drained(self, monitor: HeartbeatMonitor) -> None:
         """One at each check. Time in which this host was paused or cut off does not count."""
         membership, silent_s = self._membership, dict[str, float]()
         while True:
             since_s = self._now()
             await asyncio.sleep(RETIRE_CHECK_S)
-            members, passed_s = membership.members.values(), heartbeat.confirmed * RETIRE_CHECK_S
+            members, passed_s = membership.members.values(), monitor.confirmed * RETIRE_CHECK_S
             silent_s = {
                 member.incarnation: silent_s.get(member.incarnation, 0) + passed_s
                 for member in members

@@ -29,7 +29,7 @@ class OverloadDetector:
         self._near_misses_s = deque([-inf] * 2, maxlen=2)
         self._busy_s = -inf
 
-    def on_beat(self, gap_s: float) -> None:
+    def on_heartbeat(self, gap_s: float) -> None:
         if gap_s > LATE_S:
             self._late_s.append(self._prompt_s)
             if gap_s < NEAR_MISS_S:

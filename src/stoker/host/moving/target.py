@@ -31,12 +31,14 @@ class TargetCell:
 
     async def look(self) -> None:
         """A heartbeat outlasts its host, so only one that changes counts."""
-        before, until_s = {it.incarnation: it.count for it in await self._beats()}, self._now()
+        before, until_s = {it.incarnation: it.count for it in await self._heartbeats()}, self._now()
         self.hosts = []
         while len(self.hosts) < len(before) and self._now() < until_s + SUSPECT_S:
             await asyncio.sleep(HEARTBEAT_S / 2)
-            beats = await self._beats()
-            self.hosts = [it for it in beats if it.count != before.get(it.incarnation, it.count)]
+            heartbeats = await self._heartbeats()
+            self.hosts = [
+                it for it in heartbeats if it.count != before.get(it.incarnation, it.count)
+            ]
         if not self.hosts:
             raise Unfit("none of its hosts is ready")
 
@@ -64,6 +66,8 @@ class TargetCell:
         if health.quota_bytes and used_bytes > FULL_SHARE * health.quota_bytes:
             raise Unfit(f"its ledger is over {FULL_SHARE:.0%} full")
 
-    async def _beats(self) -> list[Heartbeat]:
+    async def _heartbeats(self) -> list[Heartbeat]:
         (found,) = await self._ledger.read([Range.prefix(HEARTBEATS)])
-        return [beat for _, value in found if (beat := stored.decode(value, Heartbeat)).fit]
+        return [
+            heartbeat for _, value in found if (heartbeat := stored.decode(value, Heartbeat)).fit
+        ]

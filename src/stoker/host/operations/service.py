@@ -161,7 +161,7 @@ class Operations:
     def _leads(self) -> bool:
         """Whether it does the work that one host of a cell does. Two at once do no harm."""
         peers = self._peers
-        fit = (name for name, beat in peers.hosts.items() if not beat.draining)
+        fit = (name for name, heartbeat in peers.hosts.items() if not heartbeat.draining)
         first = min(fit, default="") or min(peers.hosts, default="")
         if not (leads := peers.confirmed and first == self._ctx.incarnation):
             self._servers.stand_down()

@@ -67,7 +67,7 @@ class _PeerHost:
     unanswered: int = 0
     ignored: int = 0
     """Unanswered chases during which it sent heartbeats through the ledger, and so was running."""
-    beats: int | None = None
+    heartbeats: int | None = None
     chases_max: int = CHASES_UNANSWERED_MAX
 
     @property
@@ -150,26 +150,28 @@ class Forwarder:
         reply: Answer = told.large or _decode_reply(told.reply)
         return reply
 
-    def chase(self, beats: Mapping[str, int], stalled: bool) -> int:
+    def chase(self, counts: Mapping[str, int], stalled: bool) -> int:
         """Call it every `CHASE_S`, with the count of each live host's heartbeats by address.
         Returns how many of them are unreachable. After a stall here, their answers may just be
         unread."""
-        for address in dict.fromkeys([*self._peers, *beats]):
+        for address in dict.fromkeys([*self._peers, *counts]):
             peer = self._peers[address]
-            if address not in beats and not peer.asked:
+            if address not in counts and not peer.asked:
                 del self._peers[address]
                 continue
             chase = Chase([id for id in peer.asked if id <= peer.chased_id], peer.chased_id)
             if not stalled:
-                peer.ignored += peer.unanswered > 0 and beats.get(address, peer.beats) != peer.beats
+                peer.ignored += (
+                    peer.unanswered > 0 and counts.get(address, peer.heartbeats) != peer.heartbeats
+                )
                 peer.unanswered += 1
-            peer.chased_id, peer.beats = self._last_id, beats.get(address)
+            peer.chased_id, peer.heartbeats = self._last_id, counts.get(address)
             if peer.unreachable:
                 peer.fail(list(peer.asked), Unavailable, _UNREACHABLE)
             elif peer.unanswered > peer.chases_max:
                 peer.fail(chase.ids, Unavailable, "the session's host did not answer")
             self._endpoint.send(address, chase)
-        return sum(self._peers[address].unreachable for address in beats)
+        return sum(self._peers[address].unreachable for address in counts)
 
     def on_told(self, address: str, told: Told) -> None:
         if (peer := self._peers.get(address)) is not None:

@@ -208,13 +208,13 @@ class RequestRouter:
         while True:
             slept_s = now()
             await asyncio.sleep(CHASE_S)
-            beats = {beat.address: beat.count for beat in self._peers.others()}
-            unreached = self._forwarder.chase(beats, stalled=now() - slept_s > 2 * CHASE_S)
-            self._peers.cut_off = unreached > len(beats) - unreached + 1
+            counts = {heartbeat.address: heartbeat.count for heartbeat in self._peers.others()}
+            unreached = self._forwarder.chase(counts, stalled=now() - slept_s > 2 * CHASE_S)
+            self._peers.cut_off = unreached > len(counts) - unreached + 1
 
     def _require_ledger(self) -> None:
-        if not (heartbeat := self._peers.heartbeat).confirmed:
-            raise Unavailable(heartbeat.trouble)
+        if not (monitor := self._peers.monitor).confirmed:
+            raise Unavailable(monitor.trouble)
 
     async def _list(self, query: rq.ListSessions) -> rq.SessionList:
         """A long page takes several rounds. Asked at once, every host would send a whole one."""
@@ -283,7 +283,7 @@ class RequestRouter:
         """The hosts' replies, this one's first, and how many shards they should cover."""
         answers = await asyncio.gather(
             self.answer(request, own=True),
-            *(self._ask_host(beat.address, request) for beat in self._peers.others()),
+            *(self._ask_host(heartbeat.address, request) for heartbeat in self._peers.others()),
         )
         replies = [answer for answer in answers if answer is not None]
         return replies, len(self._ownership.here) if all(answers) else None

@@ -154,10 +154,10 @@ class SessionService:
         in_time = await shard.wait(id, COMMIT_WAIT_S, commit=True)
         _require_owned(shard)
         if not in_time:
-            heartbeat = self._peers.heartbeat
-            if heartbeat.confirmed and id in shard.log.queues.backlog:
+            monitor = self._peers.monitor
+            if monitor.confirmed and id in shard.log.queues.backlog:
                 raise Unavailable(f"session {id!r} has large values that are still being written")
-            raise Unavailable(heartbeat.trouble)
+            raise Unavailable(monitor.trouble)
 
     async def _await_replay(
         self, shard: Shard, session: SessionState, wait_s: float = STATUS_WAIT_S

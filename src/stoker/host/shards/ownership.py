@@ -49,7 +49,7 @@ class ShardHolder(Protocol):
     def lose(self, shard: int) -> None: ...
 
 
-class _Beaten(NamedTuple):
+class _HeartbeatReads(NamedTuple):
     versions: Items
     owners: set[str]
     """Those that heads were known to name before the heartbeat. A host sends one before it takes a
@@ -90,8 +90,8 @@ class Ownership:
         return self._ctx.node.cell if shard in self.here else self._heads.other_cell(shard)
 
     def owner_address(self, shard: int) -> str | None:
-        beat = self._peers.hosts.get(self._heads.owner(shard)) if shard in self.here else None
-        return beat.address if beat else None
+        heartbeat = self._peers.hosts.get(self._heads.owner(shard)) if shard in self.here else None
+        return heartbeat.address if heartbeat else None
 
     async def prove(self, wait_s: float) -> bool:
         """Whether the ledger has shown in time that the shards which this host then still runs
@@ -108,29 +108,31 @@ class Ownership:
     async def run(self) -> None:
         """Send heartbeats, and tend the shards. Reading or taking thousands of heads can outlast
         the others' timeouts, so the heartbeats never wait for that."""
-        latest: asyncio.Queue[_Beaten] = asyncio.Queue(1)
+        latest: asyncio.Queue[_HeartbeatReads] = asyncio.Queue(1)
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._beat(latest))
+            group.create_task(self._send_heartbeats(latest))
             while True:
                 with suppress(LedgerUnavailable):
                     await self._tend(await latest.get())
 
-    async def _beat(self, latest: asyncio.Queue[_Beaten]) -> None:
+    async def _send_heartbeats(self, latest: asyncio.Queue[_HeartbeatReads]) -> None:
         peers, poked = self._peers, self._poked
         while True:
             poked.clear()
             before, owners = peers.hosts, {"", *self._heads.owned}
             try:
-                found = await peers.beat(VERSIONS)
+                found = await peers.send_heartbeat(VERSIONS)
             except LedgerUnavailable:
                 await asyncio.sleep(HEARTBEAT_S / 4)
                 continue
             hosts = peers.hosts
-            if before.keys() != hosts.keys() or any(beat.recovering for beat in hosts.values()):
+            if before.keys() != hosts.keys() or any(
+                heartbeat.recovering for heartbeat in hosts.values()
+            ):
                 self._stirred_s = self._now()
             if latest.full():
                 latest.get_nowait()
-            latest.put_nowait(_Beaten(found, owners))
+            latest.put_nowait(_HeartbeatReads(found, owners))
             with suppress(TimeoutError):
                 async with asyncio.timeout(HEARTBEAT_S):
                     await poked.wait()
@@ -145,13 +147,13 @@ class Ownership:
         self._stirred_s = self._now()
         self._on_moved(moved)
 
-    async def _tend(self, beaten: _Beaten) -> None:
+    async def _tend(self, reads: _HeartbeatReads) -> None:
         me, heads = self._ctx.incarnation, self._heads
-        heartbeat = self._peers.heartbeat
-        if not all(beat.writes_versions for beat in heartbeat.hosts.values()):
+        monitor = self._peers.monitor
+        if not all(heartbeat.writes_versions for heartbeat in monitor.hosts.values()):
             heads.forget_versions()
-        await heads.catch_up(beaten.versions)
-        if not self._peers.may_own or heads.owned.keys() - beaten.owners - heartbeat.hosts.keys():
+        await heads.catch_up(reads.versions)
+        if not self._peers.may_own or heads.owned.keys() - reads.owners - monitor.hosts.keys():
             return
         hosts = self._peers.candidates()
         lacks = placement.needs({name: len(its) for name, its in heads.owned.items()}, hosts)
@@ -170,7 +172,7 @@ class Ownership:
         me, now = self._ctx.incarnation, self._now()
         calm_s = now - max(self._stirred_s, self._round_s)
         if me in lacks:
-            stretch = self._peers.heartbeat.detector.limit_s(now) / SUSPECT_S
+            stretch = self._peers.monitor.detector.limit_s(now) / SUSPECT_S
             gap_s = HEARTBEAT_S / 2 if now - self._round_s < DRAIN_GAP_MAX_S else BALANCE_GAP_S
             due = calm_s > gap_s * stretch and placement.next_giver(lacks) == me
         elif self._holder.draining():
