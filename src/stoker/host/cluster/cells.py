@@ -82,12 +82,14 @@ class Cells:
                 self._failed_s[address], trouble = self._now(), str(error)
         raise Unavailable(f"in cell {cell}, {trouble}")
 
-    async def ask_all(self, request: Request) -> dict[int, Reply | StokerError]:
+    async def ask_all(
+        self, request: Request, wait_s: float = ANSWER_WAIT_S
+    ) -> dict[int, Reply | StokerError]:
         """The reply of every other cell, or what went wrong."""
 
         async def ask(cell: int) -> tuple[int, Reply | StokerError]:
             try:
-                async with asyncio.timeout(ANSWER_WAIT_S):
+                async with asyncio.timeout(wait_s):
                     return cell, cast(Reply, await self.ask(cell, request))
             except (ShardMoved, TimeoutError):
                 return cell, Unavailable(f"cell {cell} did not answer")

@@ -1,6 +1,7 @@
 """Whether a tenant has used up a budget of tokens. It is asked only as new work arrives."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -12,13 +13,13 @@ from stoker.protocol.operations import Used
 from stoker.settings import Tenants
 
 FRESH_S = 2.0
-WAIT_S = 1.0
-"""The wait for a newer reading. Then the last one counts, so a lost cell refuses nobody."""
+WAIT_S, CELLS_WAIT_S = 1.0, 0.8
+"""The wait for a newer reading, and for other cells' parts of it. A lost cell refuses nobody."""
 
 
 @dataclass(slots=True)
 class _Reading:
-    by_day: dict[date, int] = field(default_factory=dict)
+    by_day: Counter[date] = field(default_factory=Counter)
     read_s: float = -inf
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
 
@@ -65,10 +66,11 @@ class Budgets:
             if now() >= reading.read_s + FRESH_S:
                 with suppress(Unavailable, TimeoutError):
                     rows = await asyncio.wait_for(self._read_month(name), WAIT_S)
-                    reading.by_day = by_day = dict[date, int]()
+                    # Usage only grows, so a lower total lacks some cell's part.
+                    by_day = Counter[date]()
                     for row in rows:
                         assert row.day is not None
-                        tokens = row.prompt_tokens + row.output_tokens
-                        by_day[row.day] = by_day.get(row.day, 0) + tokens
+                        by_day[row.day] += row.prompt_tokens + row.output_tokens
+                    reading.by_day |= by_day
                 reading.read_s = now()
         return reading.by_day

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from stoker.context import NodeContext
 from stoker.errors import StokerError, Unavailable
-from stoker.host.cluster.cells import Cells
+from stoker.host.cluster.cells import ANSWER_WAIT_S, Cells
 from stoker.host.cluster.peers import Peers
-from stoker.host.operations.budgets import Budgets
+from stoker.host.operations.budgets import CELLS_WAIT_S, Budgets
 from stoker.host.operations.deploy_watch import DeployWatch
 from stoker.host.operations.servers import ServerAdmin
 from stoker.host.operations.tenants import TenantAdmin
@@ -116,7 +116,8 @@ class Operations:
         return reply
 
     async def _ask_cells(self, request: op.Operation, whole: bool) -> list[object]:
-        own, others = await asyncio.gather(self.answer(request), self._cells.ask_all(request))
+        asking = self._cells.ask_all(request, ANSWER_WAIT_S if whole else CELLS_WAIT_S)
+        own, others = await asyncio.gather(self.answer(request), asking)
         for part in others.values():
             if whole and isinstance(part, StokerError):
                 raise part

@@ -321,12 +321,13 @@ class SessionService:
         digest, what = message_digest(request.value), f"question {number} of {session.name!r}"
         if request.stream:
             rt.handle(events.Listen(session))
-        checked = None
+        checked, proposed = None, False
         while (first := history.message_ids.get(answer_id(number))) is None:
             _require_resident(shard, session)
             if (asked := history.questions.get(number)) is None:
                 raise Conflict(f"{what} is not open: it was withdrawn, or was never asked")
-            self._check_room(session, request)
+            if not proposed or session.finishing:  # No refusal for room may follow an answer.
+                self._check_room(session, request)
             rt.handle(events.Wake(session))
             if (tree := session.tree) is None:
                 raise Conflict(f"{what} cannot be answered until the parked session is resumed")
@@ -343,6 +344,7 @@ class SessionService:
                 checked = future
             else:
                 rt.handle(events.AnswerRequested(future, number, request.value, digest))
+                proposed = True
         if not is_same_message(first, digest):
             raise Conflict(f"{what} already has another answer, and only the first counts")
 
