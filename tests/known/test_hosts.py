@@ -4,17 +4,9 @@ import asyncio
 
 import pytest
 
+from tests.host import test_ledger_space as space
 from tests.host.rig import make_app, simulated
 from tests.host.test_absent_nodes import restart_all_on
-from tests.host.test_ledger_space import (
-    PHASES_S,
-    QUOTA,
-    TENANTS,
-    limit_ledger,
-    open_together,
-    settle,
-    used,
-)
 
 
 def known(reason):
@@ -37,14 +29,7 @@ async def test_the_last_host_of_a_rollback_drains_at_once(c):
 
 @known("each host takes values that the others have yet to see")
 def test_a_tenant_with_large_values_stops_below_four_fifths_of_the_quota():
-    @simulated(tenants=TENANTS)
-    async def fill(c, phase_s):
-        await limit_ledger(c)
-        await asyncio.sleep(phase_s)
-        await c.user.open("mirror", {}, tenant="quiet")
-        await open_together(c, "keeper", {"size": 1_000_000}, 24)
-        await settle(c)
-        assert used(c) < 0.8 * QUOTA
-
-    for phase_s in PHASES_S:
-        fill(phase_s=phase_s)
+    for phase_s in space.PHASES_S:
+        space.test_a_tenant_that_fills_its_share_stops_only_itself(
+            agent="keeper", args={"size": 1_000_000}, count=24, phase_s=phase_s, most=0.8
+        )
