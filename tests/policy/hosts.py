@@ -1,6 +1,6 @@
 """A dispatcher that is told what a host would tell it."""
 
-from stoker.policy.default.gate import SANDBOX_TOLERANCE
+from stoker.policy.default.concurrency import SANDBOX_TOLERANCE
 from stoker.policy.interface import AgentInfo, StepInfo, TurnInfo
 from stoker.protocol.signals import Allowance, Directive, Instance, Load, PoolPlan
 from tests.policy.rig import AWARE, chat, ok, setting

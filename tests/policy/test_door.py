@@ -4,7 +4,7 @@ from heapq import heappop, heappush
 
 import pytest
 
-from stoker.policy.default.door import MOMENT_S, WAITERS_MAX
+from stoker.policy.default.admission import MOMENT_S, WAITERS_MAX
 from tests.policy.hosts import Host
 
 

@@ -83,6 +83,59 @@ def test_no_turn_waits_over_a_minute_while_the_servers_cope():
     assert not held
 
 
+def starving(turns=1):
+    """Wide turns are held, and the pool stays over its limit, as when other turns pass them."""
+    host, _ = full_host(cached=True, pressure=1.5)
+    return host, [[step := begin(host), host.call(step.agent, "tool")] for _ in range(turns)]
+
+
+def pass_time(host, seconds, limit):
+    """Others keep the line moving, so that only a stall lets a turn go."""
+    host.now += seconds
+    host.limit(limit, cached=True, pressure=1.5)
+    host.dispatcher._limiter.pools["sandbox"].common.moved_s = host.now
+    return host.release()
+
+
+def test_a_turn_with_no_step_for_five_minutes_cuts_in_with_one_agent():
+    host, (steps,) = starving()
+    assert not pass_time(host, 290, 9.5)
+    assert pass_time(host, 10, 9.5) == steps[:1]
+    assert not pass_time(host, 10, 9.5)
+
+
+def test_a_turn_that_has_cut_in_goes_back_in_line_at_a_long_step():
+    host, _ = full_host()
+    step = begin(host)
+    for _ in range(5):
+        assert pass_time(host, 301, 9.5) == [step]
+        host.finish(step, 3.0)
+        step = host.call(step.agent, "tool")
+        assert step.instance is None
+
+
+def test_stalled_turns_never_take_a_pool_over_a_tenth_past_its_limit():
+    host, _ = starving(20)
+    assert len(pass_time(host, 301, 10)) == 1
+    assert not pass_time(host, 100, 10)
+
+
+def test_no_session_is_admitted_past_a_stalled_turn_however_long_it_has_waited():
+    host, _ = starving(20)
+    pass_time(host, 301, 10)
+    assert host.dispatcher.admit("tenant", "job", 5000.0, host.now)
+
+
+def test_a_turn_that_may_end_in_seconds_is_held_only_far_past_the_limit():
+    for limit, held in (9, False), (7, True):
+        host = Host()
+        host.teach("tool", 3.0, 2, "brief")
+        for _ in range(10):
+            host.call(host.agent(), "tool")
+        host.limit(limit)
+        assert (begin(host, "brief").instance is None) is held
+
+
 def test_an_endless_turn_waits_at_under_one_step_in_a_hundred():
     host, _ = full_host(cached=True)
     agent, holds = host.agent(host.turn(root="chatty")), 0

@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import astuple
 
-from stoker.policy.default.fit import Fit, Work
+from stoker.policy.default.fit import EngineWork, Fit
 from stoker.protocol.signals import Load
 from tests.policy.server import Server, chat, message
 
@@ -33,8 +33,8 @@ def test_costs_are_learnt_from_replies(engine, stalls):
 def test_no_replies_however_odd_make_a_cost_or_a_speed_negative(replies):
     fit = Fit()
     for k, tokens, seconds in replies * 5:
-        own = Work(tokens, tokens, tokens * k, k, k * k / 2, 1, k, k)
-        fit.learn(own, Work(prefilled_k=k), seconds)
+        own = EngineWork(tokens, tokens, tokens * k, k, k * k / 2, 1, k, k)
+        fit.learn(own, EngineWork(prefilled_k=k), seconds)
     assert all(0 < value < 1e3 for value in astuple(fit.costs)) and fit.pace > 0
 
 

@@ -10,7 +10,7 @@ import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.errors import Refused
-from stoker.policy.default.gate import SANDBOX_TOLERANCE
+from stoker.policy.default.concurrency import SANDBOX_TOLERANCE
 from stoker.policy.default.policy import TwoLevelPolicy
 from stoker.policy.default.shadow import ShadowCache
 from stoker.protocol import requests as rq

@@ -1,4 +1,4 @@
-"""A whole, plain policy to subclass: no door or gate, least loaded, first come, first served."""
+"""A whole, plain policy to subclass: it refuses and holds nothing, and goes by load and arrival."""
 
 from __future__ import annotations
 

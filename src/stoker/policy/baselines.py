@@ -1,4 +1,4 @@
-"""The two policies that `aware` is measured against. Both are FIFO and LRU, with no gate."""
+"""The two policies that `aware` is measured against. Both are FIFO and LRU, and hold nothing."""
 
 from stoker.policy.base import BaseDispatcher, Parts
 from stoker.policy.interface import StepInfo

@@ -98,7 +98,7 @@ class Advising(NamedTuple):
 
 
 class Dispatcher(Protocol):
-    """On each host: the door, the gate and routing."""
+    """On each host: admission, holding and routing."""
 
     def instance_up(self, instance: Instance, now: float) -> None: ...
     def instance_down(self, name: str, now: float) -> None:

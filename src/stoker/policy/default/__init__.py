@@ -1,8 +1,8 @@
 """The default policy, `aware`. It learns costs, durations and speeds by watching.
 
-On each host, `dispatcher` follows the turns, keeps the `tallies`, and asks the `door`, the `gate`
-and `placement`. The global controller's `planner` turns the hosts' and instances' reports into
-`tables` and `limits`. Each local controller runs `models` or `sandboxes`.
+On each host, `dispatcher` follows the turns, and asks `admission`, `concurrency` and `placement`.
+The global controller's `planner` turns the hosts' and instances' reports into `tables` and
+`limits`. Each local controller runs `models` or `sandboxes`.
 
 Every time in this package is in the workload's seconds: see `stoker.policy.scaled`.
 """

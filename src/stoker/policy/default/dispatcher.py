@@ -1,4 +1,4 @@
-"""The host's level: it follows each turn, and asks the door, the gate and placement."""
+"""The host's level: it follows each turn, and decides what is admitted, held and sent where."""
 
 from __future__ import annotations
 
@@ -9,13 +9,13 @@ from math import inf
 from stoker.config import SANDBOX_POOL
 from stoker.policy.baselines import StickyDispatcher
 from stoker.policy.default import SHORT_S
-from stoker.policy.default.door import Door
+from stoker.policy.default.admission import AdmissionPolicy
+from stoker.policy.default.concurrency import ConcurrencyLimiter
 from stoker.policy.default.durations import Durations
-from stoker.policy.default.gate import Gate
 from stoker.policy.default.options import Options
 from stoker.policy.default.placement import Placement
 from stoker.policy.default.planner import GlobalPlanner
-from stoker.policy.default.progress import LIGHT_STEPS, AgentProgress, StepProgress, TurnProgress
+from stoker.policy.default.progress import AgentProgress, StepProgress, TurnProgress
 from stoker.policy.default.tables import (
     AGENTS,
     FIRST,
@@ -36,9 +36,8 @@ DIRECTIVE_LIFE_S = 3.0
 """In real seconds. A host that has had no directive for so long plans by its own figures."""
 TALLIES_EVERY_S = 2.0
 REPLIES_REMEMBERED = 4000
-LIGHT_SESSIONS_MAX = 65_536
 HELD = Advice(ranks=((0.0, 0.004),), wait_s=250.0, working=False)
-"""A wait at the gate tends to last minutes."""
+"""A hold tends to last minutes."""
 _UNSEEN = Wait()
 
 
@@ -47,13 +46,12 @@ class HostDispatcher(StickyDispatcher):
         super().__init__(setting)
         self._options = Options.read(setting.options)
         self._durations = Durations()
-        self._gate = Gate(setting.weights, self._durations)
-        self._door = Door(self._gate, setting.weights)
+        self._limiter = ConcurrencyLimiter(setting.weights, self._durations)
+        self._admission = AdmissionPolicy(self._limiter, setting.weights)
         self._placement = Placement(self.fleet, self._options)
         self._tallies = Tallies()
         self._tables: OrderedDict[str, Table] = OrderedDict()
         self._replies: defaultdict[str, Histogram] = defaultdict(Histogram)
-        self._light: OrderedDict[str, bool] = OrderedDict()
         self._own_planner: GlobalPlanner | None = None
         self._share = 1.0
         self._directed_s = self._tallied_s = -inf
@@ -70,12 +68,12 @@ class HostDispatcher(StickyDispatcher):
             self._follow(directive, now)
 
     def summary(self, share: float, sessions: int, now: float) -> Summary:
-        self._share, gate = max(share, 1e-3), self._gate
+        self._share, limiter = max(share, 1e-3), self._limiter
         self._placement.review(SANDBOX_POOL, self._share, now)
-        self._door.tick(self._share, bool(self.fleet.pools.get(SANDBOX_POOL)), now)
+        self._admission.tick(self._share, bool(self.fleet.pools.get(SANDBOX_POOL)), now)
         summary = Summary(
-            self.setting.node, round(gate.running), len(gate.held), self._door.waiting,
-            share=self._share, pools={pool: gate.demand(pool, now) for pool in gate.pools},
+            self.setting.node, round(limiter.running), len(limiter.held), self._admission.waiting,
+            share=self._share, pools={pool: limiter.demand(pool, now) for pool in limiter.pools},
         )  # fmt: skip
         if now >= self._tallied_s + TALLIES_EVERY_S:
             self._tallied_s, summary.tallies = now, dict(self._tallies.by_kind)
@@ -90,14 +88,14 @@ class HostDispatcher(StickyDispatcher):
         return summary
 
     def _follow(self, directive: Directive, now: float) -> None:
-        self._gate.follow(directive.pools, self._share, now)
+        self._limiter.follow(directive.pools, self._share, now)
         for kind, table in directive.tables.items():
             remember(self._tables, kind, table, 8 * KINDS_MAX)
 
     # Sessions, turns and agents
 
     def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
-        return self._door.admit(tenant, root, waited_s, now) if self._options.door else 0.0
+        return self._admission.admit(tenant, root, waited_s, now) if self._options.door else 0.0
 
     def turn_began(self, turn: TurnInfo, now: float) -> None:
         turn.notes = TurnProgress(turn.tenant, turn.began_s * self.setting.speed)
@@ -105,27 +103,25 @@ class HostDispatcher(StickyDispatcher):
     def turn_ended(self, turn: TurnInfo, finished: bool, now: float) -> None:
         progress: TurnProgress = turn.notes
         progress.booked = 0
-        self._gate.recount(progress)
-        self._door.turn_ended(turn, bool(progress.kind), now)
+        self._limiter.recount(progress)
+        self._admission.turn_ended(turn, bool(progress.kind), now)
         if progress.kind:
             progress.tally.turns += 0.5
         if finished and progress.steps and not turn.recovered:
             progress.tally.floors.add(progress.floor_s)
-            self._gate.close(progress, now)
-            if progress.steps < LIGHT_STEPS < progress.table.steps:
-                remember(self._light, turn.session, True, LIGHT_SESSIONS_MAX)
+            self._limiter.close(progress, now)
 
     def agent_began(self, agent: AgentInfo, now: float) -> None:
         parent: AgentProgress | None = agent.parent.notes if agent.parent else None
         follows = parent is not None and self._options.dependencies
         agent.notes = AgentProgress(agent.turn.notes, parent.path_s if parent and follows else 0.0)
         if parent and parent.running and not parent.outstanding:
-            self._gate.rest(parent)
+            self._limiter.rest(parent)
             self._wait(parent, AGENTS)
 
     def agent_ended(self, agent: AgentInfo, finished: bool, now: float) -> None:
         progress: AgentProgress = agent.notes
-        self._gate.rest(progress)
+        self._limiter.rest(progress)
         if agent.parent is None:
             self._wait(progress, USER)
         elif self._options.dependencies:
@@ -136,45 +132,43 @@ class HostDispatcher(StickyDispatcher):
 
     def step_ready(self, step: StepInfo, now: float) -> bool:
         agent: AgentProgress = step.agent.notes
-        turn, gate = agent.turn, self._gate
+        turn, limiter = agent.turn, self._limiter
         if not turn.kind:
             self._open(step, turn, now)
         if step.pool not in turn.used:
             turn.used.append(step.pool)
             turn.tally.pools[step.pool] = turn.tally.pools.get(step.pool, 0.0) + 1
-            self._door.uses(step.agent.turn, step.pool)
+            self._admission.uses(step.agent.turn, step.pool)
             if step.pool not in turn.pools:
-                gate.join(turn, step.pool)
+                limiter.join(turn, step.pool)
         if step.stateful:
-            self._door.methods[turn.tenant, step.agent.turn.root] += 1
+            self._admission.methods[turn.tenant, step.agent.turn.root] += 1
         name = OPENING if not turn.steps else step.name if step.agent.steps_done else FIRST
         step.notes = StepProgress(agent.path_s or turn.inherited_s, name)
         if (transcript := step.transcript) is not None:
             known = transcript.sizes[self._placement.known_count(step, transcript)]
-            per_byte = gate.pools[step.pool].plan.costs.k_per_byte
+            per_byte = limiter.pools[step.pool].plan.costs.k_per_byte
             step.notes.new_k = (transcript.sizes[-1] - known) * per_byte
             if agent.waits_for:
                 _waited(turn, agent.waits_for, now - agent.left_s)
                 agent.waits_for = ""
         if step.instance is not None:
             self._count_sent(step)
-        elif self._options.gate and gate.holds(step, now):
+        elif self._options.gate and limiter.holds(step, now):
             chat, home = (step.chat, step.home) if step.chat else (agent.chat, agent.home)
             if chat and home:
                 self._advice.append(Advising(home, chat, HELD))
             return False
-        gate.start(step)
+        limiter.start(step)
         return True
 
     def place(self, step: StepInfo, now: float) -> str | None:
         if not self._options.routing:
             return super().place(step, now)
         agent: AgentProgress = step.agent.notes
-        plan = self._gate.pools[step.pool].plan
+        plan = self._limiter.pools[step.pool].plan
         if step.transcript is not None:
-            line = self._gate.pools[step.pool].line(agent.turn.tenant)
-            level = max(line.level, line.door_level)
-            member = self._placement.chat(step, step.transcript, plan, level, now)
+            member = self._placement.chat(step, step.transcript, plan, now)
             if member and step.chat and step.home and step.home != member.instance.name:
                 self.chat_ended(step.chat, step.home, now)
         elif step.stateful:
@@ -193,7 +187,7 @@ class HostDispatcher(StickyDispatcher):
         )  # fmt: skip
         hint.length, hint.expected_s = self._durations.describe(step, turn.kind)
         if step.transcript is not None:
-            costs = self._gate.pools[step.pool].plan.costs
+            costs = self._limiter.pools[step.pool].plan.costs
             k = step.transcript.sizes[-1] * costs.k_per_byte
             hint.new_s = costs.prefill(max(k - step.notes.new_k, 0.0), k)
             hint.floor_s = max(turn.floor_s, path_s + hint.new_s)
@@ -203,13 +197,13 @@ class HostDispatcher(StickyDispatcher):
 
     def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
         self._count_gone(step)
-        self._gate.end(step)
+        self._limiter.end(step)
         if step.stateful:
-            self._door.methods[step.agent.turn.tenant, step.agent.turn.root] -= 1
+            self._admission.methods[step.agent.turn.tenant, step.agent.turn.root] -= 1
         if result is None:
             return
         agent: AgentProgress = step.agent.notes
-        turn, timing, plan = agent.turn, result.timing, self._gate.pools[step.pool].plan
+        turn, timing, plan = agent.turn, result.timing, self._limiter.pools[step.pool].plan
         turn.steps += 1
         agent.gathering = False
         if result.status is not OK:
@@ -225,7 +219,7 @@ class HostDispatcher(StickyDispatcher):
                 if alone_s <= SHORT_S and plan.costs.stall < 0.5:
                     service_s = _on_a_lane(timing, plan)
         if alone_s <= SHORT_S:
-            self._gate.time_short(step.pool, timing, service_s)
+            self._limiter.time_short(step.pool, timing, service_s)
         count_steps(turn.tally, step.notes.name, 1, alone_s <= SHORT_S)
         self._durations.ran(step, turn.kind, alone_s)
         if (path_s := step.notes.path_s + alone_s) > agent.path_s:
@@ -233,11 +227,11 @@ class HostDispatcher(StickyDispatcher):
             turn.floor_s = max(turn.floor_s, path_s)
 
     def released(self, now: float) -> Sequence[StepInfo]:
-        return list(self._gate.release(now)) if self._gate.held else ()
+        return list(self._limiter.release(now)) if self._limiter.held else ()
 
     def _open(self, step: StepInfo, turn: TurnProgress, now: float) -> None:
         """Its first step shows its kind. Work done elsewhere is taken to have gone as usual."""
-        info, plan = step.agent.turn, self._gate.pools[step.pool].plan
+        info, plan = step.agent.turn, self._limiter.pools[step.pool].plan
         turn.kind, turn.tally = self._tallies.open_turn(step, self._tables)
         turn.table = self._tables.get(turn.kind, turn.table)
         if info.made_tokens and step.transcript is not None:
@@ -247,13 +241,12 @@ class HostDispatcher(StickyDispatcher):
             turn.inherited_s = turn.floor_s = (now - turn.began_s) / plan.slowness
         else:
             turn.booked = 0 if step.agent.parent else round(turn.table.width)
-            turn.light = self._light.pop(info.session, False)
-            self._gate.open(turn)
+            self._limiter.open(turn)
         for pool in turn.table.pools:
-            self._gate.join(turn, pool)
+            self._limiter.join(turn, pool)
         if info.idle_s and step.home:
             _waited(turn, USER, info.idle_s * self.setting.speed)
-        turn.refused_s = self._door.turn_opened(info)
+        turn.refused_s = self._admission.turn_opened(info)
 
     def _wait(self, agent: AgentProgress, name: str, expected_s: float = 0.0) -> None:
         """Tell its chat's server what the chat waits for, unless that takes only a moment."""

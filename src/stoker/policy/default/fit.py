@@ -24,7 +24,7 @@ TEMPLATE_BYTES = 150
 _PRIOR = astuple(PRIOR)[:-1]
 
 
-class Work(NamedTuple):
+class EngineWork(NamedTuple):
     """Amounts of work, each of which one coefficient of `Costs` prices."""
 
     steps: float = 0.0
@@ -45,7 +45,7 @@ class Sent(NamedTuple):
     prefill_s: float = 0.0
     """The prefill that was ahead of it, and its own."""
     decoding_k: float = 0.0
-    before: Work = Work()
+    before: EngineWork = EngineWork()
     """All that the engine had been given by then."""
 
 
@@ -57,7 +57,7 @@ def _prefill(start_k: float, end_k: float) -> _Prefill:
     return end_k - start_k, (end_k * end_k - start_k * start_k) / 2, 1.0, end_k
 
 
-def _terms(costs: Costs, own: Work, others: Work) -> list[float]:
+def _terms(costs: Costs, own: EngineWork, others: EngineWork) -> list[float]:
     """The seconds of a request that depend on each coefficient. The last is for `stall`, and its
     seconds are among the others."""
     prices = astuple(costs)
@@ -93,7 +93,7 @@ class Fit:
         self._k, self._bytes = 0.99 * self._k + k, 0.99 * self._bytes + size + TEMPLATE_BYTES
         self.costs = replace(self.costs, k_per_byte=self._k / self._bytes)
 
-    def learn(self, own: Work, others: Work, took_s: float) -> None:
+    def learn(self, own: EngineWork, others: EngineWork, took_s: float) -> None:
         self.samples += 1
         terms = _terms(self.costs, own, others)
         expected_s = sum(terms[:-1])
@@ -134,7 +134,7 @@ class Engine:
         self._decoded = self._decoded_k = 0.0
         self._prefilled: tuple[float, ...] = (0.0,) * 4
         self._at_s = self._unanswered_s = self._merit = 0.0
-        self._lesson: tuple[Sent, Work, _Prefill, int, float] | None = None
+        self._lesson: tuple[Sent, EngineWork, _Prefill, int, float] | None = None
 
     def advance(self, now: float) -> None:
         costs, passed_s, self._at_s = self.fit.costs, now - self._at_s, now
@@ -192,14 +192,16 @@ class Engine:
             return
         (sent, total, prefill, tokens, took_s), self._lesson = self._lesson, None
         self._merit = 0.0
-        during = Work(*map(sub, total, sent.before))
+        during = EngineWork(*map(sub, total, sent.before))
         steps = tokens + 0.5 * bool(self._decoders)  # It came in the middle of one.
         batch: tuple[float, float] = self._decoders, self.decoding_k
         if during.steps >= 1:
             batch = during.decoders / during.steps, during.decoded_k / during.steps
-        own = Work(steps, steps * batch[0], steps * batch[1], *prefill, prefill[-1] * (tokens > 1))
+        own = EngineWork(
+            steps, steps * batch[0], steps * batch[1], *prefill, prefill[-1] * (tokens > 1)
+        )
         if tokens > 1 or not during.requests:  # Others may or may not have shared a slice's step.
-            self.fit.learn(own, Work(0.0, 0.0, 0.0, *during[3:]), took_s)
+            self.fit.learn(own, EngineWork(0.0, 0.0, 0.0, *during[3:]), took_s)
 
-    def _total(self) -> Work:
-        return Work(self.steps, self._decoded, self._decoded_k, *self._prefilled)
+    def _total(self) -> EngineWork:
+        return EngineWork(self.steps, self._decoded, self._decoded_k, *self._prefilled)

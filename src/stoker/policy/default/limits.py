@@ -18,7 +18,7 @@ CALM = 0.5
 """Below this pressure there is room, whatever the averages say."""
 QUEUED = 1.1
 """With this much demand, any room is filled at once, by agents whose contexts have yet to grow. So
-the limit then rises only half as far, or it would swing."""
+the limit then rises only half as far towards full caches, or it would swing."""
 SLOTS_MAX, PREFILL_MAX = 0.88, 0.85
 """Beyond these shares of a pool's slots and time, the busier servers queue."""
 FILL_MAX, HARM_MAX = 0.95, 0.15
@@ -32,8 +32,6 @@ LANE_WARM = 0.55
 """A backlog on lanes that are less busy than this is only a burst of new chats."""
 LANE_BACKLOG_S, BACKLOG_S = 0.7, 30.0
 """On a lane every step may wait behind the backlog. Elsewhere only cold steps do."""
-FEW_PER_S = 0.02
-"""Late steps that are rarer than this say little."""
 
 
 class PoolLimit:
@@ -45,13 +43,7 @@ class PoolLimit:
         self._most = 0.0
 
     def update(
-        self,
-        plan: PoolPlan,
-        loads: Sequence[Load],
-        slots: int,
-        demand: Demand,
-        refusing: bool,
-        now: float,
+        self, plan: PoolPlan, loads: Sequence[Load], slots: int, demand: Demand, now: float
     ) -> None:
         # Steps that a fault has stalled are in no instance, and must not be taken for light ones.
         busy = max(sum(load.running + load.queued for load in loads), demand.steps / 2) / slots
@@ -62,13 +54,13 @@ class PoolLimit:
             busy = max(busy, fmean([load.memory_fill for load in loads]) * 1.1)
             # Agents that stand in a queue ask for no more prefill until they are served.
             served = max(1 - sum(load.queued for load in loads) / (running + 1), 0.3)
-            late = (demand.late_per_s + FEW_PER_S / 2) / (demand.bearable_per_s + FEW_PER_S)
-            caches = self._cache_pressure(plan, loads, served, late, now)
+            caches = self._cache_pressure(plan, loads, served, now)
             plan.pressure = max(busy / SLOTS_MAX, caches)
         usual = self._running.update(running / slots, now) * slots  # Instances come and go.
         pressure = self._pressure.update(plan.pressure, now)
         if plan.cached and pressure < 1 and queued:
-            pressure = sqrt(pressure)
+            growing = max(plan.cache_fill, fmean([load.memory_fill for load in loads]))
+            pressure = max(pressure, sqrt(min(pressure, growing)))
         limit = usual / pressure if usual and pressure else inf
         self._most = max(shown, self._most * FADING)
         size = max(slots, self._most)
@@ -79,7 +71,7 @@ class PoolLimit:
         plan.limit = max(min(limit, shown + max(1 - plan.pressure, 0.05) * size), 1.0)
 
     def _cache_pressure(
-        self, plan: PoolPlan, loads: Sequence[Load], served: float, late: float, now: float
+        self, plan: PoolPlan, loads: Sequence[Load], served: float, now: float
     ) -> float:
         """Misses and queues grow three or four times as fast as the agents, hence the roots."""
         if not (fitted := [load for load in loads if load.costs]):
@@ -90,13 +82,14 @@ class PoolLimit:
         backlog = fmean([min(load.backlog_s / most_s, 8.0) for load in fitted])
         backlog = self._backlog.update(backlog, now)
         prefill = fmean([load.prefill_busy for load in fitted])
+        waste = fmean([load.recompute for load in fitted])
+        misses = (waste / RECOMPUTE_MAX) ** (1 / 3)
         if stalls:
-            waste = fmean([load.recompute for load in fitted])
             memory = min(plan.cache_fill / FILL_MAX, (waste * plan.slowness / HARM_MAX) ** (1 / 3))
-            misses = max(backlog, (waste / RECOMPUTE_MAX) ** (1 / 3))
+            misses = max(backlog, misses)
         else:
             memory = min(plan.cache_fill / LANE_FILL_MAX, prefill / LANE_HOT)
-            misses = min(max(backlog, late) ** (1 / 5), prefill / LANE_WARM)
+            misses = min(max(backlog ** (1 / 5), misses), prefill / LANE_WARM)
         return float(max(memory, misses, prefill / served / PREFILL_MAX))
 
 

@@ -14,7 +14,7 @@ from stoker.policy.default.estimates import Mean, Rate
 from stoker.policy.default.fit import SETTLED, Engine, Sent
 from stoker.policy.default.moves import better_peer, is_crowded
 from stoker.policy.default.options import Options
-from stoker.policy.default.pacing import AHEAD_S, Pacer, Request
+from stoker.policy.default.pacing import AHEAD_S, PacedRequest, Pacer
 from stoker.policy.default.shadow import ShadowCache
 from stoker.policy.default.slots import Slots
 from stoker.policy.interface import CacheOrder, Cut, Job, Setting, Warm
@@ -43,7 +43,7 @@ _LEFT = Advice(ranks=((0.0, 0.0),), working=False)
 
 
 class ModelScheduler(BaseScheduler):
-    """A job's notes are its `Request`."""
+    """A job's notes are its `PacedRequest`."""
 
     def __init__(self, instance: Instance, setting: Setting) -> None:
         super().__init__(instance, setting)
@@ -58,9 +58,7 @@ class ModelScheduler(BaseScheduler):
         self._cache = ShadowCache(instance, ranked)
         self._engine = Engine()
         self._fit = self._engine.fit
-        self._pacer = Pacer(
-            self._engine, instance.cache_tokens / 1000, own and bool(options.yielding)
-        )
+        self._pacer = Pacer(self._engine, own and bool(options.yielding))
         self._cold: KeyedHeap[Job] = KeyedHeap()
         self._ready: dict[Job, float] = {}
         """Those that have a slot, and when each next asks the `Pacer`."""
@@ -68,8 +66,8 @@ class ModelScheduler(BaseScheduler):
         """Those that wait for a slot or for slices, and can still be on time."""
         self._leaving: dict[Job, str] = {}
         self._slicing: Job | None = None
-        self._running: dict[Request, None] = {}
-        self._warming: dict[int, Request] = {}
+        self._running: dict[PacedRequest, None] = {}
+        self._warming: dict[int, PacedRequest] = {}
         """By the `id` of the order, since two may be equal."""
         self._peers: Mapping[str, Load] = {}
         self._last_load = Load(instance.name)
@@ -98,7 +96,7 @@ class ModelScheduler(BaseScheduler):
         k = context.size_k(transcript, self._fit.costs.k_per_byte)
         done_k = cache.whole(min(cache.cached_k(context, transcript), k))
         due_s = self._pacer.due_s(hint, self._token_s.value, now)
-        job.notes = Request(context, transcript, hint, k, done_k, now, context.used_s, due_s)
+        job.notes = PacedRequest(context, transcript, hint, k, done_k, now, context.used_s, due_s)
         job.notes.may_slice, job.notes.sent = self._slices, Sent(now)
         job.notes.shared = len(context.heads) if context.held_k else 0
         self._jobs, self._jobs_k = self._jobs + 1, self._jobs_k + k
@@ -129,11 +127,11 @@ class ModelScheduler(BaseScheduler):
             self._ready[job] = now
             self._fresh.pop(job, None)
         for job, look_s in self._ready.items():
-            request: Request = job.notes
+            request: PacedRequest = job.notes
             if now >= look_s:
                 if not pacer.yields(request, pacer.todo_s(request), now):
                     del self._ready[job]
-                    job.engine_priority = self._send(request, request.k, True, now)
+                    self._send(request, request.k, True, now)
                     self._running[request] = None
                     self._share(request, now)
                     return job
@@ -142,7 +140,7 @@ class ModelScheduler(BaseScheduler):
         return None
 
     def finished(self, job: Job, result: Result | None, now: float) -> None:
-        request: Request = job.notes
+        request: PacedRequest = job.notes
         context, transcript, costs = request.context, request.transcript, self._fit.costs
         self._engine.ended(request.sent, now)
         timing = result.timing if result and result.status is OK else None
@@ -162,14 +160,16 @@ class ModelScheduler(BaseScheduler):
 
     def orders(self, now: float) -> Sequence[CacheOrder]:
         cache = self._cache
-        while self._refreshes_left and self._slots.free and (context := cache.to_refresh(now)):
+        # A refresh blocks a host tier's one loader, which pays only if a miss could ruin a turn.
+        worthwhile = self._slots.free and (self._pacer.plan.paced or not cache.tiered)
+        while worthwhile and self._refreshes_left and (context := cache.to_refresh(now)):
             k, whole = context.k or context.held_k, context.transcript
             if whole and (done_k := cache.whole(min(context.held_k, k - 0.001))) > 0:
                 transcript = whole.prefix(context.count + 1 if context.count else len(whole))
-                request = Request(context, transcript, Hint(), k, done_k, now, context.used_s)
+                request = PacedRequest(context, transcript, Hint(), k, done_k, now, context.used_s)
                 request.sent = self._engine.send(done_k, done_k, False, now)
                 self._refreshes_left -= 1
-                self._warm(request, done_k, 0)
+                self._warm(request, done_k)
         if not cache.orders:
             return ()
         orders, cache.orders = cache.orders, []
@@ -251,7 +251,7 @@ class ModelScheduler(BaseScheduler):
         assert self._jobs == self.instance.slots - self._slots.free + waiting
 
     def _queue(self, job: Job, now: float) -> None:
-        request: Request = job.notes
+        request: PacedRequest = job.notes
         from_s, width = request.came_s + request.setback_s, max(job.hint.width, 1)
         if self._pacer.slice_s(request):
             kin = 1 if request.context.count else width  # They wait for the same prefix.
@@ -279,12 +279,12 @@ class ModelScheduler(BaseScheduler):
                     self._slots.withdraw(job)
                 self._queue(job, now)
 
-    def _share(self, request: Request, now: float) -> None:
+    def _share(self, request: PacedRequest, now: float) -> None:
         """Cold jobs need not prefill the first messages that this request has just brought."""
         if (heads := len(request.context.heads)) > request.shared:
             request.shared = heads
             for job in list(self._cold)[-KIN_MAX:]:
-                other: Request = job.notes
+                other: PacedRequest = job.notes
                 done_k = self._cache.whole(self._cache.cached_k(other.context, other.transcript))
                 if done_k > other.done_k and job is not self._slicing:
                     other.done_k = min(done_k, other.k)
@@ -292,7 +292,7 @@ class ModelScheduler(BaseScheduler):
                     self._queue(job, now)
 
     def _serve_cold(self, job: Job, now: float) -> None:
-        request: Request = job.notes
+        request: PacedRequest = job.notes
         cache, prefill, done_k = self._cache, self._fit.costs.prefill, request.done_k
         self._engine.advance(now)
         slice_s = self._pacer.slice_s(request)
@@ -306,25 +306,24 @@ class ModelScheduler(BaseScheduler):
             more_k = slice_s / prefill(done_k, done_k + 1)
             more_k *= slice_s / prefill(done_k, done_k + more_k)
             end_k, self._slicing = done_k + max(cache.whole(more_k), cache.block_k), job
-            self._warm(request, end_k, self._send(request, end_k, False, now))
+            self._send(request, end_k, False, now)
+            self._warm(request, end_k)
 
-    def _send(self, request: Request, end_k: float, decodes: bool, now: float) -> int:
-        """Returns its priority in the engine."""
+    def _send(self, request: PacedRequest, end_k: float, decodes: bool, now: float) -> None:
         self._cache.fill(request.context, request.transcript, end_k, request.k, now)
         request.sent = self._engine.send(request.done_k, end_k, decodes, now)
         self._pacer.protect(request)
-        return self._pacer.priority(request) if self._options.priority else 0
 
-    def _warm(self, request: Request, end_k: float, priority: int) -> None:
+    def _warm(self, request: PacedRequest, end_k: float) -> None:
         """It ends just past a block's end, since an engine always computes the last token."""
         size = request.transcript.sizes[-1] * (end_k + self._cache.block_k / 16) / request.k
         cut = Cut(round(end_k * 1000) + 1, int(size) + 1)
-        order = Warm(request.context.chat, request.transcript, priority, cut)
+        order = Warm(request.context.chat, request.transcript, cut=cut)
         self._warming[id(order)] = request
         self._cache.pin(request.context)
         self._cache.orders.append(order)
 
-    def _sliced(self, request: Request, timing: Timing, now: float) -> bool:
+    def _sliced(self, request: PacedRequest, timing: Timing, now: float) -> bool:
         """Slices are of use only while each goes further, and finds the last one's work."""
         first, done_k = request.idle_since_s is not None, request.done_k
         cached_k = self._learn(request, timing)
@@ -336,7 +335,7 @@ class ModelScheduler(BaseScheduler):
             request.done_k = request.k  # The prompt was shorter than its bytes had suggested.
         return first or 2 * cached_k > done_k
 
-    def _learn(self, request: Request, timing: Timing) -> float:
+    def _learn(self, request: PacedRequest, timing: Timing) -> float:
         """Returns how much of the prompt was cached."""
         prefill, k, told = (
             self._fit.costs.prefill,

@@ -14,8 +14,6 @@ TOLL = 10
 """Prefill that is done twice delays about so many other requests."""
 BACKLOG_WEIGHT = 3
 """Slices go only between the others' steps, so a backlog takes several times its length."""
-NEEDED = 0.8
-"""At this pressure hosts may use slow lanes on purpose, so no step leaves one for being slow."""
 GAIN_S, GAIN_SHARE = 0.5, 0.15
 """A move must gain this much, since reports are a little old. Where no turn is in a hurry it must
 gain the share, since the chats that follow it leave their prefixes behind."""
@@ -31,12 +29,11 @@ def better_peer(
     mine: Load, peers: Iterable[Load], plan: PoolPlan, slots: int, kept_s: float
 ) -> str | None:
     """`mine` leaves the step out. `kept_s` is the prefill that a peer would have to do again."""
-    needed = plan.costs.stall < 0.5 and plan.pressure > NEEDED
 
     def cost_s(load: Load) -> float:
         replies_s = HORIZON_TOKENS * (plan.costs.step_s + load.decode_s)
         crowding = 2 * max((load.running + load.queued) / slots - 0.9, 0.0) + load.cache_fill / 4
-        slow = 1.0 if needed and load is mine else plan.slow.get(load.instance, 1.0)
+        slow = plan.slow.get(load.instance, 1.0)
         return (slow + crowding) * replies_s + (
             1 + BACKLOG_WEIGHT * plan.costs.stall
         ) * load.backlog_s

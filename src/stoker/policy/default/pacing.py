@@ -5,7 +5,7 @@ that. So a long prompt is sent in slices, and older turns yield while a young on
 """
 
 from dataclasses import dataclass
-from math import inf, log2
+from math import inf
 
 from stoker.policy.default import SHORT_S
 from stoker.policy.default.fit import Engine, Sent
@@ -30,15 +30,11 @@ STILL_S = 8.0
 """However many young turns come, a step that yields sends something this often."""
 STALL_MIN = 0.3
 """Where decoding hardly waits for prefills, nobody gains by another's yielding."""
-PRIORITY_MAX = 10
-"""SGLang pre-empts across a wider gap."""
-FULL = 0.9
-"""With running requests in this share of its memory, an engine makes new ones wait."""
 _UNSENT = Sent(0.0)
 
 
 @dataclass(slots=True, eq=False)
-class Request:
+class PacedRequest:
     """A step's prompt, or one that is being refreshed."""
 
     context: Context
@@ -63,12 +59,11 @@ class Request:
 
 
 class Pacer:
-    def __init__(self, engine: Engine, memory_k: float, yields: bool) -> None:
+    def __init__(self, engine: Engine, yields: bool) -> None:
         self.plan = PoolPlan()
         self._engine = engine
-        self._memory_k = memory_k
         self._yields = yields
-        self._young: dict[Request, tuple[float, float, float]] = {}
+        self._young: dict[PacedRequest, tuple[float, float, float]] = {}
         """Those that the engine is working on for young turns: the turn's floor at the engine's
         step 0, what it gains with each step, and when the turn began."""
         self._frailest, self._found_s = (inf, inf), -inf
@@ -78,30 +73,24 @@ class Pacer:
         One with much new text is not short."""
         return inf if hint.new_s > SHORT_S else now + 2 * self.plan.short_reply_tokens * token_s
 
-    def todo_s(self, request: Request) -> float:
+    def todo_s(self, request: PacedRequest) -> float:
         return self._engine.fit.costs.prefill(request.done_k, request.k)
 
-    def weighted_s(self, request: Request) -> float:
+    def weighted_s(self, request: PacedRequest) -> float:
         """Smith's rule: the least work goes first, weighted by how much its turn can bear."""
         return self.todo_s(request) * (2 + 0.4 * min(request.hint.floor_s, YOUNG_S))
 
-    def priority(self, request: Request) -> int:
-        """Priorities do not age, so where the engine's own queue may last, all go in order."""
-        if self._engine.decoding_k > FULL * self._memory_k or self._engine.owed_s > STILL_S:
-            return PRIORITY_MAX
-        return min(round(log2(1 + 20 * self.weighted_s(request))), PRIORITY_MAX)
-
-    def slice_s(self, request: Request) -> float:
+    def slice_s(self, request: PacedRequest) -> float:
         """The length of its next slice. 0: the rest is too short to be worth slicing."""
         intake_s = self._engine.fit.costs.request(request.done_k)
         slice_s = request.stride * max(SLICE_REQUESTS * intake_s, SLICE_MIN_S)
         return slice_s if request.may_slice and self.todo_s(request) > 1.5 * slice_s else 0.0
 
-    def is_overdue(self, request: Request, now: float) -> bool:
+    def is_overdue(self, request: PacedRequest, now: float) -> bool:
         """Slices have taken as long as the rest will. Any more would make a short step late."""
         return now >= request.due_s + self.todo_s(request)
 
-    def yields(self, request: Request, prefill_s: float, now: float) -> bool:
+    def yields(self, request: PacedRequest, prefill_s: float, now: float) -> bool:
         if not self._young or now >= min(request.due_s, request.sent.at_s + STILL_S):
             return False
         self._engine.advance(now)
@@ -112,7 +101,7 @@ class Pacer:
         older = request.hint.floor_s + self.todo_s(request) > OLDER * (floor_s + AHEAD_S)
         return older and harm_s + AHEAD_S > slack_s
 
-    def protect(self, request: Request) -> None:
+    def protect(self, request: PacedRequest) -> None:
         young = request.hint.floor_s < YOUNG_S and self.plan.paced
         fit = self._engine.fit
         if young and self._yields and fit.is_learnt and fit.costs.stall > STALL_MIN:
@@ -122,7 +111,7 @@ class Pacer:
             self._young[request] = floor_s, token_s, request.came_s - hint.age_s
             self._found_s = -inf
 
-    def forget(self, request: Request) -> None:
+    def forget(self, request: PacedRequest) -> None:
         if self._young.pop(request, None):
             self._found_s = -inf
 

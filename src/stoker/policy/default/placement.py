@@ -8,7 +8,6 @@ from math import exp, inf
 
 from xxhash import xxh3_64_intdigest
 
-from stoker.policy.default import SHORT_S
 from stoker.policy.default.options import Options
 from stoker.policy.default.tables import remember
 from stoker.policy.fleet import Fleet, Member
@@ -26,8 +25,6 @@ tenant's chats spread over more servers than they need."""
 LANE_TOLL, COPY_MAX_S = 2, 0.15
 """Where prefill has a lane of its own, a crowd costs little, so even a short prefix is worth
 sharing. For long ones this extra toll would pile a large tenant onto full servers."""
-LANE_WAIT, LANE_MISS, LANE_BUSY = 0.25, 1.5, 0.3
-"""A wait for a lane is no part of a step's service, so one of 2 s is as bad as a miss of 0.4 s."""
 MEMORY_WEIGHT, SLOTS_WEIGHT = 0.8, 1.5
 """How much longer a chat is taken to need as a server's cache, and its slots, run out."""
 ROOMY = 0.6
@@ -79,12 +76,12 @@ class Placement:
         return max((n for n, key in _prefixes(step, transcript) if key in self._holders), default=0)
 
     def chat(
-        self, step: StepInfo, transcript: Transcript, plan: PoolPlan, level: float, now: float
+        self, step: StepInfo, transcript: Transcript, plan: PoolPlan, now: float
     ) -> Member | None:
         best = self._fleet.members.get(step.home or "") if step.home != step.instance else None
         prefixes = _prefixes(step, transcript)
         if best is None or not step.home_count:
-            best = self._cheapest(step, transcript, prefixes, plan, level, now)
+            best = self._cheapest(step, transcript, prefixes, plan, now)
         if best is not None:
             for _, key in prefixes:
                 holders = self._holders.get(key) or OrderedDict()
@@ -121,11 +118,9 @@ class Placement:
         transcript: Transcript,
         prefixes: list[tuple[int, int]],
         plan: PoolPlan,
-        level: float,
         now: float,
     ) -> Member | None:
-        """The chat's own time over its next few replies, plus what its miss costs the others.
-        A slow lane is as good as any while turns wait for a far worse slowdown, `level`."""
+        """The chat's own time over its next few replies, plus what its miss costs the others."""
         costs = plan.costs
         k = transcript.sizes[-1] * costs.k_per_byte
         known_k = transcript.sizes[self.known_count(step, transcript)] * costs.k_per_byte
@@ -154,10 +149,6 @@ class Placement:
                 self._probed_s[name] = now
                 return member
             others_s = max(member.busy + 0.1, 0.4) * miss_s + lane * min(miss_s, COPY_MAX_S)
-            if lane:
-                wait_s = min(load.backlog_s + slow * added.prefill_s, SHORT_S)
-                others_s += LANE_WAIT * wait_s * wait_s + LANE_MISS * miss_s
-                slow = (slow if level < 1.5 * slow else 1.0) + LANE_BUSY * load.prefill_busy**2
             cost_s = (slow + crowding) * own_s + toll * others_s
             if cost_s < least_s:
                 best, least_s, best_miss_s = member, cost_s, miss_s

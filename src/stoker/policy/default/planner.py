@@ -119,8 +119,7 @@ class GlobalPlanner:
         demands = [each.pools[name] for each in summaries if name in each.pools]
         # A host that is not heard is taken to be like the others.
         demand = add_up(demands, 1 / min(sum(each.share for each in summaries) or 1.0, 1.0))
-        refusing = any(each.waiting_sessions for each in summaries)
-        self._limits[name].update(plan, loads, slots, demand, refusing, now)
+        self._limits[name].update(plan, loads, slots, demand, now)
         share_out(plan, demand, self._weights)
         spare = 1 - (demand.late_per_s + 1e-9) / (SPENT * demand.bearable_per_s + 1e-9)
         factor = self._yields.get(name, 1.0) * (1 + ADAPTING * max(spare, -3.0))

@@ -7,8 +7,6 @@ from dataclasses import dataclass, field
 from stoker.policy.interface import StepInfo
 from stoker.protocol.signals import Table, Tally
 
-LIGHT_STEPS = 20
-"""After a turn of fewer steps, a session is judged by that and not by its kind."""
 REST_SHARE = 0.3
 """A turn that has outlived its estimate is taken to need this share of its floor again."""
 
@@ -27,21 +25,22 @@ class TurnProgress:
     used: list[str] = field(default_factory=list)
     """The pools that it has called."""
     steps: int = 0
-    light: bool = False
-    """Its session's last turn was far shorter than those of its kind."""
     refused_s: float = 0.0
-    """How long it waited at the door."""
+    """How long it waited for admission."""
     outstanding: int = 0
     widest: int = 0
     pools: list[str] = field(default_factory=list)
-    """Those, and the ones that it is expected to. This and the rest are the gate's."""
+    """Those, and the ones that it is expected to. This and the rest are the limiter's."""
     running: int = 0
     held: dict[StepInfo, None] = field(default_factory=dict)
     booked: int = 0
     """The agents that it is expected to start after its first step."""
     counted: tuple[float, float] = (0.0, 0.0)
     let_in_s: float = 0.0
-    due_s: float = 0.0
+    stalled_s: float = 0.0
+    """While it is held: when it last had a step."""
+    cut_in: bool = False
+    """It was let go only because it had stalled, so it still owes its wait."""
     held_at: int = 0
     """Its steps when it was last held."""
 
@@ -65,7 +64,7 @@ class AgentProgress:
     path_s: float
     """The floor of all that its next call depends on: what it was called with, and has received."""
     outstanding: int = 0
-    """Its steps that have passed the gate."""
+    """Its steps that have been let go."""
     running: bool = False
     held: int = 0
     gathering: bool = False

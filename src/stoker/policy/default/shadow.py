@@ -90,7 +90,7 @@ class ShadowCache:
             self.capacity_k if ranked else inf
         )  # Others may have a tier that is not told.
         self.block_k = max(instance.block_tokens, 1) / 1000
-        self._tiered = instance.host_cache_tokens > instance.cache_tokens
+        self.tiered = instance.host_cache_tokens > instance.cache_tokens
         self.orders: list[CacheOrder] = []
         self.working, self.working_k, self.pinned_k, self.evict_age_s = 0, 0.0, 0.0, 3600.0
         self._ranked, self._costs = ranked, PRIOR
@@ -276,7 +276,7 @@ class ShadowCache:
     def _touch(self, context: Context, now: float) -> None:
         """A request keeps its blocks in the first tier. In the host's they age while it runs."""
         self._doomed_k -= self._doomed.pop(context, 0.0)
-        if context.users and not self._tiered:
+        if context.users and not self.tiered:
             self._idle.discard(context)
         else:
             self._idle.put(context, context.rank if self._ranked else now)

@@ -16,7 +16,7 @@ from stoker.config import SANDBOX_POOL
 from stoker.policy.default import SHORT_S
 from stoker.policy.default.durations import Durations
 from stoker.policy.default.estimates import Mean, Rate
-from stoker.policy.default.progress import LIGHT_STEPS, AgentProgress, TurnProgress
+from stoker.policy.default.progress import AgentProgress, TurnProgress
 from stoker.policy.default.tables import KINDS_MAX, OPENING, remember
 from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
@@ -38,10 +38,11 @@ THRASHING = 0.4
 """With working contexts this far beyond the caches, a short step is late, held or not."""
 LEVEL_MIN = 1.25
 """The first turns to wait are expected to end this much slower than tokens are."""
-PATIENCE_S = 600.0
-"""A turn that has been held for this long, and for its own length, goes before all others."""
-OVERDUE = 1e6
-"""Its place in line. That is no slowdown for others to be held to."""
+BRIEF_S = 10.0
+"""A hold can outlast its plan by minutes, which would ruin a turn that may end within this time."""
+STALL_S, STALLED = 300.0, 1e6
+"""A turn that has had no step for so long has this place in line, before all other turns and all
+new sessions. It cuts in with one agent. Forcing whole turns past the limit made caches thrash."""
 WIDE = 32
 """A turn is let in whole, up to so many agents. Each further one waits for room."""
 SANDBOX_TOLERANCE = 1.5
@@ -69,14 +70,19 @@ class Line:
     reported: float = 0.0
     moved_s: float = 0.0
     held: KeyedHeap[StepInfo] = field(default_factory=KeyedHeap)
-    door_level: float = 0.0
+    ticket_level: float = 0.0
     reserved: float = 0.0
-    """The slowdown of the oldest ticket at the door, and the tickets that go before all `held`."""
+    """The slowdown of the oldest admission ticket, and the tickets that go before all `held`."""
 
     @property
     def level(self) -> float:
         """The slowdown of the turn that goes next."""
         return -self.held.peek()[0] if self.held else 0.0
+
+    @property
+    def is_behind(self) -> bool:
+        """Even stalled turns find no room, so the admitted sessions alone ask for too much."""
+        return self.level >= STALLED + STALL_S
 
     def allow(self, allowance: Allowance, share: float) -> None:
         """Spare room is divided by shards, and a shortage by demand, so waits are the same on
@@ -96,6 +102,8 @@ class PoolUse:
     """By tenant."""
     steps: int = 0
     tolerance: float = 1.0
+    unspent: float = 1.0
+    """Under 1 while its queues make more short steps late than they may."""
     late: Rate = field(default_factory=lambda: Rate(LATENESS_S))
 
     def line(self, tenant: str) -> Line:
@@ -122,7 +130,7 @@ class _Kind:
     """Its slower turns' slowdown, but for holds, over that of tokens. Time in tools lowers it."""
 
 
-class Gate:
+class ConcurrencyLimiter:
     def __init__(self, weights: Mapping[str, float], durations: Durations) -> None:
         self.pools: defaultdict[str, PoolUse] = defaultdict(PoolUse)
         self.held: dict[StepInfo, PoolUse] = {}
@@ -144,14 +152,16 @@ class Gate:
             line.reported = line.wanting
         largest = sorted(use.wanting, key=use.wanting.__getitem__)[-TENANTS_NAMED:]
         short, held = self._short.update(now), self._held_short.update(now)
+        late, bearable = use.late.update(now), max(ALL_LATE * short - held, QUEUED_LATE * short)
+        use.unspent = bearable / late if late > bearable else 1.0
         return Demand(
             running=sum(line.running for line in use.lines()),
             wanting=sum(line.wanting for line in use.lines()),
             tenants=len(use.wanting),
             largest={tenant: use.wanting[tenant] for tenant in largest},
             steps=use.steps,
-            late_per_s=use.late.update(now),
-            bearable_per_s=max(ALL_LATE * short - held, QUEUED_LATE * short),
+            late_per_s=late,
+            bearable_per_s=bearable,
         )
 
     def follow(self, plans: Mapping[str, PoolPlan], share: float, now: float) -> None:
@@ -185,12 +195,13 @@ class Gate:
         self.pools[pool].count(turn.tenant, *turn.counted)
 
     def open(self, turn: TurnProgress) -> None:
-        earned = LATE_SHARE * turn.table.short_steps
+        left = min([self.pools[pool].unspent for pool in turn.table.pools], default=1.0)
+        earned = LATE_SHARE * left * turn.table.short_steps
         kind = self._kind(turn)
         kind.credit = min(kind.credit + earned, CREDIT_MAX)
         turn.let_in_s = turn.began_s
         self.per_length.add(1 / turn.length_s)
-        self.patient.add(earned >= turn.table.short.get(OPENING, 1.0) and not turn.light)
+        self.patient.add(earned >= turn.table.short.get(OPENING, 1.0) and turn.length_s >= BRIEF_S)
 
     def close(self, turn: TurnProgress, now: float) -> None:
         self.floor_s.add(turn.floor_s)
@@ -209,11 +220,17 @@ class Gate:
             line = use.line(turn.tenant)
             taken = line.running - min(turn.running, WIDE) + line.reserved
             if (taken >= use.tolerance * line.limit or line.held) and (
-                agent.held or self._must_wait(step, use, line) or self._can_wait(step, use, now)
+                agent.held
+                or self._must_wait(step, use, line)
+                or self._owes_wait(step, line)
+                or self._can_wait(step, use, now)
             ):
                 if not line.held:
                     line.moved_s = now
-                turn.due_s = turn.due_s if turn.held else now + max(PATIENCE_S, turn.length_s)
+                if turn.running or not turn.held:
+                    turn.stalled_s = now
+                if turn.steps:
+                    turn.booked = 0
                 turn.held[step], turn.held_at, self.held[step] = None, turn.steps, use
                 agent.held += 1
                 self._parked += bool(agent.chat)
@@ -285,14 +302,22 @@ class Gate:
                 while line.held:
                     turn = line.held.peek()[1].agent.notes.turn
                     due_s = line.moved_s + trickle_s * min(turn.booked or 1, WIDE)
-                    if line.running + line.reserved >= use.tolerance * line.limit and now < due_s:
+                    stalled = line.level >= STALLED
+                    margin = MARGIN if stalled and not line.is_behind else 1.0
+                    room = margin * use.tolerance * line.limit
+                    if line.running + line.reserved >= room and now < due_s:
                         break
-                    line.moved_s = now
-                    for each in list(islice(turn.held, max(WIDE - turn.running, 1))):
-                        self._withdraw(each)
-                        self.start(each)
-                        each.agent.notes.left_s = turn.let_in_s = now
-                        yield each
+                    line.moved_s, turn.cut_in = now, stalled
+                    yield from self._let_go(turn, now)
+
+    def _let_go(self, turn: TurnProgress, now: float) -> Iterator[StepInfo]:
+        for step in list(islice(turn.held, 1 if turn.cut_in else max(WIDE - turn.running, 1))):
+            self._withdraw(step)
+            self.start(step)
+            step.agent.notes.left_s = turn.let_in_s = now
+            yield step
+        for step in turn.held if turn.cut_in else ():
+            self._queue(step, self.held[step])
 
     def _must_wait(self, step: StepInfo, use: PoolUse, line: Line) -> bool:
         """Whether it is short or not, since its turn or its tenant asks for too much."""
@@ -309,11 +334,23 @@ class Gate:
         cold = not (step.home and plan.paced)  # A warm chat may need only a moment.
         return harmful and cold and line.running > OVERSHOOT * line.limit
 
+    def _owes_wait(self, step: StepInfo, line: Line) -> bool:
+        """A turn that cut in goes back in line at its long steps. While the line is behind it keeps
+        one agent running, since it could not count on cutting in again."""
+        agent: AgentProgress = step.agent.notes
+        if not agent.turn.cut_in or (line.is_behind and agent.turn.running <= agent.running):
+            return False
+        kind, risk = self._kind(agent.turn), self._risk(step)
+        if risk >= 0.5 or risk > kind.credit:
+            return False
+        kind.credit -= risk
+        return True
+
     def _can_wait(self, step: StepInfo, use: PoolUse, now: float) -> bool:
         """Its turn is ahead of those that wait, by enough to be worth the risk of a late step."""
         turn: TurnProgress = step.agent.notes.turn
         line, slowness, kind = use.line(turn.tenant), use.plan.slowness, self._kind(turn)
-        level = max(line.level * (line.level < OVERDUE), line.door_level, LEVEL_MIN * slowness)
+        level = max(line.level * (line.level < STALLED), line.ticket_level, LEVEL_MIN * slowness)
         wait_s = (level - turn.slowdown(slowness * kind.exposure, now)) * turn.length_s
         if turn.steps:
             fill = max(self.pools[pool].plan.cache_fill for pool in turn.pools)
@@ -322,9 +359,10 @@ class Gate:
         else:
             served = turn.refused_s > wait_s and line.running < MARGIN * use.tolerance * line.limit
             fits = not (served or turn.running or step.agent.turn.recovered)
-        if not fits or wait_s <= 0 or (turn.light and turn.steps < LIGHT_STEPS):
+        brief = turn.length_s < BRIEF_S and line.running < OVERSHOOT * use.tolerance * line.limit
+        if not fits or brief or wait_s <= 0:
             return False
-        wait_s = min(wait_s, max(PATIENCE_S, turn.length_s))
+        wait_s = min(wait_s, 2 * STALL_S)
         risk = self._risk(step)
         if kind.credit < risk * (1 + slowness * self.floor_s.value / wait_s):
             return False
@@ -349,8 +387,10 @@ class Gate:
         turn: TurnProgress = step.agent.notes.turn
         slowdown = turn.slowdown(use.plan.slowness * self._kind(turn).exposure, self._reorder_s)
         slowdown *= self._weights.get(turn.tenant, 1.0)
-        if self._reorder_s > turn.due_s:
-            slowdown = OVERDUE + self._reorder_s - turn.due_s
+        if turn.running:
+            turn.stalled_s = self._reorder_s
+        elif (over_s := self._reorder_s - turn.stalled_s - STALL_S) > 0:
+            slowdown = STALLED + over_s
         use.line(turn.tenant).held.put(step, -slowdown)
 
     def _withdraw(self, step: StepInfo) -> None:

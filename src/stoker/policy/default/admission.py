@@ -1,7 +1,7 @@
 """Admits a new session while the pools that it will use have room, oldest ticket first.
 
-An admitted session can never be refused, so the door also counts those that are about to work:
-the ones that have just opened, and the ones that have just been answered.
+An admitted session can never be refused, so those that are about to work count too: the ones that
+have just opened, and the ones that have just been answered.
 """
 
 from __future__ import annotations
@@ -14,8 +14,8 @@ from heapq import heappop, heappush
 from math import inf, sqrt
 
 from stoker.config import SANDBOX_POOL
+from stoker.policy.default.concurrency import ConcurrencyLimiter, Line, PoolUse
 from stoker.policy.default.estimates import Average, Rate
-from stoker.policy.default.gate import Gate, Line, PoolUse
 from stoker.policy.default.tables import remember
 from stoker.policy.interface import TurnInfo
 
@@ -29,6 +29,9 @@ MEMORY_S = 15.0
 """Longer than a pause, so that the means span whole rounds of work and thought."""
 SHUTS_AT = 1.4
 """Model servers ride out a burst this far over the limit, at less harm than refusals would do."""
+OPENS_AT = 1.2
+"""Once there is a line it moves only under the limit, or under this if some turns are brief, since
+minutes in line would ruin those."""
 TURNS_MIN = 3
 """So many may always work. Even on one slot, their equal steps take under 3x."""
 PLACES_UNPLANNED = 8.0
@@ -42,7 +45,7 @@ RETRY_MIN_S, RETRY_MAX_S = 0.25, 60.0
 LAPSE_S = 3.0
 """Room that those in line have not come for in this time goes to anybody."""
 RESERVED = 0.15
-"""The gate leaves this share of the limit to tickets. More would be idle until they came back."""
+"""Held turns leave this share of the limit to tickets. More would be idle until they came back."""
 HEAD_START_S = 1e6
 TICKETS_MAX, USERS_MAX = 100_000, 65_536
 
@@ -69,12 +72,12 @@ class Entrance:
     """When it last had no tickets."""
 
 
-class Door:
-    def __init__(self, gate: Gate, weights: Mapping[str, float]) -> None:
+class AdmissionPolicy:
+    def __init__(self, limiter: ConcurrencyLimiter, weights: Mapping[str, float]) -> None:
         self.methods: Counter[tuple[str, str]] = Counter()
         """The outstanding calls of stateful objects, by tenant and root agent."""
         self._leased = True
-        self._gate = gate
+        self._limiter = limiter
         self._weights = weights
         self._share = 1.0
         self._turns = 0
@@ -99,7 +102,7 @@ class Door:
         if not (contended := bool(entrance.tickets)):
             entrance.formed_s = now
         levels = (
-            (use.line(tenant).level - use.plan.slowness) / self._gate.per_length.value
+            (use.line(tenant).level - use.plan.slowness) / self._limiter.per_length.value
             for use in self._uses(pools)
             if use.line(tenant).held
         )
@@ -141,7 +144,7 @@ class Door:
             remember(self._pools, key, self._pools.get(key, frozenset()) | {pool}, USERS_MAX)
 
     def turn_opened(self, turn: TurnInfo) -> float:
-        """It has a step, so from now on the gate counts it. Returns its wait here."""
+        """It has a step, so from now on the limiter counts it. Returns its wait here."""
         self._turns += 1
         self._came_back.add(self._thinking.pop(turn.session, None) is not None)
         for entrance in self._entrances.values():
@@ -158,7 +161,7 @@ class Door:
 
     def tick(self, share: float, leased: bool, now: float) -> None:
         """`leased`: some sandbox can run methods."""
-        self._share, self._leased, gate = share, leased, self._gate
+        self._share, self._leased, limiter = share, leased, self._limiter
         _drop_older(self._thinking, now - THINKING_S)
         self.methods = +self.methods
         for key, entrance in list(self._entrances.items()):
@@ -167,15 +170,15 @@ class Door:
                 del self._entrances[key]
         self._stayed_silent.update(now)
         self._came_back.update(now)
-        self._working.update(gate.wanting, now)
-        self._active.update(gate.wanting + len(self._thinking), now)
-        lines = (line for use in gate.pools.values() for line in use.lines())
+        self._working.update(limiter.wanting, now)
+        self._active.update(limiter.wanting + len(self._thinking), now)
+        lines = (line for use in limiter.pools.values() for line in use.lines())
         self._usual = {line: self._usual.get(line) or Average(MEMORY_S) for line in lines}
         if all(line.wanting < line.limit / 2 for line in self._usual):
             self._idle_s = now
         for line, usual in self._usual.items():
             usual.update(line.wanting, now)
-            line.reserved, line.door_level = 0, 0.0
+            line.reserved, line.ticket_level = 0, 0.0
         for (pools, flood), entrance in self._entrances.items():
             if entrance.tickets and (uses := self._uses(pools)):
                 self._reserve(entrance, uses, flood, now)
@@ -189,7 +192,7 @@ class Door:
 
     def _find(self, tenant: str, root: str) -> tuple[frozenset[str], Entrance]:
         """The pools that such sessions have used, or failing that, all."""
-        uses = self._gate.pools
+        uses = self._limiter.pools
         pools = self._pools.get((tenant, root)) or self._pools.get(("", root))
         pools = pools or frozenset(uses or [""])
         floods = any(tenant in use.floods for use in uses.values())
@@ -203,40 +206,42 @@ class Door:
         return 0.0
 
     def _uses(self, pools: frozenset[str]) -> list[PoolUse]:
-        return [use for pool, use in self._gate.pools.items() if pool in pools]
+        return [use for pool, use in self._limiter.pools.items() if pool in pools]
 
     def _reserve(self, entrance: Entrance, uses: list[PoolUse], flood: str, now: float) -> None:
-        """Tickets stand in one line with the turns at the gate."""
-        tickets, rate = entrance.tickets, self._gate.per_length.value
+        """Tickets stand in one line with the held turns."""
+        tickets, rate = entrance.tickets, self._limiter.per_length.value
         oldest = min(bisect_left(tickets, now - HEAD_START_S / 2), len(tickets) - 1)
         for use in uses:
             line = use.line(flood)
-            line.door_level = use.plan.slowness + rate * ((now - tickets[oldest]) % HEAD_START_S)
+            line.ticket_level = use.plan.slowness + rate * ((now - tickets[oldest]) % HEAD_START_S)
             ahead = bisect_left(tickets, now - (line.level - use.plan.slowness) / rate)
             line.reserved = min(line.reserved + ahead, RESERVED * line.limit)
 
     def _places(self, pool: str, tenant: str, root: str, is_next: bool, contended: bool) -> float:
-        use = self._gate.pools.get(pool)
+        use = self._limiter.pools.get(pool)
         line = use.line(tenant) if use else Line()
         opening = typing = 0.0
         for (pools, flood), entrance in self._entrances.items():
             if (pool in pools or "" in pools) and flood in ("", tenant):
                 opening += len(entrance.opening) / (1 + entrance.asleep)
                 typing += len(entrance.typing)
-        burst = SHUTS_AT if use and use.plan.cached and not contended else 1.0
+        burst = 1.0
+        if use and use.plan.cached:
+            burst = (OPENS_AT if use.plan.paced else 1.0) if contended or line.held else SHUTS_AT
         if use and is_next:
-            return sqrt(burst) * use.tolerance * line.limit - line.running - opening
+            return burst * use.tolerance * line.limit - line.running - opening
 
         fleet_limit = line.fleet_limit if line.fleet_limit < inf else PLACES_UNPLANNED
         limit = fleet_limit * self._share if contended or line.limit == inf else line.limit
         prompt = ((sqrt(SPARE_DEVIATIONS**2 + 4 * fleet_limit) - SPARE_DEVIATIONS) / 2) ** 2
-        # Long turns are better off at the gate, until they wait there for as long as they run.
-        limit *= prompt / fleet_limit * (1 + self._gate.patient.value) * burst
+        # Long turns are better off admitted and held, until they wait for as long as they run.
+        limit *= prompt / fleet_limit * (1 + self._limiter.patient.value) * burst
 
         active = self._active.value + 0.05  # With nothing seen lately, a session is always at work.
         usual = self._usual[line].value if line in self._usual else 0.0
         thinking = len(self._thinking) * min(self._came_back.value * MEMORY_S, 1.0)
-        expected = (self._gate.wanting + thinking) * usual / active
+        expected = (self._limiter.wanting + thinking) * usual / active
         duty = (self._working.value + 0.05) / (active + self._stayed_silent.value * TYPING_S)
         load = (
             max(line.wanting + opening, expected + duty * opening) + TYPING_WEIGHT * duty * typing
