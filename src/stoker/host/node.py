@@ -217,6 +217,7 @@ class Host:
     def _on_moved(self, heads: dict[int, Head]) -> None:
         self._forwarder.on_moved(heads)
         self._cleanup.on_moved(heads)
+        self._space.on_moved(heads)
 
     @asynccontextmanager
     async def _open_ledger(self, cell: int) -> AsyncIterator[Ledger]:

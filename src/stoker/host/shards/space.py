@@ -43,6 +43,7 @@ class SpaceMonitor:
         self._hosts = sum(node.role == "host" for node in ctx.cluster.nodes) or 1
         times = min(self._hosts, UNSEEN_HOSTS_MAX)
         self._accounts = Accounts(ctx.incarnation, times)
+        self.on_moved = self._accounts.on_moved
         self._accounts.growth.on_spent = self._on_growth
         self._readers = {self._read_usage: 0.0, self._read_health: GAP_S, self._read_blobs: GAP_S}
         """The hosts' sums are read with no gap, in which each host could fill a whole share."""

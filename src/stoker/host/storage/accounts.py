@@ -1,12 +1,13 @@
 """What each tenant holds in one ledger and its blob store, added up over all hosts.
 
 Each host stores one sum for its shards, with their epochs. The sum outlives the host, so that a
-takeover ends no pause. It counts for less as other hosts report those shards at later epochs, and
-is deleted once they have reported all of them.
+takeover ends no pause. It counts for less as other hosts report those shards at later epochs, or as
+they leave for other cells, and is deleted once none is left.
 """
 
 import logging
 from collections import Counter
+from collections.abc import Mapping
 from heapq import nlargest
 from operator import itemgetter
 
@@ -15,7 +16,7 @@ from msgspec import DecodeError, Struct
 from stoker.errors import ConfigError
 from stoker.host.storage.log import LogGrowth
 from stoker.host.storage.quotas import BLOB_STORE, Space
-from stoker.host.storage.records import HOLDINGS, OLD_USAGES
+from stoker.host.storage.records import HOLDINGS, OLD_USAGES, Head
 from stoker.host.storage.usage import (
     NOTHING,
     BytesByTenant,
@@ -68,6 +69,8 @@ class Accounts:
         """Of the latter."""
         self._published = b""
         self._others: dict[bytes, HostStorageUsage] = {}
+        self._left: dict[int, int] = {}
+        """For each shard whose data has left this ledger: an epoch above all that it had here."""
         self._compared: list[tuple[bytes, dict[int, int]]] = []
         self._moved: dict[bytes, list[int]] = {}
         """For each sum, its shards that have been reported at a later epoch."""
@@ -86,6 +89,14 @@ class Accounts:
             del self._meters[shard]
             self._keep(shard, meter.read())
             meter.report_to(StorageChanges.none())
+
+    def on_moved(self, heads: Mapping[int, Head]) -> None:
+        """No host of this ledger will report a shard that has left for another cell."""
+        if left := {
+            n: it.epoch + 1 for n, it in heads.items() if it.state in ("gone", "importing")
+        }:
+            self._left |= left
+            self._compared = []
 
     def recount(self) -> None:
         """Its work follows the records since the last one, whatever shards they are in."""
@@ -175,7 +186,7 @@ class Accounts:
         epochs = [(key, other.epochs) for key, other in self._others.items()]
         epochs.append((self._key, self._epochs.copy()))
         if epochs != self._compared:
-            latest: dict[int, int] = {}
+            latest = self._left.copy()
             for _, each in epochs:
                 latest |= {n: epoch for n, epoch in each.items() if epoch > latest.get(n, -1)}
             self._moved = {
