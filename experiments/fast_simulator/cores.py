@@ -25,7 +25,6 @@ from stoker.bench.planning.layout import lay_out, model_specs
 from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.work import HEAD_TOKENS
 from stoker.bench.runs import make_job
-from stoker.cluster.nodes.hugepages import move_to_huge_pages
 from stoker.control import effects as local
 from stoker.control.global_controller import LatestSignals
 from stoker.control.switchboard import Switchboard
@@ -44,6 +43,7 @@ from stoker.protocol.signals import Instance
 from stoker.protocol.transcript import Transcript
 from stoker.standins.batched import BatchedServer
 from stoker.standins.core import FINISHED, EngineRequest
+from stoker.system.hugepages import move_to_huge_pages
 from stoker.workflow.calls import LOOP_RULES, Call, CallKind, ChatState, ObjectState, RunEnded
 
 BEAT_S, COMMIT_S, TICK_S = 0.01, 0.0042, 0.25

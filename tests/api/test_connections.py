@@ -15,7 +15,7 @@ from stoker.api import accepting
 from stoker.api.accepting import Acceptor
 from stoker.api.connections import HEAD_BYTES_MAX, READ_BYTES, Census, PacedConnection, Requests
 from stoker.cluster.configuration.layout import free_port
-from stoker.cluster.nodes import hugepages
+from stoker.system import hugepages
 from stoker.timeshare import TimeShare
 from tests.api.rig import wait_for
 from tests.api.test_noisy import connect, first_bytes  # noqa: F401

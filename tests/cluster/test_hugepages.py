@@ -5,9 +5,9 @@ import pytest
 
 # Prints the process's huge kilobytes before and after, and whether its data is unchanged.
 _PROGRAM = """
-import re, sys
+import asyncio, re, sys
 from pathlib import Path
-from stoker.cluster.nodes import hugepages
+from stoker.system import hugepages
 
 def huge_kb():
     return re.search(r"AnonHugePages: *(\\d+)", Path("/proc/self/smaps_rollup").read_text())[1]
@@ -41,3 +41,28 @@ def test_a_small_heap_is_left_alone():
     if before:
         pytest.skip("this kernel gives huge pages unasked")
     assert not after
+
+
+def test_a_forked_process_moves_only_the_pages_that_it_has_added():
+    program = (
+        _PROGRAM.partition("before =")[0]
+        + """
+async def main():
+    hugepages.EVERY_S, task = 0.01, asyncio.create_task(hugepages.keep_on_huge_pages(forked=True))
+    await asyncio.sleep(0)
+    moved = []
+    hugepages.move_to_huge_pages = moved.append
+    inherited = set(hugepages._heap_pages())
+    while not moved:
+        await asyncio.sleep(0.01)
+    task.cancel()
+    before = huge_kb()
+    move(frozenset(hugepages._heap_pages()))
+    print(len(inherited & moved[0]), int(huge_kb()) - int(before))
+
+move = hugepages.move_to_huge_pages
+asyncio.run(main())
+"""
+    )
+    spared, grown_kb = subprocess.check_output([sys.executable, "-c", program, "0"]).split()
+    assert int(spared) >= 5 and int(grown_kb) <= 2048

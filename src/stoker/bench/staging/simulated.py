@@ -21,9 +21,9 @@ from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.users.load import Users
 from stoker.bench.users.service import StokerService
 from stoker.bench.workload.app import Workload
-from stoker.cluster.nodes import hugepages
 from stoker.config import InstanceConfig, LedgerConfig
 from stoker.standins.engine import IdleChats, StandinEngine
+from stoker.system import hugepages
 
 _FOR_EVER_S = 1e9
 

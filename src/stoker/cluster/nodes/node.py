@@ -12,7 +12,6 @@ from pathlib import Path
 from stoker.api.server import serve
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
-from stoker.cluster.nodes.hugepages import keep_on_huge_pages
 from stoker.cluster.nodes.mounts import Mounts
 from stoker.cluster.nodes.private import fail_if_replaced, private_folders
 from stoker.cluster.nodes.vetting import NodeVetting
@@ -33,6 +32,7 @@ from stoker.net.tcp import TcpEndpoint
 from stoker.observe.garbage import collect_garbage
 from stoker.policy.registry import load_policy
 from stoker.sandbox.node import open_sandboxes
+from stoker.system.hugepages import keep_on_huge_pages
 from stoker.workflow.app import App
 from stoker.workflow.filestore import nameless_file
 from stoker.workflow.loading import search_beside

@@ -23,6 +23,7 @@ from stoker.host.execution.pipe import WorkerPipe
 from stoker.host.execution.playback import Playback
 from stoker.observe.garbage import collect_garbage
 from stoker.protocol.outcomes import Entry, OutcomeStatus
+from stoker.system.hugepages import keep_on_huge_pages
 from stoker.workflow.calls import MessagesDropped, Parked, Program, strayed
 from stoker.workflow.replay import watchdog
 from stoker.workflow.replay.loop import run_watched
@@ -124,7 +125,10 @@ class AgentWorker:
         watchdog.WATCHDOG.on_progress = lambda: self.pulse(*self._at)
         self.pulse()
         await self._pipe.open()
-        await asyncio.gather(self._work(), collect_garbage(self._jobs.__len__))
+        upkeep = [collect_garbage(self._jobs.__len__)]
+        if self.place is wire.WorkerKind.ORDINARY:
+            upkeep.append(keep_on_huge_pages(forked=True))
+        await asyncio.gather(self._work(), *upkeep)
 
     async def _work(self) -> None:
         while await self._has_work.wait():

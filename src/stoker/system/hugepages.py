@@ -11,6 +11,7 @@ import errno
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import filterfalse
 from pathlib import Path
 
 import psutil
@@ -22,20 +23,26 @@ _MADV_COLLAPSE = 25
 _PAGE_BYTES = 2 << 20
 
 
-async def keep_on_huge_pages() -> None:
+async def keep_on_huge_pages(forked: bool = False) -> None:
+    """A process that was just `forked` leaves alone the pages that it shares with its parent, since
+    moving one copies it."""
+    try:
+        shared = frozenset(_heap_pages() if forked else ())
+    except OSError:
+        return
     while True:
         await asyncio.sleep(EVERY_S)
-        with suppress(OSError):  # The process may have no files left for the moment.
-            await asyncio.to_thread(move_to_huge_pages)
+        with suppress(OSError, RuntimeError):  # It may have no file or thread left for the moment.
+            await asyncio.to_thread(move_to_huge_pages, shared)
 
 
-def move_to_huge_pages() -> None:
+def move_to_huge_pages(shared: frozenset[int] = frozenset()) -> None:
     """Takes about a millisecond for each page that is not huge yet, and lets other threads run."""
     if sys.platform != "linux" or psutil.Process().memory_info().rss < LARGE_BYTES:
         return
     madvise = ctypes.CDLL(None, use_errno=True).madvise
     madvise.argtypes = ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int
-    for page in _heap_pages():
+    for page in filterfalse(shared.__contains__, _heap_pages()):
         # A page that is refused stays as it is. Asking again without free memory would be slow.
         if madvise(page, _PAGE_BYTES, _MADV_COLLAPSE) and ctypes.get_errno() == errno.ENOMEM:
             return
