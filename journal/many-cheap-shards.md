@@ -44,7 +44,7 @@ A drained node's entry is removed after ten minutes of silence. Its drain stays,
 
 | | found by | now |
 |---|---|---|
-| A transaction has 100 guards, so 50 shards. On a ledger that takes 50 ms, a host could commit 1,000 steps a second | reading, then a simulated test | four transactions side by side |
+| A transaction has 100 guards, so 50 shards. On a ledger that takes 50 ms, a host could commit 1,000 steps a second | reading, then a simulated test | four transactions side by side, and [later 24](peak-with-many-shards.md) |
 | A backup read three ranges for each shard: 28.7 s, against 3.5 s with 12 | measuring | at most 64 groups of ranges: 5.8 s, with a fifth fewer keys |
 | Each shard listed its blobs every ten minutes, which is seven listings a second | reading; the idle measurement is too short to see it | a quiet shard skips 15 sweeps |
 | Each controller kept a table for every shard that it had seen, and a `Sync` visited each shard in each controller | reading | one table by key |
@@ -62,7 +62,7 @@ Each block of 256 shards has a **version**, which changes in the same transactio
 
 Every host works out from the counts of shards how many each should have. A lost host's shards are divided among all the survivors. A host that drains, or has more than its share, first hands over its shards that have no working session. The others go in rounds, with about 16 working sessions for each host that takes some. The next round begins when those have replayed, or in a drain after 2 s. For balance, one host gives at a time, and it begins only after a second in which nothing has moved or replayed.
 
-A host with 16 or more working sessions commits on the next beat of the wall clock, every `commit_every_ms`. Busy tool workers send their results in batches just before it. It commits at once if it has fewer, if its last commit overran the beat, or if a step waits for a new binding. Clock skew costs a step at most one beat. One transaction holds the records of 50 shards, and a commit may be four transactions side by side.
+A host with 16 or more working sessions commits on the next beat of the wall clock, every `commit_every_ms`. Busy tool workers send their results in batches just before it. It commits at once if it has fewer, if its last commit overran the beat, or if a step waits for a new binding. Clock skew costs a step at most one beat. One transaction holds the records of 50 shards, and a commit may be 24 transactions side by side.
 
 Records are ordered only within a session. A session with little waiting goes in the next commit, and those with much take turns with 200 KB of room in each transaction. A record of over 32 KB is first written to blobs, and only its own session waits for that. A host writes a tenant's records of over 250 KB one at a time, and rests after each, which leaves the disks free for the log.
 
