@@ -26,6 +26,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [What the policy achieves, and what each mechanism is worth](policy-results.md)
 - [Rebuilding the policy: hosts and the global controller](policy-two-levels.md)
 - [One line for the door and the gate, and a budget of late steps](policy-one-line.md)
+- [Turns that stall, and bursts on an idle fleet](policy-stalled-turns.md)
 - [Two levels of control, and where a central scheduler really fails](two-levels.md)
 - [Where to make an agent wait](gate.md)
 - [A door that counts idle sessions](strict-door.md)

@@ -13,7 +13,7 @@ I counted the names of top-level classes that are defined in more than one place
 | in `src/` | 134 | 159 | 2 |
 | in the whole repository | 211 | 252 | 128 |
 
-About 330 classes were renamed. Most gained the noun that their folder had supplied, so `Identity` is `ClusterIdentity`, and the sandbox's `Worker` is `ToolWorker`. No name that the manual tells users to import changed. The two that remain are `Request` and `Work`, each of which has one of its definitions inside the default policy. The rest of the 128 involve a local class in a test, an audit, a benchmark or an experiment, and I left those alone.
+About 330 classes were renamed. Most gained the noun that their folder had supplied, so `Identity` is `ClusterIdentity`, and the sandbox's `Worker` is `ToolWorker`. No name that the manual tells users to import changed. The last two were `Request` and `Work`, which the default policy has since renamed to `PacedRequest` and `EngineWork`. The rest of the 128 involve a local class in a test, an audit, a benchmark or an experiment, and I left those alone.
 
 The danger was that msgspec takes a message's tag from its class name. I listed every tag before and after. Eight classes now state their old tag, and the only tag that changed belongs to a base class that is never sent. `steps.Run` and `Target` kept their names, so that `tests/formats` could pass without an edit. The names of some components in the OpenAPI document changed, but no field did.
 
@@ -31,7 +31,7 @@ The danger was that msgspec takes a message's tag from its class name. I listed 
 | upkeep, chore | maintenance, background task |
 | `patiently` | `with_retries` |
 
-An old word stays wherever a user or a ledger holds it: the options `door` and `gate`, the overview's keys, the metrics, the counter `folds`, and ledger keys and stored fields such as `beat/`. The default policy was being rewritten at the same time, so this pass did not touch it, and its modules `door.py` and `gate.py` kept their names. A few methods that do periodic work are still called `tend`.
+An old word stays wherever a user or a ledger holds it: the options `door` and `gate`, the overview's keys, the metrics, the counter `folds`, and ledger keys and stored fields such as `beat/`. The default policy was being rewritten at the same time, so its modules `door.py` and `gate.py` became `admission.py` and `concurrency.py` afterwards. A few methods that do periodic work are still called `tend`.
 
 About 430 docstrings began with an edge case or had no subject, and were rewritten. Comparing syntax trees showed that those commits changed no code.
 
