@@ -48,6 +48,13 @@ All six were valid, and no host was deposed. **A step costs no less than it did.
 **I did not reproduce the collapse itself.** Starved of CPU alone, the old code lost half of its steps but still made about 550 a CPU-second, where the collapsed runs made 217 to 254. The busy machine has two more troubles. Its cores run slower when others use them. And its disk stalls: two separate
 clusters on it both committed nothing for the same 10 s, and then both caught up. A slow ledger is where the first two causes bite, so they probably explain it, but that is not proved.
 
+One whole run of `4f183c0b` followed on the busy machine, whose 32 cores had a load of 56 to 87:
+
+    stoker bench peak --seed 4402 --set run.warmup_s=300 --set run.measure_s=60 --set run.drain_s=0 --set 'load.bursts=[]'
+
+It got only 7.1 cores, and made 4,900 steps a second, or 689 a CPU-second. Every answer was right. **It still missed badly:** short steps were 17x, overhead 0.65 s at the median and 5 s at p99, and the longest stall 10 s.
+An instance node stood still for 2.6 s, and 34 steps ran twice. The load was not the same as in the collapsed runs, so this is no comparison with them.
+
 ## The roofline
 
 Microseconds of CPU for a step, from the new code's runs above:
