@@ -19,6 +19,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [One simulator, and how fast it can be](fast-simulator.md)
 - [Compiling the simulator](compiled-simulator.md)
 - [A rig for policies](policy-rig.md)
+- [The figures of release 0.5.0](figures-of-0.5.0.md)
 - [Figures of earlier releases](earlier-figures.md)
 
 ## The scheduling policy

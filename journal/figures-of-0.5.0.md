@@ -1,0 +1,72 @@
+# The figures of release 0.5.0
+
+Every run behind [the benchmarks page](../docs/benchmarks.md), with its commit. The machine was a fresh VM for each section: 32 AMD EPYC cores, 128 GiB, Python 3.11.7 and etcd 3.5.16. [Earlier figures](earlier-figures.md) has what the page held before.
+
+## The small benchmarks, on `f01a4e4f`
+
+There were 22 minutes for them, so they ran side by side under `taskset`, and shared a disk and the memory's bandwidth. That can only have made them slower, and the noise shows in the ranges. No run was dropped or repeated.
+
+| set | runs | what ran together, with its cores |
+|---|---|---|
+| 1 | 3 | the gateway's requests (7); its streams, then `tool_calls.py` (7); `defaults.py`, then `ledger_commit.py --rate 200 --bytes 1000 --writers 1 --shards 1 --seconds 3` (7); `commands.py --rounds 1`, then `large-call` (8); `values.py`, `local_decisions.py` and `replay.py` (3) |
+| 2 | 2 | three of `fault_pauses.py` (8 each); `interfaces.py` (8) |
+| 3 | 1 | `growing.py` (12); `frameworks.py --cluster` (8); the three floods in turn (12) |
+| 4 | 1 | `directories.py` (8); `sessions --count 500` (8); a tenth of `peak` with default tools (13); `control_cost` (3) |
+| 5 | 1 | `fault_table.py`, alone |
+
+### Set 1
+
+The gateway, as p50 ms / p99 ms / CPU µs. Nothing was refused.
+
+| case | direct, p50 | `smg` | Stoker |
+|---|---|---|---|
+| 2 KB, 1 client | 0.48; 0.47; 0.40 | 1.06/2.1/604; 1.03/2.2/588; 0.83/1.5/472 | 2.00/4.0/2104; 2.70/5.2/2871; 1.83/3.6/1922 |
+| 2 KB, 64 | 11.4; 12.2; 10.4 | 12.4/23/402; 14.8/26/399; 10.6/19/350 | 24.2/93/1030; 24.8/79/1012; 22.8/63/931 |
+| 80 KB, 1 | 0.71; 0.71; 0.66 | 2.36/4.0/1537; 2.14/3.5/1402; 1.91/3.1/1260 | 3.61/6.1/3622; 3.87/5.8/3959; 3.36/5.9/3421 |
+| 80 KB, 32 | 11.1; 8.5; 10.3 | 11.8/24/1300; 10.6/22/1169; 10.5/21/1127 | 22.2/50/1897; 19.1/49/1681; 23.5/53/1975 |
+| 2 MB, 1 | 6.58; 5.78; 5.66 | 29.0/46/24565; 26.6/39/22079; 30.3/44/24778 | 29.8/374/48333; 26.7/432/46522; 34.8/416/54250 |
+| 2 MB, 8 | 35; 33; 35 | 46/102/21048; 46/121/21490; 51/119/23830 | 126/2201/45286; 125/1893/39342; 124/1954/44800 |
+| 200 streams, CPU for a token | 22.6; 22.7; 22.7 | 24.0/118/56.6; 23.9/81/59.9; 24.2/88/56.1 | 26.2/31/129; 25.7/39/130; 26.4/34/130 |
+
+With one client, Stoker's CPU for a request of 2 KB is 3.5 to 4.9 times `smg`'s. That figure includes the idle cluster, so the page gives the loaded one.
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| idle cores: Stoker, etcd | 0.079, 0.144 | 0.081, 0.142 | 0.079, 0.137 |
+| a bare commit: p50, p99 ms | 1.8, 4.9 | 1.8, 4.3 | 1.8, 3.2 |
+| `text-1KB`: ms, CPU ms | 3.4, 5.0 | 4.0, 5.9 | 3.2, 4.6 |
+| `text-15MB` | 645, 883 | 328, 413 | 309, 370 |
+| `models-100` | 5.3, 7.2 | 5.5, 8.2 | 3.7, 5.4 |
+| `models-10000` | 134, 192 | 169, 217 | 166, 212 |
+| `dicts-0.6MB` | 82, 100 | 64, 83 | 90, 108 |
+| `dicts-15MB` | 2466, 3143 | 2235, 2647 | 1623, 2003 |
+| `object-10-rows` | 16.2, 30.9 | 15.8, 29.5 | 15.5, 28.7 |
+| `object-10000-rows` | 392, 463 | 331, 409 | 318, 395 |
+| workers' µs for a shared tool: 1, 2,048 at once | 151, 31 | 146, 26 | 148, 32 |
+| a default tool: 1, 8 | 216, 238 | 230, 219 | 223, 235 |
+| a default object: 1, 8 | 13975, 14866 | 11831, 12502 | 16667, 14667 |
+| commands, ms: subprocess, bwrap, no command, run, shell, the first | 2.6, 16.7, 8.0, 12.6, 10.0, 80 | 2.3, 16.4, 8.5, 11.8, 10.4, 75 | 2.3, 15.4, 8.0, 10.1, 9.1, 78 |
+| `large-call`, ms: p50, slowest; neighbours' p99 alone, beside it | 324, 487; 39, 52 | 307, 444; 38, 52 | 336, 441; 41, 56 |
+| decisions, µs: a sandbox's p50, p99; a model's | 21, 70; 49, 184 | 23, 73; 52, 207 | 20, 67; 46, 175 |
+| replay of 1,000 steps, µs each: tools, guarded, chatting, developer, fan-out, queued | 39, 46, 61, 64, 18, 41 | 29, 45, 38, 59, 17, 34 | 24, 40, 39, 59, 19, 31 |
+| models: write; read | 1.5, 1.9, 1.7; 1.5, 2.1, 1.0 | 1.7, 2.1, 2.4; 0.8, 2.1, 1.1 | 1.6, 1.8, 2.5; 1.6, 2.0, 1.3 |
+| with a field unset | 2.8, 8.2, 7.9; 3.6, 2.6, 1.5 | 2.5, 6.9, 9.9; 3.6, 2.5, 1.6 | 2.7, 8.1, 6.6; 3.9, 2.3, 1.4 |
+| dataclasses | 4.9, 2.4, 2.5; 1.7, 1.0, 0.9 | 5.4, 2.5, 2.0; 2.2, 1.0, 1.1 | 5.6, 2.4, 2.5; 1.9, 1.0, 1.1 |
+| dicts | 8.1, 5.2, 5.4; 2.0, 1.0, 1.0 | 8.7, 5.2, 6.1; 2.1, 1.0, 1.1 | 8.7, 5.0, 5.5; 2.2, 1.0, 1.0 |
+
+A shared tool gains from batches and a default one does not. With many calls at once the default tool costs 7 to 9 times as much, which misses the target of 3.
+
+### Sets 2 to 5
+
+The page has every run of sets 2 and 3, of `directories.py` and of `sessions`. These are the rest.
+
+- Listing all sessions takes 3.8 to 4.1 s, where release 0.2.0 took 1.1 s. Opening and waking them run at half of that release's rate. Those were other machines, and the cause was not looked for.
+- `control_cost` with 300,000 pending calls had not ended after 200 s, and was stopped. At 64,000, a slice of a tick took 0.8 ms at p50 and 6.8 ms at p99, and a `Sync` 4.5 and 7.5 ms.
+- A tenth of `peak` with default tools, seed 7321, at speed 3: short steps 7.43, overhead 54 ms at p50 and 3,074 at p99, a stall of 9.0 s, 4.4 cores and 15.1 GB. `caabd18` gave 3.34 alone on 32 cores. A save of 1 GB and a fill of 1 GB shared the disk this time.
+- The faults under the whole of `peak`, seed 7320: agents' waits at p99 were 0.50, 0.21 and 0.26 s for the leader, the drain and the kill, and the longest stalls 0.95, 1.47 and 2.69 s. Over the window it made 5,356 steps a second and 399 a CPU-second, with an overhead of 29 ms at p50 and 197 at p99. None of 421 answers was wrong.
+- `pytest tests/host/test_budgets.py -s` counts 12,290 bytecodes for a step with 2 tenants and 12,941 with 2,000, and 3,220 and 3,333 for a replayed entry. That is on `63144741`.
+
+## The scripts
+
+`host_cost.py` no longer ran, since agents moved to workers, and is deleted. `operating.py` was repaired. Every other script was started at a tiny size, but for `noisy_clients.py` and the two that need vLLM.
+`large_sessions.py`, `ledger_churn.py`, `observability.py` and `overload.py` were stopped after 70 s without an error, and `takeover.py` needs a larger scale than the 0.01 that was tried.
