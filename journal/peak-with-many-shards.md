@@ -53,7 +53,7 @@ One whole run of `4f183c0b` followed on the busy machine, whose 32 cores had a l
     stoker bench peak --seed 4402 --set run.warmup_s=300 --set run.measure_s=60 --set run.drain_s=0 --set 'load.bursts=[]'
 
 It got only 7.1 cores, and made 4,900 steps a second, or 689 a CPU-second. Every answer was right. **It still missed badly:** short steps were 17x, overhead 0.65 s at the median and 5 s at p99, and the longest stall 10 s.
-An instance node stood still for 2.6 s, and 34 steps ran twice. The load was not the same as in the collapsed runs, so this is no comparison with them.
+All three model nodes stood still once, for 1.9 to 2.6 s, and 34 steps ran twice, beside 33 requests that were copied because they seemed to hang. I suspected a full garbage collection, but such a node has a million blocks in 545 MB, far from the 16 million that start one. The cause is not known. The load was not the same as in the collapsed runs, so this is no comparison with them.
 
 ## The roofline
 
