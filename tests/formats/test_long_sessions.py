@@ -11,10 +11,12 @@ import pytest
 
 import stoker
 from stoker import sim
+from stoker.cluster.data import backup
+from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.config import ClusterConfig
 from stoker.control.global_controller import TERM_KEY
 from stoker.host.shards.expiry import seems_idle
-from stoker.host.storage.records import Head, Row
+from stoker.host.storage.records import Head, Piece, Row
 from stoker.ledger.interface import Put
 from stoker.protocol import stored
 from tests.formats.app import app
@@ -32,14 +34,18 @@ async def fill(client):
         await asyncio.sleep(pause_s)
 
 
+async def finish_talk(client):
+    talker = client.session("long")
+    await talker.send("more")
+    await talker.send("bye")
+    said = enumerate([*TEXTS, "more"], 1)
+    expected = [[0, n + 1, f"{2 * n}:{text[:20]}"] for n, text in said]
+    assert [event.value async for event in talker.events()] == expected
+
+
 async def talk_on():
     async with restarted("long-1.json", app) as client:
-        talker = client.session("long")
-        await talker.send("more")
-        await talker.send("bye")
-        said = enumerate([*TEXTS, "more"], 1)
-        expected = [[0, n + 1, f"{2 * n}:{text[:20]}"] for n, text in said]
-        assert [event.value async for event in talker.events()] == expected
+        await finish_talk(client)
 
 
 async def expire():
@@ -97,3 +103,25 @@ def test_a_row_of_format_3_with_an_unread_message_is_not_idle(holds_unread):
     fields = ["t", "a", "1", "waiting", 0, 0, 1, 0, 0, None, 1, [[1, 1]], 0, 0, 0, "", holds_unread]
     row = stored.decode(stored.encode(fields), Row)
     assert seems_idle(row, 1e9, ClusterConfig(app="")) is not holds_unread
+
+
+def test_a_restore_with_more_shards_keeps_a_record_in_pieces(tmp_path):
+    """Joined, a large record would not fit a transaction."""
+
+    def cut_pieces(c):
+        log = (value for key, value in c.ledgers[0].store.items.items() if key.startswith(b"log/"))
+        return sum(not stored.decode(value, Piece).last for value in log)
+
+    async def main():
+        await asyncio.sleep(RECORDED_BY_S)
+        old, new = cluster(app, seed=2), cluster(app, seed=3, shards=8)
+        items = json.loads((FOLDER / "long-1.json").read_text()).items()
+        old.ledgers[0].store.apply([], [Put(k.encode(), bytes.fromhex(v)) for k, v in items])
+        old.ledgers[0].store.apply([], [Put(SHAPE_KEY, stored.encode(Shape(2, 1, 0)))])
+        await backup.back_up([old.ledgers[0].store], 2, tmp_path / "backup")
+        await backup.restore([new.ledgers[0].store], new.config, tmp_path / "backup")
+        assert cut_pieces(new) == cut_pieces(old) > 0
+        async with new, asyncio.timeout(600):
+            await finish_talk(new.client())
+
+    sim.run(main())

@@ -28,9 +28,9 @@ RECORDED_BY_S = 300
 BLOB = "blob:"
 
 
-def cluster(served, seed):
+def cluster(served, seed, shards=2):
     instances = [[InstanceConfig(name="model", pool="model"), InstanceConfig(name="box")]]
-    return sim.SimCluster(sim.layout("formats", instances, shards=2), served, Parrot, seed)
+    return sim.SimCluster(sim.layout("formats", instances, shards=shards), served, Parrot, seed)
 
 
 async def open_sessions(client, prefix):

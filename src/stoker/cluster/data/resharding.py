@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import chain, groupby
+from math import ceil
 from pathlib import Path
 
 from msgspec import DecodeError, Raw
@@ -40,6 +41,7 @@ from stoker.host.storage.records import (
     Spilled,
     head_key,
     log_key,
+    log_seq,
     spilled_in,
 )
 from stoker.host.storage.slicing import finish
@@ -79,6 +81,17 @@ def _kind_and_shard(item: tuple[bytes, bytes]) -> tuple[bytes, int | None]:
 def _in_shard(shard: int, key: bytes) -> bytes:
     kind, _, rest = key.split(b"/", 2)
     return b"%s/%04d/%s" % (kind, shard, rest)
+
+
+def _spans(log: Items) -> Iterator[tuple[int, list[int]]]:
+    """The sequence numbers of each batch that an earlier format cut into pieces, by the last."""
+    seqs: list[int] = []
+    for key, value in log:
+        piece = stored.decode(value, Piece)
+        if not (piece.first and piece.last):
+            seqs = [log_seq(key)] if piece.first else [*seqs, log_seq(key)]
+            if piece.last:
+                yield seqs[-1], seqs
 
 
 class _Splitter:
@@ -123,16 +136,18 @@ class _Splitter:
             parts = range(old, self._shards, self._shape.shards)
             yield from ((_in_shard(shard, key), value) for shard in parts)
         elif kind == b"log":
+            spans = dict(_spans(items))
             for seq, batch in chunks.read_log(items):
-                yield from self._split_batch(seq, batch)
+                yield from self._split_batch(spans.get(seq, [seq]), batch)
         else:
             for key, value in items:
                 shard = shard_of(key.split(b"/")[2].decode(), self._shards)
                 yield _in_shard(shard, key), self._row(shard, value) if kind == b"row" else value
 
     def _split_batch(
-        self, seq: int, batch: Iterable[tuple[str, Record | Raw]]
+        self, seqs: list[int], batch: Iterable[tuple[str, Record | Raw]]
     ) -> Iterator[tuple[bytes, bytes]]:
+        """Each new shard's part keeps the batch's pieces, so that each fits a transaction."""
         parts = defaultdict[int, list[Item]](list)
         for id, record in batch:
             if isinstance(record, Raw):
@@ -143,7 +158,12 @@ class _Splitter:
             records = [record for _, record in items]
             files = files_in(shard % self._shape.shards, records)
             blobs = spilled_in(records) + self._rename(shard, files)
-            yield log_key(shard, seq), stored.encode(Piece(True, True, packing.pack(items), blobs))
+            data = packing.pack(items)
+            size = ceil(len(data) / len(seqs))
+            for n, seq in enumerate(seqs):
+                part, last = data[n * size : (n + 1) * size], seq == seqs[-1]
+                piece = Piece(n == 0, last, part, blobs if last else ())
+                yield log_key(shard, seq), stored.encode(piece)
 
     def _row(self, shard: int, value: bytes) -> bytes:
         row, rename = stored.decode(value, Row), partial(self._rename, shard)
