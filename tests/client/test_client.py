@@ -5,6 +5,7 @@ import math
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from datetime import date
 from pathlib import Path
 from random import Random
@@ -40,6 +41,16 @@ async def test_values_keep_their_types(client):
     assert (await session.next_event(Point)).value == Point(1, 2)
     with pytest.raises(BadRequest, match="the result does not fit"):
         await session.result(int)
+
+
+async def test_an_answer_reaches_no_other_question_with_its_number(client):
+    """A restore from a backup numbers later questions again."""
+    session = await client.open("survey")
+    question = await session.next_event()
+    with pytest.raises(Conflict, match="asked at another time"):
+        await session.answer(replace(question, at=question.at - 1), Point(0, 0))
+    await session.answer(question, Point(1, 2))
+    assert (await session.next_event(Point)).value == Point(1, 2)
 
 
 async def test_opening_again_rejoins_unless_the_arguments_differ(client):

@@ -49,6 +49,12 @@ class Writing(OfSession):
     notes: Annotated[bool, Meta(description="A host that cannot read notes must refuse.")] = False
 
 
+class Answering(Writing):
+    at: Annotated[float, Meta(description="Answer no question that has another `at`.")] | None = (
+        None
+    )
+
+
 class Describing(OfSession):
     wait_s: Wait = 0.0
 

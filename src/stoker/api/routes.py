@@ -217,13 +217,13 @@ async def get_questions(request: web.Request, query: queries.Paging) -> web.Stre
     return await _answer(request, _pinned(request, question, query))
 
 
-@_route("PUT /v1/sessions/{id}/answers/{seq}", queries.Writing, bodies.Status, msgspec.Raw)
-async def answer_question(request: web.Request, query: queries.Writing) -> web.StreamResponse:
+@_route("PUT /v1/sessions/{id}/answers/{seq}", queries.Answering, bodies.Status, msgspec.Raw)
+async def answer_question(request: web.Request, query: queries.Answering) -> web.StreamResponse:
     """Answer the question that is event `seq`. The body must fit its `schema`, and is durable once
     this answers. Repeating it is safe; another answer, or a withdrawn question, is a conflict."""
     session, seq = _session(request, query), check_question(request.match_info["seq"])
     value = await parse(request, check_message, await read_body(request))
-    send = requests.Send(*session, "", value, query.stream, question=seq)
+    send = requests.Send(*session, "", value, query.stream, question=seq, asked_at=query.at)
     return await _answer(request, _pinned(request, send, query))
 
 

@@ -292,7 +292,10 @@ class AsyncSession:
         """
         seq = check_question(question.seq if isinstance(question, Event) else question)
         encoded = write_message(value, "the answer")
-        request = requests.Send(self.id, self.tenant, "", encoded, stream, question=seq)
+        at = question.at if isinstance(question, Event) else None
+        request = requests.Send(
+            self.id, self.tenant, "", encoded, stream, question=seq, asked_at=at
+        )
         return await self._change(request, "The answer may have landed")
 
     async def questions(self, returns: type[T] = ANY) -> Sequence[Question[T]]:

@@ -172,6 +172,8 @@ def _call_for(request: Request) -> _HttpCall:
         case requests.Send(message_id=message_id, value=value, stream=stream, question=seq):
             path += f"/answers/{seq}" if seq else f"/messages/{message_id}"
             query |= {"stream": int(stream), "notes": _notes_flag(value)}
+            if request.asked_at is not None:
+                query["at"] = request.asked_at
             return _HttpCall("PUT", path, bodies.Status, query, value)
         case requests.Describe(wait_s=wait_s):
             return _HttpCall("GET", path, bodies.Status, query | {"wait_s": wait_s})
