@@ -34,12 +34,14 @@ def build(version, previous=()):
             """Adds a value to a file and to a variable. A new shell starts a program that ticks."""
             value, step = Attempt(label, []).value, stoker.step()
             tick = f"echo {shlex.quote(step.session)} {step.fence} $EPOCHREALTIME > {PIPE}"
-            output = await self.shell(
+            command = (
                 f'[ "$seen" ] || (while {tick}; do sleep 0.2; done &); seen="$seen {value}"; '
                 f"echo '{value}' >> lines; head -c 20000 /dev/urandom > noise; sleep 0.2; "
                 "echo $seen; cat lines"
             )
-            return {"value": value, "text": output.text, "restarted": output.restarted}
+            first = await self.shell(command)  # It is not run in place of a shell that was lost.
+            output = await self.shell(command) if first.exit_code == 125 else first
+            return {"value": value, "text": output.text, "restarted": first.restarted}
 
     @app.agent
     async def clerk(label: str, heard: int = 0) -> None:

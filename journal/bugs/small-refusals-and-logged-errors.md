@@ -10,3 +10,4 @@
 | A gateway session under a spare id was lost by a restore with more shards | A spare id depends on the count of shards | A new one is stored under its own id and tenant. Spare ids are only read |
 | LangChain's `create_agent(system_prompt=)` at import refused a second tenant | It gives the message a random id | A message's id does not count as a name |
 | `stoker forget` failed just after its node had stopped | The node's silence had not been noticed | The command tries for 10 s |
+| Removing the last server of a pool failed every session that called it | A pool with no server does not exist | It is refused unless that server has been drained |

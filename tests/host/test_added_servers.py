@@ -57,6 +57,9 @@ async def test_a_server_finishes_its_request_before_it_goes(c, requests, how):
     await reach(lambda: requests)
     ((_, node),) = [(it.name, it.node) for it in (await c.user.servers())[0].instances]
     if how == "remove":
+        with pytest.raises(stoker.Conflict, match="last server of the pool 'nowhere'"):
+            await c.user.remove_server("gpu")
+        await c.user.drain("gpu")
         assert (await c.user.remove_server("gpu")).removing
     elif how == "replace":
         await c.user.add_server("gpu", "nowhere", "http://two")
@@ -117,6 +120,7 @@ async def test_the_pool_follows_dns_down_to_nothing_and_keeps_the_last_answer(c,
         "DNS does not answer for vllm.example, so its servers are kept."
     ]
     assert {it.name: it.node for it in (await c.user.servers())[0].instances} == placed
+    await c.user.drain("pods")
     await c.user.remove_server("pods")
     assert not await settled(c)
 

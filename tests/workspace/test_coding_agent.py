@@ -163,7 +163,10 @@ async def test_it_keeps_every_file_through_kills_and_a_stop(etcd, model_url, tmp
         cluster.kill(holder(cluster)[0])
         await session.send("Please count")
         report = json.loads((await follow(session, "commit")).value["commit"])
-        assert (report["text"], report["restarted"]) == ("2\n201\nadd.md\nhalf\n", True)
+        assert "not run" in report["text"] and report["restarted"]  # It was in `docs`.
+        await session.send("Please count")
+        report = json.loads((await follow(session, "commit")).value["commit"])
+        assert (report["text"], report["restarted"]) == ("2\n201\nadd.md\nhalf\n", False)
         assert len(await session.questions()) == 1
 
 

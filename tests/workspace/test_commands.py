@@ -241,3 +241,36 @@ async def test_where_it_cannot_confine_it_runs_nothing(workspace, tmp_path, monk
 def test_a_bad_limit_is_refused_at_import(limits):
     with pytest.raises(ConfigError, match=next(iter(limits))):
         Confinement(**limits)
+
+
+@pytest.mark.parametrize("loss", ["its sandbox", "a kill", "a cancel"])
+@pytest.mark.parametrize("change", ["cd build", "TOP=build", "export PATH=/bin", "rm() { :; }"])
+async def test_no_command_runs_unawares_in_a_shell_that_has_lost_its_state(workspace, loss, change):
+    box = workspace()
+    await box.run("mkdir build; touch main.py")
+    assert not (await box.shell(change)).restarted
+    if loss == "its sandbox":
+        saved, box = box.snapshot(), workspace()
+        box.restore(saved)
+    elif loss == "a kill":
+        await box.run(f"kill -9 {(await box.shell('echo $$')).text.strip()}; sleep 0.1")
+    else:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(box.shell("exec sleep 60"), 0.5)
+    refused = await box.shell("rm -rf ./${TOP:-}/*")
+    assert (refused.exit_code, refused.restarted) == (125, True) and "not run" in refused.text
+    assert await box.shell("ls") == Output(0, "build\nmain.py\n")
+
+
+async def test_a_shell_that_was_as_new_is_replaced_without_refusing_a_command(workspace):
+    first, second = workspace(), workspace()
+    await first.shell("echo a | grep a; [[ a =~ a ]]; (cd /tmp); false")
+    second.restore(first.snapshot())
+    assert await second.shell("echo ran") == Output(0, "ran\n", restarted=True)
+
+
+async def test_the_shells_own_traps_do_not_let_the_rest_of_a_stopped_line_run(workspace):
+    box = workspace()
+    await box.shell("touch a; trap : INT TERM USR1")
+    assert (await box.shell("(sleep 60; cp a b); rm a", timeout_s=0.5)).exit_code
+    assert (await box.shell("ls")).text == "a\n"

@@ -39,10 +39,21 @@ _CONFINED = os.getpid() == 1
 # comes while it waits for no program, so the trap sends one once that program has ended.
 _SHELL = "bash", "--norc", "--noprofile", "--noediting", "+H", "-i"
 _SET_UP = (
-    "set +o history; unset HISTFILE; trap '[[ $_busy ]] && kill -INT $$' USR1; "
-    "readonly PROMPT_COMMAND='builtin echo $? >&3; _busy='\n"
+    "set +o history; unset HISTFILE; _state() { builtin pwd; builtin umask; builtin export -p; "
+    "builtin shopt -s extglob; "
+    "builtin compgen -v -A function -a -X '@(_|_busy|_code|_new|BASH*|PIPESTATUS|LINES|COLUMNS)'; }; "
+    "readonly -f _state; readonly PROMPT_COMMAND='_code=$? _busy=; "
+    """[[ $(_state) == "$_new" ]] && builtin echo same >&3; builtin echo $_code >&3'; """
+    "readonly _new=$(_state)\n"
 )
-_LINE = "_busy=1; builtin echo begun >&3; builtin eval -- {} </dev/null >&4 2>&4 3>&- 4>&-\n"
+_LINE = (
+    "trap '[[ $_busy ]] && trap - INT && kill -INT $$' USR1; _busy=1; builtin echo begun >&3; "
+    "builtin eval -- {} </dev/null >&4 2>&4 3>&- 4>&-\n"
+)
+_NOT_RUN = (
+    b"The command was not run, because the shell was lost with its folder and its variables. "
+    b"The next command starts a new shell in the top folder.\n"
+)
 
 
 def _read(path: str) -> bytes:
@@ -125,6 +136,8 @@ class _Command:
         """The processes that stopping it spares, with their descendants."""
         self.pid = self.output = -1
         self.begun = False
+        self.changed = True
+        """It has left the shell with another folder, variables or functions than a new one has."""
         self.exit_code: int | None = None
         self.stopped = ""
         self.kill_at: float | None = None
@@ -152,7 +165,7 @@ class _Command:
         omitted = self._size - len(self._head) - len(self._tail)
         gap = b"\n[%d bytes left out]\n" % omitted if omitted else b""
         data = (self._head + gap + self._tail).decode("latin-1")
-        ending = {"exit_code": self.exit_code, "stopped": self.stopped}
+        ending = {"exit_code": self.exit_code, "stopped": self.stopped, "changed": self.changed}
         return {"data": data, "omitted": omitted, **ending}
 
 
@@ -197,6 +210,7 @@ class _Init:
                 for mark in data.split():
                     if command.begun and mark.isdigit():
                         command.exit_code = int(mark)
+                    command.changed &= not (command.begun and mark == b"same")
                     command.begun |= mark == b"begun"
         if self._heard.endswith(b"\n"):
             lines, self._heard = self._heard.splitlines(), bytearray()
@@ -235,10 +249,16 @@ class _Init:
             _kill_everything()
             os._exit(1)
 
-    def _begin(self, command: str, in_shell: bool, stdin: str, kept: int, shown: bool) -> None:
+    def _begin(
+        self, command: str, in_shell: bool, stdin: str, kept: int, shown: bool, needs_state: bool
+    ) -> None:
         self._command = begun = _Command(kept, shown, set(_descendants()) - {self._shell})
         self._in_use.set()
         if in_shell:
+            if self._shell < 0 and needs_state:
+                begun.add(_NOT_RUN)
+                begun.exit_code, self._command = 125, None
+                return _say(begun.outcome() | {"has_shell": False})
             if self._shell < 0:
                 self._start_shell()
             begun.pid, begun.output = self._shell, self._shell_output

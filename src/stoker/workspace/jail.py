@@ -29,6 +29,8 @@ class JailCommand(msgspec.Struct):
     kept: int
     """How many bytes of its output."""
     shown: bool
+    needs_state: bool = False
+    """It must not run in a new shell."""
 
 
 class JailOutcome(msgspec.Struct):
@@ -38,6 +40,8 @@ class JailOutcome(msgspec.Struct):
     omitted: int
     stopped: Limit
     has_shell: bool
+    changed: bool = True
+    """Of a shell's command: that shell is no longer as a new one would be."""
 
 
 _decode = msgspec.json.Decoder(str | JailOutcome).decode

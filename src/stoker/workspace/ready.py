@@ -32,7 +32,8 @@ class Output:
     stopped: Limit = ""
     """The limit that ended it, if one did."""
     restarted: bool = False
-    """From `shell`, once for each loss: the earlier shell is gone, with its variables."""
+    """From `shell`, once for each loss: the earlier shell is gone, with its folder and variables.
+    If it had changed those, the command has not run, and `exit_code` is 125."""
 
 
 class Workspace:
@@ -45,7 +46,7 @@ class Workspace:
     }
 
     _jail: Jail | None = None
-    _has_shell = _lost_shell = False
+    _has_shell = _lost_shell = _shell_changed = False
 
     async def run(self, command: str, stdin: str = "", timeout_s: float | None = None) -> Output:
         """Run a bash command in the workspace's top folder. Whatever it starts ends with it."""
@@ -89,7 +90,7 @@ class Workspace:
         order = JailCommand(command, in_shell, stdin, self.confinement.output_bytes, shown=True)
         outcome = await self._obey(order, timeout_s)
         if restarted := in_shell and self._lost_shell:
-            self._lost_shell = False
+            self._lost_shell = self._shell_changed = False
         text = outcome.data.encode("latin-1").decode(errors="replace")
         return Output(outcome.exit_code, text, outcome.stopped, restarted)
 
@@ -117,8 +118,12 @@ class Workspace:
             if self._jail is None or not self._jail.alive:
                 self._note_shell(False)
                 self._jail = Jail(self.confinement, directory())
-            self._has_shell |= order.in_shell
+            if order.in_shell:  # If it is cancelled, nothing shows what it has changed.
+                order.needs_state = self._shell_changed
+                self._has_shell = self._shell_changed = True
             outcome = await self._jail.run(order, min(timeout_s or longest_s, longest_s))
+            if order.in_shell:
+                self._shell_changed = outcome.changed
         self._note_shell(outcome.has_shell and self._jail.alive)
         return outcome
 

@@ -74,7 +74,8 @@ class ServerAdmin:
             await self._check(request.config)
             server = AddedServer(self._ctx.node.cell, request.config)
         elif request.name in self._own():
-            server = replace(self._own()[request.name], removing=True)
+            self._require_pool_to_outlast(server := self._own()[request.name])
+            server = replace(server, removing=True)
         else:
             self._require_unused(request.name)
             raise NotFound(f"no server named {request.name!r} has been added, or it is gone")
@@ -100,6 +101,23 @@ class ServerAdmin:
                     f"would take the two for separate machines. Raise the slots of {other.name}"
                 )
         await self._ctx.vetting.server(replace(config, url=config.url.removeprefix(DNS_SCHEME)))
+
+    def _require_pool_to_outlast(self, server: AddedServer) -> None:
+        """A call to a pool that does not exist fails at once, and with it most agents."""
+        name, pool, membership = server.config.name, server.config.pool, self._membership
+        added = [it.config for it in self._own().values() if not it.removing]
+        enrolled = (
+            i for m in membership.members.values() for i in m.instances if i.name not in m.added
+        )
+        in_file = (each for node in self._ctx.cluster.nodes for each in node.instances)
+        is_last = not any(
+            it.pool == pool and it.name != name for it in (*added, *enrolled, *in_file)
+        )
+        if is_last and not server.removing and name not in membership.drained_by_hand:
+            raise Conflict(
+                f"{name} is the last server of the pool {pool!r}, whose calls would then fail. Add "
+                f"its replacement first. To end the pool, run `stoker drain {name}` and remove it"
+            )
 
     def _require_unused(self, name: str) -> None:
         cluster, known = self._ctx.cluster, {*self._fleet.servers, *self._membership.members}

@@ -1,0 +1,13 @@
+# A command ran in the top folder after its shell was lost
+
+**Found by** a tester.
+
+**How it showed.** After `cd build` and a lost sandbox, `rm -rf *` wiped the workspace, and only its result said `restarted`. After a `trap ... INT`, the rest of a stopped line also ran.
+
+**Fix.** After each command the shell compares its folder, variables and functions with those that it began with. If they differ and the shell is lost, the next command is not run, and its result says why. A stop resets the trap first.
+
+**Not chosen.** Restoring only the folder leaves `rm -rf $BUILD/*`. Saving the variables would put secrets in the ledger. Refusing after every loss would refuse every second command of a rehearsal.
+
+**Cost.** One fork for each command of the shell.
+
+**Test.** `tests/workspace/test_commands.py::test_no_command_runs_unawares_in_a_shell_that_has_lost_its_state`.
