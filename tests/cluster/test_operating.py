@@ -188,6 +188,7 @@ async def test_tenants_usage_and_servers(stoker, ready, ended, page, tmp_path): 
         await shell("tenant set acme --tokens-per-month none")
         assert (await chat(token, "other"))[0] == 200
         assert re.search(r"acme +yes +no +no +2 +- +-", await shell("tenant list"))
+        await shell("drain pods")
         await shell("server remove pods")
         await shell("tenant remove acme")
         assert (await chat(token))[0] == 401

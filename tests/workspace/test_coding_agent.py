@@ -34,7 +34,7 @@ FILES = {
     ),
 }
 MAKE = (
-    "mkdir made; for n in {1..200}; do echo $n >> made/$n; done; chmod 711 made/1; ln -s 1 made/0"
+    "mkdir made; (for n in {1..200}; do echo $n >> made/$n; done); chmod 711 made/1; ln -s 1 made/0"
 )
 TASKS = {
     "fix": [

@@ -40,8 +40,8 @@ _CONFINED = os.getpid() == 1
 _SHELL = "bash", "--norc", "--noprofile", "--noediting", "+H", "-i"
 _SET_UP = (
     "set +o history; unset HISTFILE; _state() { builtin pwd; builtin umask; builtin export -p; "
-    "builtin shopt -s extglob; "
-    "builtin compgen -v -A function -a -X '@(_|_busy|_code|_new|BASH*|PIPESTATUS|LINES|COLUMNS)'; }; "
+    "builtin shopt -s extglob; builtin compgen -v -A function -a "
+    "-X '@(_|_busy|_code|_new|BASH*|PIPESTATUS|LINES|COLUMNS)'; }; "
     "readonly -f _state; readonly PROMPT_COMMAND='_code=$? _busy=; "
     """[[ $(_state) == "$_new" ]] && builtin echo same >&3; builtin echo $_code >&3'; """
     "readonly _new=$(_state)\n"
