@@ -105,14 +105,11 @@ class ServerAdmin:
     def _require_pool_to_outlast(self, server: AddedServer) -> None:
         """A call to a pool that does not exist fails at once, and with it most agents."""
         name, pool, membership = server.config.name, server.config.pool, self._membership
-        added = [it.config for it in self._own().values() if not it.removing]
-        enrolled = (
-            i for m in membership.members.values() for i in m.instances if i.name not in m.added
-        )
-        in_file = (each for node in self._ctx.cluster.nodes for each in node.instances)
-        is_last = not any(
-            it.pool == pool and it.name != name for it in (*added, *enrolled, *in_file)
-        )
+        others = [it.config for it in self._own().values() if not it.removing]
+        others += (each for node in self._ctx.cluster.nodes for each in node.instances)
+        for member in membership.members.values():
+            others += (each for each in member.instances if each.name not in member.added)
+        is_last = not any(it.pool == pool and it.name != name for it in others)
         if is_last and not server.removing and name not in membership.drained_by_hand:
             raise Conflict(
                 f"{name} is the last server of the pool {pool!r}, whose calls would then fail. Add "
