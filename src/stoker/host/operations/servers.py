@@ -107,10 +107,10 @@ class ServerAdmin:
         name, pool, membership = server.config.name, server.config.pool, self._membership
         others = [it.config for it in self._own().values() if not it.removing]
         others += (each for node in self._ctx.cluster.nodes for each in node.instances)
+        pools = {it.pool for it in others if it.name != name}
         for member in membership.members.values():
-            others += (each for each in member.instances if each.name not in member.added)
-        is_last = not any(it.pool == pool and it.name != name for it in others)
-        if is_last and not server.removing and name not in membership.drained_by_hand:
+            pools.update(it.pool for it in member.instances if it.name not in member.added)
+        if pool not in pools and not server.removing and name not in membership.drained_by_hand:
             raise Conflict(
                 f"{name} is the last server of the pool {pool!r}, whose calls would then fail. Add "
                 f"its replacement first. To end the pool, run `stoker drain {name}` and remove it"
