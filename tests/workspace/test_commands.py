@@ -266,7 +266,9 @@ async def test_a_shell_that_was_as_new_is_replaced_without_refusing_a_command(wo
     first, second = workspace(), workspace()
     await first.shell("echo a | grep a; [[ a =~ a ]]; (cd /tmp); false")
     second.restore(first.snapshot())
-    assert await second.shell("echo ran") == Output(0, "ran\n", restarted=True)
+    assert await second.shell("cd /tmp; echo ran") == Output(0, "ran\n", restarted=True)
+    (third := workspace()).restore(second.snapshot())
+    assert (await third.shell("echo ran")).exit_code == 125
 
 
 async def test_the_shells_own_traps_do_not_let_the_rest_of_a_stopped_line_run(workspace):

@@ -90,7 +90,8 @@ class Workspace:
         order = JailCommand(command, in_shell, stdin, self.confinement.output_bytes, shown=True)
         outcome = await self._obey(order, timeout_s)
         if restarted := in_shell and self._lost_shell:
-            self._lost_shell = self._shell_changed = False
+            self._lost_shell = False
+            self._shell_changed &= self._has_shell
         text = outcome.data.encode("latin-1").decode(errors="replace")
         return Output(outcome.exit_code, text, outcome.stopped, restarted)
 
