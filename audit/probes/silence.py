@@ -11,6 +11,8 @@ from audit.model import HALVES
 from audit.probes import cases
 from audit.probes.onebox import one_box
 
+ABORTS_FREE = 12
+
 
 @contextlib.asynccontextmanager
 async def _cases(outer):
@@ -60,14 +62,9 @@ async def half_replies(outer):
         for half in HALVES:
             outcome = await lab.run("ask", text=f"ask {lab.name()} 0 {half} inf")
             lab.expect(f"{half} is not returned", outcome[:12] in ("BadReply", "EngineError"), True)
-        await lab.open("ask", text=f"ask {lab.name()} 0 abort {time.time() + 60}")
-
-        async def warned():
-            return "abort" in str((await lab.call("GET", "/v1/overview")).body["warnings"])
-
-        lab.expect(
-            "a request that is always aborted is reported", await lab.until(warned, 45), True
-        )
+        endless = lab.run("ask", text=f"ask {(label := lab.name())} 0 abort inf")
+        ending = [await asyncio.wait_for(endless, 90), len(outer.noted(f"{label}#")) > ABORTS_FREE]
+        lab.expect("a request that is always aborted fails at last", ending, ["EngineError", True])
 
 
 async def failed_copies(outer):
