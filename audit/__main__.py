@@ -14,7 +14,13 @@ from audit.schedule import PROFILES
 
 _folder = click.argument("folder", type=click.Path(path_type=Path, resolve_path=True))
 _start = click.option("--start", type=float, required=True, help="When the load starts: Unix time.")
-_without = click.option("--without", type=click.Choice([*sabotage.EDITS]), help="Drop a safeguard.")
+_without = click.option(
+    "--without",
+    type=click.Choice([*sabotage.EDITS]),
+    multiple=True,
+    help="Drop a safeguard.",
+    callback=lambda _, __, names: [edit for name in names for edit in sabotage.EDITS[name]],
+)
 _older = click.option("--older", default="", help="The `src` folder of an earlier release.")
 
 
@@ -66,7 +72,7 @@ def run(no_cuts, hurried, without, **options):
     if not no_cuts:
         network.enter()
     plan = _plan(["127.0.0.1"] if no_cuts else [], **options)
-    if edits := sabotage.EDITS.get(without, []) + sabotage.HURRY * hurried:
+    if edits := without + sabotage.HURRY * hurried:
         sabotage.install(edits, plan.folder)
     asyncio.run(runs.on_one_machine(plan, None if no_cuts else network.Network(plan.places)))
     _judge([plan.folder / "records"])
@@ -85,7 +91,7 @@ def probe(folder, names, seed, without, older):
     plan.lay_out([])
     plan.write(app="audit.probes.app:app")
     if without:
-        sabotage.install(sabotage.EDITS[without], folder)
+        sabotage.install(without, folder)
     held = asyncio.run(probes.run(plan, network.Network(plan.places), names or probes.PROBES))
     sys.exit(int(not all(held)))
 
