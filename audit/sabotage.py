@@ -91,7 +91,12 @@ EDITS = {
         )
     ],
     "lost-cell": [
-        ("cluster/data/admission.py", "if (founded or cell in atlas.cards) and", "if False and")
+        ("cluster/data/admission.py", "if (founded or cell in atlas.cards) and", "if False and"),
+        (
+            "host/operations/service.py",
+            "if whole and isinstance(part,",
+            "if False and isinstance(part,",
+        ),
     ],
     "supervisor": [
         (

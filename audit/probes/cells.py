@@ -8,6 +8,7 @@ from audit.probes.founding import cell, founded, second_cell
 from audit.probes.operations import Crowd, carries_on, emptied
 
 LOOK_S = 20
+TIMED_OUT = 124
 
 
 async def lost_cells(lab):
@@ -50,8 +51,8 @@ async def _lose(lab, lost, known, file):
     kept = hashlib.sha256(file.read_bytes()).digest() == saved
     lab.expect("  a backup fails, and leaves the last one", (bool(code), kept), (True, True))
     for verb in ("add", "retire"):
-        code, _ = await asyncio.wait_for(lab.command("cell", verb, lab.plan.config, lost), 90)
-        lab.expect(f"  `cell {verb}` refuses", bool(code), True)
+        code, _ = await lab.command("cell", verb, lab.plan.config, lost, prefix=["timeout", "60"])
+        lab.expect(f"  `cell {verb}` refuses", code not in (0, TIMED_OUT), True)
 
 
 async def _look(lab, title, known):

@@ -37,17 +37,20 @@ async def second_cell(lab):
     first, places = plan.places, [place for place in both.places if place.cell]
     for place in places:
         place.ip = plan.ip(100 + places.index(place))
+
+    async def keep():
+        await asyncio.gather(*(machine.nodes[place.name].keep() for place in places))
+
     plan.places = first + places
     lab.rewrite(**plan.tables())
     assert (await lab.command("certs", plan.config))[0] == 0
     try:
-        async with contextlib.AsyncExitStack() as stack:
-            for place in places:
-                prefix = machine.network.prefixes.get(place.name) or machine.network.connect(place)
-                node = machine.nodes[place.name] = Node(plan, place, prefix)
-                node.source = machine.nodes[first[0].name].source
-                await node.spoil_disk("empty")
-                await stack.enter_async_context(beside(node.keep()))
+        for place in places:
+            prefix = machine.network.prefixes.get(place.name) or machine.network.connect(place)
+            node = machine.nodes[place.name] = Node(plan, place, prefix)
+            node.source = machine.nodes[first[0].name].source
+            await node.spoil_disk("empty")
+        async with beside(keep()):
             yield
     finally:
         plan.places, lab.wire.hosts = first, hosts
