@@ -19,3 +19,5 @@
 | 334788293 | 10 s | kept | 6 | 0 |
 
 The pause was lengthened on a wrong guess, that 7 s was too short for a move with the lease kept. Most take about 5.3 s. That seed's other faults keep the other two sandboxes down at the same time, so its clean runs say little about the lease, and the count now shows that.
+
+**Mended again.** Among random faults the job could still be inconclusive, since they can leave a new holder nowhere to go. It now uses the profile `ambushes`, which has only aimed faults: in turn, a sandbox is paused in a method, or cut off together with one host. The job with the safeguards kept is inconclusive too, unless holders were replaced in both ways. [The audit of format 4](audit-of-format-4.md) has the counts.

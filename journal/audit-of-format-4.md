@@ -1,0 +1,67 @@
+# The audit of format 4
+
+**The problem.** Blobs, cells, moves, workspaces, usage and a new policy had come since the audit's suite last ran whole. Its cluster also had no `lease_grace_s`, which `stoker init` sets to 30 s. So it tried neither the new code nor the lease that real clusters have. The auditor wrote none of the product's code, and fixed none of it.
+
+All runs were on real processes and real etcd, with TLS and tokens, unless they are called simulated. They shared a 32-core machine whose load was 25 to 130, and most were held to six of its cores. So they say much about wrong answers, and little about times.
+
+## What was added
+
+| Added | What it checks | Shown to fail |
+|---|---|---|
+| The probes `books_in_a_deploy` and `books_while_cells_change` | Workflows and gateway calls run through a storm. The mock gives each attempt its own count of tokens, so usage must match the committed replies to the token. Hosts get another wording of the prompts at each start. A workspace's file, its shell's variable and its background program are checked, and so are versions, timelines, budgets and the blobs of deleted sessions. The second adds a cell and retires the first among faults, and then wipes it | Without the head's billing mark, red was charged for 466 replies in place of 443. It also failed without the erasing of blobs, the report of a lost shell, and prompts' names |
+| The probe `lost_cells` | Each cell loses every disk in turn. No host may take it for empty or give a part of the usage, a backup must fail, and a restore must bring every session back | Without the refusal to add a lost cell, and with partial usage allowed |
+| The probe `frameworks_in_a_storm` | LangGraph, the OpenAI Agents SDK and Pydantic AI, with parallel tools, restarts and reworded instructions | FRAMEFAIL |
+| The move `lend`, and the profile `lending` | A child cancels its calls on a parent's object just as they end | On a21789bc, which had that bug: 73 breaches of `right_state` in 30 s |
+| The profile `ambushes` | Only aimed faults on running methods | See below |
+| The profiles `outages` and `blobs`, and faults on whole cells | The grace, blob servers that die or freeze in pairs, and cells that are killed, paused or cut off | They use the old checks |
+| The check `right_version` | A session moves only forwards, only at a restart, and when its status says so | On a forged record |
+
+| `ambushes` | holders replaced while paused | while cut off | breaches of `one_holder` |
+|---|---|---|---|
+| As shipped | 11 | 2 | 0 |
+| Without the lease | 10 | 2 | 24 |
+| One host's promise is enough for the grace | 8 | 3 | 7 |
+
+## What it found
+
+| | Fault | How it was found | Now |
+|---|---|---|---|
+| 1 | A cancelled `Workspace.edit` or `write` could leave the file empty or cut, and that was committed. It did in 30 of 400 tries | Reading, and then a real jail | Fixed: 0 of 400 |
+| 2 | What a confined program wrote through `mmap` was not saved, because `/proc/PID/maps` shows the jail's paths | Reading, and then `stoker dev` | Fixed |
+| 3 | `stoker cell retire` could drop the cell's last bills, if one of its hosts was adding them up just then | Reading, and a forced race in memory | Fixed |
+| 4 | A retired cell came back when one of its hosts rewrote its card. Once it was wiped, usage and every change to a tenant got 503 for good | The first run of `books_while_cells_change` that got that far | Fixed |
+| 5 | Shards could enter a cell after `retire` had returned, since a batch kept the plan that it began with | Reading the fix of 4, and then simulated | Fixed |
+| 6 | While a cell is down, a host that has read no totals admits a tenant whose budget is spent | Reading, and then simulated | Its own cell now counts, and the docs give the rule |
+
+Three of the six were in retiring a cell, which the old profile `growing` did only after its faults had healed. Five came from reading, and no storm would have met the first two, since the audit's tools never cancel a write or map a file.
+
+## Alarms that were the audit's
+
+| Alarm | Cause | What changed |
+|---|---|---|
+| `majority_first` | A gateway request with no key is answered with no ledger, as promise 5 says | Only those requests are exempt |
+| `never_back_in_time` and `right_ending`, in `deploy` | They took a session's version for fixed | `right_version` has the new rule |
+| No warning of a request that is always aborted | A canary now shows that the server is sound | The probe asks that the call fails, after its twelve free tries |
+| A deleted session was still there | Its data showed a tombstone beside a closed session. A deletion takes two commits, and a takeover can fall between them, before any reply. The repeat then gets 428, and the probe took any status for success. It had not recorded the status, so this is inferred | The probe follows the 428, and requires 200 or 404 |
+| Three turns had no timeline | `--hurried` evicted sessions after 1 s, which is also when timelines are stored | It shortens both |
+| `full_tenant` missed 60 s after a blackout, twice | The first guess, a lack of CPU, was wrong. Nodes took 13 s to start, objects waited 38 s for the grace, and a handover 9 s later began that wait again | The limit is the old one plus the grace |
+TIMEROWS
+
+So after every node restarts at once, objects waited 50 to 61 s here, where the docs say about 30 s more than usual. Each new owner of a shard starts the wait again.
+
+## Outside parts
+
+Each was read against its documentation or its issue tracker. None gave a fault that could be shown.
+
+- **bubblewrap.** `--die-with-parent` can miss a parent that dies during the set-up, and follows the parent's thread. No command is sent before the jail answers, its first process ends when its socket closes, and it is started from the worker's loop.
+- **zstandard.** A compressor must not be shared between threads, and the shared ones are used only on the host's loop. `decompress` needs a frame's size, which the frames that it is given have. A `stream_reader` does not report a cut, but its parts have checksums.
+- **fsync.** A blob's draft is closed, and opened again to be synced. Linux reports a failed write to the new descriptor only while the inode stays in memory. A disk error and an eviction would have to fall within those milliseconds on two members. This was not tested.
+- **etcd, aiohttp and the frameworks** were read only on Stoker's side, and tried in the runs.
+
+## Fault tests that changed
+
+SECOND
+
+## The verdict
+
+VERDICT
