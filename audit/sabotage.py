@@ -147,7 +147,7 @@ ERASE = [
 ]
 """Members erase what is deleted at once, so that a wrong deletion shows."""
 DAWDLE = [
-    _sleep_before("host/storage/blobs.py", "            await self._store.put(", 2),
+    _sleep_before("host/storage/blobs.py", "            await (self._batched if can_wait", 2),
     _sleep_before("host/storage/spilling.py", "                    log.on_spilled(", 0.7),
     _sleep_before("host/storage/blobs.py", "        listed = await", 2),
     (
