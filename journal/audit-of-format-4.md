@@ -10,7 +10,7 @@ All runs were on real processes and real etcd, with TLS and tokens, unless they 
 |---|---|---|
 | The probes `books_in_a_deploy` and `books_while_cells_change` | Workflows and gateway calls run through a storm. The mock gives each attempt its own count of tokens, so usage must match the committed replies to the token. Hosts get another wording of the prompts at each start. A workspace's file, its shell's variable and its background program are checked, and so are versions, timelines, budgets and the blobs of deleted sessions. The second adds a cell and retires the first among faults, and then wipes it | Without the head's billing mark, red was charged for 466 replies in place of 443. It also failed without the erasing of blobs, the report of a lost shell, and prompts' names |
 | The probe `lost_cells` | Each cell loses every disk in turn. No host may take it for empty or give a part of the usage, a backup must fail, and a restore must bring every session back | Without the refusal to add a lost cell, and with partial usage allowed |
-| The probe `frameworks_in_a_storm` | LangGraph, the OpenAI Agents SDK and Pydantic AI, with parallel tools, restarts and reworded instructions | FRAMEFAIL |
+| The probe `frameworks_in_a_storm` | LangGraph, the OpenAI Agents SDK and Pydantic AI, with parallel tools, restarts and reworded instructions | Without prompts' names, a session parked |
 | The move `lend`, and the profile `lending` | A child cancels its calls on a parent's object just as they end | On a21789bc, which had that bug: 73 breaches of `right_state` in 30 s |
 | The profile `ambushes` | Only aimed faults on running methods | See below |
 | The profiles `outages` and `blobs`, and faults on whole cells | The grace, blob servers that die or freeze in pairs, and cells that are killed, paused or cut off | They use the old checks |
@@ -45,23 +45,28 @@ Three of the six were in retiring a cell, which the old profile `growing` did on
 | A deleted session was still there | Its data showed a tombstone beside a closed session. A deletion takes two commits, and a takeover can fall between them, before any reply. The repeat then gets 428, and the probe took any status for success. It had not recorded the status, so this is inferred | The probe follows the 428, and requires 200 or 404 |
 | Three turns had no timeline | `--hurried` evicted sessions after 1 s, which is also when timelines are stored | It shortens both |
 | `full_tenant` missed 60 s after a blackout, twice | The first guess, a lack of CPU, was wrong. Nodes took 13 s to start, objects waited 38 s for the grace, and a handover 9 s later began that wait again | The limit is the old one plus the grace |
-TIMEROWS
+| `stoker up` took over 60 s to serve again after a kill | It took about 40 s just to start on the shared cores | Nothing. It held when repeated |
 
 So after every node restarts at once, objects waited 50 to 61 s here, where the docs say about 30 s more than usual. Each new owner of a shard starts the wait again.
 
 ## Outside parts
 
-Each was read against its documentation or its issue tracker. None gave a fault that could be shown.
+None of these gave a fault that could be shown.
 
 - **bubblewrap.** `--die-with-parent` can miss a parent that dies during the set-up, and follows the parent's thread. No command is sent before the jail answers, its first process ends when its socket closes, and it is started from the worker's loop.
 - **zstandard.** A compressor must not be shared between threads, and the shared ones are used only on the host's loop. `decompress` needs a frame's size, which the frames that it is given have. A `stream_reader` does not report a cut, but its parts have checksums.
 - **fsync.** A blob's draft is closed, and opened again to be synced. Linux reports a failed write to the new descriptor only while the inode stays in memory. A disk error and an eviction would have to fall within those milliseconds on two members. This was not tested.
-- **etcd, aiohttp and the frameworks** were read only on Stoker's side, and tried in the runs.
+- **etcd.** Its tracker confirms the compaction without a pause that came with 3.5.16, and the flag that Stoker now sets for it.
+- **aiohttp.** The gateway's stream is a response of Stoker's own making. aiohttp 3.14.5 asks it only for `prepare`, `write_eof` and `keep_alive`, which it has, as long as the access log stays off.
+- **The frameworks** were read only on Stoker's side, and tried in the probe.
 
 ## Fault tests that changed
 
-SECOND
+The tests of faults that changed since a21789bc were compared statement by statement, with names left out.
 
-## The verdict
-
-VERDICT
+| Change | As strict? |
+|---|---|
+| `ledger/test_blobs.py` cuts the power in the middle of a write | Yes. No assertion changed, and the cut now always has something to drop |
+| `sim/test_grace.py` excused any leak on one seed | No. The excuse is gone again. The trial now waits out the grace only if all that is left are revocations of dead holders, and that is as strict |
+| `host/test_ledger_space.py` lets values of 1 MB fill 0.91 of the quota, in place of 0.8 | No. The old bound is a known issue with a strict expected-to-fail test, and the case now runs at eight phases |
+| The rest | Yes. They are renames, or new tests |
