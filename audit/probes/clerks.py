@@ -40,7 +40,7 @@ def build(version, previous=()):
                 "echo $seen; cat lines"
             )
             first = await self.shell(command)  # It is not run in place of a shell that was lost.
-            output = await self.shell(command) if first.exit_code == 125 else first
+            output = await self.shell(command, None, True) if first.exit_code == 125 else first
             return {"value": value, "text": output.text, "restarted": first.restarted}
 
     @app.agent

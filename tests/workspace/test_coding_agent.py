@@ -56,6 +56,7 @@ TASKS = {
     "look": [("shell", {"command": "echo $PORT; ls; jobs -rp | wc -l"})],
     "count": [("shell", {"command": "git log --oneline | wc -l; cat made/* | wc -l; ls docs"})],
 }
+TASKS["recount"] = [("shell", TASKS["count"][0][1] | {"allow_new_shell": True})]
 
 
 def reply_to(messages, options):
@@ -164,7 +165,7 @@ async def test_it_keeps_every_file_through_kills_and_a_stop(etcd, model_url, tmp
         await session.send("Please count")
         report = json.loads((await follow(session, "commit")).value["commit"])
         assert "not run" in report["text"] and report["restarted"]  # It was in `docs`.
-        await session.send("Please count")
+        await session.send("Please recount")
         report = json.loads((await follow(session, "commit")).value["commit"])
         assert (report["text"], report["restarted"]) == ("2\n201\nadd.md\nhalf\n", False)
         assert len(await session.questions()) == 1

@@ -68,7 +68,7 @@ async def test_only_the_shell_keeps_its_folder_variables_and_programs(workspace,
     assert (await box.shell("echo 'unclosed")).exit_code == 2
     assert await box.run("ls; echo $X") == Output(0, "a\n\n") and running(nap)
     assert await box.shell("exit 4") == Output(4, "exit\n", restarted=True)
-    assert await box.shell("echo $X") == Output(0, "\n")
+    assert await box.shell("echo $X", allow_new_shell=True) == Output(0, "\n")
     box._jail.close()
     await until(lambda: not running(nap))
     assert await box.run("ls") == Output(0, "a\n")
@@ -107,7 +107,7 @@ async def test_a_shell_that_will_not_stop_is_killed(workspace):
     box = workspace(timeout_s=0.3)
     output = await box.shell("trap '' USR1; while true; do :; done", timeout_s=1000)
     assert output.stopped == "time" and output.restarted
-    assert await box.shell("echo new") == Output(0, "new\n")
+    assert await box.shell("echo new", allow_new_shell=True) == Output(0, "new\n")
 
 
 async def test_a_command_sees_only_its_own_files_variables_and_processes(
@@ -159,7 +159,8 @@ async def test_past_a_limit_all_its_processes_end_and_its_files_stay(
     output = await box.shell(f"touch kept; {command}")
     assert (output.stopped, output.exit_code, output.restarted) == (limit, 137, True)
     assert not running(nap)
-    assert not (await box.shell(f"(until [ -e go ]; do sleep 0.05; done; {command}) &")).stopped
+    later = f"(until [ -e go ]; do sleep 0.05; done; {command}) &"
+    assert await box.shell(f"{{ {later} }} 2>/dev/null", allow_new_shell=True) == Output(0, "")
     (ready.directory() / "go").touch()
     await until(lambda: not box._jail.alive)
     assert await box.shell("ls") == Output(0, "go\nkept\n", restarted=True)
@@ -257,9 +258,10 @@ async def test_no_command_runs_unawares_in_a_shell_that_has_lost_its_state(works
     else:
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(box.shell("exec sleep 60"), 0.5)
-    refused = await box.shell("rm -rf ./${TOP:-}/*")
-    assert (refused.exit_code, refused.restarted) == (125, True) and "not run" in refused.text
-    assert await box.shell("ls") == Output(0, "build\nmain.py\n")
+    for refused in await asyncio.gather(*(box.shell("rm -rf ./${TOP:-}/*") for _ in range(3))):
+        assert (refused.exit_code, refused.restarted) == (125, True) and "not run" in refused.text
+    assert await box.shell("ls", allow_new_shell=True) == Output(0, "build\nmain.py\n")
+    assert await box.shell("true") == Output(0, "")
 
 
 async def test_a_shell_that_was_as_new_is_replaced_without_refusing_a_command(workspace):

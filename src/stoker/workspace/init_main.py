@@ -52,7 +52,7 @@ _LINE = (
 )
 _NOT_RUN = (
     b"The command was not run, because the shell was lost with its folder and its variables. "
-    b"The next command starts a new shell in the top folder.\n"
+    b"Set allow_new_shell to run a command in a new shell, which starts in the top folder.\n"
 )
 
 

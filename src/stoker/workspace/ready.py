@@ -33,7 +33,7 @@ class Output:
     """The limit that ended it, if one did."""
     restarted: bool = False
     """From `shell`, once for each loss: the earlier shell is gone, with its folder and variables.
-    If it had changed those, the command has not run, and `exit_code` is 125."""
+    If it had changed those, no command runs without `allow_new_shell`, and `exit_code` is 125."""
 
 
 class Workspace:
@@ -52,9 +52,12 @@ class Workspace:
         """Run a bash command in the workspace's top folder. Whatever it starts ends with it."""
         return await self._command(command, False, stdin, timeout_s)
 
-    async def shell(self, command: str, timeout_s: float | None = None) -> Output:
-        """Run a command in a bash that keeps its folder, variables and background programs."""
-        return await self._command(command, True, "", timeout_s)
+    async def shell(
+        self, command: str, timeout_s: float | None = None, allow_new_shell: bool = False
+    ) -> Output:
+        """Run a command in a bash that keeps its folder, variables and background programs.
+        Set `allow_new_shell` only after a result has said that the shell was lost."""
+        return await self._command(command, True, "", timeout_s, allow_new_shell)
 
     async def read(self, path: str) -> str:
         """Read a text file. The path starts from the workspace's top folder."""
@@ -83,15 +86,15 @@ class Workspace:
         return asyncio.Lock()
 
     async def _command(
-        self, command: str, in_shell: bool, stdin: str, timeout_s: float | None
+        self, command: str, in_shell: bool, stdin: str, timeout_s: float | None, anew: bool = False
     ) -> Output:
         if timeout_s is not None and not timeout_s > 0:
             raise BadRequest(f"`timeout_s` must be above 0, not {timeout_s}")
         order = JailCommand(command, in_shell, stdin, self.confinement.output_bytes, shown=True)
+        order.needs_state = not anew
         outcome = await self._obey(order, timeout_s)
         if restarted := in_shell and self._lost_shell:
             self._lost_shell = False
-            self._shell_changed &= self._has_shell
         text = outcome.data.encode("latin-1").decode(errors="replace")
         return Output(outcome.exit_code, text, outcome.stopped, restarted)
 
@@ -120,7 +123,7 @@ class Workspace:
                 self._note_shell(False)
                 self._jail = Jail(self.confinement, directory())
             if order.in_shell:  # If it is cancelled, nothing shows what it has changed.
-                order.needs_state = self._shell_changed
+                order.needs_state &= self._shell_changed
                 self._has_shell = self._shell_changed = True
             outcome = await self._jail.run(order, min(timeout_s or longest_s, longest_s))
             if order.in_shell:
