@@ -19,15 +19,14 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [One simulator, and how fast it can be](fast-simulator.md)
 - [Compiling the simulator](compiled-simulator.md)
 - [A rig for policies](policy-rig.md)
-- [The figures of release 0.5.0](figures-of-0.5.0.md)
 - [Figures of earlier releases](earlier-figures.md)
+- [The figures of release 0.5.0](figures-of-0.5.0.md)
 
 ## The scheduling policy
 
 - [What the policy achieves, and what each mechanism is worth](policy-results.md)
 - [Rebuilding the policy: hosts and the global controller](policy-two-levels.md)
 - [One line for the door and the gate, and a budget of late steps](policy-one-line.md)
-- [Turns that stall, and bursts on an idle fleet](policy-stalled-turns.md)
 - [Two levels of control, and where a central scheduler really fails](two-levels.md)
 - [Where to make an agent wait](gate.md)
 - [A door that counts idle sessions](strict-door.md)
@@ -42,6 +41,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [A fan-out of brief steps beside short turns](brief-steps.md)
 - [Why steps are late when part of the fleet is lost](cuts.md)
 - [Lost servers and emptied caches under the new policy](cuts-again.md)
+- [Turns that stall, and bursts on an idle fleet](policy-stalled-turns.md)
 
 ## Full size, and the cost of a step
 
@@ -59,6 +59,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Python's garbage and base memory](garbage.md)
 - [What a small request costs a host](small-requests.md)
 - [Timing the client, the API and the commands](interfaces.md)
+- [The whole of `peak` with 4,096 shards](peak-with-many-shards.md)
 
 ## Growing a cluster
 
@@ -68,6 +69,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Scaling out, and the whole of `all-busy`](scaling-out.md)
 - [Ten times further: 400,000 sessions on 6,500 instances](ten-times.md)
 - [`peak` on several machines, through four faults](many-machines.md)
+- [Ten cells on many machines](ten-cells.md)
 
 ## Hosts, takeovers and the network
 
@@ -119,6 +121,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Four rules for values](value-contracts.md)
 - [Simple values are not read back](simple-values.md)
 - [What is left in `workflow/`](size-of-workflow.md)
+- [An outcome that counts without its agent waits until that agent has caught up](cancel-races.md)
 
 ## Tools, objects and workspaces
 
@@ -186,6 +189,8 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [The upgrade storm, with a control](upgrade-storm.md)
 - [Fault tests that had been loosened](loosened-tests.md)
 - [A newcomer's review](review.md)
+- [The audit of format 4](audit-of-format-4.md)
+- [Names, and the size of the source](names-and-size.md)
 
 ## Designs that were replaced
 
