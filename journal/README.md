@@ -67,7 +67,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Moving shards between cells](moving-shards.md)
 - [Many cheap shards](many-cheap-shards.md)
 - [Scaling out, and the whole of `all-busy`](scaling-out.md)
-- [Ten times further: 400,000 sessions on 6,500 instances](ten-times.md)
+- [Ten cells on many machines: 400,000 sessions](ten-cells.md)
 - [`peak` on several machines, through four faults](many-machines.md)
 - [Ten cells on many machines](ten-cells.md)
 

@@ -77,9 +77,9 @@ That is 4 million sessions, 65,000 instances and 580,000 steps a second, in 100 
 
 ## The question for many machines
 
-Does `peak --scale 10`, in ten cells, keep one cell's CPU a step, overhead and stalls, while a host, a ledger's leader and a tenth of the machines lose power? One machine cannot say: a single cell at that load takes much of it. **That run has not been made.** It needs about 180 machines with 600 cores for an hour, after a run of one cell on the same kind of machines.
+Does `peak --scale 10`, in ten cells, keep one cell's CPU a step, overhead and stalls, while a host, a ledger's leader and a tenth of the machines lose power? One machine cannot say: a single cell at that load takes much of it. [The run](ten-cells.md) kept the CPU a step, and missed the rest.
 
-The harness could not have made it. Its driver copied and checked every record, which is about 150 bytes and 30 µs for each of 130 million steps: 19 GB, read again by each part of the check. Now each load machine copies and checks its own part of the sessions, and sends the driver its findings.
+The harness first had to change. Its driver copied and checked every record, which is about 150 bytes and 30 µs for each of 130 million steps: 19 GB, read again by each part of the check. Now each load machine copies and checks its own part of the sessions, and sends the driver its findings.
 
 Two rehearsals on loopback, with two cells, killed all the processes of whole "machines" three times each, and found no violation. In the larger, with 12,000 sessions, the longest stall was 1.8 s for a host and 1.3 s for a ledger member. Half of one cell's fleet then went for 15 s, and some running turns stalled for up to 83 s; the one step that I traced had been queued for 81 of them. In a separate run of the full length at a twentieth of the size, a member's blobs levelled off at 135 MB, so a whole cell needs about 2.7 GB.
 
