@@ -63,7 +63,11 @@ These power cuts were kinder than real ones in two ways. A machine answered with
 ### Why it is invalid
 
 - **A load generator was 1.56 s late at p99,** and the limit is 0.5 s. Three of the ten load machines lost over a quarter of their cores on average. A late generator adds its delay to the turns that it times, but to no step after a turn's first.
-- **The last reading of the answers did not finish.** At the end, users read every open session's answers again, within 120 s. Of the 268,096 that had an answer, 265,098 were read and none had lost one. All but two of the other 2,998 were in 91 shards of cells 0 and 9, which is about what two machines of hosts own. In cell 0, a starved machine's hosts were pausing for up to 2.4 s. I did not find what held cell 9 up. So **"nothing lost" is shown for 98.9% of those sessions**, and for the 15,077 that ended earlier.
+- **The last reading of the answers did not finish.** At the end, users read every open session's answers again, within 120 s. Of the 268,096 that had an answer, 265,098 were read and none had lost one. All but two of the other 2,998 were in 91 shards of cells 0 and 9, which is about what two machines of hosts own. So **"nothing lost" is shown for 98.9% of those sessions**, and for the 15,077 that ended earlier.
+
+The second looks like a fault of Stoker's. The reading makes each host load about 1,700 waiting sessions at once. Most did that in 30 s. But clients were told 98 times that no member had answered a read of a blob in time, mostly by one machine in each of those two cells. Cell 9's machine had been healthy a few minutes before, and its hosts began to pause for up to 1 s.
+
+From the code I suspect a loop, **which I have not reproduced**. A read asks the next member after 50 ms, counting its wait for one of the host's own connections. The read that loses is cancelled, which closes its connection. So a host that is a little late pays for a new TLS handshake with most reads, and becomes later. A takeover reads blobs in the same way, so this may also be in the long stalls.
 
 ### Where the tail came from
 
