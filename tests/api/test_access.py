@@ -22,7 +22,9 @@ def bearer(name):
 
 
 def path_of(route):
-    query = "?through=0" * (route.handler.__name__ == "drop_events")
+    query = {"drop_events": "?through=0", "answer_question": "?at=0"}.get(
+        route.handler.__name__, ""
+    )
     return route.path.format(id="s", message_id="m", seq=1, name="box-0") + query
 
 

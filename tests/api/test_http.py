@@ -227,6 +227,10 @@ async def test_every_route_answers_as_the_openapi_document_says(rig, http):
         name = "new" if "servers" in path else "global-0"
         url = path.format(id="s", message_id="m", name=name, seq=1)
         url += "?through=0" * (operation["operationId"] == "drop_events")
+        if operation["operationId"] == "answer_question":
+            assert (await http.put(url, json=bodies["answer_question"])).status == 400
+            page = await (await http.get("/v1/sessions/s/events?wait_s=30")).json()
+            url += f"?at={page['events'][0]['at']}"
         async with http.request(method, url, json=bodies.get(operation["operationId"])) as response:
             assert response.status == 200, await response.text()
             content = operation["responses"]["200"]["content"][response.content_type]

@@ -1,6 +1,7 @@
 """The commands that talk to a running cluster."""
 
 import json
+import re
 import subprocess
 import sys
 
@@ -49,13 +50,16 @@ def test_a_conversation(stoker):
 
 def test_questions_and_their_answers(stoker):
     id = stoker("start", "survey").strip()
-    assert stoker("questions", id).startswith(f"Where?\nTo answer: stoker answer {id} 1 --value")
+    where = re.match(rf"Where\?\nTo answer: stoker answer {id} (\S+) --", stoker("questions", id))[
+        1
+    ]
+    assert "not a question's id" in stoker("answer", id, "1", "--value", '{"x": 0, "y": 0}', code=1)
     assert json.loads(stoker("questions", id, "--json"))["schema"]["required"] == ["x", "y"]
-    assert "does not fit its type" in stoker("answer", id, "1", "here", code=1)
-    stoker("answer", id, "1", "--value", '{"x": 1, "y": 2}')
-    stoker("answer", id, "1", "--file", "-", input='{"y": 2, "x": 1}')
-    assert "another answer" in stoker("answer", id, "1", "--value", '{"x": 0, "y": 0}', code=1)
-    stoker("answer", id, "3", "Because.")
+    assert "does not fit its type" in stoker("answer", id, where, "here", code=1)
+    stoker("answer", id, where, "--value", '{"x": 1, "y": 2}')
+    stoker("answer", id, where, "--file", "-", input='{"y": 2, "x": 1}')
+    assert "another answer" in stoker("answer", id, where, "--value", '{"x": 0, "y": 0}', code=1)
+    stoker("answer", id, re.search(r"3@\S+", stoker("questions", id))[0], "Because.")
     assert stoker("follow", id) == 'Where?\n{"x":1,"y":2}\nWhy?\n'
 
 

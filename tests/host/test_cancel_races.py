@@ -242,11 +242,11 @@ async def test_an_answer_is_confirmed_only_if_its_agent_reads_it(c):
     outcomes = set()
     for seconds in DEADLINES_S:
         session = await c.user.open("impatient", {"seconds": seconds})
-        await session.next_event()
+        question = await session.next_event()
         await asyncio.sleep(CALL_S)
         confirmed = None
         with suppress(stoker.Conflict):
-            await session.answer(1, "yes")
+            await session.answer(question, "yes")
             confirmed = "yes"
         assert await session.result() == confirmed
         outcomes.add(confirmed)

@@ -169,21 +169,21 @@ async def test_children_ask_beside_an_open_receive_through_takeovers(c, age_s):
     with pytest.raises(stoker.Conflict, match="already has another answer"):
         await session.answer(delete, Verdict(True))
     assert (await session.drop_events(2)).events_dropped == 0
-    await session.answer(push.seq, {"allow": True})
+    await session.answer(push.id, {"allow": True})
     events = [each async for each in session.events(after=0)]
     assert {type(each) for each in events} == {stoker.Event}
     verdicts = [{"allow": True, "why": ""}, {"allow": False, "why": why}]
     assert [each.value for each in events[2:]] == [verdicts, "a message"]
-    await session.answer(push.seq, {"allow": True})
+    await session.answer(push.id, {"allow": True})
 
 
 @pytest.mark.parametrize("seed", range(6))
 @simulated()
 async def test_of_rival_answers_the_one_that_is_confirmed_counts(c, seed):
     session = await c.user.open("asker", {"what": "push"})
-    await asked(session, 1)
+    [question] = await asked(session, 1)
     rivals = [c.client(f"user-{n}").session(session.id) for n in range(3)]
-    answers = [each.answer(1, Verdict(True, str(n))) for n, each in enumerate(rivals)]
+    answers = [each.answer(question, Verdict(True, str(n))) for n, each in enumerate(rivals)]
     outcomes = asyncio.gather(*answers, return_exceptions=True)
     await asyncio.sleep(seed * 0.005)
     await crash_hosts(c)
@@ -196,14 +196,14 @@ async def test_of_rival_answers_the_one_that_is_confirmed_counts(c, seed):
 async def test_a_question_is_withdrawn_with_its_call(c):
     for end in ("result", "cancel", "close"):
         session = await c.user.open("asker", {"what": "push", "patience_s": 1000})
-        await asked(session, 1)
+        [question] = await asked(session, 1)
         await getattr(session, end)()
         assert await asked(session, 0) == []
         for seq in (1, 2):
             with pytest.raises(stoker.Conflict, match="is not open"):
-                await session.answer(seq, Verdict(True))
+                await session.answer(f"{seq}@{question.at}", Verdict(True))
     with pytest.raises(stoker.BadRequest, match="named by its event"):
-        await session.answer(0, "This must not become a message.")
+        await session.answer("0@0", "This must not become a message.")
     session = await c.user.open("nag", {"count": 100})
     await session.answer((await asked(session, 100))[-1], True)
     assert await session.result() == "answered"
@@ -216,11 +216,11 @@ async def test_an_answer_never_reaches_another_question_after_a_deploy(c, monkey
         return await stoker.ask_user("May I delete everything?", returns=Verdict)
 
     session = await c.user.open("asker", {"what": "push"})
-    await asked(session, 1)
+    [question] = await asked(session, 1)
     await asyncio.sleep(300)
     monkeypatch.setattr(asker, "function", changed)
     with pytest.raises(stoker.Conflict):
-        await session.answer(1, Verdict(True))
+        await session.answer(question, Verdict(True))
     assert [each.seq for each in await session.questions()] == [2]
 
 
@@ -234,10 +234,10 @@ async def test_agents_that_share_an_object_see_one_order_of_calls(c, seed, victi
         await asyncio.sleep(rng.uniform(0, 4))
         do = "kill" if victims == "hosts" else rng.choice(["kill", "pause", "isolate"])
         await c.fault(do, "", [rng.choice(nodes)], rng.uniform(0.1, 4))
-    await asked(session, 1)
+    [question] = await asked(session, 1)
     await asyncio.sleep(seed % 2 * 300)
     await crash_hosts(c)
-    await session.answer(1, "yes")
+    await session.answer(question, "yes")
     assert_one_order(seen := await session.result(), 8)
     assert victims == "any" or seen[-1][1:] == BEGUN
 

@@ -166,7 +166,7 @@ def test_an_approval_hides_none_of_the_work_before_it():
     async def story(c):
         session = await c.user.open("job", {"how": "approval"})
         await asyncio.sleep(305)
-        await session.answer((await session.questions())[0].seq, "Yes")
+        await session.answer((await session.questions())[0], "Yes")
         await session.result()
         return await session.timeline()
 

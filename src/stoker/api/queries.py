@@ -49,10 +49,8 @@ class Writing(OfSession):
     notes: Annotated[bool, Meta(description="A host that cannot read notes must refuse.")] = False
 
 
-class Answering(Writing):
-    at: Annotated[float, Meta(description="Answer no question that has another `at`.")] | None = (
-        None
-    )
+class Answering(Writing, kw_only=True):
+    at: Annotated[float, Meta(description="The `at` of the question's event.")]
 
 
 class Describing(OfSession):

@@ -206,7 +206,7 @@ def _one_value(what: str, text: str | None, value: str | None, file: BinaryIO | 
 
 def _how_to_answer(session: Session, question: Question) -> str:
     schema = msgspec.json.encode(question.schema).decode()
-    return f"To answer: stoker answer {session.id} {question.seq} --value JSON, to fit {schema}"
+    return f"To answer: stoker answer {session.id} {question.id} --value JSON, to fit {schema}"
 
 
 @click.command()
@@ -225,7 +225,7 @@ def questions(client: Client, as_json: bool, session_id: str) -> None:
 
 @click.command()
 @_SESSION
-@click.argument("question", type=click.IntRange(min=1))
+@click.argument("question")
 @click.argument("text", required=False)
 @click.option("--value", help="Answer with this JSON in place of TEXT.")
 @click.option("--file", type=click.File("rb"), help="Answer with this file's JSON; - is stdin.")
@@ -234,12 +234,12 @@ def answer(
     client: Client,
     as_json: bool,
     session_id: str,
-    question: int,
+    question: str,
     text: str | None,
     value: str | None,
     file: BinaryIO | None,
 ) -> None:
-    """Answer a session's question number QUESTION."""
+    """Answer a session's question. `stoker questions` prints its id, QUESTION."""
     given = _one_value("answer", text, value, file)
     _echo_state(client.session(session_id).answer(question, given), as_json)
 

@@ -21,6 +21,7 @@ from stoker.client.failover import Doubt, Failover
 from stoker.client.links import DirectLink, HostLink, HttpLink, session_of
 from stoker.client.operations import OperatorMethods
 from stoker.errors import (
+    BadRequest,
     ConfigError,
     Conflict,
     Gone,
@@ -70,6 +71,11 @@ class Question(Event[T]):
     """An event that was waiting for an answer when it was read. `schema` describes that answer."""
 
     schema: dict[str, Any]
+
+    @property
+    def id(self) -> str:
+        """What `answer` takes in its place. A restore can give its `seq` to another question."""
+        return f"{self.seq}@{self.at}"
 
 
 class AsyncClient(OperatorMethods):
@@ -283,16 +289,15 @@ class AsyncSession:
         return await self._change(replace(request, value=earlier), warning)
 
     async def answer(
-        self, question: Event[Any] | int, value: object, *, stream: bool = False
+        self, question: Event[Any] | str, value: object, *, stream: bool = False
     ) -> Status:
-        """Answer a question, given as its event or its `seq`. Returns once that is durable.
+        """Answer a question, given as its event or its `id`. Returns once that is durable.
 
         Raises `BadRequest` if the value does not fit, which leaves the question open, and
         `Conflict` if the question was withdrawn or has another answer.
         """
-        seq = check_question(question.seq if isinstance(question, Event) else question)
+        seq, at = _identify(question)
         encoded = write_message(value, "the answer")
-        at = question.at if isinstance(question, Event) else None
         request = requests.Send(
             self.id, self.tenant, "", encoded, stream, question=seq, asked_at=at
         )
@@ -507,3 +512,16 @@ def _waits_within(timeout_s: float) -> Iterator[float]:
 
 def _decode(what: str, data: Raw, notes: Raw | UnsetType, returns: type[T]) -> T:
     return cast(T, read_output(returns, data, what, notes or b""))
+
+
+def _identify(question: Event[Any] | str) -> tuple[int, float]:
+    if isinstance(question, Event):
+        return check_question(question.seq), question.at
+    seq, _, at = str(question).partition("@")
+    try:
+        return check_question(seq), float(at)
+    except ValueError:
+        raise BadRequest(
+            f"{str(question)[:40]!r} is not a question's id, which looks like 2@1767225600.25: "
+            "read the session's questions to get it"
+        ) from None

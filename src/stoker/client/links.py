@@ -172,7 +172,7 @@ def _call_for(request: Request) -> _HttpCall:
         case requests.Send(message_id=message_id, value=value, stream=stream, question=seq):
             path += f"/answers/{seq}" if seq else f"/messages/{message_id}"
             query |= {"stream": int(stream), "notes": _notes_flag(value)}
-            if request.asked_at is not None:
+            if seq:
                 query["at"] = request.asked_at
             return _HttpCall("PUT", path, bodies.Status, query, value)
         case requests.Describe(wait_s=wait_s):

@@ -90,7 +90,7 @@ class Send(SessionRequest):
     messages, this one is `Unavailable`, which leaves room for those calls' results."""
     question: int = 0
     """It answers the question that is this event, and `message_id` is unused."""
-    asked_at: float | None = None
+    asked_at: float = 0.0
     """That event's time. After a restore from a backup, another question can have its number."""
 
 

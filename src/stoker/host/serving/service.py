@@ -326,7 +326,7 @@ class SessionService:
             _require_resident(shard, session)
             if (asked := history.questions.get(number)) is None:
                 raise Conflict(f"{what} is not open: it was withdrawn, or was never asked")
-            if request.asked_at not in (None, asked.at):
+            if request.asked_at != asked.at:
                 raise Conflict(
                     f"{what} was asked at another time than the one that you answer, as happens "
                     "after a restore from a backup: read the session's questions again"
