@@ -8,7 +8,8 @@ from hypothesis import strategies as st
 from msgspec.structs import astuple
 
 from stoker.policy.default.fit import EngineWork, Fit
-from stoker.protocol.signals import Load
+from stoker.protocol.costs import Costs
+from stoker.protocol.signals import Directive, Load, PoolPlan
 from tests.policy.server import Server, chat, message
 
 
@@ -83,6 +84,15 @@ def test_priorities_starve_nobody_in_an_engine_that_is_out_of_memory():
             job = server.ask("old", chat(("old", 9000)))
         server.wait(0.1)
     assert job in server.timings
+
+
+@pytest.mark.parametrize(("stall", "ordered"), [(0.0, True), (1.0, False)])
+def test_a_small_prefill_gets_priority_only_where_prefills_queue_apart(stall, ordered):
+    server = Server("lane")
+    plan = PoolPlan(Costs(0.0055, prefill_s_per_k=0.05, stall=stall))
+    server.scheduler.on_directive(Directive(pools={"model": plan}), 0.0)
+    large, small = (server.ask(name, chat((name, n))) for name, n in [("a", 3000), ("b", 50)])
+    assert (small.engine_priority < large.engine_priority) is ordered
 
 
 def test_nobody_yields_to_a_young_turn_whose_tokens_come_in_time():

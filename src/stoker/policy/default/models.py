@@ -58,7 +58,9 @@ class ModelScheduler(BaseScheduler):
         self._cache = ShadowCache(instance, ranked)
         self._engine = Engine()
         self._fit = self._engine.fit
-        self._pacer = Pacer(self._engine, own and bool(options.yielding))
+        self._pacer = Pacer(
+            self._engine, instance.cache_tokens / 1000, own and bool(options.yielding)
+        )
         self._cold: KeyedHeap[Job] = KeyedHeap()
         self._ready: dict[Job, float] = {}
         """Those that have a slot, and when each next asks the `Pacer`."""
@@ -131,7 +133,7 @@ class ModelScheduler(BaseScheduler):
             if now >= look_s:
                 if not pacer.yields(request, pacer.todo_s(request), now):
                     del self._ready[job]
-                    self._send(request, request.k, True, now)
+                    job.engine_priority = self._send(request, request.k, True, now)
                     self._running[request] = None
                     self._share(request, now)
                     return job
@@ -169,7 +171,7 @@ class ModelScheduler(BaseScheduler):
                 request = PacedRequest(context, transcript, Hint(), k, done_k, now, context.used_s)
                 request.sent = self._engine.send(done_k, done_k, False, now)
                 self._refreshes_left -= 1
-                self._warm(request, done_k)
+                self._warm(request, done_k, 0)
         if not cache.orders:
             return ()
         orders, cache.orders = cache.orders, []
@@ -306,19 +308,20 @@ class ModelScheduler(BaseScheduler):
             more_k = slice_s / prefill(done_k, done_k + 1)
             more_k *= slice_s / prefill(done_k, done_k + more_k)
             end_k, self._slicing = done_k + max(cache.whole(more_k), cache.block_k), job
-            self._send(request, end_k, False, now)
-            self._warm(request, end_k)
+            self._warm(request, end_k, self._send(request, end_k, False, now))
 
-    def _send(self, request: PacedRequest, end_k: float, decodes: bool, now: float) -> None:
+    def _send(self, request: PacedRequest, end_k: float, decodes: bool, now: float) -> int:
+        """Returns its priority in the engine."""
         self._cache.fill(request.context, request.transcript, end_k, request.k, now)
         request.sent = self._engine.send(request.done_k, end_k, decodes, now)
         self._pacer.protect(request)
+        return self._pacer.priority(request) if self._options.priority else 0
 
-    def _warm(self, request: PacedRequest, end_k: float) -> None:
+    def _warm(self, request: PacedRequest, end_k: float, priority: int) -> None:
         """It ends just past a block's end, since an engine always computes the last token."""
         size = request.transcript.sizes[-1] * (end_k + self._cache.block_k / 16) / request.k
         cut = Cut(round(end_k * 1000) + 1, int(size) + 1)
-        order = Warm(request.context.chat, request.transcript, cut=cut)
+        order = Warm(request.context.chat, request.transcript, priority, cut)
         self._warming[id(order)] = request
         self._cache.pin(request.context)
         self._cache.orders.append(order)

@@ -5,7 +5,7 @@ that. So a long prompt is sent in slices, and older turns yield while a young on
 """
 
 from dataclasses import dataclass
-from math import inf
+from math import inf, log2
 
 from stoker.policy.default import SHORT_S
 from stoker.policy.default.fit import Engine, Sent
@@ -30,6 +30,10 @@ STILL_S = 8.0
 """However many young turns come, a step that yields sends something this often."""
 STALL_MIN = 0.3
 """Where decoding hardly waits for prefills, nobody gains by another's yielding."""
+PRIORITY_MAX = 10
+"""SGLang pre-empts across a wider gap."""
+FULL = 0.9
+"""With running requests in this share of its memory, an engine makes new ones wait."""
 _UNSENT = Sent(0.0)
 
 
@@ -59,9 +63,10 @@ class PacedRequest:
 
 
 class Pacer:
-    def __init__(self, engine: Engine, yields: bool) -> None:
+    def __init__(self, engine: Engine, memory_k: float, yields: bool) -> None:
         self.plan = PoolPlan()
         self._engine = engine
+        self._memory_k = memory_k
         self._yields = yields
         self._young: dict[PacedRequest, tuple[float, float, float]] = {}
         """Those that the engine is working on for young turns: the turn's floor at the engine's
@@ -79,6 +84,15 @@ class Pacer:
     def weighted_s(self, request: PacedRequest) -> float:
         """Smith's rule: the least work goes first, weighted by how much its turn can bear."""
         return self.todo_s(request) * (2 + 0.4 * min(request.hint.floor_s, YOUNG_S))
+
+    def priority(self, request: PacedRequest) -> int:
+        """Its place in an engine whose prefills queue apart from decoding. Elsewhere priorities
+        gained nothing. They do not age, so where that queue may last, all go in order."""
+        if self._engine.fit.costs.stall >= 0.5:
+            return 0
+        if self._engine.decoding_k > FULL * self._memory_k or self._engine.owed_s > STILL_S:
+            return PRIORITY_MAX
+        return min(round(log2(1 + 20 * self.weighted_s(request))), PRIORITY_MAX)
 
     def slice_s(self, request: PacedRequest) -> float:
         """The length of its next slice. 0: the rest is too short to be worth slicing."""
