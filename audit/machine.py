@@ -98,6 +98,15 @@ class Machine:
         async with node.paused(fault.how):
             await self._last(fault)
 
+    async def _starve(self, node, fault):
+        starving = asyncio.create_task(node.starve(fault.how))
+        try:
+            await self._last(fault)
+        finally:
+            starving.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await starving
+
     async def _ambush(self, node, fault):
         """Pauses a sandbox while a method runs there. Its workers go on first, so that nothing but
         the lease can have stopped them. Given links, it cuts those for less than a method lasts."""

@@ -16,6 +16,7 @@ from audit.record import note, now
 
 ROOT = Path(__file__).parents[1]
 STOP_S = 30
+QUOTA_PERIOD_S = 0.1
 SKEW_S = 8
 CALENDAR_SKEW_S = 90 * 86_400
 
@@ -83,11 +84,13 @@ class Node:
         """`main` is the node's own process, `children` those below it, and `tree` both.
         `blobs` is a member's blob server."""
         with contextlib.suppress(psutil.NoSuchProcess):
+            if self._process and scope == "main":
+                return [self._process]
             if self._process:
-                main, children = [self._process], self._process.children(recursive=True)
+                children = self._process.children(recursive=True)
                 if scope == "blobs":
                     return [each for each in children if each.name() != "etcd"]
-                return {"main": main, "children": children, "tree": main + children}[scope]
+                return {"children": children, "tree": [self._process, *children]}[scope]
         return []
 
     def kill_children(self, leaves=False, scope="children"):
@@ -124,6 +127,13 @@ class Node:
             for each in victims:
                 self._pauses[each] -= 1
             _signal([each for each in victims if not self._pauses[each]], signal.SIGCONT)
+
+    async def starve(self, share):
+        """Its main process runs for only that share of each period, as under a cgroup's quota."""
+        while True:
+            async with self.paused("main"):
+                await asyncio.sleep(QUOTA_PERIOD_S * (1 - share))
+            await asyncio.sleep(QUOTA_PERIOD_S * share)
 
     @contextlib.contextmanager
     def out(self, certain=True, still=lambda: True):

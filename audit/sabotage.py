@@ -90,6 +90,13 @@ EDITS = {
             "self._lost_shell |= False and",
         )
     ],
+    "shell-refusals": [
+        (
+            "workspace/ready.py",
+            "self._lost_shell = False\n",
+            "self._lost_shell = False; self._shell_changed &= self._has_shell\n",
+        )
+    ],
     "lost-cell": [
         ("cluster/data/admission.py", "if (founded or cell in atlas.cards) and", "if False and"),
         (

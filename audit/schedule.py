@@ -24,6 +24,7 @@ PROFILES = {
     "outages": "a storm on long methods, in which the ledger often has no majority",
     "blobs": "a storm, in which blob servers are also killed and paused, often two at once",
     "lending": "mostly on hosts, with children that cancel their calls on a parent's object",
+    "starved": "a storm, in which one host, and later another, gets a tenth of a core or less",
     "thinkers": "mostly on hosts and their workers, with agents that compute a lot",
     "swarms": "a storm, with fan-outs that are wider than the pool",
     "engines": "a storm, with model replies that are aborted, broken or never end",
@@ -99,6 +100,8 @@ class Drawing:
             faults += self.deploy()
         if plan.profile == "leftovers":
             faults += self.ambushes()
+        if plan.profile == "starved":
+            faults += self.starvation()
         if plan.profile in UPGRADES:
             faults += self.upgrade()
         return sorted([*faults, *self.lasting(), *self.long_absence()], key=lambda fault: fault.at)
@@ -205,6 +208,15 @@ class Drawing:
             links = self.cut(at, 0, island).how if turn % 2 else None
             faults.append(Fault(at, 10, "ambush", island[:1], links))
         return faults
+
+    def starvation(self):
+        """The first recovers, and sessions must finish while the second is still starved."""
+        first, second = self.dice.sample(self.plan.names("host"), 2)
+        turn_at, shares = self.plan.seconds * 0.6, self.dice.sample([0.05, 0.1], 2)
+        return [
+            Fault(1, turn_at, "starve", [first], shares[0]),
+            Fault(turn_at, FOREVER, "starve", [second], shares[1]),
+        ]
 
     def deploy(self):
         names = self.plan.names("sandbox") + self.plan.names("host")
