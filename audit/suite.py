@@ -53,6 +53,7 @@ JOBS = [
     _probes("hosts_and_their_blobs"),
     _probes("committed_files"),
     _probes("lost_shells"),
+    _probes("restored_questions"),
     _probes("lost_workers", "changed_files_and_lost_workers"),
     _probes("other_ways_to_fill"),
     _probes("idle_sessions"),

@@ -29,3 +29,11 @@ async def terminal(label: str) -> None:
         calls = [box.shell(command, allow_new_shell=allow) for command, allow in lines]
         outputs = await asyncio.gather(*calls)
         stoker.emit({"outputs": outputs, "files": (await box.run("ls")).text.split()})
+
+
+@app.agent
+async def cautious() -> None:
+    """Asks whether it may run each line, and runs none."""
+    while True:
+        line = await stoker.receive(str)
+        stoker.emit([line, await stoker.ask_user(line, returns=bool)])
