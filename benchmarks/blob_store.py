@@ -1,6 +1,6 @@
 """The blob store on three local members, beside what the disk and the loopback alone can do.
 
-python benchmarks/blob_store.py [--tls] [sizes] [written] [faults]
+python benchmarks/blob_store.py [--tls] [sizes] [written] [faults] [crowd]
 """
 
 import asyncio
@@ -12,13 +12,19 @@ import sys
 import tempfile
 import threading
 import time
+from collections import Counter
+from contextlib import contextmanager
+from functools import partial
 from itertools import count
+from multiprocessing import get_context
 from random import Random
 
 import psutil
 import uvloop
 
+from stoker.blobs.interface import BlobsUnavailable
 from stoker.blobs.names import name_blob
+from stoker.blobs.wire import RemoteMember
 from stoker.cluster.configuration import credentials
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
@@ -167,8 +173,93 @@ async def faults(cluster, store):
         loading.cancel()
 
 
+def compute(seconds):
+    until = time.thread_time() + seconds
+    while time.thread_time() < until:
+        pass
+
+
+@contextmanager
+def quarter_of_a_core():
+    os.sched_setaffinity(0, [max(cores := os.sched_getaffinity(0))])
+    rivals = [get_context("spawn").Process(target=compute, args=(100,)) for _ in range(3)]
+    for rival in rivals:
+        rival.start()
+    try:
+        yield
+    finally:
+        for rival in rivals:
+            rival.kill()
+        os.sched_setaffinity(0, cores)
+
+
+def count_calls(counts, method):
+    original = getattr(RemoteMember, method)
+
+    def counted(*arguments):
+        counts[method] += 1
+        return original(*arguments)
+
+    setattr(RemoteMember, method, counted)
+
+
+async def crowd(cluster, store, sessions=1700, limit_s=40):
+    """Every session calls at once, and again if it fails, as when a host loads them all. Other
+    work takes `busy_s` of each turn of the client's loop."""
+    counts = Counter()
+    count_calls(counts, "_connect")
+    count_calls(counts, "_exchange")
+
+    async def other_work(busy_s):
+        while busy_s:
+            compute(busy_s)
+            await asyncio.sleep(0)
+
+    async def get(one):
+        assert await store.get([*one]) == [*one.values()]
+
+    async def session(call):
+        while True:
+            try:
+                await call()
+                return counts.update(["done"])
+            except BlobsUnavailable:
+                counts["failed"] += 1
+                await asyncio.sleep(0.1)
+
+    async def phase(label, call, busy_s):
+        counts.clear()
+        working, began = asyncio.create_task(other_work(busy_s)), time.monotonic()
+        calls = [asyncio.create_task(session(partial(call, one))) for one in blobs]
+        await asyncio.wait(calls, timeout=limit_s)
+        print(
+            f"{label}, turns of {1000 * busy_s:.0f} ms: {counts['done']} done in "
+            f"{time.monotonic() - began:.1f} s; {counts['failed']} failures, "
+            f"{counts['_exchange']} requests, {counts['_connect']} new connections",
+            flush=True,
+        )
+        for task in (working, *calls):
+            task.cancel()
+        await asyncio.sleep(1)
+
+    blobs = [blob(uneven_size()) for _ in range(sessions)]
+    await store.put({name: data for one in blobs for name, data in one.items()})
+    for busy_s in (0, 0.02, 0.06):
+        await phase("get", get, busy_s)
+    for busy_s in (0, 0.02):
+        await phase("put", store.put, busy_s)
+    with quarter_of_a_core():
+        await phase("get on a quarter of a core", get, 0)
+        await phase("put on a quarter of a core", store.put, 0)
+    cluster.signal(first := store._members[0].name, signal.SIGSTOP)
+    await phase("get, the first member frozen", get, 0)
+    cluster.signal(first, signal.SIGCONT)
+    cluster.kill(store._members[0].name)
+    await phase("get, the first member lost", get, 0)
+
+
 async def main(words):
-    for part in (sizes, written, faults):
+    for part in (sizes, written, faults, crowd):
         if part.__name__ in words or words <= {"--tls"}:
             with tempfile.TemporaryDirectory() as folder:
                 config = plan(ClusterConfig(app="unused", data=folder))

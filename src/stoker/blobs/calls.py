@@ -1,7 +1,8 @@
 """One call to one member: how much it may carry, and how long it may take."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from contextlib import asynccontextmanager
 
 from stoker.blobs.interface import BlobsFull, BlobsUnavailable, Names
 from stoker.blobs.messages import BlobAnswer, BlobServerLink, Get, Request
@@ -10,7 +11,10 @@ from stoker.blobs.names import is_whole, parse_name
 BATCH_BYTES = 4 << 20
 BATCH_BLOBS = 64
 _BATCHES_AT_ONCE = 4
+_LARGE_BYTES = 1 << 20
 _DEADLINE_S = 5.0
+_TICKS = 25
+"""More turns of the event loop than it takes to connect, to ask and to read a small answer."""
 _SLOWEST_BYTES_PER_S = 2e6
 _SLOWEST_SYNC_S = 0.2
 
@@ -52,14 +56,48 @@ def bytes_moved(request: Request) -> int:
     return sum(parse_name(name).size for name in names)
 
 
-async def ask(member: BlobServerLink, request: Request) -> BlobAnswer:
-    """The answer holds only whole blobs. Raises `BlobsUnavailable`."""
+def is_large(request: Request) -> bool:
+    return bytes_moved(request) > _LARGE_BYTES
+
+
+@asynccontextmanager
+async def member_timeout(seconds: float) -> AsyncIterator[None]:
+    """Like `asyncio.timeout`, but one turn of the event loop counts for at most one tick. So a
+    process that is busy or was paused does not take its own delay for the member's."""
+
+    timer: asyncio.TimerHandle
+
+    def tick(left: int) -> None:
+        nonlocal timer
+        if left:
+            timer = loop.call_later(seconds / _TICKS, tick, left - 1)
+        else:
+            timeout.reschedule(loop.time())
+
+    loop = asyncio.get_running_loop()
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_later(seconds / _TICKS, tick, _TICKS - 1)
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+
+async def in_time(
+    member: str, send: Callable[[Request], Awaitable[BlobAnswer]], request: Request
+) -> BlobAnswer:
+    """Send a request now. Raises `BlobsUnavailable` if the answer is overdue."""
     work_s = bytes_moved(request) / _SLOWEST_BYTES_PER_S + len(request.blobs) * _SLOWEST_SYNC_S
     try:
-        async with asyncio.timeout(_DEADLINE_S + work_s):
-            answer = await member.call(request)
+        async with member_timeout(_DEADLINE_S + work_s):
+            return await send(request)
     except TimeoutError:
-        raise BlobsUnavailable(f"{member.name} did not answer in time") from None
+        raise BlobsUnavailable(f"{member} did not answer in time") from None
+
+
+async def ask(member: BlobServerLink, request: Request) -> BlobAnswer:
+    """The answer holds only whole blobs. Raises `BlobsUnavailable`."""
+    answer = await member.call(request)
     if answer.error:
         raise (BlobsFull if answer.full else BlobsUnavailable)(f"{member.name}: {answer.error}")
     answer.blobs = {name: data for name, data in answer.blobs.items() if is_whole(name, data)}

@@ -64,4 +64,4 @@ class BlobServerLink(Protocol):
     def name(self) -> str: ...
 
     async def call(self, request: Request) -> BlobAnswer:
-        """Raises `BlobsUnavailable`, or may never return."""
+        """Raises `BlobsUnavailable` if the server cannot be reached, or is not `in_time`."""

@@ -11,9 +11,10 @@ the log names. A server ends with its member's etcd, and refuses what was meant 
 import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 
-from stoker.blobs.calls import ask, bytes_moved, in_batches
+from stoker.blobs.calls import ask, bytes_moved, in_batches, is_large, member_timeout
 from stoker.blobs.interface import (
     BlobMissing,
     BlobsFull,
@@ -41,6 +42,8 @@ LAG_BYTES_MAX = 64 << 20
 _CALL_BYTES = 64 << 10
 """What a call counts for beside its blobs."""
 _DELETES_AT_ONCE = 10_000
+_READS_AT_ONCE = {False: 64, True: 8}
+"""By `is_large`: enough to keep one member's connections busy."""
 _HEDGE_S = 0.05
 _HEDGE_BYTES_PER_S = 50e6
 _GRACE_S = 0.25
@@ -62,6 +65,7 @@ class QuorumBlobs:
         self._settle = settle
         self._attempts: dict[_Attempt, None] = {}
         self._lag_bytes: Counter[str] = Counter()
+        self._reads = {large: asyncio.Semaphore(count) for large, count in _READS_AT_ONCE.items()}
 
     async def put(self, blobs: Mapping[str, bytes]) -> None:
         async def write(names: Names) -> None:
@@ -76,26 +80,40 @@ class QuorumBlobs:
         return [found[name] for name in names]
 
     async def _read(self, found: dict[str, bytes], wanted: Names) -> None:
-        """The next member is asked as soon as one fails, lacks a blob or is late."""
-        unasked, failures = self._members[::-1], []
+        """The next member is asked as soon as one fails, lacks a blob or is late. Reads queue
+        before they choose a member, so that none looks late for the length of the queue."""
         asked: dict[_Attempt, BlobServerLink] = {}
+        failures = []
+
+        async def next_answer_completes() -> bool:
+            nonlocal wanted
+            await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)
+            for attempt in [each for each in asked if each.done()]:
+                member, outcome = asked.pop(attempt), attempt.result()
+                if isinstance(outcome, Unavailable):
+                    failures.append(str(outcome))
+                    continue
+                found.update(outcome.blobs)
+                if not (wanted := [name for name in wanted if name not in found]):
+                    self._members.remove(member)
+                    self._members.insert(0, member)
+                    return True
+            return False
+
         try:
-            while unasked or asked:
-                request = Get(wanted)
-                if unasked:
-                    member = unasked.pop()
+            async with self._reads[is_large(Get(wanted))]:
+                unasked = self._members[::-1]
+                while unasked:
+                    request, member = Get(wanted), unasked.pop()
                     asked[self._attempt(partial(ask, request=request), member)] = member
-                wait_s = _HEDGE_S + bytes_moved(request) / _HEDGE_BYTES_PER_S if unasked else None
-                await asyncio.wait(asked, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
-                for attempt in [each for each in asked if each.done()]:
-                    member, outcome = asked.pop(attempt), attempt.result()
-                    if isinstance(outcome, Unavailable):
-                        failures.append(str(outcome))
-                        continue
-                    found.update(outcome.blobs)
-                    if not (wanted := [name for name in wanted if name not in found]):
-                        self._members.remove(member)
-                        return self._members.insert(0, member)
+                    wait_s = _HEDGE_S + bytes_moved(request) / _HEDGE_BYTES_PER_S
+                    with suppress(TimeoutError):
+                        async with member_timeout(wait_s):
+                            if await next_answer_completes():
+                                return
+            while asked:
+                if await next_answer_completes():
+                    return
         finally:
             for attempt in asked:
                 attempt.cancel()

@@ -11,13 +11,15 @@ import socket
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from stoker.blobs.calls import bytes_moved
+from stoker.blobs.calls import in_time, is_large
 from stoker.blobs.interface import BlobsUnavailable
+from stoker.blobs.limiter import RequestLimiter
 from stoker.blobs.messages import BlobAnswer, BlobMessage, PutBlob, Request
 from stoker.blobs.names import BLOB_BYTES_MAX, parse_name
 from stoker.config import split_address
@@ -29,8 +31,8 @@ MARK = b"\xb1"
 _HEADER_BYTES_MAX = 256 << 20
 _PIECE_BYTES = 256 << 10
 """The event loop gets a turn after each."""
-_LARGE_BYTES = 1 << 20
-_SMALL_CALLS_AT_ONCE, _LARGE_CALLS_AT_ONCE = 16, 4
+_CALLS_AT_ONCE = {False: 16, True: 4}
+"""How many reads, and how many writes, one member is sent at a time, by `is_large`."""
 _BROKEN = (OSError, EOFError, ValueError, msgspec.DecodeError)
 _REQUEST: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 _ANSWER = msgspec.msgpack.Decoder(BlobAnswer)
@@ -124,23 +126,25 @@ class RemoteMember:
         self._tls = tls
         self._belongs = belongs
         self._idle: list[_BlobConnection] = []
-        self._slots = {
-            (writes, large): asyncio.Semaphore(at_once)
+        self._limiters = {
+            (writes, large): RequestLimiter(at_once, partial(in_time, name, self._send))
             for writes in (False, True)
-            for large, at_once in ((False, _SMALL_CALLS_AT_ONCE), (True, _LARGE_CALLS_AT_ONCE))
+            for large, at_once in _CALLS_AT_ONCE.items()
         }
 
     async def call(self, request: Request) -> BlobAnswer:
-        async with self._slots[isinstance(request, PutBlob), bytes_moved(request) > _LARGE_BYTES]:
-            if self._idle:
-                with suppress(*_BROKEN):  # The server may have restarted since.
-                    return await self._exchange(self._idle.pop(), request)
-                self.close()
-            try:
-                return await self._exchange(await self._connect(), request)
-            except _BROKEN as error:
-                cause = "its blob server is not running" if isinstance(error, EOFError) else error
-                raise BlobsUnavailable(f"{self.name} at {self._address}: {cause}") from None
+        return await self._limiters[isinstance(request, PutBlob), is_large(request)].call(request)
+
+    async def _send(self, request: Request) -> BlobAnswer:
+        if self._idle:
+            with suppress(*_BROKEN):  # The server may have restarted since.
+                return await self._exchange(self._idle.pop(), request)
+            self._close_idle()
+        try:
+            return await self._exchange(await self._connect(), request)
+        except _BROKEN as error:
+            cause = "its blob server is not running" if isinstance(error, EOFError) else error
+            raise BlobsUnavailable(f"{self.name} at {self._address}: {cause}") from None
 
     async def _exchange(self, connection: _BlobConnection, request: Request) -> BlobAnswer:
         try:
@@ -168,7 +172,12 @@ class RemoteMember:
             raise
         return connection
 
-    def close(self) -> None:
-        """The idle connections. It can be used again."""
+    async def close(self) -> None:
+        """End every request and connection. It can be used again."""
+        for limiter in self._limiters.values():
+            await limiter.close()
+        self._close_idle()
+
+    def _close_idle(self) -> None:
         while self._idle:
             self._idle.pop().close()

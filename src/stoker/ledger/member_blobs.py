@@ -29,4 +29,4 @@ class MemberBlobs(QuorumBlobs):
     async def close(self) -> None:
         await super().close()
         for remote in self._remotes:
-            remote.close()
+            await remote.close()

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from random import Random
 from typing import TypeVar
 
+from stoker.blobs.calls import in_time
 from stoker.blobs.interface import BlobsUnavailable
 from stoker.blobs.messages import BlobAnswer, Request
 from stoker.blobs.quorum import QuorumBlobs
@@ -98,6 +99,9 @@ class _Route:
         self._disks, self._member, self._place, self._process = disks, member, place, process
 
     async def call(self, request: Request) -> BlobAnswer:
+        return await in_time(self.name, self._send, request)
+
+    async def _send(self, request: Request) -> BlobAnswer:
         if self._process.dead:
             raise asyncio.CancelledError
         await self._carry(self._place, LEDGER)
