@@ -170,7 +170,7 @@ def test_check_warns_of_a_missing_app_and_of_thin_pools(path, tmp_path, monkeypa
     ("old", "new", "complaint"),
     [
         ("app = ", "policy_options = {zz = 1}\napp = ", "policy_options: `zz = 1"),
-        ("app = ", "policy_options = {door = 2}\napp = ", "give 0 or 1"),
+        ("app = ", "policy_options = {admission = 2}\napp = ", "give 0 or 1"),
         ('pool = "coder"', 'pool = "coder"\nengine = "vlm"', "engine 'vlm' is not one of"),
         ("http://gpu", "http://me:secret@gpu", "no password or query"),
         ('http = "127.0.0.1:5"', 'http = "localhost:6"', "127.0.0.1:6 is used 2 times"),

@@ -1,4 +1,4 @@
-"""The gate and the door as production hosts work them, in the simulator."""
+"""The concurrency limit and admission as production hosts work them, in the simulator."""
 
 import asyncio
 import functools

@@ -1,4 +1,4 @@
-"""Whom the door of a simulated cluster lets in."""
+"""Whom a simulated cluster admits."""
 
 import asyncio
 
@@ -58,7 +58,7 @@ async def fill_the_sandbox(office):
 
 
 @in_office(slots=16)
-async def test_a_full_pool_shuts_the_door_only_on_tenants_that_use_it(office):
+async def test_a_full_pool_refuses_only_tenants_that_use_it(office):
     await fill_the_sandbox(office)
     assert not await office.open("batch")
     session = await office.open("user")
@@ -69,7 +69,7 @@ async def test_a_full_pool_shuts_the_door_only_on_tenants_that_use_it(office):
 
 
 @in_office(slots=16)
-async def test_beside_a_full_pool_the_door_admits_only_what_the_spare_one_can_serve(office):
+async def test_beside_a_full_pool_a_host_admits_only_what_the_spare_one_can_serve(office):
     await fill_the_sandbox(office)
     opened = await asyncio.gather(*(office.open("user") for _ in range(200)))
     assert 8 <= sum(session is not None for session in opened) <= 20
@@ -93,7 +93,7 @@ async def test_a_spare_pool_s_room_is_not_given_out_twice_while_users_type(offic
 
 @pytest.mark.parametrize(("sessions", "use", "agents"), [(1, "shell", 200), (3, "model", 50)])
 @in_office(slots=16)
-async def test_the_door_opens_as_soon_as_a_wide_job_has_ended(office, sessions, use, agents):
+async def test_admission_resumes_as_soon_as_a_wide_job_has_ended(office, sessions, use, agents):
     await office.work(await office.admitted("batch", sessions), use, 0.5, agents, steps=5)
     while office.done("batch") < sessions * agents * 5:  # noqa: ASYNC110
         await asyncio.sleep(0.25)

@@ -95,7 +95,9 @@ class HostDispatcher(StickyDispatcher):
     # Sessions, turns and agents
 
     def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
-        return self._admission.admit(tenant, root, waited_s, now) if self._options.door else 0.0
+        if not self._options.admission:
+            return 0.0
+        return self._admission.admit(tenant, root, waited_s, now)
 
     def turn_began(self, turn: TurnInfo, now: float) -> None:
         turn.notes = TurnProgress(turn.tenant, turn.began_s * self.setting.speed)
@@ -154,7 +156,7 @@ class HostDispatcher(StickyDispatcher):
                 agent.waits_for = ""
         if step.instance is not None:
             self._count_sent(step)
-        elif self._options.gate and limiter.holds(step, now):
+        elif self._options.holding and limiter.holds(step, now):
             chat, home = (step.chat, step.home) if step.chat else (agent.chat, agent.home)
             if chat and home:
                 self._advice.append(Advising(home, chat, HELD))

@@ -8,8 +8,8 @@ from stoker.errors import ConfigError
 
 @dataclass(frozen=True, slots=True)
 class Options:
-    door: float = 1
-    gate: float = 1
+    admission: float = 1
+    holding: float = 1
     routing: float = 1
     sharing: float = 1
     tables: float = 1

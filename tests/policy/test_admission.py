@@ -66,7 +66,7 @@ def test_a_crowd_of_one_tenant_does_not_keep_another_out():
     assert 200 in order
 
 
-def test_those_who_give_up_do_not_keep_an_idle_door_shut():
+def test_those_who_give_up_do_not_keep_others_from_an_idle_fleet():
     host = small_fleet()
     for _ in range(1000):
         host.dispatcher.admit("tenant", "root", 100.0, host.now)
