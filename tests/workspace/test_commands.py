@@ -264,6 +264,18 @@ async def test_no_command_runs_unawares_in_a_shell_that_has_lost_its_state(works
     assert await box.shell("true") == Output(0, "")
 
 
+@pytest.mark.parametrize(
+    "change",
+    ["BASH_DIR=a", "LINES=5", "HOSTNAME=a", "IFS=", "unset HOSTNAME", "set -- a", "set -eu",
+     "set -C", "shopt -s dotglob", "alias rm=:", "trap : EXIT", "ulimit -n 64", "umask 077"],
+)  # fmt: skip
+async def test_every_kind_of_change_to_a_shell_counts(workspace, change):
+    first, second = workspace(), workspace()
+    assert await first.shell(change) == Output(0, "")
+    second.restore(first.snapshot())
+    assert (await second.shell("true")).exit_code == 125
+
+
 async def test_a_shell_that_was_as_new_is_replaced_without_refusing_a_command(workspace):
     first, second = workspace(), workspace()
     await first.shell("echo a | grep a; [[ a =~ a ]]; (cd /tmp); false")

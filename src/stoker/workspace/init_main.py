@@ -38,17 +38,23 @@ _CONFINED = os.getpid() == 1
 # Only an interactive bash gives up a whole command line and lives on. It does so on a SIGINT that
 # comes while it waits for no program, so the trap sends one once that program has ended.
 _SHELL = "bash", "--norc", "--noprofile", "--noediting", "+H", "-i"
-_SET_UP = (
-    "set +o history; unset HISTFILE; _state() { builtin pwd; builtin umask; builtin export -p; "
-    "builtin shopt -s extglob; builtin compgen -v -A function -a "
-    "-X '@(_|_busy|_code|_new|BASH*|PIPESTATUS|LINES|COLUMNS)'; }; "
+_TRAP = "trap '[[ $_busy ]] && trap - INT && kill -INT $$' USR1; "
+_VOLATILE = (
+    "@(_|_busy|_code|_new|BASHPID|BASH_@(COMMAND|LINENO|REMATCH|CMDS)|EPOCH@(REALTIME|SECONDS)"
+    "|HISTCMD|LINENO|PIPESTATUS|?(S)RANDOM|SECONDS)"
+)
+"""The variables that change though no command assigns them."""
+_SET_UP = _TRAP + (
+    "set +o history; unset HISTFILE; shopt -u checkwinsize; _state() { "
+    'builtin echo $# "$@"; for _busy in pwd umask alias trap shopt; do builtin $_busy; done; '
+    "builtin set +o; builtin ulimit -a; builtin declare -f; builtin shopt -s extglob; "
+    f"builtin declare -p $(builtin compgen -v -X '{_VOLATILE}'); }} 2>&1; "
     "readonly -f _state; readonly PROMPT_COMMAND='_code=$? _busy=; "
-    """[[ $(_state) == "$_new" ]] && builtin echo same >&3; builtin echo $_code >&3'; """
+    """[[ $(_state "$@") == "$_new" ]] && builtin echo same >&3; builtin echo $_code >&3'; """
     "readonly _new=$(_state)\n"
 )
-_LINE = (
-    "trap '[[ $_busy ]] && trap - INT && kill -INT $$' USR1; _busy=1; builtin echo begun >&3; "
-    "builtin eval -- {} </dev/null >&4 2>&4 3>&- 4>&-\n"
+_LINE = _TRAP + (
+    "_busy=1; builtin echo begun >&3; builtin eval -- {} </dev/null >&4 2>&4 3>&- 4>&-\n"
 )
 _NOT_RUN = (
     b"The command was not run, because the shell was lost with its folder and its variables. "

@@ -32,7 +32,7 @@ class Output:
     stopped: Limit = ""
     """The limit that ended it, if one did."""
     restarted: bool = False
-    """From `shell`, once for each loss: the earlier shell is gone, with its folder and variables.
+    """From `shell`: the earlier shell is gone, with its folder and variables.
     If it had changed those, no command runs without `allow_new_shell`, and `exit_code` is 125."""
 
 
