@@ -52,6 +52,8 @@ async def test_an_answer_reaches_no_other_question_with_its_number(client):
     with pytest.raises(BadRequest, match="not a question's id"):
         await session.answer(question.seq, Point(0, 0))
     await session.answer(question.id, Point(1, 2))
+    with pytest.raises(Conflict, match="asked at another time"):
+        await session.answer(replace(question, at=question.at - 1), Point(1, 2))
     assert (await session.next_event(Point)).value == Point(1, 2)
 
 

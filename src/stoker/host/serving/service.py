@@ -319,6 +319,12 @@ class SessionService:
         rt, history, number = self._rt, session.history, request.question
         _check_size(request.value)
         digest, what = message_digest(request.value), f"question {number} of {session.name!r}"
+        place = number - history.events_dropped - 1  # An open question is never dropped.
+        if 0 <= place < len(history.events) and history.events[place][0] != request.asked_at:
+            raise Conflict(
+                f"{what} was asked at another time than the one that you answer, as happens "
+                "after a restore from a backup: read the session's questions again"
+            )
         if request.stream:
             rt.handle(events.Listen(session))
         checked, proposed = None, False
@@ -326,11 +332,6 @@ class SessionService:
             _require_resident(shard, session)
             if (asked := history.questions.get(number)) is None:
                 raise Conflict(f"{what} is not open: it was withdrawn, or was never asked")
-            if request.asked_at != asked.at:
-                raise Conflict(
-                    f"{what} was asked at another time than the one that you answer, as happens "
-                    "after a restore from a backup: read the session's questions again"
-                )
             if not proposed or session.finishing:  # No refusal for room may follow an answer.
                 self._check_room(session, request)
             rt.handle(events.Wake(session))
