@@ -1,12 +1,14 @@
 """Opening, sending, cancelling and closing, as a client sees them."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
 import stoker
 from stoker import limits
 from stoker.client import SessionFailed
+from stoker.host.serving import overview
 from stoker.protocol import requests as rq
 from tests.host.rig import crash_hosts, reach, reach_state, simulated, turn
 
@@ -202,3 +204,15 @@ async def test_a_page_that_takes_several_rounds_skips_and_repeats_nothing(c, lim
     ids = sorted([(await c.user.open("mirror")).id for _ in range(41)])
     page = await c.hosts["host-0"].ask(rq.ListSessions(after=ids[0], limit=limit))
     assert page.complete and [status.id for status in page.sessions] == ids[1 : 1 + limit]
+
+
+@simulated(hosts=3, shards=6)
+async def test_a_round_of_a_listing_advances_by_what_all_the_hosts_sent(c, monkeypatch):
+    monkeypatch.setattr("stoker.host.serving.router.LIST_ROUND_SESSIONS", 20)
+    monkeypatch.setattr(overview, "list_sessions", scan := Mock(wraps=overview.list_sessions))
+    await asyncio.sleep(30)  # Until the hosts have shared the shards out.
+    for number in range(240):
+        await c.user.open("mirror", id=f"s{number}")
+    assert len((await c.hosts["host-0"].ask(rq.ListSessions(limit=1000))).sessions) == 240
+    rounds = scan.call_count / 3
+    assert 1 < rounds <= 240 / (2 * 20)

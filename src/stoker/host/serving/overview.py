@@ -99,7 +99,7 @@ def merge_lists(
 ) -> tuple[rq.SessionList, bool]:
     """Merge the hosts' lists, and say whether any has more. By id, it ends where that one does."""
     parts = cast(Sequence[rq.SessionList], replies)
-    ends = [part.sessions[-1].id for part in parts if len(part.sessions) == query.limit]
+    ends = [part.sessions[-1].id for part in parts if len(part.sessions) >= query.limit]
     # A session whose shard moved meanwhile may be in two parts.
     found = list({status.id: status for part in parts for status in part.sessions}.values())
     views.sort_statuses(found, query)

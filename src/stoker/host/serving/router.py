@@ -98,15 +98,16 @@ class RequestRouter:
             return await self._cells.on_compare(request)
         if isinstance(request, CallFor):
             return await self._call_for(request)
-        return await self._answer_for_cell(request)
+        answer = await self._answer_for_cell(request)
+        if isinstance(request, rq.ListSessions):  # The asker has every cell's list to merge.
+            del cast(rq.SessionList, answer).sessions[request.limit :]
+        return answer
 
     async def _answer_for_cell(self, request: rq.Request) -> rq.Reply:
         """Answer from this cell's shards alone."""
         match request:
             case rq.ListSessions():
-                part, _ = overview.merge_lists(request, *await self._gather(request))
-                del part.sessions[request.limit :]
-                return part
+                return overview.merge_lists(request, *await self._gather(request))[0]
             case rq.ReadStats():
                 return await self._stats_of_cell(request)
             case rq.Drain():
