@@ -2,6 +2,29 @@
 
 Every run behind [the benchmarks page](../docs/benchmarks.md), with its commit. The machine was a fresh VM for each section: 32 AMD EPYC cores, 128 GiB, Python 3.11.7 and etcd 3.5.16. [Earlier figures](earlier-figures.md) has what the page held before.
 
+## Beside release 0.4.0, on `128c11f1`
+
+`benchmarks/versions.py --seed=4402` ran on `a4e09b4` and on this commit in turn, three times, with nothing else on the VM. For both, `peak` had the script's short warm-up of 170 s and a window of 40 s, so the load had reached about 4,850 of its 5,800 steps a second. The VM shares its processors with other tenants, so the first row says how long its cores waited for them, over both scenarios.
+
+| | 0.4.0, run 1 | 2 | 3 | `128c11f1`, run 1 | 2 | 3 |
+|---|---|---|---|---|---|---|
+| the VM's cores waited, s | 4 | 916 | 254 | 1,759 | 53 | 11 |
+| `no-op`: steps a second | 6,507 | 2,750 | 4,804 | 19,650 | 15,050 | 15,620 |
+| steps a CPU-second | 1,250 | 626 | 1,042 | 3,208 | 2,434 | 2,507 |
+| a step: p50, p99 ms | 207, 1,810 | 286, 4,253 | 235, 2,895 | 88, 160 | 115, 193 | 109, 214 |
+| cores, GB | 5.2, 1.7 | 4.4, 1.4 | 4.6, 1.5 | 6.1, 3.2 | 6.2, 2.7 | 6.2, 2.7 |
+| `peak`: ended for taking 64 GB after, s | 181 | 189 | 175 | | | |
+| steps a second | | | | 4,308 | 4,837 | 4,842 |
+| steps a CPU-second | | | | 477 | 494 | 503 |
+| short steps | | | | 18.5 | 1.84 | 1.85 |
+| longest stall, s | | | | 10.5 | 1.18 | 1.43 |
+| overhead: p50, p99 ms | | | | 502, 3,254 | 28, 71 | 25, 57 |
+| cores, GB | | | | 9.0, 12.3 | 9.8, 11.2 | 9.6, 11.3 |
+
+- No run that ended had a wrong answer or a violation. Release 0.4.0 never finished the window of `peak`.
+- All three `no-op` runs of 0.4.0 were judged invalid, because its load generator was 1.3 to 2.0 s late at p99.
+- The first `peak` of `128c11f1` was ten times worse in its tail than the others. The VM's cores waited almost as long as they ran (1,759 s against 2,075), which is the likely cause. It agrees with [ten cells](ten-cells.md): a starved machine sets the tail.
+
 ## The small benchmarks, on `f01a4e4f`
 
 There were 22 minutes for them, so they ran side by side under `taskset`, and shared a disk and the memory's bandwidth. That can only have made them slower, and the noise shows in the ranges. No run was dropped or repeated.
