@@ -114,8 +114,8 @@ class Node:
                 self._process = None
 
     @contextlib.asynccontextmanager
-    async def paused(self, scope="tree"):
-        victims, process = self._pick(scope), self._process
+    async def paused(self, scope="tree", only=lambda pid: True):
+        victims, process = [each for each in self._pick(scope) if only(each.pid)], self._process
         for each in victims:
             self._pauses[each] = self._pauses.get(each, 0) + 1
         _signal(victims, signal.SIGSTOP)
