@@ -70,3 +70,14 @@ The tests of faults that changed since a21789bc were compared statement by state
 | `sim/test_grace.py` excused any leak on one seed | No. The excuse is gone again. The trial now waits out the grace only if all that is left are revocations of dead holders, and that is as strict |
 | `host/test_ledger_space.py` lets values of 1 MB fill 0.91 of the quota, in place of 0.8 | No. The old bound is a known issue with a strict expected-to-fail test, and the case now runs at eight phases |
 | The rest | Yes. They are renames, or new tests |
+
+## The last audit
+
+The first repeat of the audit was cut off, and its results were lost. This one began before the code froze, so that what it found could still be fixed. It added the probes `lost_shells` and `restored_questions`, and the profile `starved`.
+
+### Before the freeze
+
+| | Fault | How it was found | Now |
+|---|---|---|---|
+| 7 | A lost shell passed for unchanged after `BASH_DIR=build`, `HOSTNAME=x`, `IFS=,` or `set -- build`. The next command then ran in a new shell, where `./$BASH_DIR/*` meant every file | Reading ace2460c, and then a rehearsal | Fixed in 24848cd1. All 13 changes that were tried now cause a refusal, and 13 commands that change nothing cause none |
+| 8 | After a restore, an answer to a forgotten question was confirmed if the new question with its number already had an equal answer. It reached no agent | Reading 1fcc7042, and then `restored_questions` | Fixed in 4f8b6fec, unless the client has dropped that event |
