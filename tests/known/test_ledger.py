@@ -1,5 +1,7 @@
 """Bugs of the ledger that are still open."""
 
+import asyncio
+import re
 from contextlib import suppress
 from functools import partial
 from types import SimpleNamespace
@@ -9,6 +11,7 @@ import pytest
 from stoker.cluster.members import force_start
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.retry import with_retries
+from stoker.ledger.supervisor import reports
 from tests.cluster.test_member_states import supervisor_in
 from tests.ledger import conftest as ledger_fixtures
 from tests.ledger import test_evidence
@@ -100,3 +103,28 @@ async def test_two_of_three_resume_once_both_their_disks_have_room(make_members,
     for filler in fillers:
         filler.unlink()
     await assert_commits(trio, patience_s=10)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="etcd takes entries however few it has applied"
+)
+async def test_a_member_that_cannot_apply_its_log_holds_a_bounded_backlog(trio, until):
+    """A starved member's compaction holds the lock that applying needs. Here one sync of its data
+    file does. The bound is the 5,000 entries that etcd keeps in memory anyway."""
+    await until(trio.stamped)
+    name = next(each.name for each in (await trio.client.health()).members if not each.leader)
+    address = trio.config.ledgers[0].members[trio.members.index(name)].client
+    stall = "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=600s"
+    where = "-P", trio.data / name / "etcd/member/snap/db", "-p", str(trio.pids(name)[1])
+    tracer = await asyncio.create_subprocess_exec(
+        "strace", "-f", "-o", "/dev/null", *stall, *where, stderr=asyncio.subprocess.PIPE
+    )
+    try:
+        await tracer.stderr.readuntil(b"attached")
+        await asyncio.gather(*(trio.write(120) for _ in range(50)))
+        metrics = await reports.fetch(address, "/metrics", None)
+    finally:
+        tracer.kill()
+        await tracer.communicate()
+    counts = dict(re.findall(rb"(?m)^etcd_server_proposals_(\w+)_total (\S+)$", metrics))
+    assert float(counts[b"committed"]) - float(counts[b"applied"]) <= 5000
