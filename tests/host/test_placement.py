@@ -61,6 +61,31 @@ def test_every_survivor_has_its_own_part_of_a_dead_hosts_shards_in_any_order(ord
     assert "f" not in owners and settle(owners[:], hosts) == owners
 
 
+WEIGHTS = st.dictionaries(st.sampled_from(HOSTS), st.sampled_from([1, 2, 4, 8, 16]), min_size=2)
+
+
+@settings(max_examples=500, deadline=None, derandomize=True)
+@given(st.lists(st.sampled_from([*HOSTS, "", "dead"]), min_size=1, max_size=64), WEIGHTS)
+def test_hosts_settle_within_one_shard_of_their_weights(owners, weights):
+    counts = Counter(settle(owners, weights))
+    assert set(counts) <= set(weights)
+    least = len(owners) >= len(weights)
+    for host, weight in weights.items():
+        share = least + (len(owners) - least * len(weights)) * weight / sum(weights.values())
+        assert counts[host] >= least and abs(counts[host] - share) <= 1
+
+
+@settings(max_examples=500, deadline=None, derandomize=True)
+@given(WEIGHTS, st.integers(1, 300))
+def test_hosts_of_any_weights_take_all_of_a_dead_hosts_shards_in_one_turn_each(weights, count):
+    owners = settle([""] * count, weights)
+    dead, _ = weights.popitem()
+    for host in weights:
+        for shard in plan(owners, weights, host)[0]:
+            owners[shard] = host
+    assert dead not in owners
+
+
 def test_a_host_yields_only_to_one_that_reaches_clearly_more():
     whole = {"coder": 40, "sandbox": 25}
     assert outreached({"coder": 40}, whole)

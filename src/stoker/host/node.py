@@ -347,8 +347,9 @@ class Host:
             self._presence.on_heard(self._peers.known_alive(), now)
             for shard in () if self._peers.confirmed else rt.shards.values():
                 shard.interrupt()
+            late_s = now - slept_s - period_s
+            self._peers.on_tick(late_s)
             if not self._owned_shards.takeovers.busy:  # A replay takes all that is spare.
-                late_s = now - slept_s - period_s
                 self._admission.concurrency.on_tick(late_s, rt.executor.is_behind(), now)
             self._claim_in_transit()
             rt.handle(events.Tick(stalled))

@@ -58,6 +58,9 @@ class Heartbeat(Struct, array_like=True):
     draining: bool = False
     writes_versions: bool = False
     """It writes the owners' versions. A host of release 0.4.0 or earlier does not."""
+    weight: int = 0
+    """Its share of the shards is in proportion to this. A host of those releases has none."""
+    lag_s: float = 0.0
 
 
 @dataclass(slots=True)

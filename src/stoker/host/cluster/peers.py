@@ -12,6 +12,7 @@ from stoker.host.cluster import adoption
 from stoker.host.cluster.clocks import ClockReading, ClusterClock
 from stoker.host.cluster.fitness import is_better
 from stoker.host.cluster.heartbeat import FULL, Adoption, Heartbeat, HeartbeatMonitor
+from stoker.host.cluster.weight import FULL_WEIGHT, Weight
 from stoker.ledger.clocks import CLOCKS, read_clocks
 from stoker.ledger.interface import Items, Range
 from stoker.membership import VERSION, Membership
@@ -20,6 +21,7 @@ HEARTBEATS_BEHIND_MAX = 4
 """Hosts notice a lost instance at slightly different times, so a difference must last."""
 HEARTBEATS_CUT_OFF_MIN = 3
 """They may notice one cut two chases apart, so that counts only once it has lasted this long."""
+SLOW = "{} has been shorter of CPU than other hosts, so it asks for 1/{} of a share of shards."
 
 
 class Condition(Protocol):
@@ -49,6 +51,8 @@ class Peers:
         self._heartbeats_cut_off = self._heartbeats_behind = 0
         self._now = asyncio.get_running_loop().time
         self._clock = ClusterClock(ctx.node.name, self._now(), ctx.wall())
+        self._weight = Weight(self._now())
+        self._cpu_s = ctx.cpu_s()
 
     def wall(self) -> float:
         """The cluster's time of day: this host's, unless other clocks outvote it."""
@@ -80,10 +84,26 @@ class Peers:
         watches = self.monitor.watches.values() if self.confirmed else ()
         return [watch.heartbeat.incarnation for watch in watches if watch.proven and not watch.dead]
 
-    def candidates(self) -> dict[str, bool]:
-        """The hosts that may keep shards, by incarnation, and whether each is fit to."""
+    def candidates(self) -> dict[str, int]:
+        """The weights of the hosts that may keep shards, by incarnation. An unfit one's is 0.
+
+        A host that knows no weights plans for equal shares. While one lives, all must, or each
+        would leave some shards for another to take."""
         outdated = adoption.passed_over(self._adopted, self.monitor.watches.values(), self._now())
-        return {name: host.fit for name, host in self.hosts.items() if name not in outdated}
+        weighed = all(host.weight for host in self.hosts.values())
+        return {
+            name: host.fit * (host.weight if weighed else 1)
+            for name, host in self.hosts.items()
+            if name not in outdated
+        }
+
+    def on_tick(self, late_s: float) -> None:
+        weight, before_s, self._cpu_s = self._weight, self._cpu_s, self._ctx.cpu_s()
+        replay_s = (self._cpu_s - before_s) * self._own.recovering()
+        if weight.on_tick(late_s, replay_s, self._now()) and self.confirmed:
+            weight.review([h.lag_s for h in self.others() if h.fit and h.weight >= weight.value])
+            slow = SLOW.format(self._ctx.node.name, FULL_WEIGHT // weight.value)
+            self._warn("slow", slow if weight.value < FULL_WEIGHT else "")
 
     async def send_heartbeat(self, read: Range) -> Items:
         """Send a heartbeat, with a read of the caller's. Raises `LedgerUnavailable`."""
@@ -124,6 +144,7 @@ class Peers:
         heartbeat.wall, heartbeat.shift_s = ctx.wall(), self._clock.shift_s
         heartbeat.versions, heartbeat.adopted = self._versions, self._adopted
         heartbeat.draining, heartbeat.writes_versions = not able, True
+        heartbeat.weight, heartbeat.lag_s = self._weight.value, self._weight.lag_s
         return heartbeat
 
     def _warn(self, topic: str, text: str) -> None:

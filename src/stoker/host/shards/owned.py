@@ -77,6 +77,10 @@ class OwnedShards:
             return 0
         return len(owned.backlog.sessions) + sum(bool(s.turn) for s in owned.sessions.values())
 
+    def most_steps(self, shard: int) -> int:
+        sessions = owned.sessions.values() if (owned := self._rt.shards.get(shard)) else ()
+        return max((session.tree.steps for session in sessions if session.tree), default=0)
+
     def recovering(self) -> bool:
         return self.takeovers.busy or bool(self._unloading)
 

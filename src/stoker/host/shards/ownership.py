@@ -29,7 +29,7 @@ BALANCE_GAP_S = 1.0
 """Balancing begins once no shard has moved or been replayed, and no host has come or gone, for this
 long. Its later rounds wait only for the replays, unless those are slow."""
 DRAIN_GAP_MAX_S = 2.0
-"""A round of a drain waits only for the replays, and at most this long."""
+"""A round of a drain, or of a slow host, waits only for the replays, and at most this long."""
 LEAVING_S = 10.0
 """Hosts send shards to other cells at their own paces, so balance waits this long after each."""
 TAKES_AT_ONCE = 12
@@ -44,6 +44,9 @@ class ShardHolder(Protocol):
         """The epoch of each shard that it runs or is still letting go of."""
 
     def working_sessions(self, shard: int) -> int: ...
+    def most_steps(self, shard: int) -> int:
+        """Of any one of its sessions."""
+
     def acquire(self, heads: Mapping[int, Head]) -> None: ...
     def give_up(self, shard: int) -> None: ...
     def lose(self, shard: int) -> None: ...
@@ -162,20 +165,25 @@ class Ownership:
         if (surplus := -lacks.get(me, -len(mine))) <= 0:
             self._in_rounds = False
         elif me not in lacks or not (orphans or self._now() < self._left_s + LEAVING_S):
-            self._give(sorted(mine)[-surplus:], self._sessions_allowed(lacks))
+            order = sorted(mine)
+            if slow := 0 < hosts.get(me, 0) < max(hosts.values()):
+                # One session may be what slows it, and would slow each next owner in turn.
+                order.remove(busiest := max(order, key=self._holder.most_steps))
+                order.insert(0, busiest)
+            self._give(order[-surplus:], self._sessions_allowed(lacks, slow))
         # A head that names us but that we do not hold is a takeover whose answer was lost.
         wanted = mine.union(placement.inheritance(orphans, lacks, me))
         await self._take(heads, wanted.difference(self._holder.held()))
 
-    def _sessions_allowed(self, lacks: dict[str, int]) -> float:
+    def _sessions_allowed(self, lacks: dict[str, int], slow: bool) -> float:
         """How many working sessions this host may hand over now."""
         me, now = self._ctx.incarnation, self._now()
         calm_s = now - max(self._stirred_s, self._round_s)
-        if me in lacks:
+        if me in lacks and not slow:
             stretch = self._peers.monitor.detector.limit_s(now) / SUSPECT_S
             gap_s = HEARTBEAT_S / 2 if now - self._round_s < DRAIN_GAP_MAX_S else BALANCE_GAP_S
             due = calm_s > gap_s * stretch and placement.next_giver(lacks) == me
-        elif self._holder.draining():
+        elif slow or self._holder.draining():
             due = calm_s > HEARTBEAT_S / 2 or now - self._round_s > DRAIN_GAP_MAX_S
         else:
             return inf

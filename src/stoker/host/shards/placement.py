@@ -9,14 +9,20 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 
-def needs(counts: Mapping[str, int], fit: Mapping[str, bool]) -> dict[str, int]:
-    """From how many shards each owner has, alive or not, and whether each live host is fit: how
-    many more each host that should own shards is to have."""
-    eligible = sorted(name for name in fit if fit[name]) or sorted(fit)
-    share, spare = divmod(sum(counts.values()), len(eligible) or 1)
-    # The spare ones stay where they are. This order does not change while heirs take their parts.
-    order = sorted(eligible, key=lambda name: counts.get(name, 0) <= share)
-    return {name: share + (place < spare) - counts.get(name, 0) for place, name in enumerate(order)}
+def needs(counts: Mapping[str, int], weights: Mapping[str, int]) -> dict[str, int]:
+    """From how many shards each owner has, alive or not, and each live host's weight: how many
+    more each host that should own shards is to have. Each has one, if there are enough, and
+    the rest go by weight."""
+    eligible = {name: each for name, each in weights.items() if each} or dict.fromkeys(weights, 1)
+    shards, whole = sum(counts.values()), sum(eligible.values())
+    least = int(shards >= len(eligible))
+    rest = shards - least * len(eligible)
+    shares = {name: least + rest * each // whole for name, each in eligible.items()}
+    spare = shards - sum(shares.values())
+    lacks = {name: share - counts.get(name, 0) for name, share in shares.items()}
+    # Among equals the spare ones stay put. This order does not change while heirs take their parts.
+    order = sorted(eligible, key=lambda name: (-eligible[name], lacks[name] >= 0, name))
+    return {name: lacks[name] + (place < spare) for place, name in enumerate(order)}
 
 
 def inheritance(orphans: Sequence[int], lacks: Mapping[str, int], me: str) -> Sequence[int]:
