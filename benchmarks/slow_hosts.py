@@ -89,8 +89,10 @@ def main(args: argparse.Namespace, out: Path) -> None:
         loops.close()
         bench.communicate()
     report = json.loads((out / "report.json").read_text())
-    names = "valid invalid violations repeated_runs steps_per_s overhead_ms short_steps".split()
-    print(json.dumps({name: report[name] for name in names}))
+    names = ("valid", "invalid", "repeated_runs", "steps_per_s", "overhead_ms")
+    figures = {name: report[name] for name in names}
+    figures["short_steps_p99"] = report["short_steps"]["p99"]
+    print(json.dumps(figures | {"violations": sum(report["violations"].values())}))
 
 
 if __name__ == "__main__":
