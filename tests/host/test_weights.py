@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from stoker.host.cluster.weight import Weight
+from stoker.host.shards.owned import OwnedShards
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, simulated
 from tests.host.test_balance import shard_counts
@@ -143,3 +144,14 @@ async def test_a_session_that_slows_any_host_is_not_passed_around(c):
     with starved(c, list(c.hosts), lambda name: shard in c.hosts[name].shards):
         assert await moves_in(c, 120) == 21
         assert list(c.hosts["host-0"].shards) == [shard]
+
+
+@simulated(hosts=2, shards=40)
+async def test_a_host_that_lags_from_having_all_the_shards_gives_a_newcomer_half(c, monkeypatch):
+    c.kill("host-1")
+    await reach(lambda: shard_counts(c) == [40])
+    monkeypatch.setattr(OwnedShards, "working_sessions", lambda self, n: 99 * (n in self.managers))
+    with starved(c, ["host-0"], lambda name: len(c.hosts[name].shards) > 34):
+        monkeypatch.setattr("stoker.host.shards.ownership.DRAIN_GAP_MAX_S", 0)
+        c.start("host-1")
+        assert await moves_in(c, 90) == 20

@@ -41,6 +41,8 @@ class Peers:
         self.monitor = HeartbeatMonitor(ctx, ctx.ledger)
         self.cut_off = False
         """Most of them are out of this one's reach, so their clients cannot get at its shards."""
+        self.has_surplus = False
+        """It owns more than its share of the shards."""
         self.prepared: Callable[[], bool] = lambda: True
         """Whether the host has loaded the app, and heard enough of the others, to take sessions."""
         self._ctx = ctx
@@ -101,7 +103,8 @@ class Peers:
         weight, before_s, self._cpu_s = self._weight, self._cpu_s, self._ctx.cpu_s()
         replay_s = (self._cpu_s - before_s) * self._own.recovering()
         if weight.on_tick(late_s, replay_s, self._now()) and self.confirmed:
-            weight.review([h.lag_s for h in self.others() if h.fit and h.weight >= weight.value])
+            lags_s = [h.lag_s for h in self.others() if h.fit and h.weight >= weight.value]
+            weight.review(lags_s, self.has_surplus)
             slow = SLOW.format(self._ctx.node.name, FULL_WEIGHT // weight.value)
             self._warn("slow", slow if weight.value < FULL_WEIGHT else "")
 

@@ -46,14 +46,16 @@ class Weight:
         self._ticks, self._sampled_s = [], now
         return True
 
-    def review(self, others_s: Sequence[float]) -> None:
+    def review(self, others_s: Sequence[float], has_surplus: bool = False) -> None:
         """Compare the latest sample with those of the hosts that ask for at least as much.
-        One that asks for less may be prompt and yet have no room."""
+        One that asks for less may be prompt and yet have no room.
+
+        A host that has yet to get down to its share does not ask for less."""
         usual_s = median_high(others_s or [self.lag_s])
         self._slow.append(usual_s < LATE_S and self._unexcused_s > max(LATE_S, SLOWER * usual_s))
         keeps_up = self.lag_s <= max(LATE_S / SLOWER, 1.5 * usual_s)
         self._rested = self._rested + 1 if keeps_up else max(self._rested - 1, 0)
-        if sum(self._slow) >= SLOW_SAMPLES and self.value > 1:
+        if sum(self._slow) >= SLOW_SAMPLES and self.value > 1 and not has_surplus:
             if self._returning:
                 self._rest = min(2 * self._rest, REST_SAMPLES_MAX)
             self._too_much = self.value

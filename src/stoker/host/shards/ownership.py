@@ -162,7 +162,9 @@ class Ownership:
         lacks = placement.needs({name: len(its) for name, its in heads.owned.items()}, hosts)
         mine = heads.owned.get(me, set())
         orphans = sorted(n for name, its in heads.owned.items() if name not in hosts for n in its)
-        if (surplus := -lacks.get(me, -len(mine))) <= 0:
+        surplus = -lacks.get(me, -len(mine))
+        self._peers.has_surplus = surplus > 0
+        if surplus <= 0:
             self._in_rounds = False
         elif me not in lacks or not (orphans or self._now() < self._left_s + LEAVING_S):
             order = sorted(mine)
