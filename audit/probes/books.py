@@ -161,11 +161,16 @@ class Office:
             await asyncio.sleep(0.2)
 
     async def _overspend(self, done):
+        """The docs excuse a host that has had no totals since its start, so check that by hand."""
+        refused_at = defaultdict(float)
         while not done():
             reply = await self._direct(SPENT)
-            self.refusals += reply.status == 402
-            if reply.status == 200:
-                self.past_budget.append(f"{reply.host} at {reply.since:.0f}")
+            if reply.status == 402:
+                self.refusals += 1
+                refused_at[reply.host] = time.time()
+            elif reply.status == 200:
+                last = f"which last refused at {refused_at[reply.host]:.0f}"
+                self.past_budget.append(f"{reply.host} at {reply.since:.0f}, {last}")
             await asyncio.sleep(0.3)
 
     async def used(self, tenant):
