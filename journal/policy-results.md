@@ -1,5 +1,45 @@
 # What the policy achieves, and what each mechanism is worth
 
+## The policy of release 0.5.0, on commit `b92cde1a`
+
+    stoker bench SCENARIO --sim|--rig --scale F --seed SEED --set run.drain_s=1500 [--policy sticky] [--cap N]
+
+Seeds 60901, 60902 and 60903 were chosen before any run, and a cell has them in that order. `chunk` is `models.chunk_tokens=1024`, and a cap follows `@`. Runs marked `real` are on real processes at speed 3.
+`sticky`'s runs under `--sim` are from commit `28dc9922`. Turns an hour are as simulated, not scaled up. A refusal is one answer of 429, so one session can have many. A cap's wait is no refusal, but both count in the slowdown.
+Every run's row is in `benchmarks/results/policy-0.5.0.jsonl`.
+
+| scenario, scale | policy, mode | slowdown p99 | p999 | short steps | turns an hour | finished | unfinished | refusals | longest stall, s |
+|---|---|---|---|---|---|---|---|---|---|
+| `gpu-trace`, 0.04 | `aware`, sim | 4.88; 4.84; 5.60 | 8.16; 6.72; 9.74 | 2.83; 2.76; 2.83 | 3,660; 3,638; 3,725 | 1,895; 1,929; 1,979 | 62; 49; 55 | 0; 326; 412 | 290; 248; 246 |
+| `gpu-trace`, 0.04 | `sticky`, rig | 11.6; 10.4; 12.2 | 32.1; 29.5; 47.7 | 2.28; 2.31; 2.56 | 3,689; 3,672; 3,751 | 1,909; 1,927; 1,977 | 57; 46; 52 | 0; 0; 0 | 130; 141; 89 |
+| `gpu-trace`, 0.04 | `sticky chunk`, rig | 10.2; 9.37; 12.8 | 14.7; 22.6; 33.7 | 1.10; 1.10; 1.10 | 3,732; 3,732; 3,713 | 1,928; 1,957; 1,984 | 58; 47; 54 | 0; 0; 0 | 10; 18; 21 |
+| `gpu-trace`, 0.04 | `sticky chunk`, sim | 10.6; 8.95; 15.0 | 32.9; 21.4; 42.1 | 1.12; 1.12; 1.12 | 3,655; 3,706; 3,742 | 1,903; 1,929; 1,979 | 59; 48; 51 | 0; 0; 0 | 4; 11; 52 |
+| `gpu-trace` at 33,600, 0.04 | `aware`, sim | 8.70; 10.6; 10.4 | 16.4; 21.7; 34.9 | 2.91; 2.96; 2.91 | 3,950; 3,691; 3,984 | 2,200; 2,104; 2,231 | 89; 98; 103 | 2,199; 899; 7,232 | 311; 245; 440 |
+| `gpu-trace` at 33,600, 0.04 | `sticky`, rig | 15.9; 18.2; 16.8 | 53.5; 79.5; 59.4 | 2.68; 3.54; 2.93 | 3,958; 3,679; 3,960 | 2,179; 2,098; 2,211 | 83; 90; 96 | 0; 0; 0 | 326; 129; 185 |
+| `gpu-trace` at 33,600, 0.04 | `sticky chunk`, sim | 13.2; 19.0; 26.1 | 35.2; 45.1; 73.5 | 1.51; 1.95; 1.75 | 3,917; 3,677; 4,006 | 2,190; 2,107; 2,231 | 86; 82; 91 | 0; 0; 0 | 68; 108; 119 |
+| `gpu-trace` at 33,600, 0.04 | `sticky chunk`, rig | 14.3; 20.5; 21.7 | 36.6; 57.2; 76.1 | 1.54; 1.94; 1.71 | 3,953; 3,696; 3,936 | 2,177; 2,126; 2,221 | 86; 88; 95 | 0; 0; 0 | 211; 122; 179 |
+| `gpu-trace`, no tier, 22,000, 0.04 | `aware`, sim | 6.23; 4.70; 6.23 | 12.7; 7.27; 18.6 | 2.82; 2.63; 2.85 | 3,101; 2,923; 3,199 | 1,578; 1,480; 1,624 | 47; 29; 43 | 0; 3; 27 | 149; 155; 112 |
+| `gpu-trace`, no tier, 22,000, 0.04 | `sticky`, rig | 15.7; 10.6; 12.5 | 107; 72.5; 128 | 2.80; 2.78; 2.64 | 2,969; 2,873; 3,113 | 1,532; 1,469; 1,602 | 51; 30; 43 | 0; 0; 0 | 110; 104; 91 |
+| `gpu-trace`, no tier, 22,000, 0.04 | `sticky chunk`, rig | 14.5; 9.28; 12.4 | 40.0; 24.4; 32.7 | 1.10; 1.10; 1.10 | 3,012; 2,832; 3,122 | 1,550; 1,453; 1,615 | 50; 31; 40 | 0; 0; 0 | 5; 57; 8 |
+| `gpu-trace`, no tier, 22,000, 0.04 | `sticky chunk`, sim | 12.1; 8.34; 12.3 | 28.1; 17.3; 42.2 | 1.12; 1.12; 1.11 | 3,002; 2,856; 3,151 | 1,541; 1,468; 1,627 | 48; 29; 38 | 0; 0; 0 | 1; 16; 1 |
+| `gpu-trace`, Python front end, 0.04 | `aware`, rig (seed 60901; 60902) | 5.06; 5.48 | 6.06; 6.56 | 2.82; 2.82 | 3,598; 3,578 | 1,890; 1,928 | 65; 55 | 737; 1,671 | 302; 230 |
+| `gpu-trace`, Python front end, 0.04 | `sticky`, rig | 7.38; 7.93; 9.77 | 13.5; 26.2; 31.8 | 1.99; 1.95; 2.15 | 3,626; 3,624; 3,665 | 1,903; 1,919; 1,979 | 62; 52; 55 | 0; 0; 0 | 82; 120; 130 |
+| `gpu-trace`, Python front end, 0.04 | `sticky chunk`, rig | 8.06; 7.82; 11.4 | 22.4; 18.8; 23.8 | 1.10; 1.10; 1.10 | 3,634; 3,641; 3,650 | 1,893; 1,923; 1,969 | 62; 57; 57 | 0; 0; 0 | 50; 29; 33 |
+| `gpu-prefixes`, 0.04 | `aware`, sim | 6.83; 6.15; 6.31 | 7.84; 7.26; 7.39 | 1.80; 1.41; 1.46 | 4,711; 4,956; 5,038 | 2,470; 2,462; 2,524 | 0; 0; 1 | 2,255; 596; 1,105 | 213; 225; 304 |
+| `gpu-prefixes`, 0.04 | `sticky`, sim | 14.3; 15.0; 15.4 | 18.4; 19.1; 17.5 | 8.43; 8.59; 8.03 | 4,193; 4,327; 4,286 | 2,379; 2,413; 2,434 | 8; 9; 8 | 0; 0; 0 | 46; 54; 49 |
+| `gpu-prefixes`, 0.04 | `sticky @11000`, rig (seed 60901; 60902) | 14.7; 14.5 | 17.9; 17.4 | 12.4; 11.1 | 4,270; 4,325 | 2,405; 2,377 | 2; 2 | 0; 0 | 179; 167 |
+| `gpu-prefixes`, no tier, 0.04 | `aware`, rig (seed 60901; 60902) | 8.20; 7.63 | 12.1; 8.52 | 1.88; 1.70 | 4,586; 4,596 | 2,472; 2,422 | 11; 0 | 6,493; 4,941 | 304; 294 |
+| `gpu-prefixes`, no tier, 0.04 | `sticky @11000`, rig (seed 60901; 60902) | 53.9; 53.0 | 76.2; 69.1 | 44.0; 41.7 | 2,630; 2,616 | 2,065; 2,051 | 140; 119 | 0; 0 | 966; 891 |
+| `gpu-peak`, 0.04 | `aware`, sim | 2.92; 2.84; 3.11 | 3.41; 3.44; 3.68 | 1.18; 1.19; 1.20 | 2,798; 2,692; 2,778 | 1,802; 1,759; 1,845 | 0; 1; 2 | 23; 442; 475 | 11; 42; 52 |
+| `gpu-peak`, 0.04 | `sticky`, sim | 2.83; 2.77; 3.03 | 3.39; 3.39; 3.61 | 1.20; 1.46; 1.69 | 2,806; 2,720; 2,820 | 1,807; 1,764; 1,849 | 0; 1; 2 | 0; 0; 0 | 2; 3; 3 |
+| `gpu-peak`, no tier, 0.04 | `aware`, rig (seed 60901) | 3.82 | 4.52 | 1.20 | 2,440 | 1,744 | 0 | 1,712 | 285 |
+| `gpu-peak`, no tier, 0.04 | `sticky @9000`, rig (seed 60901; 60902) | 4.36; 4.36 | 5.29; 5.50 | 1.31; 1.33 | 2,392; 2,378 | 1,739; 1,725 | 0; 2 | 0; 0 | 302; 299 |
+| `gpu-trace` at 56,000, 0.04 | `aware`, rig (seed 60901; 60902) | 650; 655 | 2,076; 5,231 | 2.94; 2.97 | 3,650; 3,835 | 2,323; 2,441 | 791; 754 | 145,800; 145,636 | 2,341; 2,152 |
+| `launch-day`, 0.01 | `aware`, rig (seed 60901; 60902) | 8.67; 8.68 | 13.6; 16.0 | 4.19; 4.94 | 1,701; 1,626 | 1,275; 1,240 | 130; 126 | 44,751; 44,480 | 396; 377 |
+
+## The old policy
+
+All the sections below are about the policy that is now `experiments/old_policy`.
 Figures are written `slowdown.p99` / `short_steps.p99_warm` unless a column says otherwise.
 
 ## On commit `e8e0bc3` (simulated)
