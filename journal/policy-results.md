@@ -22,20 +22,30 @@ Every run's row is in `benchmarks/results/policy-0.5.0.jsonl`.
 | `gpu-trace`, no tier, 22,000, 0.04 | `sticky`, rig | 15.7; 10.6; 12.5 | 107; 72.5; 128 | 2.80; 2.78; 2.64 | 2,969; 2,873; 3,113 | 1,532; 1,469; 1,602 | 51; 30; 43 | 0; 0; 0 | 110; 104; 91 |
 | `gpu-trace`, no tier, 22,000, 0.04 | `sticky chunk`, rig | 14.5; 9.28; 12.4 | 40.0; 24.4; 32.7 | 1.10; 1.10; 1.10 | 3,012; 2,832; 3,122 | 1,550; 1,453; 1,615 | 50; 31; 40 | 0; 0; 0 | 5; 57; 8 |
 | `gpu-trace`, no tier, 22,000, 0.04 | `sticky chunk`, sim | 12.1; 8.34; 12.3 | 28.1; 17.3; 42.2 | 1.12; 1.12; 1.11 | 3,002; 2,856; 3,151 | 1,541; 1,468; 1,627 | 48; 29; 38 | 0; 0; 0 | 1; 16; 1 |
-| `gpu-trace`, Python front end, 0.04 | `aware`, rig (seed 60901; 60902) | 5.06; 5.48 | 6.06; 6.56 | 2.82; 2.82 | 3,598; 3,578 | 1,890; 1,928 | 65; 55 | 737; 1,671 | 302; 230 |
+| `gpu-trace`, Python front end, 0.04 | `aware`, rig | 5.06; 5.48; 5.65 | 6.06; 6.56; 7.03 | 2.82; 2.82; 2.74 | 3,598; 3,578; 3,617 | 1,890; 1,928; 1,964 | 65; 55; 57 | 737; 1,671; 1,722 | 302; 230; 261 |
 | `gpu-trace`, Python front end, 0.04 | `sticky`, rig | 7.38; 7.93; 9.77 | 13.5; 26.2; 31.8 | 1.99; 1.95; 2.15 | 3,626; 3,624; 3,665 | 1,903; 1,919; 1,979 | 62; 52; 55 | 0; 0; 0 | 82; 120; 130 |
 | `gpu-trace`, Python front end, 0.04 | `sticky chunk`, rig | 8.06; 7.82; 11.4 | 22.4; 18.8; 23.8 | 1.10; 1.10; 1.10 | 3,634; 3,641; 3,650 | 1,893; 1,923; 1,969 | 62; 57; 57 | 0; 0; 0 | 50; 29; 33 |
 | `gpu-prefixes`, 0.04 | `aware`, sim | 6.83; 6.15; 6.31 | 7.84; 7.26; 7.39 | 1.80; 1.41; 1.46 | 4,711; 4,956; 5,038 | 2,470; 2,462; 2,524 | 0; 0; 1 | 2,255; 596; 1,105 | 213; 225; 304 |
+| `gpu-prefixes`, 0.04 | `smg`, real | 10.1; 7.65; 8.92 | 12.8; 12.0; 11.9 | 1.72; 1.48; 1.68 | 4,951; 4,994; 4,966 | 2,489; 2,453; 2,539 | 0; 0; 0 | 0; 0; 0 | 13; 20; 21 |
 | `gpu-prefixes`, 0.04 | `sticky`, sim | 14.3; 15.0; 15.4 | 18.4; 19.1; 17.5 | 8.43; 8.59; 8.03 | 4,193; 4,327; 4,286 | 2,379; 2,413; 2,434 | 8; 9; 8 | 0; 0; 0 | 46; 54; 49 |
-| `gpu-prefixes`, 0.04 | `sticky @11000`, rig (seed 60901; 60902) | 14.7; 14.5 | 17.9; 17.4 | 12.4; 11.1 | 4,270; 4,325 | 2,405; 2,377 | 2; 2 | 0; 0 | 179; 167 |
-| `gpu-prefixes`, no tier, 0.04 | `aware`, rig (seed 60901; 60902) | 8.20; 7.63 | 12.1; 8.52 | 1.88; 1.70 | 4,586; 4,596 | 2,472; 2,422 | 11; 0 | 6,493; 4,941 | 304; 294 |
-| `gpu-prefixes`, no tier, 0.04 | `sticky @11000`, rig (seed 60901; 60902) | 53.9; 53.0 | 76.2; 69.1 | 44.0; 41.7 | 2,630; 2,616 | 2,065; 2,051 | 140; 119 | 0; 0 | 966; 891 |
+| `gpu-prefixes`, 0.04 | `sticky @11000`, rig | 14.7; 14.5; 14.9 | 17.9; 17.4; 16.9 | 12.4; 11.1; 11.1 | 4,270; 4,325; 4,356 | 2,405; 2,377; 2,431 | 2; 2; 0 | 0; 0; 0 | 179; 167; 156 |
+| `gpu-prefixes`, no tier, 0.04 | `aware`, rig | 8.20; 7.63; 7.69 | 12.1; 8.52; 9.16 | 1.88; 1.70; 1.85 | 4,586; 4,596; 4,709 | 2,472; 2,422; 2,465 | 11; 0; 0 | 6,493; 4,941; 5,764 | 304; 294; 289 |
+| `gpu-prefixes`, no tier, 0.04 | `sticky @11000`, rig | 53.9; 53.0; 44.9 | 76.2; 69.1; 58.4 | 44.0; 41.7; 33.6 | 2,630; 2,616; 2,966 | 2,065; 2,051; 2,179 | 140; 119; 63 | 0; 0; 0 | 966; 891; 727 |
 | `gpu-peak`, 0.04 | `aware`, sim | 2.92; 2.84; 3.11 | 3.41; 3.44; 3.68 | 1.18; 1.19; 1.20 | 2,798; 2,692; 2,778 | 1,802; 1,759; 1,845 | 0; 1; 2 | 23; 442; 475 | 11; 42; 52 |
 | `gpu-peak`, 0.04 | `sticky`, sim | 2.83; 2.77; 3.03 | 3.39; 3.39; 3.61 | 1.20; 1.46; 1.69 | 2,806; 2,720; 2,820 | 1,807; 1,764; 1,849 | 0; 1; 2 | 0; 0; 0 | 2; 3; 3 |
-| `gpu-peak`, no tier, 0.04 | `aware`, rig (seed 60901) | 3.82 | 4.52 | 1.20 | 2,440 | 1,744 | 0 | 1,712 | 285 |
-| `gpu-peak`, no tier, 0.04 | `sticky @9000`, rig (seed 60901; 60902) | 4.36; 4.36 | 5.29; 5.50 | 1.31; 1.33 | 2,392; 2,378 | 1,739; 1,725 | 0; 2 | 0; 0 | 302; 299 |
-| `gpu-trace` at 56,000, 0.04 | `aware`, rig (seed 60901; 60902) | 650; 655 | 2,076; 5,231 | 2.94; 2.97 | 3,650; 3,835 | 2,323; 2,441 | 791; 754 | 145,800; 145,636 | 2,341; 2,152 |
-| `launch-day`, 0.01 | `aware`, rig (seed 60901; 60902) | 8.67; 8.68 | 13.6; 16.0 | 4.19; 4.94 | 1,701; 1,626 | 1,275; 1,240 | 130; 126 | 44,751; 44,480 | 396; 377 |
+| `gpu-peak`, no tier, 0.04 | `aware`, rig | 3.82; 3.81; 4.37 | 4.52; 4.71; 5.57 | 1.20; 1.20; 1.20 | 2,440; 2,466; 2,464 | 1,744; 1,734; 1,784 | 0; 1; 3 | 1,712; 1,481; 2,400 | 285; 262; 300 |
+| `gpu-peak`, no tier, 0.04 | `sticky @9000`, rig | 4.36; 4.36; 5.22 | 5.29; 5.50; 6.32 | 1.31; 1.33; 1.34 | 2,392; 2,378; 2,348 | 1,739; 1,725; 1,782 | 0; 2; 2 | 0; 0; 0 | 302; 299; 371 |
+| `gpu-trace` at 56,000, 0.04 | `aware`, rig | 650; 655; 738 | 2,076; 5,231; 4,609 | 2.94; 2.97; 3.10 | 3,650; 3,835; 3,703 | 2,323; 2,441; 2,322 | 791; 754; 819 | 145,800; 145,636; 147,585 | 2,341; 2,152; 2,235 |
+| `gpu-trace`, no tier, 44,000, 0.04 | `aware`, rig (seed 60901) | 807 | 5,702 | 2.85 | 3,046 | 1,853 | 675 | 141,646 | 2,011 |
+| `gpu-prefixes` at 96,000, 0.02 | `aware`, rig (seed 60901) | 119 | 169 | 6.35 | 2,580 | 1,506 | 659 | 96,676 | 2,948 |
+| `launch-day`, 0.01 | `aware`, rig | 8.67; 8.68; 11.7 | 13.6; 16.0; 16.5 | 4.19; 4.94; 4.15 | 1,701; 1,626; 1,644 | 1,275; 1,240; 1,228 | 130; 126; 127 | 44,751; 44,480; 47,892 | 396; 377; 496 |
+| `peak`, 0.04 | `aware`, rig (seed 60901) | 1.02 | 1.03 | 1.76 | 2,940 | 1,830 | 1 | 0 | 5 |
+| `stock`, 0.02 | `aware`, rig (seed 60901) | 1.09 | 1.12 | 1.57 | 1,228 | 764 | 0 | 0 | 4 |
+| `cache-thrash`, 0.02 | `aware`, rig (seed 60901) | 1.02 | 1.03 | 1.71 | 1,290 | 799 | 0 | 0 | 3 |
+| `head-of-line`, 0.04 | `aware`, rig (seed 60901) | 1.04 | 1.05 | 1.52 | 1,788 | 1,136 | 0 | 0 | 22 |
+| `saturated`, 0.02 | `aware`, rig (seed 60901) | 9.02 | 11.4 | 3.31 | 1,630 | 1,423 | 192 | 75,179 | 1,000 |
+| `shared-prefixes`, 0.04 | `aware`, rig (seed 60901) | 1.48 | 1.64 | 2.91 | 5,563 | 2,618 | 0 | 1,895 | 103 |
+| `noisy-tenant`, 0.02 | `aware`, rig (seed 60901) | 3.38 | 3.65 | 134 | 968 | 622 | 0 | 201 | 304 |
 
 ## The old policy
 

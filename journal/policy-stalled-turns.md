@@ -74,3 +74,49 @@ Each was taken away by itself. Cells are slowdown p99 / short steps.
 | Each kind's own slowness | Five scenarios | | 2 to 7% worse in four, and 5% better in one | kept, barely |
 
 Only the runs on the plain trace and on `shared-prefixes` had 8 hosts, and the others had 2. The deletions took out about as many lines as the new rules put in, so the policy has 3,280 lines where it had 3,252. Reaching 1,500 would mean giving up mechanisms that do earn something, or a new design.
+
+## Three more designs at twice the load, none kept
+
+These are rig runs on commit `28dc9922`, with seeds 11 and 12 and a drain of 900 s. The trace is at scale 0.02 and the others at 0.01, which is four servers. On seed 11, one of the two hosts logged its line every 150 s.
+
+### Where the stalled turns lose their time
+
+They lose it in the host's line, and most of them before their first step. The slowest 1% lose 58 to 95% of their time there, and nearly all the rest at admission. The line is slow for a different reason in each case.
+
+| Scenario | What the log shows |
+|---|---|
+| `gpu-prefixes` | The line is frozen. The budget of late steps is spent, so new turns cannot be held. They pass the line and keep the pool at 1.0 to 1.5 times its limit, while a line that is behind moves only under the limit. About 200 turns stay held, and the oldest ages by nearly a second each second |
+| `gpu-trace` | The cold start puts 148 turns in line within 15 minutes. Long turns keep their places, and the last of those 148 starts after 35 more. By then the line has 22 turns |
+| `gpu-peak`, `launch-day` | Cutting in works, and the oldest stall is mostly 300 s. It grows when the limit falls below the agents that already run |
+
+### The bound
+
+Admitted sessions cannot be refused, so their surplus has to be held. By Little's law, the mean hold is the number of held turns over the rate of holds. A hold at a short step makes it late, so the promise bounds that rate.
+On `gpu-prefixes` about 400 turns are held, and there are 14 short steps a second. With 1% of those late, the mean hold is 2,800 s if every hold is at a short step, and 1,400 s if half are. No order of the line gives both 300 s and 3x. That needs holds at steps that are known to be long, or fewer admitted sessions.
+
+### The designs
+
+| Patch in `experiments/stalled_turns/` | Rule |
+|---|---|
+| `same_room` | A stalled turn may enter wherever a new one could, which is up to 30% over the limit |
+| `no_passing` | No new turn passes a stalled one, whatever the budget |
+| `time_slices` | While a turn is stalled, one that has run for 5 minutes gives up its place at its next long step |
+
+A cell is longest stall in seconds / short steps / turns an hour / slowdown p99. Up to two thirds of the turns were unfinished, so the slowdowns are lower bounds, and so are the stalls near 3,000 s.
+
+| Scenario, seed | As it is | `same_room` | `no_passing` | `time_slices` |
+|---|---|---|---|---|
+| `gpu-trace`, 11 | 2,209 / 2.9 / 1,802 / 860 | 1,296 / 4.2 / 1,774 / 514 | 1,207 / 48.7 / 1,630 / 1,152 | 2,167 / 3.1 / 1,776 / 584 |
+| `gpu-trace`, 12 | 1,665 / 2.9 / 2,026 / 659 | 1,234 / 4.1 / 1,978 / 501 | 1,023 / 39.3 / 1,752 / 1,273 | 1,647 / 2.9 / 1,927 / 590 |
+| `gpu-prefixes`, 11 | 3,414 / 8.8 / 1,193 / 131 | 2,813 / 16.5 / 1,166 / 110 | 1,021 / 89.3 / 1,087 / 64 | 3,200 / 6.0 / 1,082 / 124 |
+| `gpu-prefixes`, 12 | 3,212 / 11.8 / 1,142 / 125 | 3,098 / 16.6 / 1,159 / 114 | 976 / 86.3 / 1,142 / 67 | 3,174 / 11.3 / 1,025 / 119 |
+| `gpu-peak`, 11 | 616 / 3.5 / 666 / 15 | 672 / 14.1 / 612 / 19 | 1,090 / 2.8 / 672 / 14 | 613 / 3.6 / 594 / 14 |
+| `gpu-peak`, 12 | 766 / 2.4 / 632 / 16 | 623 / 13.9 / 236 / 21 | 639 / 3.1 / 612 / 15 | 636 / 3.2 / 590 / 14 |
+| `launch-day`, 11 | 513 / 5.4 / 1,672 / 12 | 365 / 5.9 / 1,701 / 10 | 430 / 5.1 / 1,707 / 10 | 525 / 4.5 / 1,722 / 9 |
+| `launch-day`, 12 | 479 / 5.0 / 1,518 / 19 | 436 / 5.5 / 1,545 / 18 | 422 / 5.2 / 1,506 / 19 | 475 / 5.0 / 1,509 / 21 |
+
+`no_passing` confirms the cause and the bound. It cuts the worst stalls to about 1,000 s, and short steps then take 39 to 89 times their service time. `same_room` takes a quarter to two fifths off the trace's stall, but breaks the 3x there and on `gpu-peak`.
+`time_slices` shortens no stall, and costs up to a tenth of the turns. Together with `same_room`, on seed 11, it gave 1,301 / 3.5 / 1,778 / 500 on the trace and 2,887 / 16.7 / 1,138 / 110 on `gpu-prefixes`.
+None brings `launch-day`'s short steps under 4.5. Since each lost on the rows that it was meant for, none was run on the others, and the policy is unchanged.
+
+What is left to try is a limit on admitted sessions while they are idle. It would refuse users of an idle fleet, so an operator would have to set it.
