@@ -67,7 +67,7 @@ These power cuts were kinder than real ones in two ways. A machine answered with
 
 The second looks like a fault of Stoker's. The reading makes each host load about 1,700 waiting sessions at once. Most did that in 30 s. But clients were told 98 times that no member had answered a read of a blob in time, mostly by one machine in each of those two cells. Cell 9's machine had been healthy a few minutes before, and its hosts began to pause for up to 1 s.
 
-From the code I suspect a loop, **which I have not reproduced**. A read asks the next member after 50 ms, counting its wait for one of the host's own connections. The read that loses is cancelled, which closes its connection. So a host that is a little late pays for a new TLS handshake with most reads, and becomes later. A takeover reads blobs in the same way, so this may also be in the long stalls.
+From the code I suspect a loop, **which I have not reproduced**. A read asks the next member after 50 ms, counting its wait for one of the host's own connections. The read that loses is cancelled, which closes its connection. So a host that is a little late pays for a new TLS handshake with most reads, and becomes later. A takeover reads blobs in the same way, so this may also be in the long stalls. It was [reproduced and fixed later](blob-crowds.md).
 
 ### Where the tail came from
 
@@ -130,7 +130,7 @@ Three changes followed. They came together, along with more hosts and fewer shar
 | On etcd 3.5.16 to 3.5.18, compaction takes four times as many keys a batch, a quarter as often | On the member that had been 75 s behind, a batch of 1,000 keys took 15 ms where 250 had taken 14, and it kept up. A member that took 46 ms still fell behind. [Smaller batches gave a better tail](ledger-tail.md#compaction) on a quiet machine, and I did not time this there |
 | A leader that is behind in applying hands the lead over | Run 4 lacked this. A member that was 47,000 entries behind won the election, and commits went from about 22 to 58 ms at the median. The large run logged seven such handovers |
 
-**Members still fall behind.** In the large run, 11 of 33 were at some time over 2,000 entries behind. One reached 472,000, and held them in memory. Its etcd was killed twice, which I take for lack of memory, and it then caught up. Its cell's slowdown was 1.05. etcd 3.5.19 pauses after every batch, but I had no build of it to try.
+**Members still fall behind.** In the large run, 11 of 33 were at some time over 2,000 entries behind. One reached 472,000, and held them in memory. Its etcd was killed twice, which I take for lack of memory, and it then caught up. Its cell's slowdown was 1.05. etcd 3.5.19 pauses after every batch, but I had no build of it to try. [A later one was tried since](starved-member.md).
 
 ### Wrong guesses
 
