@@ -55,10 +55,11 @@ async def test_nothing_confirmed_is_among_the_sectors_that_a_power_cut_drops(
     cluster.launches = {name: traced(etcd, tmp_path / name) for name in cluster.members}
     await cluster.bring_up()
     while cuts < 2 or not lost:
+        # This blocks the loop, so among the writes it would give the members time to sync.
+        processes = [cluster.pids(name)[:2] for name in cluster.members]
         goal = len(cluster.confirmed) + 30
         writers = [asyncio.create_task(cluster.write(10**6, size=1500)) for _ in range(4)]
         await until(lambda goal=goal: len(cluster.confirmed) > goal)
-        processes = [cluster.pids(name)[:2] for name in cluster.members]
         for supervisor, server in processes:
             os.kill(supervisor, signal.SIGSTOP)
             os.kill(server, signal.SIGKILL)
