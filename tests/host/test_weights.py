@@ -155,3 +155,11 @@ async def test_a_host_that_lags_from_having_all_the_shards_gives_a_newcomer_half
         monkeypatch.setattr("stoker.host.shards.ownership.DRAIN_GAP_MAX_S", 0)
         c.start("host-1")
         assert await moves_in(c, 90) == 20
+
+
+@simulated(hosts=3, shards=66)
+async def test_a_starved_host_does_not_wait_for_a_calm_that_it_prevents(c, monkeypatch):
+    monkeypatch.setattr(OwnedShards, "working_sessions", lambda self, n: 4 * (n in self.managers))
+    c.hosts["host-0"]._owned_shards.recovering = lambda: True
+    with starved(c, ["host-0"]):
+        assert await moves_in(c, 60) == 21
