@@ -11,6 +11,7 @@ Every run's row is in `benchmarks/results/policy-0.5.0.jsonl`.
 | scenario, scale | policy, mode | slowdown p99 | p999 | short steps | turns an hour | finished | unfinished | refusals | longest stall, s |
 |---|---|---|---|---|---|---|---|---|---|
 | `gpu-trace`, 0.04 | `aware`, sim | 4.88; 4.84; 5.60 | 8.16; 6.72; 9.74 | 2.83; 2.76; 2.83 | 3,660; 3,638; 3,725 | 1,895; 1,929; 1,979 | 62; 49; 55 | 0; 326; 412 | 290; 248; 246 |
+| `gpu-trace`, 0.04 | `pooled`, rig | 5.53; 5.36; 7.26 | 10.8; 24.3; 16.5 | 1.24; 1.30; 1.32 | 3,780; 3,773; 3,859 | 1,930; 1,968; 2,016 | 49; 39; 45 | 0; 0; 0 | 85; 144; 124 |
 | `gpu-trace`, 0.04 | `sticky`, rig | 11.6; 10.4; 12.2 | 32.1; 29.5; 47.7 | 2.28; 2.31; 2.56 | 3,689; 3,672; 3,751 | 1,909; 1,927; 1,977 | 57; 46; 52 | 0; 0; 0 | 130; 141; 89 |
 | `gpu-trace`, 0.04 | `sticky chunk`, rig | 10.2; 9.37; 12.8 | 14.7; 22.6; 33.7 | 1.10; 1.10; 1.10 | 3,732; 3,732; 3,713 | 1,928; 1,957; 1,984 | 58; 47; 54 | 0; 0; 0 | 10; 18; 21 |
 | `gpu-trace`, 0.04 | `sticky chunk`, sim | 10.6; 8.95; 15.0 | 32.9; 21.4; 42.1 | 1.12; 1.12; 1.12 | 3,655; 3,706; 3,742 | 1,903; 1,929; 1,979 | 59; 48; 51 | 0; 0; 0 | 4; 11; 52 |
@@ -18,6 +19,7 @@ Every run's row is in `benchmarks/results/policy-0.5.0.jsonl`.
 | `gpu-trace` at 33,600, 0.04 | `sticky`, rig | 15.9; 18.2; 16.8 | 53.5; 79.5; 59.4 | 2.68; 3.54; 2.93 | 3,958; 3,679; 3,960 | 2,179; 2,098; 2,211 | 83; 90; 96 | 0; 0; 0 | 326; 129; 185 |
 | `gpu-trace` at 33,600, 0.04 | `sticky chunk`, sim | 13.2; 19.0; 26.1 | 35.2; 45.1; 73.5 | 1.51; 1.95; 1.75 | 3,917; 3,677; 4,006 | 2,190; 2,107; 2,231 | 86; 82; 91 | 0; 0; 0 | 68; 108; 119 |
 | `gpu-trace` at 33,600, 0.04 | `sticky chunk`, rig | 14.3; 20.5; 21.7 | 36.6; 57.2; 76.1 | 1.54; 1.94; 1.71 | 3,953; 3,696; 3,936 | 2,177; 2,126; 2,221 | 86; 88; 95 | 0; 0; 0 | 211; 122; 179 |
+| `gpu-trace` at 33,600, 0.04 | `sticky chunk @14000`, rig | 466; 617; 490 | 773; 1,045; 822 | 16.0; 16.6; 19.2 | 3,775; 3,384; 3,674 | 2,152; 2,034; 2,152 | 91; 93; 89 | 0; 0; 0 | 162; 195; 213 |
 | `gpu-trace`, no tier, 22,000, 0.04 | `aware`, sim | 6.23; 4.70; 6.23 | 12.7; 7.27; 18.6 | 2.82; 2.63; 2.85 | 3,101; 2,923; 3,199 | 1,578; 1,480; 1,624 | 47; 29; 43 | 0; 3; 27 | 149; 155; 112 |
 | `gpu-trace`, no tier, 22,000, 0.04 | `sticky`, rig | 15.7; 10.6; 12.5 | 107; 72.5; 128 | 2.80; 2.78; 2.64 | 2,969; 2,873; 3,113 | 1,532; 1,469; 1,602 | 51; 30; 43 | 0; 0; 0 | 110; 104; 91 |
 | `gpu-trace`, no tier, 22,000, 0.04 | `sticky chunk`, rig | 14.5; 9.28; 12.4 | 40.0; 24.4; 32.7 | 1.10; 1.10; 1.10 | 3,012; 2,832; 3,122 | 1,550; 1,453; 1,615 | 50; 31; 40 | 0; 0; 0 | 5; 57; 8 |
@@ -36,16 +38,28 @@ Every run's row is in `benchmarks/results/policy-0.5.0.jsonl`.
 | `gpu-peak`, no tier, 0.04 | `aware`, rig | 3.82; 3.81; 4.37 | 4.52; 4.71; 5.57 | 1.20; 1.20; 1.20 | 2,440; 2,466; 2,464 | 1,744; 1,734; 1,784 | 0; 1; 3 | 1,712; 1,481; 2,400 | 285; 262; 300 |
 | `gpu-peak`, no tier, 0.04 | `sticky @9000`, rig | 4.36; 4.36; 5.22 | 5.29; 5.50; 6.32 | 1.31; 1.33; 1.34 | 2,392; 2,378; 2,348 | 1,739; 1,725; 1,782 | 0; 2; 2 | 0; 0; 0 | 302; 299; 371 |
 | `gpu-trace` at 56,000, 0.04 | `aware`, rig | 650; 655; 738 | 2,076; 5,231; 4,609 | 2.94; 2.97; 3.10 | 3,650; 3,835; 3,703 | 2,323; 2,441; 2,322 | 791; 754; 819 | 145,800; 145,636; 147,585 | 2,341; 2,152; 2,235 |
-| `gpu-trace`, no tier, 44,000, 0.04 | `aware`, rig (seed 60901) | 807 | 5,702 | 2.85 | 3,046 | 1,853 | 675 | 141,646 | 2,011 |
-| `gpu-prefixes` at 96,000, 0.02 | `aware`, rig (seed 60901) | 119 | 169 | 6.35 | 2,580 | 1,506 | 659 | 96,676 | 2,948 |
+| `gpu-trace` at 56,000, 0.04 | `sticky chunk @14000`, rig | 2,164; 2,369; 2,176 | 4,230; 4,858; 4,939 | 51.0; 55.8; 63.6 | 3,067; 3,156; 3,127 | 2,556; 2,613; 2,554 | 410; 407; 424 | 0; 0; 0 | 1,273; 1,279; 1,340 |
+| `gpu-trace`, no tier, 44,000, 0.04 | `aware`, rig | 807; 694; 723 | 5,702; 2,323; 4,241 | 2.85; 2.96; 2.79 | 3,046; 3,170; 3,122 | 1,853; 1,932; 1,880 | 675; 610; 687 | 141,646; 135,553; 142,069 | 2,011; 2,048; 2,184 |
+| `gpu-prefixes` at 96,000, 0.02 | `aware`, rig | 119; 109; 129 | 169; 149; 162 | 6.35; 2.61; 9.64 | 2,580; 2,525; 2,645 | 1,506; 1,529; 1,554 | 659; 606; 625 | 96,676; 104,633; 109,556 | 2,948; 2,621; 3,150 |
+| `gpu-prefixes` at 96,000, 0.02 | `sticky @11000`, rig | 73.2; 74.5; 72.7 | 94.0; 106; 90.0 | 135; 143; 124 | 2,369; 2,282; 2,381 | 1,926; 1,901; 1,951 | 219; 211; 181 | 0; 0; 0 | 1,514; 1,485; 1,440 |
+| `gpu-prefixes`, no tier, 96,000, 0.02 | `aware`, rig | 135; 132; 132 | 178; 189; 190 | 3.42; 3.30; 2.54 | 2,326; 2,242; 2,326 | 1,378; 1,347; 1,377 | 771; 750; 749 | 96,553; 104,011; 94,300 | 3,139; 3,220; 2,975 |
+| `gpu-peak` at 80,000, 0.02 | `aware`, rig | 18.3; 16.0; 17.1 | 21.5; 26.0; 26.7 | 9.79; 10.7; 2.98 | 1,242; 1,304; 1,308 | 1,070; 1,103; 1,079 | 511; 446; 525 | 36,168; 29,331; 44,650 | 757; 912; 1,109 |
+| `gpu-peak`, no tier, 80,000, 0.02 | `aware`, rig | 17.7; 19.3; 18.0 | 20.9; 26.1; 26.2 | 1.34; 1.49; 1.30 | 1,142; 1,010; 1,128 | 1,014; 940; 1,015 | 562; 591; 581 | 28,886; 26,620; 43,690 | 799; 1,100; 1,532 |
 | `launch-day`, 0.01 | `aware`, rig | 8.67; 8.68; 11.7 | 13.6; 16.0; 16.5 | 4.19; 4.94; 4.15 | 1,701; 1,626; 1,644 | 1,275; 1,240; 1,228 | 130; 126; 127 | 44,751; 44,480; 47,892 | 396; 377; 496 |
-| `peak`, 0.04 | `aware`, rig (seed 60901) | 1.02 | 1.03 | 1.76 | 2,940 | 1,830 | 1 | 0 | 5 |
-| `stock`, 0.02 | `aware`, rig (seed 60901) | 1.09 | 1.12 | 1.57 | 1,228 | 764 | 0 | 0 | 4 |
-| `cache-thrash`, 0.02 | `aware`, rig (seed 60901) | 1.02 | 1.03 | 1.71 | 1,290 | 799 | 0 | 0 | 3 |
-| `head-of-line`, 0.04 | `aware`, rig (seed 60901) | 1.04 | 1.05 | 1.52 | 1,788 | 1,136 | 0 | 0 | 22 |
-| `saturated`, 0.02 | `aware`, rig (seed 60901) | 9.02 | 11.4 | 3.31 | 1,630 | 1,423 | 192 | 75,179 | 1,000 |
-| `shared-prefixes`, 0.04 | `aware`, rig (seed 60901) | 1.48 | 1.64 | 2.91 | 5,563 | 2,618 | 0 | 1,895 | 103 |
-| `noisy-tenant`, 0.02 | `aware`, rig (seed 60901) | 3.38 | 3.65 | 134 | 968 | 622 | 0 | 201 | 304 |
+| `peak`, 0.04 | `aware`, rig | 1.02; 1.11; 1.03 | 1.03; 1.20; 1.05 | 1.76; 1.90; 1.93 | 2,940; 2,938; 3,032 | 1,830; 1,783; 1,862 | 1; 1; 3 | 0; 229; 13 | 5; 33; 11 |
+| `stock`, 0.02 | `aware`, rig | 1.09; 1.09; 1.09 | 1.12; 1.11; 1.10 | 1.57; 1.72; 1.74 | 1,228; 1,210; 1,346 | 764; 739; 811 | 0; 1; 2 | 0; 0; 0 | 4; 5; 4 |
+| `cache-thrash`, 0.02 | `aware`, rig | 1.02; 1.02; 1.05 | 1.03; 1.05; 1.15 | 1.71; 1.67; 1.89 | 1,290; 1,310; 1,322 | 799; 806; 820 | 0; 0; 0 | 0; 0; 0 | 3; 4; 36 |
+| `head-of-line`, 0.04 | `aware`, rig | 1.04; 1.25; 1.13 | 1.05; 1.41; 1.17 | 1.52; 1.81; 1.65 | 1,788; 1,882; 1,884 | 1,136; 1,169; 1,178 | 0; 1; 3 | 0; 0; 0 | 22; 266; 152 |
+| `saturated`, 0.02 | `aware`, rig | 9.02; 8.06; 8.68 | 11.4; 9.58; 10.5 | 3.31; 3.18; 3.23 | 1,630; 1,592; 1,648 | 1,423; 1,406; 1,438 | 192; 190; 186 | 75,179; 71,739; 78,943 | 1,000; 792; 901 |
+| `shared-prefixes`, 0.04 | `aware`, rig | 1.48; 1.27; 1.37 | 1.64; 1.38; 1.54 | 2.91; 2.76; 2.96 | 5,563; 5,357; 5,566 | 2,618; 2,489; 2,571 | 0; 0; 0 | 1,895; 4; 1,156 | 103; 26; 42 |
+| `noisy-tenant`, 0.02 | `aware`, rig | 3.38; 8.94; 6.84 | 3.65; 9.99; 7.39 | 134; 723; 490 | 968; 948; 1,052 | 622; 621; 667 | 0; 24; 6 | 201; 777; 1,285 | 304; 324; 313 |
+| `gpu-trace` at 22,400, 0.04 | `sticky chunk`, rig | 6.87; 6.73; 7.56 | 15.4; 15.8; 28.6 | 1.10; 1.10; 1.10 | 3,079; 3,163; 3,072 | 1,588; 1,584; 1,592 | 37; 16; 33 | 0; 0; 0 | 16; 5; 14 |
+| `gpu-trace` at 24,640, 0.04 | `sticky chunk`, rig | 6.76; 7.29; 9.70 | 16.6; 16.6; 33.7 | 1.10; 1.10; 1.10 | 3,509; 3,538; 3,384 | 1,779; 1,795; 1,768 | 48; 33; 43 | 0; 0; 0 | 9; 56; 19 |
+| `gpu-trace` at 26,880, 0.04 | `sticky chunk`, rig | 7.25; 8.44; 14.1 | 24.7; 19.0; 36.7 | 1.10; 1.10; 1.10 | 3,701; 3,670; 3,408 | 1,915; 1,892; 1,835 | 48; 33; 57 | 0; 0; 0 | 44; 5; 45 |
+| `gpu-trace` at 30,240, 0.04 | `aware`, rig | 7.13; 6.86; 6.65 | 13.5; 14.4; 31.3 | 2.83; 2.89; 2.90 | 3,710; 3,907; 3,751 | 2,003; 2,089; 2,057 | 78; 51; 62 | 138; 568; 1,789 | 355; 279; 240 |
+| `gpu-trace` at 30,240, 0.04 | `pooled`, rig | 7.55; 8.16; 7.40 | 17.9; 18.5; 21.5 | 1.40; 1.29; 1.36 | 3,931; 4,138; 3,948 | 2,073; 2,175; 2,102 | 66; 36; 49 | 0; 0; 0 | 97; 106; 114 |
+| `gpu-trace` at 32,480, 0.04 | `aware`, rig | 8.23; 9.28; 9.30 | 20.6; 18.2; 31.5 | 2.93; 2.90; 2.87 | 3,881; 3,991; 3,924 | 2,133; 2,225; 2,167 | 84; 70; 81 | 1,015; 1,642; 4,477 | 328; 355; 307 |
+| `gpu-trace` at 32,480, 0.04 | `pooled`, rig | 8.17; 7.59; 7.44 | 21.7; 17.4; 17.7 | 1.35; 1.34; 1.29 | 4,097; 4,270; 4,198 | 2,214; 2,293; 2,240 | 64; 56; 58 | 0; 0; 0 | 94; 114; 108 |
 
 ## The old policy
 
