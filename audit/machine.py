@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import re
 
 from audit.processes import Node
 from audit.record import follow, note, now
 from audit.schedule import FOREVER, Drawing
+
+_SLOW = re.compile(r"(host-\d+) has been shorter of CPU[^/]*/(\d+)")
 
 
 async def sleep_until(at):
@@ -99,13 +102,18 @@ class Machine:
             await self._last(fault)
 
     async def _starve(self, node, fault):
-        starving = asyncio.create_task(node.starve(fault.how))
-        try:
+        async with asyncio.TaskGroup() as group:
+            tasks = [*map(group.create_task, [node.starve(fault.how), self._watch_weights()])]
             await self._last(fault)
-        finally:
-            starving.cancel()
-            with contextlib.suppress(asyncio.CancelledError):
-                await starving
+            for task in tasks:
+                task.cancel()
+
+    async def _watch_weights(self):
+        while True:
+            reply = await self.wire.once("GET", "/v1/stats", "operator", limit_s=4)
+            for name, part in _SLOW.findall(str(reply.body)):
+                note("weight", name=name, part=int(part))
+            await asyncio.sleep(2)
 
     async def _ambush(self, node, fault):
         """Pauses a sandbox while a method runs there. Its workers go on first, so that nothing but

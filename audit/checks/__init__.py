@@ -36,6 +36,8 @@ def report(record):
         f"{sum(each['status'] != 200 for each in record.of('closing'))} closes in doubt",
         f"{refusals} refusals; faults: {dict(faults)}",
     ]
+    for name, weights in record.by("weight", "name").items():
+        lines.append(f"{name} went down to 1/{max(each['part'] for each in weights)} of a share")
     for phase, steps in progress.short_steps(record).items():
         lines.append(f"{phase}: {progress.describe(steps)}")
     for name, breaches in found.items():
