@@ -81,3 +81,7 @@ The first repeat of the audit was cut off, and its results were lost. This one b
 |---|---|---|---|
 | 7 | A lost shell passed for unchanged after `BASH_DIR=build`, `HOSTNAME=x`, `IFS=,` or `set -- build`. The next command then ran in a new shell, where `./$BASH_DIR/*` meant every file | Reading ace2460c, and then a rehearsal | Fixed in 24848cd1. All 13 changes that were tried now cause a refusal, and 13 commands that change nothing cause none |
 | 8 | After a restore, an answer to a forgotten question was confirmed if the new question with its number already had an equal answer. It reached no agent | Reading 1fcc7042, and then `restored_questions` | Fixed in 4f8b6fec, unless the client has dropped that event |
+
+### On the frozen code
+
+The product was 0755d7e1. Of the first 41 jobs, `crowd` and `neighbours` failed on the time of short steps, two failed as known issues say, and the rest held.
