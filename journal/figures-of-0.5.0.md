@@ -25,6 +25,37 @@ Every run behind [the benchmarks page](../docs/benchmarks.md), with its commit. 
 - All three `no-op` runs of 0.4.0 were judged invalid, because its load generator was 1.3 to 2.0 s late at p99.
 - The first `peak` of `128c11f1` was ten times worse in its tail than the others. The VM's cores waited almost as long as they ran (1,759 s against 2,075), which is the likely cause. It agrees with [ten cells](ten-cells.md): a starved machine sets the tail.
 
+## Default tools, and Restate, on `ea22883c`
+
+One run on a busy disk had given short steps of 7.4 for a tenth of `peak` with default tools, where `caabd18` had given 3.34. To see whether that was a regression, the two ran in turn with nothing else on the VM. **It was not.**
+
+```sh
+python benchmarks/versions.py peak --seed=4402 --scale=0.1 --speed=3 --set=sandboxes.shared=false --set=run.warmup_s=240 --set=run.measure_s=90
+```
+
+| | `caabd18`, run 1 | 2 | 3 | `ea22883c`, run 1 | 2 | 3 |
+|---|---|---|---|---|---|---|
+| short steps | 32.6 | 2.03 | 2.00 | 2.11 | 2.08 | 1.96 |
+| longest stall, s | 39.0 | 1.06 | 1.40 | 0.81 | 0.96 | 1.50 |
+| overhead: p50, p99 ms | 25, 5,859 | 17, 61 | 15, 51 | 17, 101 | 18, 60 | 16, 56 |
+| steps a CPU-second | 322 | 292 | 310 | 295 | 284 | 290 |
+| cores | 3.4 | 5.9 | 5.6 | 5.8 | 6.1 | 5.9 |
+| the processes' memory, GB | 14.8 | 15.1 | 15.3 | 15.3 | 14.5 | 15.5 |
+| the most that the machine's free memory fell, GB | 26.0 | 28.7 | 28.9 | 28.5 | 28.5 | 28.7 |
+
+- The first run of `caabd18` was judged invalid, because its load generator and stand-ins were late. It was the VM's first run, its cores waited only 13 s, and the cause is unknown.
+- The machine lost nearly twice the memory that the report counts. With shared tools the two agree. My guess is the kernel's own memory for thousands of processes, which I did not check.
+
+Before each run of `ea22883c`, `benchmarks/restate/compare.py --repeats 1` ran Restate 1.8.1 and then Stoker, with all 32 cores open to both. Restate had [the settings that were tuned on 8 cores](restate.md), and they were not tuned again. No answer was wrong.
+
+| | Restate, run 1 | 2 | 3 | Stoker, run 1 | 2 | 3 |
+|---|---|---|---|---|---|---|
+| steps a second | 12,191 | 10,274 | 12,951 | 16,532 | 16,165 | 17,828 |
+| steps a CPU-second | 968 | 945 | 1,015 | 2,675 | 2,656 | 2,885 |
+| a step: p50, p99 ms | 62, 294 | 120, 267 | 43, 291 | 105, 187 | 107, 206 | 94, 196 |
+
+The pairs give 2.76, 2.81 and 2.84 times Restate's steps a CPU-second, which misses 3. Of Stoker's 6.2 cores, the hosts and their workers took 3.6, the sandboxes 1.5 and the ledger 0.9.
+
 ## The small benchmarks, on `f01a4e4f`
 
 There were 22 minutes for them, so they ran side by side under `taskset`, and shared a disk and the memory's bandwidth. That can only have made them slower, and the noise shows in the ranges. No run was dropped or repeated.
