@@ -60,6 +60,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [What a small request costs a host](small-requests.md)
 - [Timing the client, the API and the commands](interfaces.md)
 - [The whole of `peak` with 4,096 shards](peak-with-many-shards.md)
+- [Listing every session](listing-all.md)
 
 ## Growing a cluster
 
@@ -81,6 +82,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Taking hundreds of shards over](takeovers-in-bulk.md)
 - [Losing a host under the whole of `peak`](takeovers-at-peak.md)
 - [Handing over a large shard](handover.md)
+- [Shares of shards](shares-of-shards.md)
 - [Starved hosts, and clients in an outage](starved-hosts.md)
 - [A host that is short of CPU](overloaded-hosts.md)
 - [Answers from a host that is deposed, or cut off from its peers](stale-hosts.md)
@@ -98,11 +100,13 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [The ledger, read against etcd](ledger-against-etcd.md)
 - [Reads without etcd's read index](ledger-reads.md)
 - [The ledger's tail and cost at full size](ledger-tail.md)
+- [A ledger member that is short of CPU](starved-member.md)
 - [The ledger's space: a tenant may hold a multiple of what is free](ledger-space.md)
 - [Running methods outlast an outage of the ledger](ledger-outages.md)
 - [What happens to work under way when a tenant is paused for space](work-in-a-pause.md)
 - [Blobs on the members' own disks](blob-store.md)
 - [History and large values in blobs](history-in-blobs.md)
+- [Thousands of blob reads at once](blob-crowds.md)
 - [Large values beside short turns](large-values.md)
 - [Dropping events](dropping-events.md)
 - [What a data folder remembers](data-folders.md)
