@@ -11,12 +11,14 @@ Every run's row is in `benchmarks/results/policy-0.5.0.jsonl`.
 | scenario, scale | policy, mode | slowdown p99 | p999 | short steps | turns an hour | finished | unfinished | refusals | longest stall, s |
 |---|---|---|---|---|---|---|---|---|---|
 | `gpu-trace`, 0.04 | `aware`, sim | 4.88; 4.84; 5.60 | 8.16; 6.72; 9.74 | 2.83; 2.76; 2.83 | 3,660; 3,638; 3,725 | 1,895; 1,929; 1,979 | 62; 49; 55 | 0; 326; 412 | 290; 248; 246 |
+| `gpu-trace`, 0.04 | `gateway`, real (seed 60901), **invalid** | 11.8 | 19.8 | 1.53 | 3,821 | 2,022 | 61 | 9,694 | 583 |
 | `gpu-trace`, 0.04 | `pooled`, rig | 5.53; 5.36; 7.26 | 10.8; 24.3; 16.5 | 1.24; 1.30; 1.32 | 3,780; 3,773; 3,859 | 1,930; 1,968; 2,016 | 49; 39; 45 | 0; 0; 0 | 85; 144; 124 |
 | `gpu-trace`, 0.04 | `sticky`, rig | 11.6; 10.4; 12.2 | 32.1; 29.5; 47.7 | 2.28; 2.31; 2.56 | 3,689; 3,672; 3,751 | 1,909; 1,927; 1,977 | 57; 46; 52 | 0; 0; 0 | 130; 141; 89 |
 | `gpu-trace`, 0.04 | `sticky chunk`, rig | 10.2; 9.37; 12.8 | 14.7; 22.6; 33.7 | 1.10; 1.10; 1.10 | 3,732; 3,732; 3,713 | 1,928; 1,957; 1,984 | 58; 47; 54 | 0; 0; 0 | 10; 18; 21 |
 | `gpu-trace`, 0.04 | `sticky chunk`, sim | 10.6; 8.95; 15.0 | 32.9; 21.4; 42.1 | 1.12; 1.12; 1.12 | 3,655; 3,706; 3,742 | 1,903; 1,929; 1,979 | 59; 48; 51 | 0; 0; 0 | 4; 11; 52 |
 | `gpu-trace` at 33,600, 0.04 | `aware`, sim | 8.70; 10.6; 10.4 | 16.4; 21.7; 34.9 | 2.91; 2.96; 2.91 | 3,950; 3,691; 3,984 | 2,200; 2,104; 2,231 | 89; 98; 103 | 2,199; 899; 7,232 | 311; 245; 440 |
 | `gpu-trace` at 33,600, 0.04 | `sticky`, rig | 15.9; 18.2; 16.8 | 53.5; 79.5; 59.4 | 2.68; 3.54; 2.93 | 3,958; 3,679; 3,960 | 2,179; 2,098; 2,211 | 83; 90; 96 | 0; 0; 0 | 326; 129; 185 |
+| `gpu-trace` at 33,600, 0.04 | `sticky`, sim | 14.4; 18.4; 18.2 | 85.1; 46.3; 41.5 | 2.71; 3.34; 2.72 | 3,989; 3,662; 3,962 | 2,202; 2,118; 2,211 | 83; 91; 93 | 0; 0; 0 | 154; 130; 191 |
 | `gpu-trace` at 33,600, 0.04 | `sticky chunk`, sim | 13.2; 19.0; 26.1 | 35.2; 45.1; 73.5 | 1.51; 1.95; 1.75 | 3,917; 3,677; 4,006 | 2,190; 2,107; 2,231 | 86; 82; 91 | 0; 0; 0 | 68; 108; 119 |
 | `gpu-trace` at 33,600, 0.04 | `sticky chunk`, rig | 14.3; 20.5; 21.7 | 36.6; 57.2; 76.1 | 1.54; 1.94; 1.71 | 3,953; 3,696; 3,936 | 2,177; 2,126; 2,221 | 86; 88; 95 | 0; 0; 0 | 211; 122; 179 |
 | `gpu-trace` at 33,600, 0.04 | `sticky chunk @14000`, rig | 466; 617; 490 | 773; 1,045; 822 | 16.0; 16.6; 19.2 | 3,775; 3,384; 3,674 | 2,152; 2,034; 2,152 | 91; 93; 89 | 0; 0; 0 | 162; 195; 213 |
@@ -32,6 +34,7 @@ Every run's row is in `benchmarks/results/policy-0.5.0.jsonl`.
 | `gpu-prefixes`, 0.04 | `sticky`, sim | 14.3; 15.0; 15.4 | 18.4; 19.1; 17.5 | 8.43; 8.59; 8.03 | 4,193; 4,327; 4,286 | 2,379; 2,413; 2,434 | 8; 9; 8 | 0; 0; 0 | 46; 54; 49 |
 | `gpu-prefixes`, 0.04 | `sticky @11000`, rig | 14.7; 14.5; 14.9 | 17.9; 17.4; 16.9 | 12.4; 11.1; 11.1 | 4,270; 4,325; 4,356 | 2,405; 2,377; 2,431 | 2; 2; 0 | 0; 0; 0 | 179; 167; 156 |
 | `gpu-prefixes`, no tier, 0.04 | `aware`, rig | 8.20; 7.63; 7.69 | 12.1; 8.52; 9.16 | 1.88; 1.70; 1.85 | 4,586; 4,596; 4,709 | 2,472; 2,422; 2,465 | 11; 0; 0 | 6,493; 4,941; 5,764 | 304; 294; 289 |
+| `gpu-prefixes`, no tier, 0.04 | `smg @11000`, real | 10.5; 9.89; 9.67 | 13.1; 12.7; 12.9 | 5.23; 3.74; 3.93 | 4,610; 4,649; 4,793 | 2,457; 2,398; 2,478 | 1; 0; 0 | 0; 0; 0 | 80; 81; 65 |
 | `gpu-prefixes`, no tier, 0.04 | `sticky @11000`, rig | 53.9; 53.0; 44.9 | 76.2; 69.1; 58.4 | 44.0; 41.7; 33.6 | 2,630; 2,616; 2,966 | 2,065; 2,051; 2,179 | 140; 119; 63 | 0; 0; 0 | 966; 891; 727 |
 | `gpu-peak`, 0.04 | `aware`, sim | 2.92; 2.84; 3.11 | 3.41; 3.44; 3.68 | 1.18; 1.19; 1.20 | 2,798; 2,692; 2,778 | 1,802; 1,759; 1,845 | 0; 1; 2 | 23; 442; 475 | 11; 42; 52 |
 | `gpu-peak`, 0.04 | `sticky`, sim | 2.83; 2.77; 3.03 | 3.39; 3.39; 3.61 | 1.20; 1.46; 1.69 | 2,806; 2,720; 2,820 | 1,807; 1,764; 1,849 | 0; 1; 2 | 0; 0; 0 | 2; 3; 3 |
@@ -53,13 +56,41 @@ Every run's row is in `benchmarks/results/policy-0.5.0.jsonl`.
 | `saturated`, 0.02 | `aware`, rig | 9.02; 8.06; 8.68 | 11.4; 9.58; 10.5 | 3.31; 3.18; 3.23 | 1,630; 1,592; 1,648 | 1,423; 1,406; 1,438 | 192; 190; 186 | 75,179; 71,739; 78,943 | 1,000; 792; 901 |
 | `shared-prefixes`, 0.04 | `aware`, rig | 1.48; 1.27; 1.37 | 1.64; 1.38; 1.54 | 2.91; 2.76; 2.96 | 5,563; 5,357; 5,566 | 2,618; 2,489; 2,571 | 0; 0; 0 | 1,895; 4; 1,156 | 103; 26; 42 |
 | `noisy-tenant`, 0.02 | `aware`, rig | 3.38; 8.94; 6.84 | 3.65; 9.99; 7.39 | 134; 723; 490 | 968; 948; 1,052 | 622; 621; 667 | 0; 24; 6 | 201; 777; 1,285 | 304; 324; 313 |
+| `chaos`, 0.01 | `aware`, sim | 1.31; 1.49; 1.15 | 1.42; 1.64; 1.27 | 1.72; 1.69; 1.64 | 556; 498; 556 | 366; 341; 367 | 0; 1; 0 | 0; 0; 0 | 14; 23; 6 |
 | `gpu-trace` at 22,400, 0.04 | `sticky chunk`, rig | 6.87; 6.73; 7.56 | 15.4; 15.8; 28.6 | 1.10; 1.10; 1.10 | 3,079; 3,163; 3,072 | 1,588; 1,584; 1,592 | 37; 16; 33 | 0; 0; 0 | 16; 5; 14 |
+| `gpu-trace` at 23,520, 0.04 | `sticky chunk`, rig | 5.38; 7.60; 7.00 | 18.2; 13.4; 31.3 | 1.10; 1.10; 1.10 | 3,293; 3,341; 3,247 | 1,664; 1,691; 1,667 | 44; 22; 36 | 0; 0; 0 | 62; 1; 12 |
 | `gpu-trace` at 24,640, 0.04 | `sticky chunk`, rig | 6.76; 7.29; 9.70 | 16.6; 16.6; 33.7 | 1.10; 1.10; 1.10 | 3,509; 3,538; 3,384 | 1,779; 1,795; 1,768 | 48; 33; 43 | 0; 0; 0 | 9; 56; 19 |
 | `gpu-trace` at 26,880, 0.04 | `sticky chunk`, rig | 7.25; 8.44; 14.1 | 24.7; 19.0; 36.7 | 1.10; 1.10; 1.10 | 3,701; 3,670; 3,408 | 1,915; 1,892; 1,835 | 48; 33; 57 | 0; 0; 0 | 44; 5; 45 |
+| `gpu-trace` at 29,120, 0.04 | `aware`, rig | 5.38; 5.53; 5.67 | 9.11; 13.3; 32.4 | 2.78; 2.87; 2.88 | 3,864; 3,974; 3,737 | 1,998; 2,081; 2,011 | 75; 55; 59 | 971; 409; 546 | 211; 256; 238 |
+| `gpu-trace` at 29,120, 0.04 | `pooled`, rig | 6.43; 6.19; 5.97 | 17.9; 14.8; 17.7 | 1.33; 1.32; 1.25 | 3,967; 4,066; 3,946 | 2,014; 2,100; 2,059 | 70; 46; 57 | 0; 0; 0 | 105; 97; 90 |
 | `gpu-trace` at 30,240, 0.04 | `aware`, rig | 7.13; 6.86; 6.65 | 13.5; 14.4; 31.3 | 2.83; 2.89; 2.90 | 3,710; 3,907; 3,751 | 2,003; 2,089; 2,057 | 78; 51; 62 | 138; 568; 1,789 | 355; 279; 240 |
 | `gpu-trace` at 30,240, 0.04 | `pooled`, rig | 7.55; 8.16; 7.40 | 17.9; 18.5; 21.5 | 1.40; 1.29; 1.36 | 3,931; 4,138; 3,948 | 2,073; 2,175; 2,102 | 66; 36; 49 | 0; 0; 0 | 97; 106; 114 |
 | `gpu-trace` at 32,480, 0.04 | `aware`, rig | 8.23; 9.28; 9.30 | 20.6; 18.2; 31.5 | 2.93; 2.90; 2.87 | 3,881; 3,991; 3,924 | 2,133; 2,225; 2,167 | 84; 70; 81 | 1,015; 1,642; 4,477 | 328; 355; 307 |
 | `gpu-trace` at 32,480, 0.04 | `pooled`, rig | 8.17; 7.59; 7.44 | 21.7; 17.4; 17.7 | 1.35; 1.34; 1.29 | 4,097; 4,270; 4,198 | 2,214; 2,293; 2,240 | 64; 56; 58 | 0; 0; 0 | 94; 114; 108 |
+
+With a host tier, `smg` had `balance_abs_threshold=32`. Under `--sim`, `sticky` ran without chunks only at 33,600 sessions, the one load of those three at which the rig preferred that. `blind` and `sglang` did not run, and nothing ran on real processes at speed 1.
+`noisy-tenant`'s row includes its batch tenant. The kind `coding` alone had slowdowns of 1.31, 1.14 and 1.17, and short steps of 2.52, 2.55 and 2.45.
+Priorities for the engine had been [deleted](policy-stalled-turns.md#what-was-deleted) after runs on the trace alone. That made this kind's short steps miss 3x, so they are back where prefills queue apart from decoding.
+
+**Capacity.** By the p99 alone, `aware` passes 30,240 and fails 32,480, and `sticky` passes 23,520 and fails 24,640. By the whole definition neither passes any load that the rig tried, because the third seed's p999 is over 24. At 30,240, `aware` also has just under 95% of `pooled`'s throughput.
+
+**The gateway.** One run of `gpu-trace` on seed 60901, at speed 3 on three cores, was invalid: the stand-ins fell 0.7 s behind. It gave 11.8 with short steps of 1.53, 2,022 turns finished and 9,694 refusals. Where its slowest turns lost their time was not traced.
+
+**The draws.** `stoker draws 60911-60940 --rig` ran `aware`, and `sticky` with no cap and with caps of 0.5x, 1x and 2x. Against the lowest p99 of those, the gain is 1.15 in the geometric mean, with 13 wins, 6 ties, 5 missed conditions and 6 losses. Preferring peers that keep short steps, it is 1.21. In the 14 draws that have such a peer it is 1.24, and 0.93 at worst.
+Draws 60923, 60927 and 60911 have gains of 0.41, 0.51 and 0.54, at 1.4 to 1.9 times the roofline's load. Draw 60918, on lanes, has **short steps of 1,678**. It prefills 3.9 times what it needs, and its slowest turns lose 75% of their time in holds. The cause was not traced.
+
+**Recovery.** Users think twice as fast from 2,100 s to 2,700 s. These are the slowdown p99 of each 300 s from 2,100 s on. `gpu-prefixes` is at scale 0.02.
+
+| scenario, seed | with the burst | without it |
+|---|---|---|
+| `gpu-trace`, 60901 | 9, 8, 5, 5, 4, 5, 6, 4 | 5, 4, 5, 4, 4, 4, 4, 4 |
+| `gpu-trace`, 60902 | 7, 7, 7, 5, 5, 7, 4, 9 | 5, 5, 5, 4, 4, 8, 5, 4 |
+| `gpu-trace`, 60903 | 10, 12, 8, 7, 5, 5, 4, 8 | 7, 6, 6, 4, 5, 7, 5, 5 |
+| `gpu-prefixes`, 60901 | 38, 41, 18, 14, 10, 9, 10, 8 | 6, 8, 7, 7, 6, 7, 8, 8 |
+| `gpu-prefixes`, 60902 | 32, 24, 22, 14, 9, 8, 7, 6 | 5, 6, 6, 7, 6, 7, 6, 7 |
+| `gpu-prefixes`, 60903 | 37, 29, 15, 16, 10, 8, 10, 8 | 6, 5, 6, 7, 8, 7, 6, 8 |
+
+[The published page](../docs/policy-benchmarks.md#what-each-mechanism-is-worth) has the runs that take each mechanism away, on seed 60901.
 
 ## The old policy
 
