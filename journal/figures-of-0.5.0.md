@@ -2,6 +2,34 @@
 
 Every run behind [the benchmarks page](../docs/benchmarks.md), with its commit. The machine was a fresh VM for each section: 32 AMD EPYC cores, 128 GiB, Python 3.11.7 and etcd 3.5.16. [Earlier figures](earlier-figures.md) has what the page held before.
 
+## Beside the baseline, on `0755d7e1`
+
+`benchmarks/versions.py --seed=4402` ran on the baseline (`521b953`, version 0.1.0) and on this commit in turn, three times. `peak` had its full length, with `--set=run.warmup_s=300 --set=run.measure_s=60 --limit-s=480`. Each commit used its own harness, layout and `get-etcd.sh`, so the baseline had etcd 3.4.16.
+
+| | baseline, run 1 | 2 | 3 | `0755d7e1`, run 1 | 2 | 3 |
+|---|---|---|---|---|---|---|
+| the VM's cores waited for other tenants, s | 11 | 2 | 70 | 2 | 3 | 41 |
+| `no-op`: steps a second | 25,390 | 34,130 | 34,240 | 17,380 | 14,320 | 12,040 |
+| steps a CPU-second | 1,998 | 2,378 | 2,407 | 2,833 | 2,421 | 1,978 |
+| a step: p50, p99 ms | 64, 177 | 46, 113 | 45, 115 | 100, 190 | 119, 240 | 144, 220 |
+| cores, GB | 12.7, 6.1 | 14.4, 7.4 | 14.2, 7.4 | 6.1, 2.9 | 5.9, 2.7 | 6.1, 2.4 |
+| `peak`: failed after, s | | 285 | 248 | | | |
+| steps a second | 5,813 | | | 5,834 | 5,840 | 5,838 |
+| steps a CPU-second | 582 | | | 548 | 537 | 545 |
+| short steps | 1.98 | | | 1.73 | 1.76 | 1.73 |
+| longest stall, s | 4.29 | 10.4 | 10.3 | 1.65 | 3.10 | 2.10 |
+| longest pause of a host, ms | 159 | 388 | 393 | 92 | 61 | 62 |
+| overhead: p50, p99 ms | 55, 301 | | | 28, 64 | 29, 79 | 28, 76 |
+| cores | 10.0 | | | 10.6 | 10.9 | 10.7 |
+| of those: hosts, ledger, model nodes, sandboxes | 2.9, 2.9, 2.8, 1.5 | | | 4.1, 2.8, 1.8, 2.0 | 4.2, 2.8, 1.8, 2.1 | 4.1, 2.8, 1.8, 2.0 |
+| GB | 26.8 | 20.8 | 21.2 | 15.4 | 15.3 | 15.4 |
+
+- No answer was wrong, and there was no violation. With no drain, only about 525 of a run's 7,850 turns ended, so these runs give no slowdown.
+- In two runs of the baseline, a node of instances exited with an error during the warm-up. The logs went with the VM, so the cause is unknown.
+- **A step is no cheaper than the baseline's.** On `no-op` the ranges overlap, and on `peak` the baseline's one whole run did 7% more steps a CPU-second. The gains are in the tail and in memory.
+- **The baseline's `no-op` did 2.4 times the steps a second,** on 2.3 times the cores. Its harness starts eleven hosts on this machine, and today's starts two. Equal layouts were not tried.
+- `peak` may have become dearer since `caabd18`, which gave 617 (539 to 634) steps a CPU-second with the short warm-up, where the next section has 494. Those were different VMs. Side by side with default tools, the gap was 6% with overlapping ranges.
+
 ## Beside release 0.4.0, on `128c11f1`
 
 `benchmarks/versions.py --seed=4402` ran on `a4e09b4` and on this commit in turn, three times, with nothing else on the VM. For both, `peak` had the script's short warm-up of 170 s and a window of 40 s, so the load had reached about 4,850 of its 5,800 steps a second. The VM shares its processors with other tenants, so the first row says how long its cores waited for them, over both scenarios.
