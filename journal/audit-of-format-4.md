@@ -82,6 +82,51 @@ The first repeat of the audit was cut off, and its results were lost. This one b
 | 7 | A lost shell passed for unchanged after `BASH_DIR=build`, `HOSTNAME=x`, `IFS=,` or `set -- build`. The next command then ran in a new shell, where `./$BASH_DIR/*` meant every file | Reading ace2460c, and then a rehearsal | Fixed in 24848cd1. All 13 changes that were tried now cause a refusal, and 13 commands that change nothing cause none |
 | 8 | After a restore, an answer to a forgotten question was confirmed if the new question with its number already had an equal answer. It reached no agent | Reading 1fcc7042, and then `restored_questions` | Fixed in 4f8b6fec, unless the client has dropped that event |
 
+Of 38 jobs before the freeze, two failed. One showed fault 8. In the other, `books_in_a_deploy` with seed 218840023, a host served one call of a tenant whose budget was spent. That host had started 13 s before, and the ledger had no majority. The docs allow this if the host has read no totals yet, which the probe had not recorded, so it is inferred. The probe now says when the host last refused, and is as strict as it was.
+
+`lost_shells` fails, with every file deleted, if only the first command after a loss is refused. The changes to blob requests, weights of hosts, listings and engines' priorities were read, and gave no fault.
+
 ### On the frozen code
 
-The product was 0755d7e1. Of the first 41 jobs, `crowd` and `neighbours` failed on the time of short steps, two failed as known issues say, and the rest held.
+The product was 0755d7e1, and every seed was fresh. All 64 jobs of the suite ran, with release 0.4.0 as the older one. Up to nine shared 16 cores, and the machine's load was often over 100.
+
+| Jobs | Result |
+|---|---|
+| 53 | Held |
+| 7 | Each caught the safeguard that it removes |
+| `waking`, `crowds_own_tenant` | Missed the 3x, as their known issues say |
+| `crowd`, `neighbours` | **Failed** on the 3x |
+
+A second `starved` storm, of 180 s, also held. In the suite's own, the two starved hosts went down to an eighth and a half of a share. They are starved by signals that imitate a CPU quota, and not by a busy neighbour.
+
+Of the 13 probes outside the suite, ten held, `door` and `single_faults` **failed**, and `slow_clients` was stopped for lack of time before it gave a result. Five members and several machines were not tried.
+
+The 27 runs that kept every safeguard had 893 sessions, 76,569 futures and 102,293 replies to clients. They met 1,014 faults: 342 pauses, 318 cuts, 233 kills, 52 drains, 51 spoilt disks, 7 ambushes, 7 deploys and upgrades, and 4 starvations. The probes do not count their requests or faults, so those are not included.
+
+| Promise | Verdict |
+|---|---|
+| 1. One durable value | Held |
+| 2. Dependencies first | Held |
+| 3. One holder | Held in 942 moves. The aimed faults had 14 holders replaced while paused, and 7 while cut off |
+| 4. Caches change only time | Held |
+| 5. Admitted sessions keep going | Held. Every one finished |
+| 5. Short steps within 3x | **Missed** in the four jobs above. Among faults it is not judged, and the p99 was 2.5 to 165x |
+| 5. One tenant cannot stop the others | **Missed** for new sessions, in `door` |
+| 5. Pauses after one fault | Held for 33 faults of 34 |
+| Usage, budgets, workspaces, questions, cells, backups and the upgrade | Held |
+
+### What failed
+
+**`door` found a bug that is open.** Beside one tenant's flood of 1,500 sessions, another's ten were not all admitted in 90 s. It was run once more, to log the refusals. Seven got in within 2.5 s, and two were told to wait 15 s and then 45 s, which is within the limit. A host puts only one ticket of a modest tenant first at a time. The tenant's others go behind the flood with equal waits, come back together, and collide again. In a simulation of one host and a flood of 500, seven of ten were in after 90 s, and eight after 300 s.
+
+**`crowd`** had 3 late steps of 236 with seed 615495614, and a p99 of 3.2x. All three had raised on purpose and been retried, and each first attempt began within 20 ms. The check counts only the last attempt as service. The promises did not list this case until afterwards.
+
+**`neighbours` failed twice.** The first run shared its cores with other clusters and busy loops. Quiet turns took up to 5.8x in two cases, most of them just as 300 other sessions got their messages. It was repeated once, on four cores of its own. Those cases held, but beside a fan-out of 9,000 calls, 3 turns of 138 were late, at up to 3.1x. All six quiet sessions waited about 1 s as it began. That is the length of its calls, so they probably waited for a slot.
+
+**`single_faults`** had a turn of 0.6 s with both global controllers dead, where it allows 0.55 s. The median was 0.28 s, and the slowest came 9 s after the kill, so a lack of CPU is the likely cause. That was not shown, and it was not repeated. This probe could not have finished before, since a clean-up had removed an argument that it needs.
+
+One starved host also logged five errors from uvloop, for TLS writes on a closed connection. No check failed with them.
+
+### Tests that changed
+
+`ledger/test_power_cut.py` now finds its processes before the writers start. The tests of answers name a question by its event. No assertion or limit was loosened, so they are as strict as they were.
