@@ -23,8 +23,13 @@ Weight and lag are two more fields of the heartbeat. Heads, fencing and the wait
 | None | 2.23 | 2.30 | 172 | 151 | 0 | 0 | | |
 | One, by a loop | 4.14 | 2.08 | 635 | 166 | 0 | 21 | 26 | 5 |
 | One, by three loops | 23.7 | 2.24 | 5,282 | 202 | 40 | 34 | 14 | 1 |
+| All, by a loop each | 9.42 | **34.3** | 1,445 | **6,132** | 0 | 0 | | |
 
 With three loops, another seed gave 2.09 and 85 ms by weight. No run on this page broke a promise.
+
+**With all hosts starved, the run by weight was worse, and I have not shown why.** No shard had moved after 35 s, and its hosts gave no later reading within the window. No weight changed in any such run. The copies that I timed by weight also wrote each lag to a file, once a second, and the controls did not. A repeat with equal shares gave 16 and 2,453 ms. An earlier version by weight gave 19.6 and 2,656 ms on another seed.
+
+In one run the loop stopped after 100 s. The host had gone down to 3 shards without ever taking one back. It had 5 again 39 s later, 9 after 69 s and 16 after 104 s. The run ended before its last doubling.
 
 Three more runs shared all their cores with another test by mistake, and are invalid. Two had every host starved: short steps were 115 with equal shares and 184 by weight, and neither had moved a shard when its hosts last answered. The third shows a limit. **When starvation jumps from host to host, the shards follow it.** That run made 108 moves in four minutes, takeovers included, and a host with no loop beside it halved its weight twice. It has no control.
 
