@@ -27,7 +27,9 @@ Weight and lag are two more fields of the heartbeat. Heads, fencing and the wait
 
 With three loops, another seed gave 2.09 and 85 ms by weight. No run on this page broke a promise.
 
-**With all hosts starved, the run by weight was worse, and I have not shown why.** No shard had moved after 35 s, and its hosts gave no later reading within the window. No weight changed in any such run. The copies that I timed by weight also wrote each lag to a file, once a second, and the controls did not. A repeat with equal shares gave 16 and 2,453 ms. An earlier version by weight gave 19.6 and 2,656 ms on another seed.
+**With all hosts starved, the run by weight was worse, but that did not repeat.** No shard had moved after 35 s, and its hosts gave no later reading within the window. No weight changed in any such run. The copies that I timed by weight also wrote each lag to a file, once a second, and the controls did not. A repeat with equal shares gave 16 and 2,453 ms. An earlier version by weight gave 19.6 and 2,656 ms on another seed.
+
+Four more pairs then ran at the same time as each other, two pairs at once, with no logging and no other work (`--starved 3 --loops 1 --measure-s 25`, seeds 11 to 14). The hosts were further behind than before, and the two versions were alike. Short steps were 89, 79, 92 and 95 with equal shares, and 89, 82, 91 and 99 by weight. Steps a second were 607, 611, 586 and 559, against 613, 608, 592 and 579.
 
 In one run the loop stopped after 100 s. The host had gone down to 3 shards without ever taking one back. It had 5 again 39 s later, 9 after 69 s and 16 after 104 s. The run ended before its last doubling.
 
