@@ -412,3 +412,25 @@ async def test_a_new_token_deploys_nothing(command, etcd, stoker, ready, until, 
     await running.stop()
     admin.add_tenant(file, "second", False)
     assert await names(await ready(start()), token) == ["newer", "newer"]
+
+
+SLOW_IN_A_SANDBOX = """
+import sys, time
+
+if "sandbox" in sys.modules["__main__"].__spec__.name:
+    time.sleep(3)
+"""
+
+
+@pytest.mark.parametrize("command", SMALL)
+@pytest.mark.parametrize("edit", ["replaced", "removed"])
+async def test_an_edit_after_ready_changes_nothing(command, edit, run, ready, tmp_path):
+    (tmp_path / "app.py").write_text(SLOW_IN_A_SANDBOX + EDITION % "old")
+    (tmp_path / "helper.py").write_text("NAME = 'old'")
+    (prompt := tmp_path / "prompt.txt").write_text("old")
+    url = await ready(run(command, "d"))
+    prompt.unlink()
+    if edit == "replaced":
+        prompt.write_text("newer")
+    async with AsyncClient(url) as client:
+        assert await (await client.open("names")).result() == ["old", "old"]

@@ -17,6 +17,7 @@ from stoker.cluster.nodes.private import fail_if_replaced, private_folders
 from stoker.cluster.nodes.vetting import NodeVetting
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
 from stoker.context import NodeContext
+from stoker.control.executors import NodeSandboxes
 from stoker.control.global_controller import GlobalNode
 from stoker.control.node import InstanceNode
 from stoker.engines import open_engine
@@ -47,7 +48,10 @@ async def run_nodes(
     on_ready: Callable[[], None] = lambda: None,
     file: Path | None = None,
 ) -> None:
-    """Run until cancelled. If any part fails they all stop, and the process should exit."""
+    """Run until cancelled. If any part fails they all stop, and the process should exit.
+
+    `on_ready` is called once every node has its own copy of the app, whose files may then change.
+    """
     hidden = private_folders(config, file) if any(map(_has_workers, nodes)) else ()
     async with (
         open_ledgers(config) as ledgers,
@@ -67,7 +71,7 @@ async def run_nodes(
             await other.close()
         membership = Membership(ledger, "")
         await with_retries(membership.refresh)  # No node may accept a token that has been revoked.
-        hosts = []
+        with_app = []
         for node in nodes:
             endpoint = TcpEndpoint(node.address, config.tls, cluster, cell)
             if node is nodes[0]:  # It speaks for the ledger, which the process's nodes share.
@@ -93,12 +97,13 @@ async def run_nodes(
                 open_ledger=partial(EtcdLedger, tls=config.tls),
             )
             ctx.tenants.follow(membership.settings)
-            if host := _start(ctx, tasks, stack):
-                hosts.append(host)
+            if part := _start(ctx, tasks, stack):
+                with_app.append(part)
             log.debug("started", extra={"incarnation": incarnation, "address": node.address})
+        hosts = [part for part in with_app if isinstance(part, Host)]
         tasks.create_task(collect_garbage(lambda: sum(host.work for host in hosts)))
         tasks.create_task(keep_on_huge_pages())
-        while not all(host.ready for host in hosts):  # noqa: ASYNC110
+        while not all(part.ready for part in with_app):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
         on_ready()
         if hosts:
@@ -117,7 +122,8 @@ def _pinned_app(spec: str) -> App:
 
 def _start(
     ctx: NodeContext, tasks: asyncio.TaskGroup, stack: contextlib.AsyncExitStack
-) -> Host | None:
+) -> Host | NodeSandboxes | None:
+    """Returns the part of the node that runs the app, if it has one."""
     host = sandboxes = None
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
@@ -139,4 +145,4 @@ def _start(
         tasks.create_task(
             serve(ctx, host, mounts, shards, lambda: sandboxes is None or sandboxes.ready)
         )
-    return host
+    return host or sandboxes
