@@ -1,5 +1,8 @@
 """Which supervisors must answer before a member resumes, since they may keep a token of its."""
 
+import shutil
+import subprocess
+import sys
 from contextlib import nullcontext
 
 import msgspec
@@ -14,6 +17,7 @@ from stoker.ledger.supervisor.etcd_process import MemberSetting
 from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.shell import Supervisor
 from stoker.ledger.supervisor.witnesses import WitnessedStop, Witnesses
+from tests.needs import cannot_run
 
 
 @pytest.mark.parametrize(
@@ -77,3 +81,37 @@ async def test_no_majority_is_formed_without_a_member_that_has_just_left_a_new_t
     for fake in gather, take_token, leave_token:
         monkeypatch.setattr(reports, fake.__name__, fake)
     assert (await chosen._decide_without_majority(None) is StartMode.RESUME) != stops_again
+
+
+STOP_BESIDE_A_GREEDY_WRITER = """
+import asyncio, contextlib, pathlib, sys
+from stoker.cluster.configuration.layout import plan
+from stoker.config import ClusterConfig
+from stoker.ledger.supervisor.etcd_process import MemberSetting
+from stoker.ledger.supervisor.folder import MemberFolder
+from stoker.ledger.supervisor.witnesses import Witnesses
+
+def fill(*_):
+    with contextlib.suppress(OSError):
+        filler.write(bytes(1 << 18))
+
+(ledger,) = plan(ClusterConfig(app="unused", data=sys.argv[1]), members=1).ledgers
+(folder := MemberFolder(pathlib.Path(sys.argv[1]))).data.mkdir()
+witnesses = Witnesses(MemberSetting(ledger, ledger.members[0], folder, None))
+witnesses.reserve_room()
+filler = (folder.path / "filler").open("ab", 0)
+sys.setprofile(fill)  # After every call, it takes whatever room has come free.
+asyncio.run(witnesses.tell("digest"))
+sys.setprofile(None)
+print((folder.data / "stop").read_text())
+"""
+
+
+def test_no_other_writer_can_take_the_room_for_the_record_of_a_stop(tmp_path):
+    mount = 'mount -t tmpfs -o size=256k none "$0" && exec "$@"'
+    on_small_disk = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, tmp_path]
+    if not shutil.which("unshare") or subprocess.call([*on_small_disk, "true"]):
+        cannot_run("this user cannot have a mount of its own")
+    script = sys.executable, "-c", STOP_BESIDE_A_GREEDY_WRITER, tmp_path
+    record = subprocess.check_output([*on_small_disk, *script])
+    assert msgspec.json.decode(record, type=WitnessedStop).nonce

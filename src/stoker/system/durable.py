@@ -10,18 +10,19 @@ from typing import BinaryIO
 
 
 @contextlib.contextmanager
-def durable_file(path: Path) -> Iterator[BinaryIO]:
+def durable_file(path: Path, room: Path | None = None) -> Iterator[BinaryIO]:
     """What is written takes the path's place once it is all on disk. Only its owner can read it.
 
-    Raises `OSError` if another process is writing the same path.
+    `room` is a file to write over and use up, so that a full disk need not find a new block.
+    Write from start to end. Raises `OSError` if another process is writing the same path.
     """
-    draft = path.with_name(path.name + ".partial")
+    draft = room or path.with_name(path.name + ".partial")
     with open(os.open(draft, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
         if not _claim(file, draft):
             raise OSError(errno.EBUSY, "another process is writing it")
         try:
-            file.truncate()
             yield file
+            file.truncate()  # Only now, since another writer could take the room that this frees.
             file.flush()
             os.fsync(file.fileno())
             draft.replace(path)

@@ -27,7 +27,7 @@ from stoker.ledger.supervisor.admission import SupervisorReport
 from stoker.ledger.supervisor.etcd_process import MemberSetting
 from stoker.system.durable import durable_file
 
-_ROOM_BYTES = 1 << 16
+_ROOM_BYTES = 1 << 10
 
 
 class WitnessedStop(Struct):
@@ -49,6 +49,7 @@ class Witnesses:
     def reserve_room(self) -> None:
         """Reserve room for the record of the next stop, which a full disk may cause."""
         with contextlib.suppress(OSError):
+            self._room.touch(0o600)
             self._room.write_bytes(secrets.token_bytes(_ROOM_BYTES))
 
     async def tell(self, digest: str) -> None:
@@ -61,10 +62,8 @@ class Witnesses:
         keeping = zip(self._peers, await asyncio.gather(*told), strict=True)
         witnesses = [name for name, keeps in keeping if keeps][: self._needed]
         self._told = WitnessedStop(nonce, witnesses)
-        with contextlib.suppress(OSError):
-            self._room.unlink(missing_ok=True)
-            with durable_file(self._file) as file:
-                file.write(msgspec.json.encode(self._told))
+        with contextlib.suppress(OSError), durable_file(self._file, self._room) as file:
+            file.write(msgspec.json.encode(self._told))
 
     def at_hand(self, gathered: Mapping[str, SupervisorReport | None]) -> WitnessedStop | None:
         """The member's last stop, if all of its witnesses run."""
