@@ -3,8 +3,10 @@
     python benchmarks/fault_waits.py OUT
 
 The report lays a step's whole overhead to each fault whose window the step touches, and a long step
-touches several. Here a step has two waits, before its service and after it. Each counts for the
-faults whose windows it touches itself. Times are in seconds from the fault's start.
+touches several. Here the overhead has three parts: the wait before the first attempt, the time that
+is lost by redoing the step, and the wait after its service. A wait counts for each window that it
+touches itself, and redoing for the one in which the last attempt starts. Times are in seconds from
+the fault's start.
 """
 
 import sys
@@ -16,7 +18,7 @@ import msgspec
 import numpy as np
 
 from stoker.bench.analysis import timings
-from stoker.bench.analysis.evidence import count_of, first_of, read_evidence
+from stoker.bench.analysis.evidence import first_of, read_evidence
 from stoker.bench.analysis.expectations import expect, step_names
 from stoker.bench.analysis.findings import overlapping
 from stoker.bench.planning.layout import usable_cores
@@ -24,46 +26,51 @@ from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.records import Seen
 from stoker.bench.runs import Course
 
-FIELDS = "begins_s,ends_s,wait_s,after,name,attempts"
+FIELDS = "begins_s,ends_s,wait_s,part,name"
+PARTS = "before", "redoing", "after"
+LIMITS_S = 2, 4, 10
 
 
-def read_waits(course, records, parts, part):
-    """Two rows for each step that was served. Their `wait_s` add up to its overhead."""
-    evidence, clock = read_evidence(course, records, part, parts), timings.Clock(course)
-    expected = expect(
-        WorkPlan(course.job.scenario), np.unique(evidence.seen(Seen.ASKED)["step"]), False
-    )
+def read_waits(course, records, shares, share):
+    """A row for each part of each step that was served. They add up to the step's overhead."""
+    evidence, clock = read_evidence(course, records, share, shares), timings.Clock(course)
+    asked = np.unique(evidence.seen(Seen.ASKED)["step"])
+    expected = expect(WorkPlan(course.job.scenario), asked, False)
     turns, _ = timings.turn_times(evidence, expected, clock)
     steps = timings.step_times(evidence, expected, clock, turns)
     served = np.isfinite(steps["overhead_s"])
     steps, ids = steps[served], expected.steps[served]
+    tried_s = clock.at_s(first_of(evidence.starts, "at", ids, 0))
     started_s = clock.at_s(first_of(timings._winners(evidence), "started_at", ids, 0))
-    ended_s = np.minimum(started_s + steps["service_s"], steps["resolved_s"])
-    late_s = clock.live_s(steps["resolved_s"]) - clock.live_s(ended_s)
-    late_s = np.minimum(late_s, steps["overhead_s"])
-    before = steps["issued_s"], started_s, steps["overhead_s"] - late_s, np.zeros(len(ids))
-    after = ended_s, steps["resolved_s"], late_s, np.ones(len(ids))
-    about = steps["name"], count_of(evidence.starts, ids)
-    return np.rec.fromarrays(np.hstack([[*before, *about], [*after, *about]]), names=FIELDS)
+    resolved_s, overhead_s = steps["resolved_s"], steps["overhead_s"]
+    ended_s = np.minimum(started_s + steps["service_s"], resolved_s)
+    after_s = np.minimum(clock.live_s(resolved_s) - clock.live_s(ended_s), overhead_s)
+    redoing_s = np.clip(clock.live_s(started_s) - clock.live_s(tried_s), 0, overhead_s - after_s)
+    parts = [
+        (steps["issued_s"], tried_s, overhead_s - redoing_s - after_s),
+        (started_s, started_s, redoing_s),
+        (ended_s, resolved_s, after_s),
+    ]
+    rows = [[*part, np.full(len(ids), n), steps["name"]] for n, part in enumerate(parts)]
+    return np.rec.fromarrays(np.hstack(rows), names=FIELDS)
 
 
 def show(course, struck, waits):
-    window = begins_s, _ = timings.fault_window(course, struck)
-    own, names = (
-        overlapping(waits, "begins_s", "ends_s", [window]),
-        step_names(WorkPlan(course.job.scenario)),
-    )
-    over = [int((own["wait_s"] > limit_s).sum()) for limit_s in (1, 2, 4, 10)]
-    print(f"{struck.do} {struck.target or ''}: over 1, 2, 4, 10 s: {over}")
-    for after, side in enumerate(("before", "after")):
-        for it in np.sort(own[own["after"] == after], order="wait_s")[-1:]:
+    window = begins_s, ends_s = timings.fault_window(course, struck)
+    own = overlapping(waits, "begins_s", "ends_s", [window])
+    names = step_names(WorkPlan(course.job.scenario))
+    print(struck.do, struck.target or "", *((own["wait_s"] > s).sum() for s in LIMITS_S), end="")
+    for n, part in enumerate(PARTS):
+        if (it := np.sort(own[own["part"] == n], order="wait_s")[-1])["wait_s"] > 0.01:
             span = f"{it['begins_s'] - begins_s:.1f} to {it['ends_s'] - begins_s:.1f}"
-            print(
-                f" {it['wait_s']:.2f} {side} {names[int(it['name'])]} x{it['attempts']:.0f}, {span}"
-            )
+            print(f"; {it['wait_s']:.2f} {part} {names[int(it['name'])]} ({span})", end="")
+    print()
     if struck.target == "ledger":
-        back_s = waits["ends_s"][waits["after"] == 1] - (window[1] - timings.AFTER_FAULT_S)
-        print(" results in each second from its return:", *np.histogram(back_s, range(13))[0])
+        back_s = (
+            waits["ends_s"][waits["part"] == PARTS.index("after")] - ends_s + timings.AFTER_FAULT_S
+        )
+        counts, _ = np.histogram(back_s, range(11))
+        print(f" served {back_s[back_s > 0].min(initial=np.inf):.1f} s after its restart:", *counts)
 
 
 if __name__ == "__main__":
@@ -72,5 +79,6 @@ if __name__ == "__main__":
     with ProcessPoolExecutor(parts) as pool:
         read = partial(read_waits, course, path.with_name("records"), parts)
         waits = np.concatenate(list(pool.map(read, range(parts))))
+    print(f"fault, waits over {LIMITS_S} s; the longest of each part")
     for struck in course.struck:
         show(course, struck, waits)
