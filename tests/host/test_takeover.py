@@ -6,6 +6,7 @@ import weakref
 
 import pytest
 
+from stoker.client import AsyncSession
 from stoker.errors import NotFound, Unavailable
 from stoker.host.shards.recovery import Replayer
 from stoker.host.storage.reader import SessionReader
@@ -183,12 +184,28 @@ async def test_the_oldest_waiting_result_goes_first_whatever_its_shard_or_size(c
     assert list(resumed) == sorted(seconds, key=seconds.get)
 
 
-async def open_crews(c):
+@pytest.mark.parametrize("wait", [AsyncSession.result, AsyncSession.next_event])
+@simulated(shards=1, hosts=1, policy="blind")
+async def test_clients_that_wait_for_their_sessions_leave_that_order_alone(c, resumed, wait):
+    """The fault cuts their long polls, and they repeat them with no wait."""
+    seconds, waits = {f"s{n}": 2 + (5 * n) % COUNT for n in range(COUNT)}, []
+    for id, each in seconds.items():
+        session = await c.user.open("once", {"label": id * (99 - each), "seconds": each}, id=id)
+        waits.append(asyncio.create_task(wait(session)))
+    await asyncio.sleep(1)
+    await c.fault("kill", "host", ["host-0"], 20)
+    await asyncio.gather(*waits, return_exceptions=True)
+    assert list(resumed) == sorted(seconds, key=seconds.get)
+
+
+async def open_crews(c, wait=lambda crew: None):
     """Each has three agents in their second steps, which end 3 s, 8 s and 100 s from now."""
     ids = [f"s{n}" for n in range(6)]
     crews = [
         await c.user.open("staggered", {"label": id, "ends": [4, 9, 101]}, id=id) for id in ids
     ]
+    for crew in crews:
+        wait(crew)
     await asyncio.sleep(1)
     await c.fault("kill", "host", ["host-0"], 3)
     (heir,) = c.hosts.values()
@@ -204,6 +221,18 @@ async def test_an_agent_whose_step_still_runs_is_replayed_after_those_that_have_
     await reach(lambda: not shard.recovering, within_s=len(crews) + 2)
     for crew in crews:
         assert await crew.result() == [f"{crew.id}.{n}@1" for n in range(3)]
+    assert bodies_ran_once(c) and not c.counters()["resent"]
+
+
+@simulated(shards=1, hosts=1, policy="blind")
+async def test_such_an_agent_is_put_off_even_if_a_client_waits_for_its_session(c):
+    results = []
+    crews, _, shard = await open_crews(
+        c, lambda it: results.append(asyncio.create_task(it.result()))
+    )
+    await reach(lambda: all(c.runs[f"ended {s.id}.{n} after"] for s in crews for n in (0, 1)))
+    assert [len(shard.sessions[s.id].tree.dormant) for s in crews].count(1) >= len(crews) - 1
+    assert await asyncio.gather(*results) == [[f"{s.id}.{n}@1" for n in range(3)] for s in crews]
     assert bodies_ran_once(c) and not c.counters()["resent"]
 
 

@@ -13,6 +13,13 @@ from stoker.protocol.steps import Done
 
 S = TypeVar("S", bound=Hashable)
 
+REQUEST_WAITED_S = inf
+"""A request may have waited at other hosts ever since the fault, so it goes before any result."""
+POLL_WAITED_S = -inf
+"""A poll goes after every result. Most working sessions have one, and a client repeats it with no
+wait after a fault. If those went first, there would be no order.
+See journal/polls-in-a-takeover.md."""
+
 
 @dataclass(slots=True)
 class Heard:
@@ -77,8 +84,7 @@ class Backlog:
         del self.sessions[id]
         return self._heard.pop(id, Heard())
 
-    def ask_for(self, id: str, waited_s: float = inf) -> None:
-        """A request may have waited at other hosts ever since the fault."""
+    def ask_for(self, id: str, waited_s: float) -> None:
         if self.on_awaited is not None and (id in self or id in self.begun):
             self.on_awaited(id, waited_s)
 
@@ -100,6 +106,7 @@ class Backlog:
 
 class _BacklogPlace(NamedTuple):
     awaited_s: float
+    unpolled: bool
     running: bool
     size: int
     serial: int
@@ -109,8 +116,8 @@ class ReplayQueue(Generic[S]):
     """The backlogs of all a host's shards, as pairs of a shard and an id.
 
     First come the sessions that a request waits for, and then those that a result does, the oldest
-    first. Then come those of which no controller holds a step, and last those whose steps are all
-    running. Among equals the smallest goes first.
+    first. Then come those that only a poll waits for, then those of which no controller holds a
+    step, and last those whose steps are all running. Among equals the smallest goes first.
     """
 
     def __init__(self) -> None:
@@ -122,10 +129,13 @@ class ReplayQueue(Generic[S]):
         return iter(self._order.values())
 
     def on_awaited(self, shard: S, id: str, since_s: float) -> None:
-        """It may come before `add`."""
+        """It may come before `add`. For a poll, `since_s` is infinite."""
         place = self._place(shard, id)
-        if since_s < place.awaited_s:
-            self._places[shard][id] = place._replace(awaited_s=since_s)
+        new = (
+            place._replace(unpolled=False) if since_s == inf else place._replace(awaited_s=since_s)
+        )
+        if new < place:
+            self._places[shard][id] = new
             if self._order.pop(place, None):
                 self.put(shard, id)
 
@@ -145,11 +155,12 @@ class ReplayQueue(Generic[S]):
         self.put(shard, id)
 
     def has_only_results(self, shard: S, id: str) -> bool:
-        """Whether results wait for it, and no request does."""
+        """Whether results wait for it, and no request but a poll does."""
         return -inf < self._places[shard][id].awaited_s < inf
 
     def can_wait(self, shard: S, id: str) -> bool:
-        return self._places[shard][id][:2] == (inf, True)
+        place = self._places[shard][id]
+        return place.awaited_s == inf and place.running
 
     def remove(self, shard: S, id: str) -> None:
         if (place := self._places.get(shard, {}).get(id)) is not None:
@@ -161,7 +172,7 @@ class ReplayQueue(Generic[S]):
 
     def _place(self, shard: S, id: str) -> _BacklogPlace:
         places = self._places.setdefault(shard, {})
-        return places.get(id) or _BacklogPlace(inf, False, 0, next(self._serials))
+        return places.get(id) or _BacklogPlace(inf, True, False, 0, next(self._serials))
 
 
 def session_of(key: str) -> str:

@@ -21,6 +21,7 @@ from stoker.errors import (
 )
 from stoker.host.cluster.peers import Peers
 from stoker.host.core import events
+from stoker.host.core.backlog import POLL_WAITED_S, REQUEST_WAITED_S
 from stoker.host.core.state import SessionState
 from stoker.host.dry_replay import replay_dry
 from stoker.host.runtime import Runtime
@@ -160,12 +161,16 @@ class SessionService:
             raise Unavailable(monitor.trouble)
 
     async def _await_replay(
-        self, shard: Shard, session: SessionState, wait_s: float = STATUS_WAIT_S
+        self,
+        shard: Shard,
+        session: SessionState,
+        wait_s: float = STATUS_WAIT_S,
+        waited_s: float = REQUEST_WAITED_S,
     ) -> None:
         """Wait until the first agent has replayed, and for a short while for the others too."""
         if session.waking or not session.root_replayed:  # as after a restart
             began_s = self._rt.now()
-            shard.backlog.ask_for(session.id)
+            shard.backlog.ask_for(session.id, waited_s)
             while session.waking or not session.root_replayed:
                 limit_s = STATUS_WAIT_S if session.root_replayed else wait_s
                 if (left_s := began_s + limit_s - self._rt.now()) <= 0:
@@ -175,14 +180,16 @@ class SessionService:
 
     # Finding
 
-    async def _find(self, manager: ShardManager, id: str, load: bool) -> SessionState | Row | None:
+    async def _find(
+        self, manager: ShardManager, id: str, load: bool, waited_s: float = REQUEST_WAITED_S
+    ) -> SessionState | Row | None:
         shard = manager.shard
         while id in shard.backlog:
             if shard.damage:
                 raise Unreadable(shard.damage)
             if cause := shard.backlog.unfetched.get(id):
                 raise Unavailable(cause)
-            shard.backlog.ask_for(id)
+            shard.backlog.ask_for(id, waited_s)
             await self._await_news(shard, id, COMMIT_WAIT_S)
         if id in shard.unreadable and not shard.rows[id].agent:  # It may be any tenant's.
             raise Unreadable(shard.unreadable[id].failure)
@@ -199,9 +206,10 @@ class SessionService:
         self, manager: ShardManager, request: rq.SessionRequest, load: bool
     ) -> SessionState | Row | None:
         """The tenant's session of this id. It is under `_key_of` until the next await."""
+        waited_s = POLL_WAITED_S if isinstance(request, rq.ReadEvents) else REQUEST_WAITED_S
         while True:
             key = naming.key_of(manager.shard, request)
-            found = await self._find(manager, key, load=False)
+            found = await self._find(manager, key, load=False, waited_s=waited_s)
             if found is not None and request.tenant not in (None, found.tenant):
                 found = None
             elif isinstance(found, Row) and (load or not found.generation):
@@ -449,7 +457,7 @@ class SessionService:
                 and found.waking
                 and deadline_s < now() + STATUS_WAIT_S
             ):
-                await self._await_replay(shard, found)
+                await self._await_replay(shard, found, waited_s=POLL_WAITED_S)
             page = rq.Events([], status_of(self._rt, id, found), [], request.tokens_after or 0)
             if isinstance(found, SessionState):
                 page.events = _events_of(found, request.after)
