@@ -24,7 +24,9 @@ The rule does not cover several fan-outs at once, since none of them alone holds
 
 ## What it costs
 
-The fan-out loses the slots that the others need, even while those are idle. The rule acts only on a session that holds three quarters of an instance's slots.
+The fan-out loses the slots that the others need, even while those are idle. **That narrows promise 5 for its own calls,** which can now be late beyond 2.25 times the slots, where it was 3. A separate check simulated calls of 1 s just after other users had stopped. The worst of 20 calls on 8 slots went from 3.0x to 4.0x, and of 60 on four sandboxes of 8 from 2.0x to 3.0x.
+
+The rule acts only on a session that holds three quarters of an instance's slots.
 Of the published scenarios with generated work, only `noisy-tenant` and draws 60913, 60920, 60921 and 60933 have turns that wide. In the rig, their slowdown, short steps and throughput are the same to the last digit, on all the published seeds. So are those of `gpu-prefixes` with no tier, on seed 60901.
 On that seed the rig gives `gpu-trace` 4.83, and 6.16 with no tier, where the published runs under `--sim` have 4.88 and 6.23.
 The crowd on 9 slots is unchanged. The crowd on 4 holds on two seeds of three as before, and on 18 of the 20 from 1000 either way, but **the worst of those 20 went from 4.4x to 7.4x**.
