@@ -68,3 +68,5 @@ Four more parts each stop one kind of needless move. I found them by thinking, a
 ## The longest wait in a drain
 
 A drain under `peak` made one agent wait 4.4 s, and **I did not find out why**. I suspected a lost message, since a busy host asks the nodes for their steps only every 3 s. But in three simulated drains of `peak --scale 0.06` with that period, the longest overhead was 0.05 s. Work takes no time there, so a slow replay is still possible. So is [time at the old host's gate](takeovers-at-peak.md), which the report counts as overhead. The same simulated runs had waits for capacity of up to 6 s.
+
+All three guesses were wrong. [The wait belonged to the next fault](faults-at-peak.md).
