@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.policy.office import FAN, in_office
+from tests.policy.office import in_office
 
 
 @in_office(slots=4, model_slots=12)
@@ -251,28 +251,3 @@ async def test_a_rare_short_call_finds_a_slot_beside_many_sessions_of_one_long_c
     await office.work(user, "model", 0.5, steps=1)
     await asyncio.sleep(3)
     assert office.done("user") == 2
-
-
-@pytest.mark.parametrize("tenant", ["user", "batch"])
-@in_office(slots=32, sandboxes=2)
-async def test_a_fan_out_of_short_calls_leaves_the_slots_that_others_need(office, tenant):
-    users, batch = await office.admitted("user", 4), await office.admitted(tenant)
-    await office.work(batch, "tests", 1.9, steps=1)
-    for turn in range(25):
-        if turn == 15:
-            await office.work(batch, "fan", 1.9, steps=1)
-        await office.work(users, "shell", 0.3, steps=1)
-        await asyncio.sleep(1.1)
-    assert office.ratios("user", 0.3) == pytest.approx([1] * 100, abs=0.5)
-    await asyncio.sleep(15)
-    assert office.ratios(tenant, 1.9)[-1] < FAN / (64 - 2 * 4) + 2
-
-
-@in_office(slots=8)
-async def test_a_lone_sessions_short_calls_take_every_slot(office):
-    user = await office.admitted("user")
-    await office.work(user, "shell", 1, agents=2, steps=5)
-    await asyncio.sleep(6)
-    await office.work(user, "shell", 1, agents=8, steps=1)
-    await asyncio.sleep(1.5)
-    assert office.done("user") == 10 + 8

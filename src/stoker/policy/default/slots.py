@@ -82,8 +82,6 @@ class Slots:
         self._short_waiting: dict[Job, None] = {}
         self._short_running: dict[Job, float] = {}
         self._short_peak = self._now = 0.0
-        self._modest_peak = 0.0
-        """The same peak, of only the sessions that hold at most a quarter of the slots."""
         self._short_users: OrderedDict[tuple[str, str], float] = OrderedDict()
         """The last two sessions that made short calls, with their tenants, and when."""
 
@@ -136,29 +134,22 @@ class Slots:
     def has_room(self, job: Job) -> bool:
         """A short call may take any slot, and so may an unknown one of a tenant within its share.
         Others leave those that are kept, or half of them if they are within their share."""
-        if not self.free or self.crowds_out(job):
-            return False
-        if job.hint.length is _SHORT:
-            return True
-        expected = self._expected(job)
-        kept = min(max(ceil(self._short_peak - 0.5), bool(expected)), self._count // 4)
+        if job.hint.length is _SHORT or not self.free:
+            return self.free > 0
+        expected = foreign = False
+        for (name, owner), at_s in self._short_users.items():
+            if name != job.session and self._now < at_s + RETURN_S:
+                expected, foreign = True, foreign or owner != job.hint.tenant
+        kept = min(max(ceil(self._short_peak - 0.5), expected), self._count // 4)
         tenant, session = self._tenants.get(job.hint.tenant), self._sessions.get(job.session)
         if len(self._tenants) > 1:
             if not tenant or tenant.calls * len(self._tenants) <= 4 * tenant.quarter:
                 kept = kept // 2 if job.hint.length is _LONG else 0
         elif not (session and session.held) and len(self._sessions) <= self._count:
             modest = self.queued <= self._count // 2 + 1
-            foreign = any(owner != job.hint.tenant for owner in expected)
             hogged = tenant is not None and tenant.held > len(self._sessions)
             kept = (kept + (foreign and not hogged)) // 2 if modest else kept
         return self.free + len(self._short_running) > kept
-
-    def crowds_out(self, job: Job) -> bool:
-        """Its session holds every slot but those that others' short calls have lately needed."""
-        session = self._sessions.get(job.session)
-        needed = min(ceil(self._modest_peak - 0.5), self._count // 4)
-        most = self._count - needed
-        return bool(session and needed and session.held >= most and self._expected(job))
 
     def short_waiting(self) -> Iterator[Job]:
         return iter(self._short_waiting)
@@ -167,18 +158,8 @@ class Slots:
         running = self._short_running
         for job in [job for job, began_s in running.items() if now > began_s + OVERRUN_S]:
             del running[job]
-        fading, self._now = exp((self._now - now) / PEAK_S), now
-        modest = sum(4 * self._sessions[job.session].held <= self._count for job in running)
-        self._short_peak = max(fading * self._short_peak, len(running) + len(self._short_waiting))
-        self._modest_peak = max(fading * self._modest_peak, modest)
-
-    def _expected(self, job: Job) -> list[str]:
-        """The tenants of other sessions that may come back with short calls."""
-        return [
-            tenant
-            for (session, tenant), at_s in self._short_users.items()
-            if session != job.session and self._now < at_s + RETURN_S
-        ]
+        faded = self._short_peak * exp((self._now - now) / PEAK_S)
+        self._short_peak, self._now = max(faded, len(running) + len(self._short_waiting)), now
 
     def _enter(self, job: Job) -> _Party:
         if (session := self._sessions.get(job.session)) is None:
