@@ -42,6 +42,8 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Why steps are late when part of the fleet is lost](cuts.md)
 - [Lost servers and emptied caches under the new policy](cuts-again.md)
 - [Turns that stall, and bursts on an idle fleet](policy-stalled-turns.md)
+- [A fan-out of short calls took the kept slots](policy-fan-outs.md)
+- [The four worst draws](policy-worst-draws.md)
 
 ## Full size, and the cost of a step
 
@@ -81,6 +83,8 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Takeover: resume sessions one by one](takeover.md)
 - [Taking hundreds of shards over](takeovers-in-bulk.md)
 - [Losing a host under the whole of `peak`](takeovers-at-peak.md)
+- [Polls in a takeover](polls-in-a-takeover.md)
+- [Every fault under the whole of `peak`](faults-at-peak.md)
 - [Handing over a large shard](handover.md)
 - [Shares of shards](shares-of-shards.md)
 - [Starved hosts, and clients in an outage](starved-hosts.md)
