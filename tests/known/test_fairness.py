@@ -127,3 +127,16 @@ def test_a_small_tenants_sessions_that_open_together_all_pass_anothers_crowd():
     crowd = [(n / 100, "large") for n in range(500)]
     order, _ = serve(small_fleet(), [*crowd, *[(15, "small")] * 10], 105)
     assert sum(n >= len(crowd) for n in order) == 10
+
+
+@known("a session leaves others their slots only if it alone holds nearly all")
+@in_office(slots=32)
+async def test_two_fan_outs_of_short_calls_leave_the_slots_that_others_need(office):
+    users, batch = await office.admitted("user", 4), await office.admitted("batch", 2)
+    await office.work(batch, "tests", 1.9, steps=1)
+    for turn in range(25):
+        if turn == 15:
+            await office.work(batch, "fan", 1.9, steps=1)
+        await office.work(users, "shell", 0.3, steps=1)
+        await asyncio.sleep(1.1)
+    assert office.p99("user") <= 3
