@@ -130,3 +130,15 @@ One starved host also logged five errors from uvloop, for TLS writes on a closed
 ### Tests that changed
 
 `ledger/test_power_cut.py` now finds its processes before the writers start. The tests of answers name a question by its event. No assertion or limit was loosened, so they are as strict as they were.
+
+## After the last fixes
+
+Three changes followed a7ee51a1. `stoker dev` waits for its sandbox, `durable_file` truncates at the end, and a takeover replays sessions with results before those that only a poll waits for. Reading them gave no fault. Tests were only added, and no assertion, limit or check was loosened.
+
+A fourth change kept one session's fan-out off a quarter of the slots. In a simulation it took busy neighbours from 2.8x to 1.0x. But 20 short calls on 8 slots went from 3.0x to 4.0x, beside slots that were idle, and promise 5 covers up to 24. It was taken back.
+
+Two probes are new. `stale_drafts` restarts members that the older release ran, and restores a backup that was written over a longer `.partial` file. It fails if `durable_file` does not truncate. `inherited_folders` starts `dev` and `up` on the older release's folders. A disk stamp, a learner's mark and a shard count were also written over longer drafts by hand, and each read back right.
+
+### Before the freeze
+
+Twelve jobs ran on 2fdc0a8e, which still had the fourth change. Nine storms with 327 faults held, as did `full_disks` and `slow_clients`. **`neighbours` failed** in two cases of seven, on four cores of its own, though CI began during its last minute. With every sandbox down, 6 turns of 144 were late, at up to 4.6x. Beside long tools, 4 were, at up to 3.6x.
