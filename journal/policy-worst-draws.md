@@ -73,4 +73,4 @@ All are at 1.4 to 1.9 times the roofline's load. `aware` has about the peers' th
 | 60911 | Admission 93%, holds 6% | 147 / 5.1 / 2,596 | 80 / 775 / 2,247 | 169 / 332 / 1,784 |
 
 These turns have few short steps each, so the budget lets few of them be held. The others pass, and the whole wait falls on those few and on new sessions. A peer makes every turn wait a little. So its median is worse, at 3.1 against 2.2, 10.7 against 7.4 and 24 against 13, and its p99 is better.
-Lifting the budget confirms this on draw 60923, where `aware` then beats the peer and breaks the promise. It does not help on 60911, whose slowest turns are brief ones that wait for admission. With no admission control either, that draw has 145 / 276 / 2,054, and with no holds as well, 117 / 100 / 1,548.
+Lifting the budget confirms this on draws 60923 and 60927, where `aware` then beats the peers and breaks the promise. It does not help on 60911, whose slowest turns are brief ones that wait for admission. With no admission control either, that draw has 145 / 276 / 2,054, and with no holds as well, 117 / 100 / 1,548.
