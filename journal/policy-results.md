@@ -68,7 +68,7 @@ Every run's row is in `benchmarks/results/policy-0.5.0.jsonl`.
 | `gpu-trace` at 32,480, 0.04 | `aware`, rig | 8.23; 9.28; 9.30 | 20.6; 18.2; 31.5 | 2.93; 2.90; 2.87 | 3,881; 3,991; 3,924 | 2,133; 2,225; 2,167 | 84; 70; 81 | 1,015; 1,642; 4,477 | 328; 355; 307 |
 | `gpu-trace` at 32,480, 0.04 | `pooled`, rig | 8.17; 7.59; 7.44 | 21.7; 17.4; 17.7 | 1.35; 1.34; 1.29 | 4,097; 4,270; 4,198 | 2,214; 2,293; 2,240 | 64; 56; 58 | 0; 0; 0 | 94; 114; 108 |
 
-With a host tier, `smg` had `balance_abs_threshold=32`. Under `--sim`, `sticky` ran without chunks only at 33,600 sessions, the one load of those three at which the rig preferred that. `blind` and `sglang` did not run, and nothing ran on real processes at speed 1.
+With a host tier, `smg` had `balance_abs_threshold=32`. Under `--sim`, `sticky` ran without chunks only at 33,600 sessions, the one load of those three at which the rig preferred that.
 `noisy-tenant`'s row includes its batch tenant. The kind `coding` alone had slowdowns of 1.31, 1.14 and 1.17, and short steps of 2.52, 2.55 and 2.45.
 Priorities for the engine had been [deleted](policy-stalled-turns.md#what-was-deleted) after runs on the trace alone. That made this kind's short steps miss 3x, so they are back where prefills queue apart from decoding.
 
@@ -91,6 +91,26 @@ Draws 60923, 60927 and 60911 have gains of 0.41, 0.51 and 0.54, at 1.4 to 1.9 ti
 | `gpu-prefixes`, 60903 | 37, 29, 15, 16, 10, 8, 10, 8 | 6, 5, 6, 7, 8, 7, 6, 8 |
 
 [The published page](../docs/policy-benchmarks.md#what-each-mechanism-is-worth) has the runs that take each mechanism away, on seed 60901.
+
+## More peers, and real processes, on commit `a7ee51a1`
+
+The policy, scale, drain, seeds and file of rows are those above. `sglang` had led two rows in an earlier search, so their gains were in doubt. One was too high: on `gpu-peak` with no tier it is 1.11, and not 1.14.
+
+| scenario | peer, at speed 3 | slowdown p99 | short steps | `sticky`'s best median |
+|---|---|---|---|---|
+| `gpu-trace` | `smg chunk` | 10.9; 9.90; 14.3 | 1.07; 1.07; 1.09 | 10.6 |
+| at 33,600 | `smg chunk` | 17.1; 22.3 (**invalid**); 19.3 | 1.61; 2.00; 1.55 | 18.2 |
+| no tier, 22,000 | `smg chunk` | 15.1; 10.2; 15.8 | 1.07; 1.07; 1.07 | 12.1 |
+| | `sglang chunk` | 12.6; 6.55; 13.3 | 1.05; 1.12; 1.11 | |
+| | `sglang` | 14.3; 7.36; 17.2 | 2.81; 2.98; 2.65 | |
+| `gpu-peak`, no tier | `sglang @9000` | 4.25; 4.23; 4.95 | 1.31; 1.34; 1.40 | 4.36 |
+
+With the tier, `smg` had `balance_abs_threshold=8`. Its nine runs went at once, on six and then nine cores of a busy machine. In the invalid one, the stand-ins fell 0.51 s behind.
+
+`blind` ran in the rig. On seed 60901 it gave 146 on `gpu-trace` and 189 at 33,600, 53 on `gpu-prefixes` and 61 with no tier, and 20 on `gpu-peak`. With no tier, the three seeds gave 102, 171 and 199 on `gpu-trace`, and 20, 18 and 20 on `gpu-peak`. Caps of 9,000 and 4,500 brought the first of those last to 15 and 17. It did not run with the Python front end.
+
+**At speed 1,** on seed 60901, `aware` on real processes gave 4.79 / 2.84, against 4.88 / 2.83 under `--sim`. Its model steps alone had a p99 of 3.25x, and its overhead was 15 ms at the median and 141 at p99.
+Beside it, `smg chunk` gave 7.97 and `smg` 12.9. That 7.97 is lower than any other peer's run at this load, which is why `smg` was then run on all three seeds. At speed 3 the same seed gave 10.9. One pair cannot tell scatter from a cost of speed 3, so the gain over a real router may be nearer 1.7 than 2.2.
 
 ## The old policy
 

@@ -129,10 +129,11 @@ def test_a_small_tenants_sessions_that_open_together_all_pass_anothers_crowd():
     assert sum(n >= len(crowd) for n in order) == 10
 
 
-@known("a session leaves others their slots only if it alone holds nearly all")
+@known("any short call may take a kept slot, however many its session holds")
+@pytest.mark.parametrize("fans", [1, 2])
 @in_office(slots=32)
-async def test_two_fan_outs_of_short_calls_leave_the_slots_that_others_need(office):
-    users, batch = await office.admitted("user", 4), await office.admitted("batch", 2)
+async def test_fan_outs_of_short_calls_leave_the_slots_that_others_need(office, fans):
+    users, batch = await office.admitted("user", 4), await office.admitted("batch", fans)
     await office.work(batch, "tests", 1.9, steps=1)
     for turn in range(25):
         if turn == 15:

@@ -16,6 +16,7 @@ from stoker.protocol import requests as rq
 from tests.host.rig import Parrot
 
 TOKENS_A_S = 100
+FAN = 500
 
 
 class Sleeper(Parrot):
@@ -66,6 +67,7 @@ class Office:
         uses = {"shell": shell, "tests": tests, "model": generate, "served": beside_a_server}
         uses["script"] = lambda seconds: bash(f"sleep {seconds}")
         uses["declared"] = declared
+        uses["fan"] = lambda seconds: asyncio.gather(*(tests(seconds) for _ in range(FAN)))
 
         @app.agent
         async def lane(tenant: str, use: str, times: list[float], steps: int) -> None:
