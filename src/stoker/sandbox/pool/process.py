@@ -67,6 +67,9 @@ class ToolWorker:
         """For how many rounds one step has held its loop, less any wait for a core."""
         self._progress = -1
         self._pid = 0
+        self._has_pid: Callable[[], bool] = bool
+        """Ask before acting on `_pid`. A worker can be reaped while its node is paused, and any
+        process on the machine may have its id by the time that the node hears of it."""
         self._cpu_s: float | None = None
         self.jobs: dict[int, SandboxJob] = {}
         self.acknowledged: set[int] = set()
@@ -110,14 +113,16 @@ class ToolWorker:
         self.remove_temporary()
 
     def interrupt(self) -> None:
-        with suppress(ProcessLookupError):
-            os.kill(self._pid, INTERRUPT)
+        with suppress(OSError):
+            if self._has_pid():
+                os.kill(self._pid, INTERRUPT)
 
     def programs(self) -> list[int]:
         """Itself, and all that it has started."""
         found: list[int] = []
         with suppress(psutil.Error):
-            found = children_of(psutil.Process(self._pid).ppid())
+            if self._has_pid():
+                found = children_of(psutil.Process(self._pid).ppid())
         for pid in found:
             found += children_of(pid)
         return found
@@ -150,12 +155,14 @@ class ToolWorker:
                 return _exit_code(line)
             self._pid = pid = int(line.split()[1])
             stack.callback((kill_switch := KillSwitch(pid)).cut)
+            with suppress(psutil.Error):
+                self._has_pid = psutil.Process(pid).is_running
             death = asyncio.create_task(_read_line(fate))
             death.add_done_callback(lambda _: self._ending.set())
             stack.callback(death.cancel)
             await self.pipe.open()
             await self._ending.wait()
-            if self.killed and not death.done() and children_of(pid):
+            if self.killed and not death.done() and children_of(pid) and self._has_pid():
                 await asyncio.to_thread(kill_tree, pid)
             kill_switch.cut()
             if (line := await death).startswith(b"free"):

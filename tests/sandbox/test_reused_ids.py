@@ -1,0 +1,56 @@
+"""A worker that dies while its node is paused leaves its process id to any stranger."""
+
+import asyncio
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+from stoker.sandbox.pipe import INTERRUPT
+from tests.needs import cannot_run
+from tests.sandbox.rig import sandboxes, value
+
+OWN_IDS = ["unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
+
+
+def replace_with_a_stranger(pid):
+    """It blocks the node's loop, as a pause does. The stranger has a child, and echoes."""
+    psutil.Process(pid).kill()
+    command = ["sh", "-c", f"trap 'exit 1' {INTERRUPT:d}; exec 3<&0; cat <&3 & echo; wait"]
+    while True:
+        time.sleep(0.01)
+        Path("/proc/sys/kernel/ns_last_pid").write_text(str(pid - 1))
+        stranger = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, process_group=0
+        )
+        stranger.stdout.readline()
+        if stranger.pid == pid:
+            return stranger
+        stranger.communicate()
+
+
+async def resume_beside_a_stranger(action):
+    async with sandboxes() as rig:
+        pid = value(await rig.call("wait_for", {"path": "/", "started": "/dev/null"}))
+        await rig.until_no_worker_is_starting()
+        (worker,) = (each for each in rig.boxes._runner._crew_of if each._pid == pid)
+        stranger = replace_with_a_stranger(pid)
+        assert not getattr(worker, action)()
+    assert stranger.communicate(b"alive")[0] == b"alive"
+    assert stranger.returncode == 0
+
+
+@pytest.mark.parametrize("action", ["kill", "interrupt", "programs"])
+def test_a_resumed_node_leaves_a_stranger_with_its_worker_s_id_alone(action):
+    if not shutil.which("unshare") or subprocess.call([*OWN_IDS, "true"]):
+        cannot_run("this user cannot have process ids of its own")
+    command = [*OWN_IDS, sys.executable, "-m", "tests.sandbox.test_reused_ids", action]
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True, timeout=120)
+
+
+if __name__ == "__main__":
+    asyncio.run(resume_beside_a_stranger(sys.argv[1]))
