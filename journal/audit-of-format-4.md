@@ -141,4 +141,17 @@ Two probes are new. `stale_drafts` restarts members that the older release ran, 
 
 ### Before the freeze
 
-Twelve jobs ran on 2fdc0a8e, which still had the fourth change. Nine storms with 327 faults held, as did `full_disks` and `slow_clients`. **`neighbours` failed** in two cases of seven, on four cores of its own, though CI began during its last minute. With every sandbox down, 6 turns of 144 were late, at up to 4.6x. Beside long tools, 4 were, at up to 3.6x.
+Twelve jobs ran on 2fdc0a8e, which still had the fourth change. Nine storms with 313 faults held, as did `full_disks` and `slow_clients`. **`neighbours` failed** in two cases of seven, on four cores of its own, though CI began during its last minute. With every sandbox down, 6 turns of 144 were late, at up to 4.6x. Beside long tools, 4 were, at up to 3.6x.
+
+### On the final code
+
+The product was 3cf600c9, with a7ee51a1 as the older release. Each job ran once, on a fresh seed. The suite's other jobs were not repeated, nor were `door` and `single_faults`.
+
+| Jobs | Result |
+|---|---|
+| `backups_in_a_storm`, `drains`, `full_disks`, `stale_drafts`, `one_machine_commands`, `ledger`, `storm`, `families`, `deposed`, `starved`, `deploy`, `sandboxes`, `backup_and_restore` from the older release, `every_disk_in_turn`, `ledger` with five members, `slow_clients`, `rolling`, `marathon`, `thinkers`, `ambushes`, `lending`, `swarms` | Held |
+| `neighbours` | **Failed** on the 3x |
+
+The 14 storms had 461 sessions, 53,625 futures, 49,179 replies to clients and 498 moves of a holder. They met 533 faults: 171 pauses, 151 cuts, 132 kills, 35 spoilt disks, 19 drains and 25 others. The probes do not count theirs, and the 3x is not judged among faults.
+
+`neighbours` failed in one case of seven. Beside long tools, 2 turns of 144 were late, at just over 3x. a7ee51a1 ran at the same time, also on four cores of its own, and failed in three cases, at up to 5.1x. So the miss is not new. In each case that failed, 300 other sessions get a message at once. The cause was not traced.
