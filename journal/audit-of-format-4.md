@@ -143,7 +143,7 @@ Two probes are new. `stale_drafts` restarts members that the older release ran, 
 
 Twelve jobs ran on 2fdc0a8e, which still had the fourth change. Nine storms with 313 faults held, as did `full_disks` and `slow_clients`. **`neighbours` failed** in two cases of seven, on four cores of its own, though CI began during its last minute. With every sandbox down, 6 turns of 144 were late, at up to 4.6x. Beside long tools, 4 were, at up to 3.6x.
 
-### On the final code
+### After the freeze
 
 The product was 3cf600c9, with a7ee51a1 as the older release. Each job ran once, on a fresh seed. The suite's other jobs were not repeated, nor were `door` and `single_faults`.
 
@@ -155,3 +155,9 @@ The product was 3cf600c9, with a7ee51a1 as the older release. Each job ran once,
 The 14 storms had 461 sessions, 53,625 futures, 49,179 replies to clients and 498 moves of a holder. They met 533 faults: 171 pauses, 151 cuts, 132 kills, 35 spoilt disks, 19 drains and 25 others. The probes do not count theirs, and the 3x is not judged among faults.
 
 `neighbours` failed in one case of seven. Beside long tools, 2 turns of 144 were late, at just over 3x. a7ee51a1 ran at the same time, also on four cores of its own, and failed in three cases, at up to 5.1x. So the miss is not new. In each case that failed, 300 other sessions get a message at once. The cause was not traced.
+
+### After the fix for reused process ids
+
+f991005a then stopped a resumed sandbox from killing a stranger that has its dead worker's id. Seven jobs ran once on it, and all held: `sandboxes`, `ambushes`, `leftovers`, `lost_workers`, `unruly_tools`, `committed_files` and `lost_shells`. The three storms met 94 faults. They had 7 holders replaced while paused, and 4 while cut off. None of these jobs forces an id to be reused, so only `sandbox/test_reused_ids.py` shows the fix itself.
+
+Reading it showed an older gap, which was not reproduced. A node that is paused after a worker's fork, and before it reads the worker's id, takes whichever process has that id by then for its worker.
