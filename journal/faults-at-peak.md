@@ -48,3 +48,18 @@ The runs checked 4,368 and 4,304 answers, and ran 7,787 and 9,194 steps twice. T
 - Short steps in those last two faults were a fifth worse in the second run. One pair on two VMs cannot say whether that is noise.
 
 A run with a cut puts each node in a network namespace. In my small runs the sandboxes there warned that they could set no kernel alarm, so such runs do not test those alarms.
+
+## Small runs on three cores
+
+The large VM had no time left for these. They are single runs of about `93ef5d08`, with the cluster and the harness on three cores of a busy machine, and a warm-up of only 300 s. `chaos` also had `926f3024`, which was then taken back. No answer was wrong, and there was no violation. **All three missed, and none has a control without faults.**
+
+| | short steps | longest stall, s | turns that finished |
+|---|---|---|---|
+| `gpu-trace --scale 0.05`, five hosts: a kill, then the cut | 4.5, 14.8 | 222, 60 | 69 of 678 |
+| `real-size --scale 0.05`, the same | 9.1, 8.8 | 46, 49 | 4 of 470 |
+| `chaos --scale 0.1`, three hosts: its first eight faults | 4.6, 3.5, 3.4, 2.7, 2.3, 5.8, 4.2, 5.3 | at most 6.4 | 2,375 of 3,320 |
+| Its last five, of which the fourth is the cut | 8.3, 11.8, 14.4, **327**, 48 | 10, 17, 16, **255**, 255 | |
+
+The first two say little about faults. `gpu-trace` had refused 10,000 requests before the kill, and in both the longest wait began over a minute before it. Results that the kill held up waited 1.4 s in `gpu-trace`, and 8.3 s in `real-size`.
+
+`chaos` had its faults 1,200 s earlier than its file says, and seed 9106. It kept short steps within 3 in only two faults of 13, where [an earlier run](cuts-again.md#single-runs-on-real-processes) did in all. Stoker alone took 2.4 of the three cores, so I suspect a lack of CPU. **That is not shown, and a regression is not ruled out.** It needs a run with cores to spare.

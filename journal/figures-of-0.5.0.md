@@ -2,6 +2,24 @@
 
 Every run behind [the benchmarks page](../docs/benchmarks.md), with its commit. The machine was a fresh VM for each section: 32 AMD EPYC cores, 128 GiB, Python 3.11.7 and etcd 3.5.16. [Earlier figures](earlier-figures.md) has what the page held before.
 
+## `peak` again, on `7e7857a5`
+
+The page's command ran on `a7ee51a1` and on this commit in turn, three times. This commit has [the order of polls](polls-in-a-takeover.md), and a change to the sandboxes' slots (`926f3024`) that was then taken back. The earlier one has neither.
+
+| | `a7ee51a1` | `7e7857a5` |
+|---|---|---|
+| steps a second | 5,839, 5,836, 5,833 | 5,837, 5,833, 5,836 |
+| short steps | 1.70, 1.72, 1.72 | 1.73, 1.70, 1.69 |
+| longest stall, s | 2.31, 1.15, 1.77 | 1.90, 1.46, 1.89 |
+| longest pause of a host under load, ms | 45, 51, 27 | 47, 51, 42 |
+| the same, with its start | 116, 57, 66 | 53, 102, 95 |
+| overhead p99, ms | 62, 72, 68 | 73, 67, 62 |
+| steps a CPU-second | 569, 553, 560 | 561, 556, 577 |
+| cores | 10.3, 10.6, 10.4 | 10.4, 10.5, 10.1 |
+| GB | 15.3, 15.4, 15.3 | 15.3, 15.4, 15.3 |
+
+Every pair of ranges overlaps. All six runs were valid, with no wrong answer and no violation, and the VM's cores waited at most 6 s.
+
 ## Beside the baseline, on `0755d7e1`
 
 `benchmarks/versions.py --seed=4402` ran on the baseline (`521b953`, version 0.1.0) and on this commit in turn, three times. `peak` had its full length, with `--set=run.warmup_s=300 --set=run.measure_s=60 --limit-s=480`. Each commit used its own harness, layout and `get-etcd.sh`, so the baseline had etcd 3.4.16.
