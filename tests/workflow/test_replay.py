@@ -72,4 +72,4 @@ def test_the_loop_s_rules_have_not_changed():
     """Journals outlive releases. If the digest must change, so must `LOOP_RULES`."""
     runs = (play(seed, crash=False)[1] for seed in range(400))
     traces = [[(index, mark, at) for index, _, mark, at, _ in handed] for handed in runs]
-    assert (LOOP_RULES, xxh3_64_hexdigest(repr(traces).encode())) == (4, "80c9b9c3222694ec")
+    assert (LOOP_RULES, xxh3_64_hexdigest(repr(traces).encode())) == (5, "80c9b9c3222694ec")

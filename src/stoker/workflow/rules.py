@@ -14,6 +14,8 @@ from stoker.workflow.calls import LOOP_RULES, Parked
 
 CONTRACT_RULES = 4
 """The first rules with today's contracts for objects, values, messages and cancellation."""
+EXACT_RULES = 5
+"""The first rules after release 0.5.0. The contracts are the same, but are kept in more cases."""
 
 _RULES: ContextVar[int] = ContextVar("stoker.rules", default=0)
 follow = _RULES.set
