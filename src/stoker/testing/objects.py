@@ -17,6 +17,7 @@ import psutil
 
 from stoker.blobs.memory import MemoryBlobs
 from stoker.blobs.names import layer_prefix
+from stoker.errors import BadRequest
 from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
 from stoker.testing.clock import living_children
 from stoker.testing.isolation import Isolation
@@ -114,6 +115,8 @@ class Objects:
                     own.held = held
                     own.kill_programs(older)
                 raise
+            if why := routine.why_parked(state):
+                raise BadRequest(f"the snapshot after {call.name} cannot be loaded again: {why}")
             result = Result(OK, value, Timing(), state=state, state_version=step.key)
             if own.files:
                 pids = [os.getpid(), *(program.pid for program in own.programs())]

@@ -19,12 +19,19 @@ from typing import Any
 from stoker.workflow.objects.graph.layouts import space_of
 from stoker.workflow.objects.kinds import is_a_handle
 from stoker.workflow.objects.surfaces import Surface, are_alike, surface_of
+from stoker.workflow.rules import EXACT_RULES, current_rules
 
 _LOCKS = (type(threading.Lock()), type(threading.RLock()), threading.Semaphore)
 _ASYNC_LOCKS = (asyncio.Lock, asyncio.Semaphore)
 _JAR_DEPTH_MAX = 4
 """An SDK has a client, which has cookies, which have a jar."""
 _OF_A_CONNECTION = ("database_list", "temp.schema_version", "function_list", "foreign_keys")
+_CHANGE_ANSWERS = (
+    "collation_list", "query_only", "recursive_triggers", "ignore_check_constraints",
+    "reverse_unordered_selects", "read_uncommitted", "legacy_alter_table", "trusted_schema",
+    "max_page_count", "secure_delete",
+)  # fmt: skip
+"""A connection's other settings that change what its statements do, and not only their speed."""
 _CURRENT: ContextVar[Resources | None] = ContextVar("stoker.resources", default=None)
 
 
@@ -99,8 +106,12 @@ def _of_a_connection(connection: Any) -> list[Any]:
         (cursor := connection.cursor()).row_factory = None
         cursor.execute("pragma temp.schema_version")  # The first use adds it to the list.
         found = [cursor.execute(f"pragma {name}").fetchall() for name in _OF_A_CONNECTION]
-        is_a_file = found[0][0][2]
-        return found if is_a_file else [*found, cursor.execute("pragma schema_version").fetchall()]
+        if current_rules() >= EXACT_RULES:
+            found += (cursor.execute(f"pragma {name}").fetchall() for name in _CHANGE_ANSWERS)
+        if found[0][0][2] and not connection.in_transaction:
+            return found  # It is a file, which has all that was done.
+        schema = cursor.execute("pragma schema_version").fetchall()
+        return [*found, schema, connection.total_changes]
     return [object()]  # It is closed, or another thread's, so it counts as changed.
 
 

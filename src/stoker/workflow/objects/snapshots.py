@@ -50,7 +50,7 @@ def save(
 def save_own(value: Any, cls: type, imported: Imported) -> bytes:
     if isinstance(value, bytes):
         return OWN_BYTES + check_size(value, f"the snapshot of {cls.__name__}")
-    writer = GraphWriter(imported, copies=True)
+    writer = GraphWriter(imported, copies=True, unguarded=True)
     writer.add(OWN_DATA, value, f"what {cls.__name__}.snapshot returned")
     return _encode(Snapshot(writer.finish()), writer, cls)
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 import _random
 import ctypes
 import gc
+import inspect
 import ipaddress
 import logging
 import re
@@ -134,6 +135,27 @@ def _reduced(zone: Any) -> list[Any]:
     return [function, *arguments]
 
 
+def _partial(cls: Any, items: list[Any]) -> Any:
+    """It keeps the very dict of its keywords, which may be filled later."""
+    vars(partial)["__setstate__"](made := allocate(cls, items[0]), (*items, None))
+    return made
+
+
+def _group(cls: Any, items: list[Any]) -> Any:
+    BaseException.__init__(made := allocate(cls, *items[:2]), *items[2:])
+    return made
+
+
+def _of_a_struct_sequence(value: Any) -> list[Any]:
+    shown, hidden = value.__reduce__()[1]
+    return [*shown, *chain.from_iterable(hidden.items())]
+
+
+def _struct_sequence(cls: Any, items: list[Any]) -> Any:
+    shown, hidden = items[: cls.n_sequence_fields], items[cls.n_sequence_fields :]
+    return cls(shown, dict(zip(hidden[::2], hidden[1::2], strict=True)))
+
+
 _CLOCK = "hour minute second microsecond tzinfo fold"
 _INTEGERS = [f"{sign}int{8 << size}" for sign in ("", "u") for size in range(4)]
 _NUMPY_SCALARS = [f"numpy.{name}" for name in ("bool", "str_", "float32", "float64", *_INTEGERS)]
@@ -173,9 +195,10 @@ _LAYOUTS = [
         "method", MethodType, lambda v: [v.__func__, v.__self__], None, lambda c, i: c(*i),
         whole=True,
     ),
+    ValueLayout("partial", partial, lambda v: [v.func, v.args, v.keywords], None, _partial),
     ValueLayout(
-        "partial", partial, lambda v: [v.func, v.args, v.keywords], None,
-        lambda cls, items: allocate(cls, items[0], *items[1], **items[2]),
+        "exception group", BaseExceptionGroup, lambda v: [v.message, v.exceptions, *v.args], None,
+        _group,
     ),
     ValueLayout(
         "bytearray", bytearray, lambda v: [bytes(v)], lambda v, i: bytearray.__init__(v, *i),
@@ -226,7 +249,9 @@ LOGGER = _fields(logging.Logger, "", lambda _, items: logging.getLogger(*items),
 )
 ZONE = ValueLayout("library's zone", tzinfo, _reduced, None, lambda _, items: items[0](*items[1:]))
 """This and `LOGGER` are got from their library again, and not copied."""
-BY_NAME = {layout.name: layout for layout in (*_LAYOUTS, LOGGER, ZONE)}
+_STRUCT = ValueLayout("struct sequence", tuple, _of_a_struct_sequence, None, _struct_sequence)
+"""A tuple with further fields that only have names, such as the result of `os.stat`."""
+BY_NAME = {layout.name: layout for layout in (*_LAYOUTS, LOGGER, ZONE, _STRUCT)}
 _BY_BASE = {layout.base: layout for layout in _LAYOUTS}
 
 
@@ -237,7 +262,9 @@ def layout_of(cls: Any) -> ValueLayout | None:
         layout = _BY_BASE.get(base) or _BY_BASE.get(f"{base.__module__}.{base.__qualname__}")
         if layout:
             return layout
-        if _adds_hidden_state(base):
+        if issubclass(base, tuple) and "n_sequence_fields" in vars(base):
+            return _STRUCT
+        if _adds_hidden_state(base) and not _is_a_built_in_exception(base):
             return None
     return OBJECT
 
@@ -253,6 +280,41 @@ def _adds_hidden_state(cls: Any) -> bool:
     words += bool(cls.__dictoffset__) > bool(parent.__dictoffset__) and cls.__dictoffset__ != -1
     words += cls.__weakrefoffset__ > max(parent.__weakrefoffset__, 0)
     return bool(cls.__basicsize__ > parent.__basicsize__ + words * _WORD)
+
+
+def _is_a_built_in_exception(cls: type) -> bool:
+    return issubclass(cls, BaseException) and cls.__module__ == "builtins"
+
+
+@per_class
+def _exception_slots(cls: type) -> dict[str, Any]:
+    return {
+        name: slot
+        for base in filter(_is_a_built_in_exception, cls.__mro__)
+        for name, slot in vars(base).items()
+        if inspect.isdatadescriptor(slot) and name not in ("args", "__dict__", "__weakref__")
+        if name != "__traceback__" and base is not BaseExceptionGroup
+    }
+
+
+def exception_fields(value: Any) -> dict[str, Any]:
+    """What an exception holds apart from its arguments and attributes, such as its `errno`."""
+    found = {}
+    for name, slot in _exception_slots(type(value)).items():
+        with suppress(AttributeError):
+            if (part := slot.__get__(value)) is not None:
+                found[name] = part
+    # Setting the cause sets this too, so it comes last.
+    if (suppressed := found.pop("__suppress_context__", False)) != ("__cause__" in found):
+        found["__suppress_context__"] = suppressed
+    return found
+
+
+@per_class
+def tuple_fields(cls: type) -> tuple[str, ...] | None:
+    """The names of a named tuple's items. A subclass's `_fields` may list properties too."""
+    found = (vars(base).get("_fields") for base in cls.__mro__[::-1] if issubclass(base, tuple))
+    return next(filter(None, found), None)
 
 
 def _own_slots(cls: type) -> dict[str, Any]:
@@ -301,6 +363,8 @@ def set_attribute(value: Any, name: Any, part: Any) -> None:
             slot.__set__(value, part)
         elif name in attributes(value):
             slot.__delete__(value)
+    elif slot := _exception_slots(type(value)).get(name):
+        slot.__set__(value, part)
     elif (space := space_of(value)) is not None:
         if part is ABSENT:
             dict.pop(space, name, None)

@@ -4,21 +4,23 @@ from __future__ import annotations
 
 import heapq
 from collections.abc import Iterable
+from contextlib import suppress
 from enum import Flag
 from typing import Any
 
 from msgspec.structs import replace
 
 from stoker.errors import BadRequest
-from stoker.workflow.objects.graph import fitting, layouts, stored
-from stoker.workflow.objects.graph.layouts import ABSENT, BY_NAME, SCALARS
+from stoker.workflow.objects.graph import fitting, hashing, layouts, stored
+from stoker.workflow.objects.graph.layouts import ABSENT, BY_NAME
 from stoker.workflow.objects.graph.lost import Lost
 from stoker.workflow.objects.graph.names import Finder
 from stoker.workflow.objects.graph.stored import Graph, GraphNode, pairs
+from stoker.workflow.objects.graph.writer import digest_of
 from stoker.workflow.objects.imported import Imported
 
-_HASHED = {"frozenset": 1, "ordered frozenset": 1, "set": 2, "ordered set": 2}
-"""These come after all that their items' hashes could depend on."""
+_TRIES_MAX = 32
+"""Each try puts right one more level of sets whose keys hold sets, within one cycle."""
 _SPARED: list[Any] = []
 
 
@@ -30,16 +32,33 @@ def spare_from_finalizers(values: Iterable[Any]) -> None:
 class GraphReader:
     def __init__(self, cls: type, imported: Imported, graph: Graph) -> None:
         self._cls, self._graph, self._finder = cls, graph, Finder(imported, graph)
+        self._imported = imported
         self.made: list[Any] = [ABSENT] * len(graph.nodes)
 
     def read(self) -> dict[str, Any]:
         try:
-            self._complete([n for n in range(len(self.made)) if self._begin(n)])
+            self._make_all()
             self._adapt()
         finally:
             made = zip(self._graph.nodes, self.made, strict=True)
             spare_from_finalizers(value for node, value in made if node.kind in BY_NAME)
         return {name: self._value(value) for name, value in self._graph.values.items()}
+
+    def _make_all(self) -> None:
+        """Where a key leads back to its own set, only hashing it shows which parts it needs. A set
+        that turns out to have been filled too early comes later in the next try."""
+        delays: dict[int, int] = {}
+        before: set[int] = set()
+        for tries in range(1, _TRIES_MAX + 1):
+            spare_from_finalizers(self.made if delays else ())
+            self.made = [ABSENT] * len(self.made)
+            early = self._complete([n for n in range(len(self.made)) if self._begin(n)], delays)
+            if not early or early.keys() == before:
+                break
+            before = set(early)
+            delays |= dict.fromkeys(early, tries)
+        for error in filter(None, early.values()):
+            raise error
 
     def _value(self, value: Any) -> Any:
         return self.made[value[0]] if type(value) is list else value
@@ -63,7 +82,12 @@ class GraphReader:
             self.made[number] = Lost(cls._lost_name, node)
             return True
         cls = layout.base if cls is None else cls
-        if cls is not layout.base and layouts.layout_of(cls) is not layout:
+        if node.constant:
+            found = self._finder.named(*node.constant[:2])
+            if type(found) is cls and digest_of(found, self._imported) == node.constant[2]:
+                self.made[number] = found
+                return False
+        if cls is not layout.base and getattr(layouts.layout_of(cls), "base", None) != layout.base:
             raise BadRequest(f"a saved {cls.__qualname__} no longer fits the bases of its class")
         if layout.fill:
             self.made[number] = layouts.allocate(cls)
@@ -90,6 +114,10 @@ class GraphReader:
                 members, marks = items[0].__members__, [*filter(None, items[2:])]
                 renamed = (each for each in members.values() if stored.mark_of(each) in marks)
                 return members[items[1]] if items[1] in members else next(renamed, ABSENT)
+            case stored.MADE_MEMBER:
+                with suppress(ValueError):
+                    return items[0](items[1])
+                return ABSENT
             case stored.GENERIC:
                 return items[0][tuple(items[1:]) if len(items) != 2 else items[1]]
             case stored.LONG:
@@ -106,43 +134,76 @@ class GraphReader:
 
     # Then the parts
 
-    def _complete(self, numbers: list[int]) -> None:
+    def _complete(self, numbers: list[int], delays: dict[int, int]) -> dict[int, Exception | None]:
+        """Returns the sets and dicts that were filled too early, each with its error, if any."""
         nodes, made = self._graph.nodes, self.made
         needed_by: dict[int, list[int]] = {}
         needs: dict[int, int] = {}
-        ready: list[tuple[int, int]] = []
+        readers = []
         for number in numbers:
             node = nodes[number]
             parts = node.items if made[number] is ABSENT else [*node.items, *node.attributes]
             missing = {v[0] for v in parts if type(v) is list and made[v[0]] is ABSENT}
-            rank = _rank(node)
-            if not (missing or rank or made[number] is ABSENT):
+            if _reads_its_parts(node):
+                readers.append(number)
+            elif not (missing or made[number] is ABSENT):
                 self._fill(number)  # It hashes nothing and waits for nothing, as with most.
                 continue
             for part in missing:
                 needed_by.setdefault(part, []).append(number)
             needs[number] = len(missing)
-            if not missing:
-                ready.append((rank, -number))
-            if made[number] is not ABSENT:
-                self._set_attributes(number)  # Its hash may be needed before it is whole.
-        heapq.heapify(ready)
-        late = []
+        positions = hashing.parts_first(nodes, readers)
+        turns = {number: (delays.get(number, 0), positions[number]) for number in readers}
+        return self._in_turns(needs, needed_by, turns)
+
+    def _in_turns(
+        self,
+        needs: dict[int, int],
+        needed_by: dict[int, list[int]],
+        turns: dict[int, tuple[int, int]],
+    ) -> dict[int, Exception | None]:
+        """Make each value once its parts exist. Those with `turns` wait until no other is ready."""
+        nodes, made = self._graph.nodes, self.made
+        ready = sorted((turns.get(n, ()), n) for n, count in needs.items() if not count)
+        holders: dict[int, list[int]] = {}
+        for number in needs:
+            for part in nodes[number].attributes:
+                if type(part) is list:
+                    holders.setdefault(part[0], []).append(number)
+        stale = {number for number in needs if nodes[number].attributes}
+        errors: dict[int, Exception | None] = {}
+        hashes: dict[int, list[int] | None] = {}
         while ready:
-            number = -heapq.heappop(ready)[1]
-            if made[number] is not ABSENT:
-                self._fill(number)
+            turn, number = heapq.heappop(ready)
+            while turn and stale:  # A key may be hashed before it is whole.
+                self._set_attributes(stale.pop())
+            if turn:
+                hashes[number] = self._hashes(number)
+            try:
+                if made[number] is not ABSENT:
+                    self._fill(number)
+                    stale.discard(number)
+                    continue
+                made[number] = self._build(nodes[number])
+            except Exception as error:
+                if not turn:
+                    raise
+                errors[number] = error
                 continue
-            made[number] = self._build(nodes[number])
-            if nodes[number].attributes:
-                self._set_attributes(number)
-                late.append(number)
+            stale.update(holders.get(number, ()), [number] if nodes[number].attributes else ())
             for other in needed_by.get(number, ()):
                 needs[other] -= 1
                 if not needs[other]:
-                    heapq.heappush(ready, (_rank(nodes[other]), -other))
-        for number in late:
+                    heapq.heappush(ready, (turns.get(other, ()), other))
+        for number in stale:
             self._set_attributes(number)
+        return dict.fromkeys(n for n, then in hashes.items() if then != self._hashes(n)) | errors
+
+    def _hashes(self, number: int) -> list[int] | None:
+        """Those of its keys, as they are now. None if a key still lacks a part that it hashes."""
+        with suppress(Exception):
+            return list(map(hash, self._values(hashing.keys_of(self._graph.nodes[number]))))
+        return None
 
     def _build(self, node: GraphNode) -> Any:
         items = self._values(node.items)
@@ -151,7 +212,7 @@ class GraphReader:
         layout = BY_NAME[node.kind]
         assert layout.build
         cls = layout.base if node.cls is None else self._value(node.cls)
-        if issubclass(cls, tuple) and len(names := getattr(cls, "_fields", items)) != len(items):
+        if (names := layouts.tuple_fields(cls)) and len(names) != len(items):
             items += (cls._field_defaults.get(name, ABSENT) for name in names[len(items) :])
             if len(items) != len(names) or any(item is ABSENT for item in items):
                 raise BadRequest(f"a saved {cls.__qualname__} no longer fits its class's fields")
@@ -175,7 +236,7 @@ class GraphReader:
     def _set_attributes(self, number: int) -> None:
         """Set the attributes that exist so far, in their order."""
         node, value = self._graph.nodes[number], self.made[number]
-        if type(value) is Lost:
+        if type(value) is Lost or value is ABSENT:
             return
         if node.space is not None:
             layouts.set_space(value, self._value(node.space))
@@ -194,8 +255,6 @@ class GraphReader:
                     fitting.fit(value, saved.items[2:])
 
 
-def _rank(node: GraphNode) -> int:
-    layout = BY_NAME.get(node.kind)
-    if layout and layout.keys_from is not None:
-        return 0 if SCALARS.issuperset(map(type, node.items[layout.keys_from :: 2])) else 2
-    return _HASHED.get(node.kind, 0)
+def _reads_its_parts(node: GraphNode) -> bool:
+    """Whether making it looks inside other values, as hashing does."""
+    return node.kind == layouts.ZONE.name or list in map(type, hashing.keys_of(node))

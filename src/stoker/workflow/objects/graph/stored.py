@@ -57,6 +57,9 @@ class GraphNode(Struct, array_like=True, omit_defaults=True):
     origin: Origin | None = None
     space: Any = None
     """Its `__dict__`, if something else holds that too."""
+    constant: tuple[str, str, int] | None = None
+    """The module and name of a variable that held this very value, and a digest of its contents.
+    While that variable has the same contents, it is used in place of a copy."""
 
 
 NAMED = "named"
@@ -65,6 +68,8 @@ IMPORTED = "imported"
 """It has only an origin."""
 MEMBER = "member"
 """Items: an enum, and the member's name or a flag's value."""
+MADE_MEMBER = "made member"
+"""Items: an enum, and a value for which its `_missing_` makes a member."""
 GENERIC = "generic"
 """Items: a generic class and its arguments."""
 ADDRESS = "address"

@@ -1,4 +1,4 @@
-"""Writes values as a graph. It calls none of the app's code, and does not recurse."""
+"""Writes values as a graph. It does not recurse, so they may be nested to any depth."""
 
 from __future__ import annotations
 
@@ -8,6 +8,7 @@ import typing
 import weakref
 from collections import deque
 from collections.abc import Container, Iterable, Mapping
+from contextlib import suppress
 from datetime import tzinfo
 from enum import Enum, Flag
 from functools import cached_property
@@ -15,11 +16,13 @@ from itertools import chain
 from types import BuiltinFunctionType, FunctionType, GeneratorType, ModuleType, UnionType
 from typing import Any
 
+from msgspec import msgpack
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.ordered import OrderedSet
-from stoker.workflow.objects.graph import layouts, stored
+from stoker.workflow.objects.graph import hashing, layouts, stored
 from stoker.workflow.objects.graph.layouts import ABSENT, ValueLayout, per_class
 from stoker.workflow.objects.graph.lost import Lost
 from stoker.workflow.objects.graph.names import goes_by_name, look_up
@@ -28,6 +31,7 @@ from stoker.workflow.objects.graph.stored import Graph, GraphNode
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.kinds import can_be_copied, is_a_handle, is_standard, is_transparent
 from stoker.workflow.objects.resources import Resources
+from stoker.workflow.rules import EXACT_RULES, current_rules
 
 _KEEP_THE_PROCESS = "Give the class `snapshot` and `restore` methods, so that it keeps its process"
 TEMPORARY = f"it names a temporary file or folder, which only this machine has. {_KEEP_THE_PROCESS}"
@@ -46,6 +50,9 @@ _CHANGED = (
     "the change inside that property. If it must remember something, such as a login or rows in "
     "memory, give the class `snapshot` and `restore` methods"
 )
+_FOR_A_HASH = "Work the hash out each time, and do not cache it"
+_OF_THE_RAISE = ("__context__", "obj")
+"""Like its traceback, these tell where an exception was raised. They are saved if they are data."""
 _ADDRESS_LEAST = 1 << 32
 _AS_THEY_ARE = frozenset({type(None), bool, float})
 
@@ -62,9 +69,14 @@ class GraphWriter:
         copies: bool = False,
         resources: Resources | None = None,
         known: Container[int] | None = None,
+        unguarded: bool = False,
     ) -> None:
         """With `copies`, data that the import made is copied and not refused. With `known`, it
-        only tries whether a value can be written, if those with these ids can."""
+        only tries whether a value can be written, if those with these ids can. With
+        `unguarded`, calls may have changed the globals, so a global's name does not save it."""
+        self._unguarded = unguarded
+        self._rebuilt: set[type] = set()
+        """The immutable classes of which a copy has been made, as a trial."""
         self._imported, self._copies, self._known = imported, copies, known
         self._resources = resources or Resources()
         self._graph = Graph(home=imported.home)
@@ -182,6 +194,8 @@ class GraphWriter:
         if issubclass(cls, Enum):
             if issubclass(cls, Flag):
                 return GraphNode(stored.MEMBER, self._values([cls, value._value_]))
+            if id(cls.__members__.get(getattr(value, "_name_", ""))) != key:
+                return self._made_member(value)
             return GraphNode(
                 stored.MEMBER, self._values([cls, value._name_, stored.mark_of(value)])
             )
@@ -190,7 +204,7 @@ class GraphWriter:
         layout, copyable = layouts.layout_of(cls), can_be_copied(cls, imported.package)
         if (cls is object or not copyable) and (node := self._from_its_library(value)):
             return node
-        if key in imported.names and goes_by_name(value, imported):
+        if key in imported.names and self._goes_by_name(value):
             return self._named(*imported.names[key])
         if self._inner and not (copyable or is_standard(cls)):
             copyable = not is_a_handle(cls, imported.package)
@@ -203,7 +217,49 @@ class GraphWriter:
         self._refuse_a_finalizer(value, key)
         if cls is not object and can_be_copied(cls, imported.package):
             self._copied[cls] = layout
-        return self._copy(value, key, layout)
+        node = self._copy(value, key, layout)
+        is_constant = key in imported.names and imported.is_the_apps(cls.__module__)
+        if is_constant and self._known is None and (digest := digest_of(value, imported)):
+            module, name = self._named(*imported.names[key]).items
+            node.constant = module, name, digest
+        return node
+
+    def _goes_by_name(self, value: Any) -> bool:
+        if not goes_by_name(value, self._imported):
+            return False
+        cls, held = type(value), layouts.attributes(value)
+        is_code = issubclass(cls, FunctionType | type) or "__wrapped__" in held
+        is_a_marker = layouts.layout_of(cls) is layouts.OBJECT and not held
+        if is_code or is_a_marker or not self._unguarded:
+            return True
+        if current_rules() >= EXACT_RULES or self._known is not None:
+            return False
+        return not self._can_write(value, known=())  # Its session expects no refusal.
+
+    def _made_member(self, member: Any) -> GraphNode:
+        cls, value = type(member), member._value_
+        with suppress(Exception):  # From the enum's own `_missing_`.
+            if type(value) in layouts.SCALARS and vars(cls(value)) == vars(member):
+                return GraphNode(stored.MADE_MEMBER, self._values([cls, value]))
+        raise TypeError(f"a {cls.__name__} that is not one of its members. Keep its `value`")
+
+    def _try_building(self, value: Any, layout: ValueLayout) -> None:
+        """Some classes let nobody else make an instance, as that of `sys.version_info` does."""
+        self._rebuilt.add(cls := type(value))
+        assert layout.build
+        try:
+            layout.build(cls, list(layout.items(value)))
+        except Exception:
+            why = f"a {cls.__name__}, which cannot be made again. {_FOR_THE_REST}"
+            raise TypeError(why) from None
+
+    def _of_an_exception(self, error: BaseException) -> dict[str, Any]:
+        optional = _OF_THE_RAISE + ("__cause__",) * (current_rules() < EXACT_RULES)
+        return {
+            name: part
+            for name, part in layouts.exception_fields(error).items()
+            if name not in optional or (self._known is None and self._can_write(part))
+        }
 
     def _why_not(self, value: Any) -> str:
         cls = type(value)
@@ -289,8 +345,10 @@ class GraphWriter:
 
     def _copy(self, value: Any, key: int, layout: ValueLayout) -> GraphNode:
         cls = type(value)
-        if layout.whole and self._imported.is_the_apps(cls.__module__) and layouts.space_of(value):
-            raise TypeError(f"a {cls.__name__} with attributes of its own")
+        if layout.whole and self._imported.is_the_apps(cls.__module__):
+            slots = (slot.__objclass__.__module__ for slot in layouts.slots_of(cls).values())
+            if layouts.space_of(value) or any(map(self._imported.is_the_apps, slots)):
+                raise TypeError(f"a {cls.__name__} with attributes of its own")
         if not is_transparent(cls, self._imported.package):
             self._inner = True
         elif self._imported.is_the_apps(cls.__module__):
@@ -302,10 +360,17 @@ class GraphWriter:
             node.kind = f"ordered {node.kind}"  # Or its order would depend on the process.
         if cls is not layout.base:
             node.cls = self._value(cls)
+            if layout.build and cls not in self._rebuilt:
+                self._try_building(value, layout)
         if not layout.whole and (held := layouts.attributes(value)):
             if isinstance(value, logging.LogRecord):
                 held |= self._formatted(value)
+            if hashing.keeps_a_local_hash(value, held):
+                why = f"a {cls.__name__} that stores its hash, which differs between processes"
+                raise TypeError(f"{why}. {_FOR_A_HASH}")
             node.attributes = self._values(chain(*self._kept(value, held)))
+        if issubclass(cls, BaseException):
+            node.attributes += self._values(chain(*self._of_an_exception(value).items()))
         if not layout.whole:
             self._note_space(node, value)
         return node
@@ -340,14 +405,30 @@ class GraphWriter:
             return is_new and self._resources.is_as_made(value)
         return self._known is not None or not self._can_write(value)
 
-    def _can_write(self, value: Any) -> bool:
+    def _can_write(self, value: Any, known: Container[int] | None = None) -> bool:
+        known = self._numbers if known is None else known
         try:
             if type(value) not in layouts.SCALARS:
-                trial = GraphWriter(self._imported, self._copies, self._resources, self._numbers)
+                trial = GraphWriter(
+                    self._imported, self._copies, self._resources, known, self._unguarded
+                )
                 trial.add("", value, "")
         except Unsavable:
             return False
         return True
+
+
+def digest_of(constant: Any, imported: Imported) -> int | None:
+    """A digest of a global's contents. None if they are not data, or hold a list or the like."""
+    writer, layout = GraphWriter(imported, known=()), layouts.layout_of(type(constant))
+    if layout is None:
+        return None
+    parts = [*layout.items(constant), *chain(*writer._kept(constant, layouts.attributes(constant)))]
+    try:
+        writer.add("", parts, "")
+    except Unsavable:
+        return None
+    return xxh3_64_intdigest(msgpack.encode(writer._graph.nodes))
 
 
 @per_class

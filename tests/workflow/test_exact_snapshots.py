@@ -1,0 +1,212 @@
+"""What is saved of an object loads again equal, or is refused when it is saved."""
+
+import enum
+import os
+import platform
+import random
+import sqlite3
+import sys
+import threading
+import time
+from collections import defaultdict
+from dataclasses import dataclass, field
+from decimal import Decimal
+from functools import cached_property, partial
+
+import pytest
+
+import stoker
+from stoker.errors import BadRequest
+from stoker.workflow.objects.lifecycle import Lifecycle, forget_classes
+from stoker.workflow.rules import following
+from tests.workflow.objects import finish, load, save
+
+
+class Box:
+    def __init__(self, **held):
+        vars(self).update(held)
+
+
+class Own(Box):
+    def snapshot(self):
+        return self.it
+
+    def restore(self, saved):
+        self.it = saved
+
+
+def again(value, cls=Box):
+    return load(cls, save(cls(it=value))).it
+
+
+@dataclass(frozen=True)
+class Role:
+    name: object
+    rights: object = frozenset()
+    owner: object = field(default=None, compare=False, repr=False)
+
+
+def grow(rng, cycles):
+    """Hashable values that hold each other, and containers of those, in any order."""
+    keys, others = [1, "a", None, Decimal("1.50")], []
+    for _ in range(25):
+        some = rng.sample(keys[-8:], 3)
+        keys.append(rng.choice([frozenset(some), tuple(some), Role(*some[:2]), Role(0, some[0])]))
+        others.append(rng.choice([set, list, dict.fromkeys])(some))
+    for key in keys:
+        if cycles and isinstance(key, Role):
+            object.__setattr__(key, "owner", rng.choice(keys + others))
+    return rng.sample(keys + others, 30)
+
+
+@pytest.mark.parametrize("cycles", [False, True])
+def test_nested_hashed_and_shared_values_load_equal(cycles):
+    values = [grow(random.Random(seed), cycles) for seed in range(150)]
+    for seed, (sent, back) in enumerate(zip(values, again(again(values)), strict=True)):
+        is_equal = sent == back and back == sent
+        assert is_equal, f"seed {seed}"
+
+
+def test_a_partial_keeps_keywords_that_something_else_holds():
+    limit = Decimal(500)
+    box = Box(limit=limit, accounts=defaultdict(partial(dict, limit=limit, unit="EUR")))
+    assert load(Box, save(box)).accounts["new"] == {"limit": 500, "unit": "EUR"}
+
+
+class Status(enum.Enum):
+    PAID = "paid"
+
+    @classmethod
+    def _missing_(cls, value):
+        member = object.__new__(cls)
+        member._name_, member._value_ = "UNKNOWN", value
+        return member
+
+
+def caught(source):
+    try:
+        exec(source, {"threading": threading})
+    except Exception as error:
+        return error
+
+
+def chain_of(error):
+    return repr((error, error.__cause__, error.__context__, error.__suppress_context__))
+
+
+WHOLE = {
+    "uname": (platform.uname, lambda it: it[:5]),
+    "stat": (lambda: os.stat(__file__), lambda it: (it, it.st_mtime, it.st_mtime_ns)),
+    "time": (lambda: time.strptime("+0200", "%z"), lambda it: (it, it.tm_gmtoff)),
+    "made member": (lambda: Status("disputed"), lambda it: (it.name, it.value)),
+    "cause": (lambda: caught("raise KeyError(1) from ValueError(2)"), chain_of),
+    "context": (lambda: caught("try: 1 / 0\nfinally: raise KeyError(1)"), chain_of),
+    "file": (lambda: caught("open('/no/such')"), lambda it: (str(it), it.errno, it.filename)),
+    "timeout": (lambda: TimeoutError("late"), lambda it: (str(it), it.errno)),
+    "text": (lambda: caught("b'a\\xff'.decode()"), lambda it: (str(it), it.start, it.object)),
+    "attribute": (lambda: caught("threading.Lock().x"), lambda it: (str(it), it.name)),
+    "syntax": (lambda: caught("1 +"), lambda it: (str(it), it.lineno)),
+    "group": (lambda: ExceptionGroup("g", [OSError(2, "x")]), lambda it: repr((it, it.exceptions))),
+}
+
+
+@pytest.mark.parametrize("name", WHOLE)
+def test_a_value_keeps_the_parts_that_its_base_lacks(name):
+    make, look = WHOLE[name]
+    assert look(again(value := make())) == look(value)
+
+
+class Hasty:
+    def __init__(self, *parts):
+        self.parts, self._hash = parts, hash(parts)
+
+    def __hash__(self):
+        return self._hash
+
+
+@pytest.mark.parametrize(
+    ("make", "why"),
+    [
+        (lambda: sys.version_info, "cannot be made again"),
+        (lambda: Hasty("a", int), "stores its hash"),
+        (lambda: caught("raise KeyError from KeyError(threading.Lock())"), "lock"),
+    ],
+)
+def test_what_would_not_load_equal_is_refused(make, why):
+    with pytest.raises(BadRequest, match=why):
+        save(Box(it=make()))
+
+
+def test_a_stored_hash_that_every_node_agrees_on_is_saved():
+    assert again(Hasty("a", 1, Status.PAID)).parts == ("a", 1, Status.PAID)
+
+
+FREE, INDEX, LOCKED = Role("free"), Box(rows=[]), Box(rows=[], lock=threading.Lock())
+
+
+def test_a_frozen_global_is_itself_until_a_deploy_changes_it(monkeypatch):
+    state = save(Box(it=FREE))
+    assert load(Box, state).it is FREE
+    monkeypatch.setitem(globals(), "FREE", Role("trial"))
+    forget_classes()
+    assert load(Box, state).it == Role("free")
+
+
+def test_a_classs_own_snapshot_is_saved_by_value(monkeypatch):
+    monkeypatch.setattr(INDEX, "rows", ["one"])
+    state = save(Own(it={"index": INDEX}))
+    INDEX.rows = []
+    assert load(Own, state).it["index"].rows == ["one"]
+    with pytest.raises(BadRequest, match="lock"):
+        save(Own(it=LOCKED))
+    with following(4):
+        assert again(LOCKED, Own) is LOCKED
+
+
+class Staging(Box):
+    @cached_property
+    def db(self):
+        db = sqlite3.connect(self.path)
+        db.execute("create table if not exists t(x)")
+        db.execute("insert into t values (0)")
+        return db
+
+
+@pytest.mark.parametrize(
+    "sql", ["insert into t values (1)", "create table u(x)", "pragma recursive_triggers = 1"]
+)
+def test_a_change_that_ends_with_a_cached_connection_is_refused(tmp_path, sql):
+    state, lifecycle = save(Staging(path=str(tmp_path / "db"))), Lifecycle(Staging)
+    held = finish(lifecycle.open(state, dict))
+    finish(lifecycle.call(held, lambda it: it.db.execute(sql), {}))
+    with pytest.raises(BadRequest, match="the call changed it"):
+        finish(lifecycle.snapshot(held))
+    held.instance.db.close()
+
+
+class Fragile:
+    """Its hash needs the very set that holds it."""
+
+    def __hash__(self):
+        return len(self.group)
+
+
+def test_a_rehearsal_reads_even_the_last_snapshot_back(rehearse):
+    app = stoker.App("fragile")
+
+    @app.stateful
+    class Holder:
+        def fill(self) -> None:
+            self.key = Fragile()
+            self.key.group = "a"
+            self.key.group = frozenset([self.key])
+
+    @app.agent
+    async def main() -> str:
+        try:
+            await Holder().fill()
+        except stoker.CallFailed as error:
+            return str(error)
+        return "saved"
+
+    assert "cannot be loaded again" in rehearse(app, main).result
