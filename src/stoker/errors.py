@@ -7,6 +7,16 @@ class StokerError(Exception):
     code = "internal"
     http_status = 500
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Unpickling must not call `__init__`, whose parameters need not be the `args`."""
+        return _rebuild, (type(self), self.args), vars(self)
+
+
+def _rebuild(kind: type[StokerError], args: tuple[object, ...]) -> StokerError:
+    error = kind.__new__(kind)
+    error.args = args
+    return error
+
 
 class BadRequest(StokerError):
     """The request is malformed, or a value does not fit its annotated type."""

@@ -156,14 +156,25 @@ class Membership:
         again, and is still drained."""
         await self._change([Guard(VERSION, self.version)], Range.key(MEMBERS + name.encode()))
 
-    async def change_settings(self, values: Mapping[str, bytes | None], at: float) -> None:
-        """They supersede those last read. Under a hundred land together."""
-        known = self.settings.entries
+    def settings_guard(self) -> Guard:
+        """It holds for as long as no setting differs from this copy's."""
+        stamp = self._settings_stamp
+        return Guard(self.settings.stamp.start, stamp[0][1] if stamp else None)
+
+    async def change_settings(
+        self, values: Mapping[str, bytes | None], at: float, guard: Guard | None = None
+    ) -> bool:
+        """They supersede those last read. Under a hundred land together. Returns False, with
+        nothing changed, if `guard` does not hold."""
+        known, stored_all = self.settings.entries, True
         at_us = max([int(at * 1e6), *(known[name].at_us + 1 for name in values if name in known)])
-        await self.settings.merge(
-            {name: TableEntry(at_us, it or b"") for name, it in values.items()}
-        )
+        entries = {name: TableEntry(at_us, it or b"") for name, it in values.items()}
+        if guard is None:
+            await self.settings.merge(entries)
+        else:
+            stored_all = await self.settings.put_if(guard, entries)
         await self.refresh()
+        return stored_all
 
     async def _change(self, guards: list[Guard], *writes: Write) -> bool:
         return (await self._ledger.txn(guards, [*writes, self._new_version()])).ok

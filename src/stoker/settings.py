@@ -3,7 +3,7 @@
 Both are kept in the table of settings that every node reads with the membership.
 """
 
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, TypeVar
 
 from msgspec import Struct
@@ -18,6 +18,8 @@ from stoker.protocol.requests import Credential
 TENANT = "tenant/"
 """Then `NAME/FIELD`. Each field is an entry, so no change can undo another that it races with.
 A tenant that was added with no setting has one with no field."""
+REMOVED_PRIVATE = "private/"
+"""Then the name of a tenant that had `private_cache` when it was removed. Its sessions go on."""
 SERVER, PLACEMENT = "server/", "placement/"
 """Then the name of an `AddedServer`, or that of an instance with a `InstancePlacement`."""
 
@@ -52,6 +54,8 @@ class Tenants(dict[str, TenantConfig]):
         self.weights: dict[str, float] = {}
         """The tenants' weights that are not 1."""
         self.by_digest: dict[str, str] = {}
+        self.catch_up: Callable[[], Awaitable[None]] | None = None
+        """A host sets this. It brings the table up to date, or raises `Unavailable`."""
         self._in_file = in_file
         self._entries: dict[str, bytes] = {}
         self.has_tokens = any(each.token_sha256 for each in in_file.values())

@@ -71,20 +71,25 @@ async def test_a_cell_without_its_ledger_passes_on_only_valid_tokens(c, change):
 
 
 @endings
+@pytest.mark.parametrize("first", ["usage", "open", "change"])
 @two_cells
-async def test_a_cell_that_is_back_but_behind_lets_no_former_operator_through(c, change):
+async def test_a_cell_that_is_back_but_behind_lets_no_former_operator_through(c, change, first):
     stale = c.hosts["host-0.1"]
     for host in c.hosts.values():
         host.cells._pass_on = lambda *_: asyncio.sleep(0)  # This holds that moment open.
     with losing(c, "ledger", 1):
         await change_without_cell_1(c, change)
     await asyncio.sleep(10)
-    with pytest.raises(Unavailable, match="in cell 0, the bearer token"):
-        await send(stale, "ended", op.ReadUsage(None))
-    await send(stale, "kept", op.ReadUsage(None))
     assert stale._ctx.tenants["ended"] == OPERATORS["ended"], "it must still be behind"
+    own = next(id for id in map(str, range(99)) if cell_of(c, id) == 1)
+    request = {
+        "usage": op.ReadUsage(None),
+        "open": rq.Open(own, "ended", "mirror", b"{}"),
+        "change": op.SetTenant("heir", op.TenantChange(operator=True)),
+    }[first]
     with pytest.raises(Unauthorized, match="lost its rights"):
-        await send(stale, "ended", op.SetTenant("heir", op.TenantChange(operator=True)))
+        await send(stale, "ended", request)
+    await send(stale, "kept", op.ReadUsage(None))
     assert not any("heir" in host._ctx.tenants for host in c.hosts.values())
 
 

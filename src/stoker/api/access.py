@@ -47,6 +47,10 @@ def _names_loopback(authority: str) -> bool:
         raise BadRequest("the Host header is malformed") from None
 
 
+class UnknownToken(Unauthorized):
+    """This node's table lacks the token, though the ledger may have it."""
+
+
 class Access:
     """With no tokens the API is for this machine alone, and whoever reaches it is an operator."""
 
@@ -76,6 +80,12 @@ class Access:
         found = _BEARER.search(head)
         return self._by_digest.get(sha256(found[1]).hexdigest(), "") if found else ""
 
+    async def identify_anew(self, request: web.Request) -> Caller:
+        """Ask the ledger first, since clients take a 401 as final. Raises `Unavailable` too."""
+        if self._tenants.catch_up is not None:
+            await self._tenants.catch_up()
+        return self.identify(request)
+
     def identify(self, request: web.Request) -> Caller:
         """It also sets this task's `CREDENTIAL`."""
         if not self.has_tokens:
@@ -90,7 +100,7 @@ class Access:
         # The look-up's timing tells of the digest only, which is of no help in finding a token.
         digest = sha256(token.strip().encode(errors="replace")).hexdigest()
         if (name := self._by_digest.get(digest)) is None:
-            raise Unauthorized("the bearer token is not known to this cluster")
+            raise UnknownToken("the bearer token is not known to this cluster")
         caller = Caller(name, self._tenants[name].operator)
         CREDENTIAL.set(Credential(digest, *caller))
         return caller

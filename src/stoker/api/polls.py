@@ -34,7 +34,15 @@ class SharedPolls:
         """A `stream` takes the reply to another's poll. Any other request must not be answered
         with a state from before it came, so it asks for itself once there is news."""
         cursors = (poll.after, poll.tokens_after) if isinstance(poll, rq.ReadEvents) else None
-        key = tenant, poll.session, poll.tenant, poll.generation, cursors, stream
+        key = (
+            tenant,
+            rq.CREDENTIAL.get(),
+            poll.session,
+            poll.tenant,
+            poll.generation,
+            cursors,
+            stream,
+        )
         group = self._groups.setdefault(key, _SharedPoll())
         try:
             if group.polling:

@@ -20,7 +20,7 @@ from aiohttp.typedefs import Handler
 
 from stoker.api import openapi
 from stoker.api.accepting import Acceptor
-from stoker.api.access import CALLER, Access
+from stoker.api.access import CALLER, Access, UnknownToken
 from stoker.api.budget import Budget
 from stoker.api.connections import READ_BYTES, Census, PacedConnection, Requests
 from stoker.api.exchange import (
@@ -63,6 +63,7 @@ IDLE_CONNECTION_S = 75.0
 Mount = Callable[[web.Application, NodeContext, Sessions], None]
 
 _ACCESS = web.AppKey("access", Access)
+_REFUSAL = web.RequestKey("refusal", StokerError)
 _BUDGET = web.AppKey("budget", Budget)
 _TIMESHARE = web.AppKey("timeshare", TimeShare)
 _OCCUPANCY = web.AppKey("occupancy", Occupancy)
@@ -98,10 +99,16 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     A tenant's probes have another, so that its own load does not make the host seem dead."""
     app, tenant = request.app, ""
     try:
-        caller = request[CALLER] = app[_ACCESS].identify(request)
+        try:
+            caller = app[_ACCESS].identify(request)
+        except UnknownToken:
+            if request.path in _OPEN_TO_ALL:
+                raise
+            caller = await app[_ACCESS].identify_anew(request)
+        request[CALLER] = caller
         tenant = f"{caller.tenant}/probes" if request.path in _OPEN_TO_ALL else caller.tenant
-    except StokerError:
-        pass  # `_respond` refuses it, on the strangers' time.
+    except StokerError as error:
+        request[_REFUSAL] = error  # `_respond` raises it, on the strangers' time.
     connection = cast(Requests, request.protocol)
     connection.belong_to(tenant)
     request[ROOM] = app[_BUDGET].room(tenant)
@@ -135,8 +142,9 @@ async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse
         access.check_origin(request)
         if request.path in _OPEN_TO_ALL:
             return await handler(request)
-        caller = request[CALLER] if CALLER in request else access.identify(request)
-        occupancy = request.app[_OCCUPANCY]
+        if _REFUSAL in request:
+            raise request.pop(_REFUSAL)
+        caller, occupancy = request[CALLER], request.app[_OCCUPANCY]
         try:
             occupancy.enter(caller)
         except Unavailable as error:

@@ -104,8 +104,16 @@ def set_tenant(client: Client, as_json: bool, name: str, **settings: Any) -> Non
 @connected
 def token(client: Client, as_json: bool, name: str) -> None:
     """Print a new bearer token for NAME, which ends its old one. It adds NAME if need be."""
-    issued = client.issue_token(name)
-    echo_json({"name": name, "token": issued}) if as_json else echo(issued)
+    from stoker.client import TokenInDoubt
+
+    def show(issued: str) -> None:
+        echo_json({"name": name, "token": issued}) if as_json else echo(issued)
+
+    try:
+        show(client.issue_token(name))
+    except TokenInDoubt as error:
+        show(error.token)
+        raise
 
 
 @tenant.command()

@@ -3,7 +3,7 @@
 from stoker.api.bodies import Status
 from stoker.client.asynchronous import AsyncClient, AsyncSession, Event, Question
 from stoker.client.blocking import Client, Session
-from stoker.client.errors import PartialListing, SessionEnded, SessionFailed
+from stoker.client.errors import PartialListing, SessionEnded, SessionFailed, TokenInDoubt
 from stoker.protocol.requests import Provisional
 
 __all__ = [
@@ -18,4 +18,5 @@ __all__ = [
     "SessionEnded",
     "SessionFailed",
     "Status",
+    "TokenInDoubt",
 ]

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
-from contextlib import aclosing, contextmanager, suppress
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from math import inf
 from random import Random, SystemRandom
@@ -16,14 +16,15 @@ from msgspec.structs import replace
 
 from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
 from stoker.api.checks import PAGE_SESSIONS_MAX, check_name, check_question, check_session_key
-from stoker.client.errors import ClientClosed, InDoubt, PartialListing, SessionFailed, why_stopped
-from stoker.client.failover import Doubt, Failover
+from stoker.client.errors import PartialListing, SessionFailed, why_stopped
+from stoker.client.failover import Doubt, Failover, doubting
 from stoker.client.links import DirectLink, HostLink, HttpLink, session_of
 from stoker.client.operations import OperatorMethods
 from stoker.errors import (
     BadRequest,
     ConfigError,
     Conflict,
+    Forbidden,
     Gone,
     NotFound,
     Refused,
@@ -54,6 +55,7 @@ B = TypeVar("B", bound=Body)
 
 ANY: Any = Any
 POLL_S = 30.0
+TRY_TOKEN_S = 5.0
 _Poll = requests.Describe | requests.ReadEvents
 
 
@@ -107,6 +109,7 @@ class AsyncClient(OperatorMethods):
         if not links:
             raise ConfigError("a client needs the address of at least one host")
         self._tenant = None if tenant is None else check_name("tenant", tenant)
+        self._urls, self._ssl = [it.name for it in links if isinstance(it, HttpLink)], ssl
         self._rng = rng or SystemRandom()
         self._failover = Failover(links, timeout_s, self._rng, connect_timeout_s)
 
@@ -146,7 +149,7 @@ class AsyncClient(OperatorMethods):
         encoded = write_arguments(args)
         request = requests.Open(session.id, session.tenant, agent, encoded, ticket, stream)
         request.generation, doubt = await session._read_generation(opening=True), Doubt()
-        with _doubting(doubt, f"Session {session.id!r} may have opened", Conflict, Gone):
+        with doubting(doubt, f"Session {session.id!r} may have opened", Conflict, Gone):
             while True:
                 try:
                     session._generation = await self._enter(session, request, doubt, wait)
@@ -222,13 +225,23 @@ class AsyncClient(OperatorMethods):
 
     async def drain(self, name: str, *, undo: bool = False) -> int:
         """For operators: stop giving work to a node or an instance. Returns how much it holds."""
-        with _doubting(doubt := Doubt(), "The request may have landed", NotFound):
+        with doubting(doubt := Doubt(), "The request may have landed", NotFound):
             drained = await self._ask(requests.Drain(name, undo), requests.Drained, doubt=doubt)
         return drained.remaining
 
     async def forget(self, name: str) -> None:
         """For operators: forget a node that has stopped for good, so that no call waits for it."""
         await self._ask(requests.Forget(name), requests.Drained)
+
+    async def _is_accepted(self, token: str) -> bool:
+        """Whether a host is seen to accept another token than this client's own."""
+        try:
+            other = AsyncClient(self._urls, token=token, timeout_s=TRY_TOKEN_S, ssl=self._ssl)
+            async with other:
+                await other.tenants()
+        except StokerError as error:
+            return isinstance(error, Forbidden)
+        return True
 
     def _tenant_or(self, tenant: str | None) -> str | None:
         return self._tenant if tenant is None else check_name("tenant", tenant)
@@ -448,7 +461,7 @@ class AsyncSession:
     async def _change(
         self, request: requests.OfSession, warning: str = "The request may have landed"
     ) -> Status:
-        with _doubting(doubt := Doubt(), warning, Conflict, NotFound):
+        with doubting(doubt := Doubt(), warning, Conflict, NotFound):
             return await self._ask(request, Status, doubt)
 
     async def _ask(
@@ -483,21 +496,6 @@ def _read_event(emitted: Emitted, returns: type[T]) -> Event[T]:
     if isinstance(emitted.schema, Raw):
         return Question(emitted.seq, emitted.at, value, json.decode(emitted.schema))
     return Event(emitted.seq, emitted.at, value)
-
-
-@contextmanager
-def _doubting(doubt: Doubt, warning: str, *final: type[StokerError]) -> Iterator[None]:
-    """A refusal speaks for one copy of a change. While another is unanswered, only the `final`
-    ones, which no copy can get past any more, are passed on."""
-    try:
-        yield
-    except StokerError as error:
-        if not doubt.unanswered or isinstance(error, (*final, ClientClosed)):
-            raise
-        if not isinstance(error, Unavailable):
-            raise InDoubt(f"{error}. {warning}, since an earlier try got no answer") from error
-        error.args = (f"{error}. {warning}",)
-        raise
 
 
 def _waits_within(timeout_s: float) -> Iterator[float]:

@@ -13,6 +13,12 @@ class InDoubt(Unavailable):
     """One try was refused, which is the `__cause__`. Another got no answer, and may yet land."""
 
 
+class TokenInDoubt(InDoubt):
+    """The new `token` may have replaced the old one, or may yet. Keep both, and try each."""
+
+    token = ""
+
+
 class PartialListing(Unavailable):
     """The ledger's data of `shards` is damaged. `sessions` is the listing of all the others."""
 

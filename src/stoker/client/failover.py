@@ -5,8 +5,8 @@ import logging
 import math
 import os
 from collections import deque
-from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
+from contextlib import aclosing, contextmanager, suppress
 from dataclasses import dataclass
 from random import Random
 from typing import TypeVar
@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from stoker.api.bodies import Emitted, Status, StreamItem
 from stoker.api.streams import HEARTBEAT_S
-from stoker.client.errors import ClientClosed, Unreachable
+from stoker.client.errors import ClientClosed, InDoubt, Unreachable
 from stoker.client.hosts import (
     SHUN_TICKS,
     SILENT_TICKS,
@@ -25,7 +25,7 @@ from stoker.client.hosts import (
     KnownHost,
 )
 from stoker.client.links import HostLink
-from stoker.errors import ConfigError, Unavailable
+from stoker.errors import ConfigError, StokerError, Unavailable
 from stoker.protocol.requests import ReadEvents
 
 RETRY_MIN_S = 1.5
@@ -44,6 +44,21 @@ T = TypeVar("T")
 class Doubt:
     unanswered: bool = False
     """A copy of the request left and got no final answer. It may have landed, or may yet."""
+
+
+@contextmanager
+def doubting(doubt: Doubt, warning: str, *final: type[StokerError]) -> Iterator[None]:
+    """A refusal speaks for one copy of a change. While another is unanswered, only the `final`
+    ones, which no copy can get past any more, are passed on."""
+    try:
+        yield
+    except StokerError as error:
+        if not doubt.unanswered or isinstance(error, (*final, ClientClosed)):
+            raise
+        if not isinstance(error, Unavailable):
+            raise InDoubt(f"{error}. {warning}, since an earlier try got no answer") from error
+        error.args = (f"{error}. {warning}",)
+        raise
 
 
 class _Retries:

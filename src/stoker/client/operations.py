@@ -1,6 +1,7 @@
 """The client's requests about usage, tenants and model servers."""
 
 import hashlib
+import logging
 import secrets
 from collections.abc import Sequence
 from datetime import date
@@ -11,10 +12,14 @@ from msgspec import UNSET, UnsetType
 
 from stoker.api.bodies import Body
 from stoker.api.checks import check_name
+from stoker.client.errors import TokenInDoubt
+from stoker.client.failover import Doubt, doubting
 from stoker.config import InstanceConfig
-from stoker.errors import BadRequest
+from stoker.errors import BadRequest, StokerError
 from stoker.protocol import operations as op
 from stoker.protocol.requests import Request
+
+log = logging.getLogger("stoker.client")
 
 B = TypeVar("B", bound=Body)
 T = TypeVar("T")
@@ -36,7 +41,10 @@ def _checked(fields: dict[str, Any], kind: type[T]) -> T:
 class OperatorMethods:
     """A part of `AsyncClient`. All but `usage` need an operator's token."""
 
-    async def _ask(self, request: Request, kind: type[B]) -> B:
+    async def _ask(self, request: Request, kind: type[B], doubt: Doubt | None = None) -> B:
+        raise NotImplementedError
+
+    async def _is_accepted(self, token: str) -> bool:
         raise NotImplementedError
 
     def _tenant_or(self, tenant: str | None) -> str | None:
@@ -77,12 +85,30 @@ class OperatorMethods:
             "token_sha256": token_sha256,
         }  # fmt: skip
         request = op.SetTenant(check_name("tenant", name), _checked(fields, op.TenantChange))
-        return (await self._ask(request, op.TenantList)).tenants[0]
+        return (await self._change_tenant(request)).tenants[0]
+
+    async def _change_tenant(self, request: Request) -> op.TenantList:
+        with doubting(doubt := Doubt(), "The change may have landed"):
+            return await self._ask(request, op.TenantList, doubt)
 
     async def issue_token(self, name: str) -> str:
-        """Give a tenant a new bearer token, which ends its old one. Only a digest is sent."""
+        """Give a tenant a new bearer token, which ends its old one. Only a digest is sent.
+
+        If it cannot learn whether that was done, it raises `TokenInDoubt`, which holds the token.
+        """
         token, digest = new_token()
-        await self.set_tenant(name, token_sha256=digest)
+        request = op.SetTenant(check_name("tenant", name), op.TenantChange(token_sha256=digest))
+        sent = Doubt()
+        try:
+            await self._ask(request, op.TenantList, sent)
+        except StokerError as error:
+            if not sent.unanswered:
+                raise
+            if not await self._is_accepted(token):
+                doubt = TokenInDoubt(f"{error}. Keep the new token until you know which one works")
+                doubt.token = token
+                raise doubt from error
+            log.warning("the new token works, but the request ended with: %s", error)
         return token
 
     async def revoke_token(self, name: str) -> None:
@@ -90,7 +116,7 @@ class OperatorMethods:
 
     async def remove_tenant(self, name: str) -> None:
         """Forget its token and settings. Its sessions and its usage stay."""
-        await self._ask(op.RemoveTenant(check_name("tenant", name)), op.TenantList)
+        await self._change_tenant(op.RemoveTenant(check_name("tenant", name)))
 
     async def servers(self) -> Sequence[op.ServerView]:
         """The model servers that were added while the cluster ran."""

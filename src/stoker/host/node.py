@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Callable, Container, Coroutine
+from collections.abc import AsyncIterator, Callable, Container, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import cast
@@ -23,6 +23,7 @@ from stoker.host.moving.plan import plan_in
 from stoker.host.operations.service import Operations
 from stoker.host.runtime import Runtime
 from stoker.host.serving.admission import AdmissionControl
+from stoker.host.serving.authority import Authority
 from stoker.host.serving.direct import DirectService
 from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.router import RequestRouter
@@ -46,6 +47,7 @@ from stoker.protocol.grace import Counted
 from stoker.protocol.messages import Message
 from stoker.protocol.operations import CatchUp, Operation
 from stoker.protocol.signals import Summary
+from stoker.settings import REMOVED_PRIVATE
 from stoker.workflow.calls import Program
 
 TICK_MAX_S = 0.1
@@ -108,6 +110,8 @@ class Host:
             self._presence.is_informed() and rt.executor.ready and self._space.is_informed()
         )
         self.cells = Cells(ctx, self._membership, peers, self._ownership, self._forwarder)
+        self._authority = Authority(ctx.tenants, self._membership, peers.monitor, self.cells)
+        ctx.tenants.catch_up = self._authority.catch_up
         rt.state.new_sessions_version = lambda: self._presence.newest_common_program().version
         self._operations = Operations(ctx, rt, self._membership, peers, self.cells, self._forwarder)
         self.direct = DirectService(
@@ -121,7 +125,8 @@ class Host:
         self._router = RequestRouter(
             ctx,
             rt,
-            service=SessionService(rt, self._admission, self._program_for, peers),
+            service=SessionService(rt, self._admission, self._program_for, peers, ctx.tenants),
+            authority=self._authority,
             owned_shards=self._owned_shards,
             ownership=self._ownership,
             peers=peers,
@@ -151,6 +156,7 @@ class Host:
                 self._spawn(self._owned_shards.takeovers.replayer.run())
                 self._spawn(self._ownership.run())
                 self._spawn(self.cells.run())
+                self._spawn(self._authority.run())
                 for moving in (self._exporter, self._cleanup):
                     self._spawn(moving.run(partial(plan_in, self._membership.settings)))
                 try:
@@ -166,6 +172,7 @@ class Host:
         if not self._running:
             raise Unavailable("this host is not running")
         if isinstance(request, Operation):
+            await self._authority.confirm()
             return await self._operations.ask(request)
         if type(request) is rq.Open and (tenant := self._ctx.tenants.get(request.tenant or "")):
             refusal = await self._operations.budgets.refusal(request.tenant or "")
@@ -258,7 +265,8 @@ class Host:
             case rq.Forwarded(request=CatchUp()):
                 self._spawn(self._forwarder.answer(address, message, self._operations.answer))
             case rq.Forwarded():
-                self._spawn(self._forwarder.answer(address, message, self._router.answer))
+                serve = partial(self._answer_own_cell, message.credential)
+                self._spawn(self._forwarder.answer(address, message, serve))
             case rq.Told():
                 self._forwarder.on_told(address, message)
             case rq.Chase():
@@ -267,6 +275,12 @@ class Host:
                 self._forwarder.on_chased(address, message)
             case rq.Poke():
                 self._ownership.poke()
+
+    async def _answer_own_cell(
+        self, credential: rq.Credential | None, request: rq.Question
+    ) -> rq.Answer:
+        rq.CREDENTIAL.set(credential)
+        return await self._router.answer(request)
 
     async def _answer_other_cell(
         self, credential: rq.Credential | None, request: rq.Question
@@ -312,7 +326,7 @@ class Host:
                 for _, lineage in reply.reads[1]:
                     self._rt.state.lineage = stored.decode(lineage, str)
                 self._admission.secret = stored.decode(reply.reads[0][0][1], bytes)
-                self._rt.state.ever_private = await record_private(ledger, self._ctx.cluster)
+                self._note_private(await record_private(ledger, self._ctx.cluster))
                 await self._membership.refresh()
                 return
             await asyncio.sleep(HEARTBEAT_S)
@@ -320,11 +334,15 @@ class Host:
     def _on_membership(self) -> None:
         if self._running:
             membership, rt = self._membership, self._rt
+            self._note_private(membership.settings.under(REMOVED_PRIVATE))
             rt.handle(events.MembershipChanged(membership.members, membership.draining))
             self._presence.on_membership()
             self.cells.stir()
             self._operations.on_membership()
             self._owned_shards.reconciler.announce_membership()
+
+    def _note_private(self, tenants: Iterable[str]) -> None:
+        self._rt.state.ever_private |= frozenset(tenants)
 
     def _program_for(self, agent: str) -> Program:
         if self._builtin is not None and agent in self._builtin.agent_names():

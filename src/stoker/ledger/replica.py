@@ -61,6 +61,10 @@ class Replica:
             if (await self._ledger.txn([Guard(key, before)], [put, *self._versions()])).ok:
                 return
 
+    async def put_if(self, guard: Guard, entries: Mapping[str, TableEntry]) -> bool:
+        puts = [Put(self._key(name), stored.encode(entry)) for name, entry in entries.items()]
+        return (await self._ledger.txn([guard], [*puts, *self._versions()])).ok
+
     async def merge(self, theirs: Mapping[str, TableEntry]) -> None:
         wanted = [(self._key(name), entry) for name, entry in newer(theirs, self.entries).items()]
         while batch := wanted[: TXN_OPS_MAX - 2]:

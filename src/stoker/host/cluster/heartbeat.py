@@ -83,6 +83,8 @@ class HeartbeatMonitor:
         """The liveness of every host that has ever sent a heartbeat here, by name."""
         self.count = 0
         """How many of its own heartbeats are known to have landed."""
+        self.lapses = 0
+        """How often the ledger has answered while this host was not `confirmed`."""
         self.full = False
         self.detector = FailureDetector(SUSPECT_S)
         self._ctx = ctx
@@ -143,6 +145,7 @@ class HeartbeatMonitor:
         self._overload.on_heartbeat(gap_s)
         self._observe(reply.reads[0])
         self._gaps_s.append(min(self.silent_s, CONFIRMED_S))
+        self.lapses += not self.confirmed
         self._confirmed_s, self.full = self._now(), False
         return reply.reads[1:]
 

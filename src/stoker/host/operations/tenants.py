@@ -1,18 +1,24 @@
 """Adding, changing and removing tenants while the cluster runs."""
 
-from typing import Any
-
 from msgspec import to_builtins
 from msgspec.structs import replace
 
 from stoker.config import TenantConfig
 from stoker.context import NodeContext
-from stoker.errors import Conflict, TooLarge
+from stoker.errors import Conflict, TooLarge, Unavailable
 from stoker.host.core.fleet import FleetHealth
 from stoker.membership import Membership
 from stoker.protocol import stored
-from stoker.protocol.operations import OfTenants, ReadTenants, SetTenant, TenantList, TenantView
-from stoker.settings import TENANT
+from stoker.protocol.operations import (
+    OfTenants,
+    ReadTenants,
+    RemoveTenant,
+    SetTenant,
+    TenantList,
+    TenantView,
+)
+from stoker.protocol.requests import CALLER_WAITS, CREDENTIAL
+from stoker.settings import REMOVED_PRIVATE, TENANT
 
 TENANTS_MAX = 5000
 """Every node reads them all whenever a setting changes."""
@@ -28,26 +34,36 @@ class TenantAdmin:
     async def answer(self, request: OfTenants) -> TenantList:
         if isinstance(request, ReadTenants):
             return TenantList([*map(self._view, sorted(self._tenants))])
-        name = request.name
+        name, membership = request.name, self._membership
+        while True:
+            guard = membership.settings_guard()  # The checks read other tenants' settings too.
+            self._tenants.verify(CREDENTIAL.get())
+            changes = await self._changes_for(request)
+            if not CALLER_WAITS.get()():
+                raise Unavailable("the request's sender has left")
+            if not changes or await membership.change_settings(changes, self._ctx.wall(), guard):
+                return TenantList([self._view(name)] if name in self._tenants else [])
+
+    async def _changes_for(self, request: SetTenant | RemoveTenant) -> dict[str, bytes | None]:
+        name, prefix = request.name, f"{TENANT}{request.name}/"
         if isinstance(request, SetTenant):
             fields = to_builtins(request.change)
             await self._check(name, replace(self._tenants.get(name) or TenantConfig(), **fields))
             if not fields and name not in self._tenants:
                 fields = {"": None}
-            await self._store(name, {key: stored.encode(value) for key, value in fields.items()})
-        elif name in self._ctx.cluster.tenants:
+            return {prefix + field: stored.encode(value) for field, value in fields.items()}
+        if name in self._ctx.cluster.tenants:
             raise Conflict(
                 f"{name} is in the cluster's file. Revoke its token now, or delete its table, "
                 "restart the nodes and remove it then"
             )
-        elif name in self._tenants:
-            await self._check(name, TenantConfig())
-            await self._store(name, dict.fromkeys(self._membership.settings.under(_prefix(name))))
-        return TenantList([self._view(name)] if name in self._tenants else [])
-
-    async def _store(self, name: str, values: dict[str, Any]) -> None:
-        changes = {_prefix(name) + field: value for field, value in values.items()}
-        await self._membership.change_settings(changes, self._ctx.wall())
+        if (tenant := self._tenants.get(name)) is None:
+            return {}
+        await self._check(name, TenantConfig())
+        gone = dict.fromkeys(prefix + field for field in self._membership.settings.under(prefix))
+        if tenant.private_cache:
+            gone[REMOVED_PRIVATE + name] = stored.encode(True)
+        return gone
 
     async def _check(self, name: str, after: TenantConfig) -> None:
         tenants, before = self._tenants, self._tenants.get(name)
@@ -84,10 +100,6 @@ class TenantAdmin:
             name, bool(it.token_sha256), it.operator, it.private_cache, it.weight,
             it.tokens_per_day, it.tokens_per_month,
         )  # fmt: skip
-
-
-def _prefix(name: str) -> str:
-    return f"{TENANT}{name}/"
 
 
 def _operates(tenant: TenantConfig) -> bool:

@@ -137,8 +137,7 @@ class Forwarder:
         self._last_id = id = self._last_id + 1
         answer: asyncio.Future[Told] = asyncio.get_running_loop().create_future()
         peer.asked[id] = _Asked(shard, answer, misses_allowed)
-        credential = rq.CREDENTIAL.get() if of_cell else None
-        self._endpoint.send(address, Forwarded(id, request, of_cell, credential))
+        self._endpoint.send(address, Forwarded(id, request, of_cell, rq.CREDENTIAL.get()))
         try:
             told = await answer
         finally:

@@ -15,6 +15,7 @@ from stoker.host.cluster.cells import Cells
 from stoker.host.cluster.peers import Peers
 from stoker.host.runtime import Runtime
 from stoker.host.serving import overview
+from stoker.host.serving.authority import Authority
 from stoker.host.serving.forwarding import CHASE_S, Forwarder
 from stoker.host.serving.service import SessionService, ShardMoved
 from stoker.host.shards.owned import OwnedShards
@@ -52,6 +53,7 @@ class RequestRouter:
         runtime: Runtime,
         *,
         service: SessionService,
+        authority: Authority,
         owned_shards: OwnedShards,
         ownership: Ownership,
         peers: Peers,
@@ -64,6 +66,7 @@ class RequestRouter:
         self._ctx = ctx
         self._rt = runtime
         self._service = service
+        self._authority = authority
         self._owned_shards = owned_shards
         self._ownership = ownership
         self._peers = peers
@@ -107,7 +110,12 @@ class RequestRouter:
         """Answer from this cell's shards alone."""
         match request:
             case rq.ListSessions():
-                return overview.merge_lists(request, *await self._gather(request))[0]
+                found = overview.merge_lists(request, *await self._gather(request))[0]
+                try:
+                    await self._authority.confirm()
+                except Unavailable:
+                    return rq.SessionList([], complete=False)
+                return found
             case rq.ReadStats():
                 return await self._stats_of_cell(request)
             case rq.Drain():
@@ -197,7 +205,12 @@ class RequestRouter:
         manager = self._owned_shards.managers.get(shard)
         if manager is None or not self._peers.confirmed:
             raise ShardMoved("this host does not serve the session's shard now")
+        # A token is confirmed before it changes anything, and after it has read anything.
+        if changes := isinstance(request, Change):
+            await self._authority.confirm()
         reply = await self._service.serve(manager, request)
+        if not changes:
+            await self._authority.confirm()
         self._require_ledger()
         if isinstance(request, rq.Close) and request.delete and isinstance(reply, rq.SessionStatus):
             reply.result = None  # A large reply may have to be asked for again, and this cannot.
@@ -299,6 +312,7 @@ class RequestRouter:
     async def _forget(self, name: str) -> rq.Drained:
         membership, nodes = self._membership, self._rt.fleet.nodes
         await membership.refresh()
+        self._ctx.tenants.verify(rq.CREDENTIAL.get())
         if (member := membership.members.get(name)) is not None:
             node = nodes.get(member.address)
             heard = node is not None and (node.heard or node.reports(self._rt.now()))
@@ -315,6 +329,7 @@ class RequestRouter:
     async def _set_draining(self, request: rq.Drain) -> None:
         membership, name = self._membership, request.name
         await membership.refresh()
+        self._ctx.tenants.verify(rq.CREDENTIAL.get())
         added = (n for n, it in membership.servers.items() if it.cell == self._ctx.node.cell)
         if name not in {*membership.members, *membership.draining, *self._rt.fleet.servers, *added}:
             raise NotFound(f"there is no node or instance named {name!r}")

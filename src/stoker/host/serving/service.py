@@ -44,6 +44,7 @@ from stoker.host.storage.history import answer_id, is_same_message, message_dige
 from stoker.host.storage.records import ENDINGS, ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
+from stoker.settings import Tenants
 from stoker.workflow.calls import LOOP_RULES, ChatState, Program
 
 COMMIT_WAIT_S = 5.0
@@ -72,13 +73,16 @@ class SessionService:
         admission: AdmissionControl,
         program_for: Callable[[str], Program],
         peers: Peers,
+        tenants: Tenants,
     ) -> None:
         self._rt = runtime
         self._admission = admission
         self._peers = peers
+        self._tenants = tenants
         self._program_for = program_for
 
     async def serve(self, manager: ShardManager, request: rq.SessionRequest) -> rq.Reply:
+        _require_owned(manager.shard)
         try:
             reply = await self._serve(manager, request)
         except (ShardMoved, Stale, Unavailable):
@@ -111,9 +115,9 @@ class SessionService:
             case rq.Cancel():
                 self._rt.handle(events.Wake(session))
                 await self._await_replay(shard, session)  # If it parks, it is ended as it is.
-                self._rt.handle(events.CancelRequested(session))
+                self._change(events.CancelRequested(session))
             case rq.Close():
-                self._rt.handle(events.CloseRequested(session))
+                self._change(events.CloseRequested(session))
             case rq.Resume():
                 await self._resume(shard, session)
             case rq.DropEvents():
@@ -137,6 +141,11 @@ class SessionService:
         if isinstance(request, rq.Close) and request.delete:
             await self._delete(manager, session)
         return self._status(session)
+
+    def _change(self, event: events.Event) -> None:
+        """Do what the client asks, unless its token has ended while the request waited."""
+        self._tenants.verify(rq.CREDENTIAL.get())
+        self._rt.handle(event)
 
     def _status(self, session: SessionState) -> rq.SessionStatus:
         return status_of(self._rt, session.id, session)
@@ -284,7 +293,7 @@ class SessionService:
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall(),
                 request.private,
             )  # fmt: skip
-            rt.handle(events.OpenRequested(manager.shard.state, key, opened))
+            self._change(events.OpenRequested(manager.shard.state, key, opened))
             session = manager.shard.sessions[key]
         assert isinstance(session, SessionState)
         if not naming.is_meant(session, request):
@@ -321,7 +330,7 @@ class SessionService:
             _require_resident(shard, session)
         if not _is_repeat(session, request, digest):
             self._check_room(session, request)
-            rt.handle(events.Post(session, request.message_id, value, digest))
+            self._change(events.Post(session, request.message_id, value, digest))
 
     async def _answer(self, shard: Shard, session: SessionState, request: rq.Send) -> None:
         rt, history, number = self._rt, session.history, request.question
@@ -357,7 +366,7 @@ class SessionService:
                 await rt.executor.check_message(future.owner, asked.index, request.value)
                 checked = future
             else:
-                rt.handle(events.AnswerRequested(future, number, request.value, digest))
+                self._change(events.AnswerRequested(future, number, request.value, digest))
                 proposed = True
         if not is_same_message(first, digest):
             raise Conflict(f"{what} already has another answer, and only the first counts")
@@ -405,12 +414,12 @@ class SessionService:
         await self._settle_if_parked(shard, session)
         if through > (count := session.history.event_count):
             raise Conflict(f"session {session.name!r} has no event {through}: its last is {count}")
-        self._rt.handle(events.DropEventsRequested(session, through))
+        self._change(events.DropEventsRequested(session, through))
 
     async def _resume(self, shard: Shard, session: SessionState) -> None:
         await self._settle_if_parked(shard, session)
         if session.parked:
-            self._rt.handle(events.Unpark(session))
+            self._change(events.Unpark(session))
         await self._await_replay(shard, session)
 
     # Reading
