@@ -15,8 +15,8 @@ from stoker.bench.faults.privacy import CUTS
 from stoker.bench.faults.victims import find_victims
 from stoker.bench.planning.layout import PlannedFault
 from stoker.bench.planning.scenario import Fault
-from stoker.cluster.configuration.layout import LOOPBACK
 from stoker.cluster.machine.local import Launch, LocalCluster
+from stoker.net.ports import LOOPBACK
 
 
 class Processes(Protocol):

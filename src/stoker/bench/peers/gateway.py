@@ -9,8 +9,8 @@ from stoker.bench.peers.peer import Peer, RoutingHints
 from stoker.bench.planning.layout import lay_out, usable_cores
 from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.runs import RunRequest
-from stoker.cluster.configuration.layout import LOOPBACK
 from stoker.cluster.machine.local import LocalCluster
+from stoker.net.ports import LOOPBACK
 
 
 class Gateway(Peer):

@@ -15,9 +15,10 @@ import aiohttp
 
 from stoker.bench.kit import MODEL_POOL
 from stoker.bench.peers.peer import Peer, RoutingHints
-from stoker.cluster.configuration.layout import LOOPBACK, free_port
+from stoker.cluster.configuration.layout import free_port
 from stoker.cluster.machine.processes import ChildProcess
 from stoker.errors import ConfigError, Unavailable
+from stoker.net.ports import LOOPBACK
 from stoker.standins.routes import MODEL
 from stoker.standins.spec import ModelSpec
 

@@ -1,6 +1,5 @@
 """Lays a cluster out on one machine: names, roles and free ports."""
 
-import socket
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -14,17 +13,9 @@ from stoker.config import (
     NodeConfig,
     Role,
 )
+from stoker.net.ports import LOOPBACK, PortPool
 
-LOOPBACK = "127.0.0.1"
-
-
-def free_port() -> int:
-    """A port that the kernel gives nobody else for a minute, since it is left in TIME_WAIT."""
-    with socket.create_server((LOOPBACK, 0)) as server:
-        address = server.getsockname()
-        with socket.create_connection(address):
-            server.accept()[0].close()
-        return int(address[1])
+free_port = PortPool().take
 
 
 def plan(

@@ -24,7 +24,7 @@ from stoker.cluster.configuration.configfile import (
     parse_config,
     write_config,
 )
-from stoker.cluster.configuration.layout import LOOPBACK, plan
+from stoker.cluster.configuration.layout import plan
 from stoker.cluster.configuration.starter import SANDBOX_SLOTS, deal, model_name
 from stoker.cluster.configuration.tomlfile import naming, read_toml
 from stoker.cluster.configuration.validation import validate
@@ -49,6 +49,7 @@ from stoker.config import (
 from stoker.engines import open_engine
 from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
+from stoker.net.ports import LOOPBACK
 from stoker.standins.server import FleetSpec, Served, serving
 
 Say = Callable[[str], None]
