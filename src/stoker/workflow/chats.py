@@ -40,7 +40,9 @@ from stoker.workflow.messages import (
 )
 from stoker.workflow.prompts import NamedMessage, Prompt
 from stoker.workflow.replay.futures import Future, Work, fingerprint
+from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun, current
+from stoker.workflow.rules import EXACT_RULES, current_rules
 
 T = TypeVar("T")
 
@@ -134,7 +136,7 @@ class Model:
 class _Log:
     """A chat's messages. Those past `count` belong to a call that has not settled."""
 
-    __slots__ = ("count", "marks", "named", "state")
+    __slots__ = ("count", "marks", "named", "source", "state", "unread")
 
     def __init__(self, state: ChatState) -> None:
         self.state = state
@@ -143,6 +145,10 @@ class _Log:
         """The messages that are prompts, by position."""
         self.marks: array[int] | None = None
         """Like the transcript's digests, but with each prompt's mark. None until there is one."""
+        self.source: _Log | None = None
+        """What it is a copy of, until that has settled its calls and handed over its messages."""
+        self.unread: list[Future[Any]] = []
+        """Receives that were added. A call or the agent reads them by reading the chat."""
 
     def __del__(self) -> None:
         # The run keeps the state until it ends, but nothing can read these messages again.
@@ -154,6 +160,10 @@ class _Log:
         if transcript.messages and not transcript.messages[0]:
             run.abandon_step(MessagesDropped())
         return transcript
+
+    def mark_read(self) -> None:
+        while self.unread:
+            mark_read(self.unread.pop())
 
     def extend(self, messages: list[bytes]) -> None:
         transcript = self.state.transcript
@@ -198,6 +208,10 @@ class _Ask(Work):
         if not transcript.messages:
             raise BadRequest("the chat has no messages to answer")
         self.drafts = []
+        if self.log.unread:
+            self.log.unread = [each for each in self.log.unread if each._holds_unread()]
+            for each in self.log.unread:
+                each._pass_to(self)
         digests = self.log.marks or transcript.digests
         call.fingerprint = fingerprint(_MODEL, call.name, self.marked, digests[-1])
 
@@ -215,6 +229,8 @@ class _Ask(Work):
             if (timing := entry.timing) is not None:
                 cached, made = max(timing.cached_tokens, 0), max(timing.output_tokens, 0)
                 reply.usage = TokenUsage(timing.prompt_tokens, cached, made)
+                if current_rules() >= EXACT_RULES:
+                    read = partial(read, usage=shallow_copy(reply.usage))
             return reply, outcome(data, read, mutable=True) if is_checked() else data
         said = _SAID.decode(entry.value, "the reply")
         if is_checked() and not said.refusal and type(said.content) is list:
@@ -255,8 +271,11 @@ class _Ask(Work):
         self.log.keep(self.log.count)
 
 
-def _read_reply(message: bytes, finish_reason: str) -> Reply:
-    return Reply(Message(_MESSAGE.decode(message, "the reply")), finish_reason)
+def _read_reply(message: bytes, finish_reason: str, usage: TokenUsage | None = None) -> Reply:
+    reply = Reply(Message(_MESSAGE.decode(message, "the reply")), finish_reason)
+    if usage is not None:
+        reply.usage = shallow_copy(usage)
+    return reply
 
 
 class _Edit(Work):
@@ -275,12 +294,13 @@ def _response_format(codec: Codec) -> dict[str, Any]:
     return {"type": "json_schema", "json_schema": {"name": "reply", "schema": codec.schema()}}
 
 
-def _add(log: _Log, drafts: list[Draft], values: list[bytes]) -> None:
+def _add(log: _Log, drafts: list[Draft], given: list[Future[Any]], values: list[bytes]) -> None:
     log.extend(finish(drafts, values))
+    log.unread += (each for each in given if each._holds_unread())
     log.count = len(log.state.transcript)
 
 
-def _pack(model: Model, log: _Log, run: WorkflowRun, values: list[bytes]) -> bytes:
+def _pack(model: Model, log: _Log, run: WorkflowRun) -> bytes:
     messages: list[Any] = [message.decode() for message in log.read(run).messages]
     for at, named in log.named.items():
         messages[at] = named.packed()
@@ -294,7 +314,18 @@ def _pack(model: Model, log: _Log, run: WorkflowRun, values: list[bytes]) -> byt
     return outcome(data, read, mutable=False)
 
 
+def _pack_for_copy(copy: _Log, model: Model, log: _Log, run: WorkflowRun, _: Any) -> bytes:
+    copy.unread += log.unread
+    return _pack(model, log, run)
+
+
+def _pack_for_agent(model: Model, log: _Log, run: WorkflowRun, _: Any) -> bytes:
+    log.mark_read()
+    return _pack(model, log, run)
+
+
 def _unpack(log: _Log, run: WorkflowRun, values: list[bytes]) -> None:
+    log.source = None
     _refill(log, run, msgspec.json.decode(values[0], type=_Packed))
 
 
@@ -338,7 +369,9 @@ class _Addition:
             return False
         if not self.edit.done():
             return True
-        if self.edit._exception is None or any(each.cancelled() for each in self._sources):
+        if self.edit._exception is None:
+            return False
+        if current_rules() < EXACT_RULES and any(each.cancelled() for each in self._sources):
             return False
         return sum(map(_looks_at, (self.edit, *self.barriers))) == self._known
 
@@ -349,6 +382,13 @@ class _Addition:
         if not any(each._log_traceback for each in self._sources):
             self.edit._log_traceback = False
         return True
+
+    def seen_through(self, edit: Future[Any]) -> _Addition:
+        """The same `add` for a copy of the chat. `edit` fails with it, and has its own looks."""
+        edit._consumers = []  # Only the original can be an unhandled failure.
+        same = _Addition(edit, self._sources, self.place)
+        same.least = self.least
+        return same
 
     def behind(self, barrier: Future[Any], count: int) -> _Addition:
         """Copies of a chat share their additions, so this one stays as it is."""
@@ -451,14 +491,14 @@ class Chat(Owned):
         holes: list[Future[Any]] = []
         drafts = draft(parts, holes)
         if not holes and not self._call_queue:
-            _add(self._log, drafts, [])
+            _add(self._log, drafts, [], [])
         elif is_checked():
             log = self._log
             place = self._edit(lambda _: b"%d" % log.count, [])
-            edit = self._edit(partial(_add, log, drafts), holes)
+            edit = self._edit(partial(_add, log, drafts, holes), holes)
             self._additions.append(_Addition(edit, holes, place))
         else:
-            self._added = self._edit(partial(_add, self._log, drafts), holes)
+            self._added = self._edit(partial(_add, self._log, drafts, holes), holes)
 
     def truncate(self, count: int) -> None:
         """Keep only the first `count` messages."""
@@ -477,9 +517,13 @@ class Chat(Owned):
 
     def history(self) -> list[Message]:
         """The messages so far, without those of calls that have not settled."""
-        messages = self._log.read(self._run).messages[: self._log.count]
+        log = self._log
+        while log.source is not None:
+            log = log.source
+        messages = log.read(self._run).messages[: log.count]
+        log.mark_read()
         history = [Message(msgspec.json.decode(message)) for message in messages]
-        for at, named in self._log.named.items():
+        for at, named in log.named.items():
             if at < len(history):
                 history[at]["content"] = named.fields["content"]
         return history
@@ -490,10 +534,20 @@ class Chat(Owned):
         if not self._call_queue and self._added is None and not self._needed_edits():
             self._log.read(self._run)
             copy._log.begin_as(self._log, self._log.count)
+            copy._log.unread += self._log.unread
             return copy
-        packed = self._edit(partial(_pack, self._model, self._log, self._run), [])
+        if exact := self._run.rules >= EXACT_RULES:
+            copy._log.source = self._log
+        packed = self._edit(
+            partial(_pack_for_copy, copy._log, self._model, self._log, self._run), []
+        )
         copy._added = copy._edit(partial(_unpack, copy._log, self._run), [packed])
         copy._additions = [each for each in self._additions if each.matters()]
+        if exact:
+            copy._additions = [
+                each.seen_through(copy._edit(lambda _: None, [each.needed]))
+                for each in copy._additions
+            ]
         return copy
 
     def _has_its_prompts_in(self, prompts: Mapping[str, Prompt]) -> bool:
@@ -503,7 +557,8 @@ class Chat(Owned):
             return False
 
     def _as_argument(self) -> Future[Any]:
-        return self._edit(partial(_pack, self._model, self._log, self._run), self._needed_edits())
+        pack = partial(_pack_for_agent, self._model, self._log, self._run)
+        return self._edit(pack, self._needed_edits())
 
     @classmethod
     def _from_plain(cls, plain: Any) -> Chat:

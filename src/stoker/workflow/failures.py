@@ -42,6 +42,8 @@ class Raised(Failure, omit_defaults=True):
 
     classes: tuple[str, ...] = ()
     """The full names of the exception's class and of its bases. Stoker's own failures have none."""
+    in_clean_up: bool = False
+    """It is a child agent's, and came after that had been cancelled."""
 
 
 def call_failed(call: str, failure: Raised) -> CallFailed:

@@ -21,6 +21,7 @@ from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
 from stoker.workflow.keeping import SAVE
 from stoker.workflow.replay.futures import Future, Work, fingerprint
+from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun, current
 
 R = TypeVar("R")
@@ -78,6 +79,8 @@ class _Invocation(Work):
         if call.object is not None:
             seed = call.object.number + 1
             call.lent = self.target._id if self.target._is_lent else None
+            for given in self.target._unread:
+                given._pass_to(self)
         call.fingerprint = fingerprint(call.kind, call.name, call.args, seed)
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
@@ -120,6 +123,8 @@ class _Loan(Work):
 
     def prepare(self, values: list[bytes]) -> tuple[None, bytes]:
         self.target._is_lent = True
+        for given in self.target._unread:
+            mark_read(given)
         return None, msgspec.json.encode((self.target._id, self.target._state.init_args.decode()))
 
 
@@ -233,7 +238,10 @@ class BoundTool(Generic[R]):
 class StatefulObject(Owned):
     """What an agent holds in place of an object that lives on a sandbox."""
 
-    __slots__ = ("_built", "_call_queue", "_id", "_is_lent", "_methods", "_name", "_run", "_state")
+    __slots__ = (
+        "_built", "_call_queue", "_id", "_is_lent", "_methods", "_name", "_run", "_state",
+        "_unread",
+    )  # fmt: skip
 
     def __init__(
         self,
@@ -249,6 +257,8 @@ class StatefulObject(Owned):
         """As in `Call.lent`."""
         self._call_queue: list[Work] = []
         self._built: Future[Any] | None = None
+        self._unread = [each for each in holes if each._holds_unread()]
+        """The receives among its constructor's arguments, which only a method's call reads."""
         if holes:
             call = Call(-1, CallKind.METHOD, name, args, 0, 0.0, object=self._state)
             self._built = run.pending.submit(_Construction(call, holes, None))

@@ -55,7 +55,7 @@ from stoker.workflow.encoding.writing import (
     refuse_iterators,
 )
 from stoker.workflow.encoding.zones import read_with_zones
-from stoker.workflow.rules import CONTRACT_RULES, current_rules, refuse
+from stoker.workflow.rules import CONTRACT_RULES, EXACT_RULES, current_rules, refuse
 
 _IMMUTABLE = SIMPLE | {float, bytes}
 _LITERAL = Note(literal=True)
@@ -353,7 +353,10 @@ class CheckedCodec:
         if type(value) in SIMPLE and self.kind in (type(value), Any) and data[:1] != b"{":
             return value, data
         mutable = type(value) not in _IMMUTABLE and not self._reader.has_owned
-        return value, outcome(data, partial(self.decode, exact, what, sealed=True), mutable)
+        held = outcome(data, partial(self.decode, exact, what, sealed=True), mutable)
+        if self._reader.has_owned and current_rules() >= EXACT_RULES:
+            held.copy, held.mutable = partial(self.decode, exact, what), True
+        return value, held
 
     def receive(self, message: bytes, what: str) -> tuple[Any, bytes]:
         """A client's message, and what its future holds."""

@@ -20,7 +20,9 @@ class FutureJson(bytes):
     """A future's JSON, with the means to read it again. Any other bytes are read as plain JSON."""
 
     read: Callable[[], Any]
-    """A new copy of the value."""
+    """A new copy of the value, to pass on to a call."""
+    copy: Callable[[], Any]
+    """A new copy for the agent, which can use any chat in it."""
     mutable: bool
     """Each reader needs a copy of its own."""
     shared: dict[Hashable, Any] | None = None
@@ -29,7 +31,7 @@ class FutureJson(bytes):
 
 def outcome(data: bytes, read: Callable[[], Any], mutable: bool) -> FutureJson:
     made = FutureJson(data)
-    made.read, made.mutable = read, mutable
+    made.read, made.copy, made.mutable = read, read, mutable
     return made
 
 

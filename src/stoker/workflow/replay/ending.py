@@ -9,20 +9,21 @@ from __future__ import annotations
 
 import asyncio
 import logging
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import msgspec
 
 from stoker.errors import StokerError
 from stoker.protocol.outcomes import OutcomeStatus
-from stoker.workflow.calls import FROM_THE_USER, Parked
+from stoker.workflow.calls import FROM_THE_USER, CallKind, Parked
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.failures import describe
-from stoker.workflow.replay.futures import Future, Work
+from stoker.workflow.replay.futures import Future, Work, is_done
 from stoker.workflow.replay.hosted import HostedLoop
 from stoker.workflow.replay.loop import NumberedTask
-from stoker.workflow.rules import CONTRACT_RULES, refuse
+from stoker.workflow.replay.waiters import release
+from stoker.workflow.rules import CONTRACT_RULES, EXACT_RULES, refuse
 
 _log = logging.getLogger("stoker.workflow")
 
@@ -36,12 +37,17 @@ _STUCK_CLEAN_UP = (
     "a clean-up waits for something that can never happen. Once the agent's function has ended, "
     "its other tasks are cancelled together and no receive is served, so finish such work first"
 )
+_NO_ARGUMENT = (
+    "stoker.restart was given a future that was cancelled, or a receive that had no message yet. "
+    "Await it before the restart"
+)
 
 
 class Ending:
     __slots__ = (
-        "_callback_error", "_closer", "_forced", "_holes", "_run", "_spared", "_value",
-        "asked_to_stop", "began_at", "main", "only_calls_left", "restarting", "status",
+        "_callback_error", "_closer", "_forced", "_holes", "_interrupted", "_questions", "_run",
+        "_spared", "_sweeping", "_value", "asked_to_stop", "began_at", "main", "only_calls_left",
+        "restarting", "status",
     )  # fmt: skip
 
     main: NumberedTask
@@ -62,6 +68,12 @@ class Ending:
         self._holes: Sequence[Future[Any]] = ()
         self._spared: Collection[int] = ()
         """The calls that go on although leftover tasks, which await them, are cancelled."""
+        self._sweeping = False
+        """Leftover tasks are being cancelled at this moment."""
+        self._interrupted: Collection[object] = ()
+        """The futures that those tasks were waiting for."""
+        self._questions: Sequence[Work] = ()
+        """The questions that stay open after a return, since their answers are needed."""
         self._callback_error: Exception | None = None
         self._closer: NumberedTask | None = None
         """The task that is closing a generator."""
@@ -114,7 +126,9 @@ class Ending:
     def _fail(self, error: BaseException) -> None:
         self._begin()
         failure, run = describe(error), self._run
-        if "." not in run.origin.agent and not run.replaying:  # Its message may hold users' data.
+        is_child = "." in run.origin.agent
+        failure.in_clean_up = is_child and self.asked_to_stop and run.rules >= EXACT_RULES
+        if not is_child and not run.replaying:  # Its message may hold users' data.
             session = run.origin.session
             _log.warning("session %s fails with %s: see `stoker show`", session, failure.kind)
         self._overrule(OutcomeStatus.FAILED, msgspec.json.encode(failure))
@@ -126,6 +140,8 @@ class Ending:
             return self.status, self._value
         try:
             for hole in self._holes:
+                if hole.cancelled() and self._run.rules >= EXACT_RULES:
+                    raise StokerError(_NO_ARGUMENT)
                 hole.result()
             values = [hole._data for hole in self._holes]
             return self.status, fill(self._value, values, what)
@@ -153,7 +169,9 @@ class Ending:
             else:
                 self._break_deadlock()
         elif self.only_calls_left:
-            return False
+            if all(map(self._is_needed, self._questions)):
+                return False
+            self._cancel_calls()
         elif (closer := run.close_generator()) is not None:
             self._closer = closer
         else:
@@ -163,7 +181,9 @@ class Ending:
     def _fail_if_due(self) -> bool:
         pending = self._run.pending
         over = self.only_calls_left and not pending.open
-        error = self._callback_error or pending.unhandled.take(pending.is_resting(), over)
+        error: BaseException | None = self._callback_error
+        if error is None and not (self._run.rules >= EXACT_RULES and self._is_stopping()):
+            error = pending.unhandled.take(pending.is_resting(), over)
         self._callback_error = None
         if error is None or not (self.status is None or self.has_returned):
             return False
@@ -171,6 +191,9 @@ class Ending:
             self.main.cancel()
         self._fail(error)
         return True
+
+    def _is_stopping(self) -> bool:
+        return self.asked_to_stop and self.status is None and self.main.is_being_cancelled()
 
     def _is_stuck(self) -> bool:
         """Only started calls count: one that waits for a receive that is not served never will."""
@@ -215,14 +238,27 @@ class Ending:
                 for index, work in calls.items()
                 if work.maker not in makers and work.call.kind not in FROM_THE_USER
             }
+        self._interrupted = {task._fut_waiter for task in leftovers} - {None}  # type: ignore[attr-defined]
+        self._sweeping = True
         for task in leftovers:
             task.cancel_as_leftover()
+        self._sweeping = False
         if not self.has_returned:  # These have had no effect, so no clean-up needs them.
             for work in [work for work in calls.values() if work.started < 0][::-1]:
                 work.future.cancel()
 
+    def shields(self, work: Work, wait_for: Mapping[str, Any]) -> bool:
+        """Whether a call goes on, since this cancel is only Stoker's own, which a leftover task
+        passes on. Any other cancel is the agent's."""
+        if not self.has_returned or work.call.index not in self._spared:
+            return False
+        if wait_for.get("waiter") in self._interrupted:
+            release(wait_for)
+            return True
+        return self._sweeping
+
     def spare(self, work: Work) -> bool:
-        """Whether a call whose future has just been cancelled runs to its end all the same."""
+        """Before `EXACT_RULES`: whether a call whose future has just been cancelled runs on."""
         if work.call.index not in self._spared or not self.has_returned:
             return False
         old = work.future
@@ -231,18 +267,35 @@ class Ending:
         return True
 
     def _cancel_calls(self) -> None:
-        """After a return, calls run to their end. A wait for a person or a timer does not."""
+        """After a return, calls run to their end. A wait for a person or a timer does not,
+        unless it is for an answer that a call or the restart needs."""
         run, self.only_calls_left = self._run, True
         run.cancel_receives()
+        self._questions = questions = list[Work]()
+        keeps = self.has_returned and run.rules >= EXACT_RULES
         for work in reversed(list(run.pending.open.values())):
-            if not self.has_returned or work.call.kind in FROM_THE_USER:
+            if keeps and work.call.kind is CallKind.QUESTION and self._is_needed(work):
+                questions.append(work)
+            elif not self.has_returned or work.call.kind in FROM_THE_USER:
                 work.future.cancel()
         run.cancel_timers()
+
+    def _is_needed(self, question: Work) -> bool:
+        """Whether a call or the restart waits for its answer, perhaps by way of a chat."""
+        reached, seen = [question], {question}
+        for work in reached:
+            if is_done(work.future):
+                continue
+            if work.future in self._holes or not (work.local or work.call.kind in FROM_THE_USER):
+                return True
+            reached += (each for each in work.dependents or () if each not in seen)
+            seen.update(work.dependents or ())
+        return False
 
     def forget(self) -> None:
         """Leave no cycle."""
         self._closer = self._callback_error = None
-        self._holes = ()
+        self._holes = self._questions = self._interrupted = ()
         del self._run
         if hasattr(self, "main"):
             del self.main

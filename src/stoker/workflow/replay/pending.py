@@ -5,6 +5,7 @@ Everything here follows from the agent's code and its journal, so replay repeats
 
 from __future__ import annotations
 
+import asyncio
 from asyncio import current_task
 from typing import Any
 
@@ -12,14 +13,14 @@ import msgspec
 
 from stoker.errors import BadRequest, StokerError, TooLarge
 from stoker.limits import PENDING_CALLS_MAX
-from stoker.protocol.outcomes import OK, Entry
+from stoker.protocol.outcomes import OK, Entry, OutcomeStatus
 from stoker.workflow.calls import FROM_THE_USER, Call, CallKind
 from stoker.workflow.failures import CallFailed, Raised, also_original, call_failed, twin
 from stoker.workflow.replay.futures import Future, Work, is_done
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.timings import shown_timing
 from stoker.workflow.replay.unhandled import Unhandled
-from stoker.workflow.rules import CONTRACT_RULES
+from stoker.workflow.rules import CONTRACT_RULES, EXACT_RULES
 
 _FAILURE = msgspec.json.Decoder(Raised)
 _EMIT, _QUESTION = CallKind.EMIT, CallKind.QUESTION
@@ -30,7 +31,7 @@ _MADE_TOO_LATE = -(1 << 62)
 class PendingCalls:
     __slots__ = (
         "_advancing", "_fresh", "_loop", "_queue", "cancels", "cause", "errors", "fed", "frozen",
-        "next_index", "open", "unhandled",
+        "next_index", "open", "unhandled", "withdrawals",
     )  # fmt: skip
 
     def __init__(self, loop: AgentLoop, first_index: int) -> None:
@@ -39,6 +40,8 @@ class PendingCalls:
         self.open: dict[int, Work] = {}
         """The unsettled calls by index, oldest first."""
         self.cancels: list[int] = []
+        self.withdrawals = 0
+        """How many open calls have been cancelled, and only wait for the host to confirm it."""
         self.cause: tuple[int, ...] = ()
         """The index of the entry being fed."""
         self.fed = 0
@@ -79,7 +82,7 @@ class PendingCalls:
         self._make_future(work)
 
     def _number(self, work: Work, unsettled: int) -> None:
-        if unsettled >= PENDING_CALLS_MAX:
+        if unsettled - self.withdrawals >= PENDING_CALLS_MAX:
             raise TooLarge(
                 f"an agent can have {PENDING_CALLS_MAX:,} unsettled calls "
                 "(PENDING_CALLS_MAX): await some first"
@@ -128,7 +131,7 @@ class PendingCalls:
                     continue
                 if work.waiting < 0:
                     self._inherit_failure(work)
-                elif work.waiting == 0 and (work.call_queue is None or work.call_queue[0] is work):
+                elif work.waiting == 0 and _is_next(work):
                     self._start(work)
         finally:
             self._queue.clear()
@@ -140,6 +143,8 @@ class PendingCalls:
         try:
             outcome = work.prepare([needed._data for needed in work.holes] if work.holes else [])
         except StokerError as error:
+            if self._loop.rules >= EXACT_RULES:
+                work.waiting = -1  # It has taken nothing from its dependencies.
             self._fail(work, CallFailed(call.name, type(error).__name__, str(error)))
             return
         if outcome is not None:
@@ -171,8 +176,12 @@ class PendingCalls:
         future.timing = timing = entry.timing
         if self._loop.rules < CONTRACT_RULES and timing is not None:
             future.timing = shown_timing(timing, self._loop.rules)
+        if work.withdrawn >= 0 and not (is_done(future) or _is_failed_clean_up(entry)):
+            asyncio.Future.cancel(future, future._cancel_message)
+            self._tell_dependents(work, succeeded=False)
         if is_done(future):
-            work.abandon(entry)
+            if not _has_left_its_chat(work):
+                work.abandon(entry)
             self._settle(work)
         elif entry.status is OK:
             try:
@@ -195,13 +204,30 @@ class PendingCalls:
         """Cancel a call whose future has just been cancelled."""
         self._tell_dependents(work, succeeded=False)
         if 0 <= work.started < self.fed:
-            self.cancels.append(work.call.index)
+            self._withdraw(work)
+            if _has_left_its_chat(work) and work.call_queue is not None:
+                work.abandon(None)
+                self._queue += work.call_queue[1:2]
         else:
             if work.started >= 0:
                 work.abandon(None)
             work.waiting = -1  # It has taken nothing from its dependencies.
             self._settle(work)
         self._advance()
+
+    def stop_child(self, work: Work) -> bool:
+        """Cancel a running child agent, if this is one. Like a task, it is done when it ends."""
+        if self.frozen or work.call.kind is not CallKind.AGENT or not 0 <= work.started < self.fed:
+            return False
+        if work.withdrawn < self.fed:
+            self._withdraw(work)
+        return True
+
+    def _withdraw(self, work: Work) -> None:
+        self.cancels.append(work.call.index)
+        if self._loop.rules >= EXACT_RULES:
+            self.withdrawals += work.withdrawn < 0
+            work.withdrawn = self.fed
 
     def succeed(self, work: Work, value: Any, data: bytes) -> None:
         """Settle a reserved call."""
@@ -259,6 +285,7 @@ class PendingCalls:
         work.settled, work.holes, work.future._work = True, (), None
         if self.open.get(work.call.index) is work:  # A receive's number is its fetch's too.
             del self.open[work.call.index]
+            self.withdrawals -= work.withdrawn >= 0
         if work.call_queue is not None:
             self._leave_call_queue(work)
 
@@ -269,7 +296,7 @@ class PendingCalls:
             call_queue.pop()
         else:
             call_queue.remove(work)
-            self._queue.append(call_queue[0])
+            self._queue += call_queue[: 1 + _has_left_its_chat(call_queue[0])]
 
     def forget(self) -> None:
         """Drop everything, leaving no cycle. It is frozen, so this only unlinks."""
@@ -286,3 +313,18 @@ class PendingCalls:
         self._fresh.clear()
         self.unhandled.clear()
         del self._loop
+
+
+def _has_left_its_chat(work: Work) -> bool:
+    """A cancelled model call holds up only the chat's next call, and none of the edits before."""
+    return work.withdrawn >= 0 and work.call.kind is CallKind.MODEL
+
+
+def _is_next(work: Work) -> bool:
+    if (queue := work.call_queue) is None or queue[0] is work:
+        return True
+    return work.local and _has_left_its_chat(queue[0]) and queue[1] is work
+
+
+def _is_failed_clean_up(entry: Entry) -> bool:
+    return entry.status is OutcomeStatus.FAILED and _FAILURE.decode(entry.value).in_clean_up

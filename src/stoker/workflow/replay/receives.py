@@ -13,6 +13,7 @@ from typing import Any, Protocol
 from stoker.workflow.calls import Call, CallKind
 from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.replay.futures import Future, Work, fingerprint, is_done
+from stoker.workflow.replay.loop import is_a_glance
 
 
 class _Inbox(Protocol):
@@ -51,9 +52,12 @@ class ReceiveFuture(Future[Any]):
         return super()._awaited_result()
 
     def exception(self) -> BaseException | None:
-        if (error := super().exception()) is not None and self._receive is not None:
-            self._receive.inbox.close(self._receive)
+        if (error := super().exception()) is not None and not is_a_glance(self):
+            mark_read(self)
         return error
+
+    def _holds_unread(self) -> bool:
+        return self._receive is not None
 
     def done(self) -> bool:
         if (done := is_done(self)) and self._receive is not None:
@@ -89,6 +93,12 @@ class ReceiveFuture(Future[Any]):
         return int(self.cancelled())
 
 
+def mark_read(future: Future[Any]) -> None:
+    """The agent's code has had this future's outcome by another way than its `result`."""
+    if isinstance(future, ReceiveFuture) and future._receive is not None:
+        future._receive.inbox.close(future._receive)
+
+
 class Receive(Work):
     """One use of `stoker.receive`. The inbox settles it, and the host never hears of it."""
 
@@ -110,6 +120,10 @@ class Receive(Work):
     def started_a_call(self, before: float = inf) -> bool:
         """With `before`, only a call that started in an earlier step counts. Until its step is
         over, a call is not with the host, and can still be cancelled without a trace."""
+        return any(work.waiting >= 0 and 0 <= work.started < before for work in self.consumers)
+
+    def is_taken(self, before: float = inf) -> bool:
+        """As `started_a_call`, but a chat or an object that keeps it for a call counts too."""
         return any(
             work.waiting >= 0 and (0 <= work.started < before or work.settled)
             for work in self.consumers
