@@ -4,12 +4,14 @@ import asyncio
 import gc
 import inspect
 import os
+import traceback
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from hypothesis import HealthCheck, settings
 
+from stoker.containment import LOG_MARK, InternalErrors
 from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
 from tests.invariants import check_hosts_invariants
@@ -40,6 +42,27 @@ def own_heap():
 @pytest.fixture(autouse=True)
 def hosts_check_their_invariants(monkeypatch):
     check_hosts_invariants(monkeypatch.setattr)
+
+
+@pytest.fixture(autouse=True)
+def internal_errors(request, monkeypatch):
+    """A node survives an error in its own code, but the test fails, whether the node ran in this
+    process or left a log. A test that plants an error takes it out of this list."""
+    errors, report = [], InternalErrors.report
+    folder = request.getfixturevalue("tmp_path") if "tmp_path" in request.fixturenames else None
+
+    def noting(self, *args):
+        errors.append(traceback.format_exc())
+        return report(self, *args)
+
+    monkeypatch.setattr(InternalErrors, "report", noting)
+    yield errors
+    for parent, _, names in os.walk(folder) if folder else ():
+        for path in (Path(parent, name) for name in names if name.endswith(".log")):
+            with suppress(OSError):
+                if path.is_file() and LOG_MARK in (text := path.read_text(errors="replace")):
+                    errors.append(text[text.index(LOG_MARK) :][:3000])
+    assert not errors, errors[0]
 
 
 @pytest.hookimpl(wrapper=True)

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from stoker.config import ClusterConfig, LedgerConfig, NodeConfig
+from stoker.containment import InternalErrors
 from stoker.ledger.interface import Ledger
 from stoker.net.interface import Endpoint
 from stoker.policy.interface import Policy, Setting
@@ -55,9 +56,12 @@ class NodeContext:
     vetting: ChangeChecks = field(default_factory=ChangeChecks)
     tenants: Tenants = field(init=False)
     """As they are now. `cluster` has only the file's."""
+    errors: InternalErrors = field(init=False)
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "tenants", Tenants(self.cluster.tenants))
+        errors = InternalErrors(self.node.name, self.counters, self.warnings)
+        object.__setattr__(self, "errors", errors)
 
     @property
     def tick_s(self) -> float:

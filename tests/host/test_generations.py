@@ -5,8 +5,6 @@ import asyncio
 import pytest
 
 from stoker.errors import GenerationRequired, Gone, NotFound, Refused, Unavailable
-from stoker.host.core import invariants
-from stoker.host.core.machine import HostCore
 from stoker.host.core.sessions import SessionHandler
 from stoker.host.serving.admission import AdmissionControl
 from stoker.host.serving.service import SessionService, ShardMoved
@@ -132,10 +130,11 @@ async def test_an_alarm_that_has_rung_leaves_the_next_session_alone(c):
 
 @pytest.mark.parametrize("method", ["advance", "wake"])
 @simulated(**ONE)
-async def test_a_session_that_breaks_an_invariant_is_parked_alone(c, monkeypatch, method):
+async def test_a_session_that_breaks_an_invariant_is_parked_alone(
+    c, monkeypatch, internal_errors, method
+):
     broken, other = [await c.user.open("mirror", {}, id=id) for id in ("broken", "other")]
     sound = getattr(SessionHandler, method)
-    monkeypatch.setattr(HostCore, "check_invariants", lambda core: invariants.check(core.state))
 
     def breaking(self, session, *args, **kwargs):
         assert session.id != "broken" or session.parked
@@ -148,6 +147,8 @@ async def test_a_session_that_breaks_an_invariant_is_parked_alone(c, monkeypatch
         await crash_hosts(c)  # Its next owner meets the same bug.
         assert await turn(other, "after") == "after"
         await reach_state(broken, "parked")
+    assert internal_errors and all("in breaking" in each for each in internal_errors)
+    internal_errors.clear()
     await broken.resume()
     assert (await broken.next_event()).value == "kept"
 

@@ -9,6 +9,7 @@ from stoker.control.election import HEARTBEAT_S, TERM_KEY, Candidate, Term, supe
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
 from stoker.membership import EnrolledNode, Membership
+from stoker.policy.failsafe import FailsafePlanner
 from stoker.policy.interface import Planner
 from stoker.protocol import stored
 from stoker.protocol.messages import Message
@@ -101,7 +102,7 @@ class GlobalNode:
         assert term is not None
         ctx.counters["elections"] += 1
         log.info("acting as the global controller", extra={"election": term.election})
-        planner = ctx.policy.planner(ctx.setting)
+        planner = FailsafePlanner(ctx.policy, ctx.setting, ctx.errors)
         while self.acting and (current := self._candidate.term) is not None:
             deposed = overview.published and overview.published.election > current.election
             if not deposed and overview.summaries(self._now()):

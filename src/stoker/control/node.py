@@ -13,6 +13,7 @@ from stoker.control.executors import ModelServer, NodeSandboxes
 from stoker.control.switchboard import Switchboard
 from stoker.membership import EnrolledNode, Membership
 from stoker.net.frames import PIECE_BYTES
+from stoker.policy import failsafe
 from stoker.protocol.grace import Contact
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result
@@ -52,7 +53,7 @@ class InstanceNode:
             ctx.node.name,
             ctx.incarnation,
             ctx.cluster.shards,
-            lambda instance: ctx.policy.scheduler(instance, ctx.setting),
+            lambda instance: failsafe.scheduler(ctx.policy, instance, ctx.setting, ctx.errors),
             ctx.counters,
         )
         self._added = open_engine and AddedEngines(

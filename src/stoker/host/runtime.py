@@ -9,10 +9,11 @@ from math import inf
 from typing import Any
 
 from stoker.context import NodeContext
+from stoker.errors import Unavailable
 from stoker.host.core import effects, events
 from stoker.host.core.effects import Append, SendToNode
 from stoker.host.core.fleet import FleetHealth
-from stoker.host.core.machine import HostCore
+from stoker.host.core.machine import BROKEN, HostCore
 from stoker.host.core.state import UNJUDGED_BYTES_MAX, HostState, SessionState, ShardState
 from stoker.host.execution.executor import WorkerSpec, open_executor
 from stoker.host.execution.interface import (
@@ -27,12 +28,18 @@ from stoker.host.execution.interface import (
 from stoker.host.shards.shard import Shard
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Item
+from stoker.policy import failsafe
 from stoker.protocol.direct import private_shard
 from stoker.protocol.requests import Span
 from stoker.protocol.steps import Done
 from stoker.workflow.calls import Program
 
 _FLUSH = events.Flush()
+_REQUESTS = (
+    events.Post, events.AnswerRequested, events.CancelRequested, events.CloseRequested,
+    events.Unpark, events.DropEventsRequested,
+)  # fmt: skip
+"""No client may be told that one of these was done, if the core has failed to handle it."""
 
 
 @dataclass(slots=True, eq=False)
@@ -59,13 +66,13 @@ class Runtime:
         self.send = ctx.endpoint.send
         self.clock = asyncio.get_running_loop()
         self.now = self.clock.time
-        self.policy = ctx.policy.dispatcher(ctx.setting)
+        self.policy = failsafe.dispatcher(ctx.policy, ctx.setting, ctx.errors)
         self.fleet = FleetHealth(self.policy)
         self.state = HostState(
             ctx.cluster, list(programs), self.policy, self.fleet, ctx.rng, ctx.counters
         )
         """For reading. Only the core changes it."""
-        self.state.tenants = ctx.tenants
+        self.state.tenants, self.state.errors = ctx.tenants, ctx.errors
         self.executor: Executor = open_executor(programs, self._on_agent, ctx.counters, workers)
         self.shards: dict[int, Shard] = {}
         self.on_turn_finished: Callable[[SessionState, list[Span], float], None] | None = None
@@ -110,6 +117,8 @@ class Runtime:
         if type(event) is Done or self._unjudged_bytes >= UNJUDGED_BYTES_MAX:
             self._unjudged_bytes = 0
             self.judge_space()
+        if self._core.failed is event and type(event) in _REQUESTS:
+            raise Unavailable(BROKEN)
 
     def wall_of(self, session: SessionState) -> float:
         return session.wall(self.now(), self.wall())

@@ -244,3 +244,5 @@ class Directive(Struct):
     pools: dict[str, PoolPlan] = {}
     tables: dict[str, Table] = {}
     """The tables by kind of session. Each directive renews only some."""
+    warning: str = ""
+    """The global controller's own, which hosts show to the operator."""

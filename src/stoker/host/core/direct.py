@@ -88,11 +88,16 @@ class DirectSteps:
         result = step.result
         if result.cache_shared:  # This would tell one tenant what another has asked.
             result.timing = replace(result.timing, cached_tokens=-1)
-        step.session.shard.unbilled.count(step.session.tenant, step.pool, result.timing)
+        if pool := self._state.billed_pool(step):
+            step.session.shard.unbilled.count(step.session.tenant, pool, result.timing)
         self._end(caller, result)
 
     def leave(self, event: CallerLeft) -> None:
         self._end(event.caller, None)
+
+    def fail(self, caller: DirectCaller, message: str) -> None:
+        """Another host may be able to serve it."""
+        self._end(caller, failed("Unavailable", message))
 
     def tick(self) -> None:
         now = self._state.now
@@ -106,7 +111,7 @@ class DirectSteps:
                 self._unserved_s[caller] += CHECK_S
             else:
                 message = f"this host has reached no server of the model for {UNSERVED_S:g} s"
-                self._end(caller, failed("Unavailable", message))
+                self.fail(caller, message)
 
     def _is_served(self, step: StepState) -> bool:
         server = self._state.fleet.servers.get(step.instance or "")

@@ -1,6 +1,7 @@
 """Shows ready steps to the policy, places them, and sends them to their controllers."""
 
 from collections import defaultdict
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -23,7 +24,7 @@ from stoker.host.core.state import (
     StepState,
 )
 from stoker.host.storage.records import Suspected
-from stoker.limits import MIB
+from stoker.limits import MIB, NAME_CHARS_MAX
 from stoker.protocol.outcomes import Suspicion, failed
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.protocol.steps import (
@@ -50,14 +51,17 @@ _DROP_BYTES = 4000
 
 
 class Dispatch:
-    def __init__(self, state: HostState, outbox: Outbox, proposals: Proposals) -> None:
+    def __init__(
+        self, state: HostState, outbox: Outbox, proposals: Proposals, guard: Callable[..., None]
+    ) -> None:
+        """`guard(session, work, *args)` does work whose failure must cost only that session."""
+        self._guard = guard
         self._state = state
         self._outbox = outbox
         self._proposals = proposals
         self._policy = state.policy
         self._servers = state.fleet.servers
         self._counters = state.counters
-        self._configured_pools = {i.pool for node in state.config.nodes for i in node.instances}
         self._attempts = 0
         self._short_s = SHORT_STEP_S / state.config.speed
         self._fresh: list[StepState] = []
@@ -85,7 +89,7 @@ class Dispatch:
         fresh, self._fresh = self._fresh, []
         for step in fresh:
             if step.phase is NEW and step.session.shard.owned:
-                self.announce(step)
+                self._guard(step.session, self.announce, step)
 
     def finish(self, step: StepState, drop: bool) -> None:
         """Its cancellation has committed, or its session is leaving this host."""
@@ -206,9 +210,9 @@ class Dispatch:
         return self._state.rng.choice(able) if able else None
 
     def refuse_unknown_pool(self, step: StepState) -> bool:
-        if step.pool in self._state.fleet.pools or step.pool in self._configured_pools:
+        if self._state.knows_pool(step.pool):
             return False
-        message = f"this cluster has no instance in the pool {step.pool!r}"
+        message = f"this cluster has no instance in the pool {step.pool[:NAME_CHARS_MAX]!r}"
         self._proposals.resolve(step, failed("NoSuchPool", message))
         return True
 
@@ -320,14 +324,15 @@ class Dispatch:
     def recall_from(self, lost: set[str]) -> None:
         for step in [s for s in self._state.steps.values() if s.instance in lost]:
             if step.phase is SENT:
-                self.recall(step)
+                self._guard(step.session, self.recall, step)
 
     def place_waiting(self) -> None:
         self._fresh += self._paused
         self._paused.clear()
         self.flush()
         for step in list(self._state.unplaced):
-            self.route(step)
+            if step.phase is UNPLACED:
+                self._guard(step.session, self.route, step)
 
     def poll_policy(self) -> None:
         state, now = self._state, self._state.now
@@ -336,7 +341,7 @@ class Dispatch:
             if step.phase is HELD:
                 step.gated_s = now - step.ready_s
                 step.home = self._home(step)
-                self.route(step)
+                self._guard(step.session, self.route, step)
         for instance, key, advice, transcript in self._policy.advice(now):
             if (server := self._servers.get(instance)) is None:
                 continue

@@ -1,6 +1,5 @@
 """The host's core: one event at a time goes in, and effects gather in the outbox."""
 
-import logging
 from collections import deque
 from collections.abc import Callable
 from math import inf
@@ -29,15 +28,14 @@ from stoker.host.core.state import (
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.files import warm_until
-from stoker.host.storage.records import Record
+from stoker.host.storage.records import Finished, Rebound, Record
 from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.requests import Provisional
 from stoker.protocol.steps import Done, Kept, Moved, Need, Released, Returned, Tokens, Trial
 from stoker.workflow.calls import Parked
 
-logger = logging.getLogger(__name__)
-
+BROKEN = "Stoker failed to run it: see the host's log"
 TIMERS_AT_ONCE = 256
 IDLE_SESSION_SHARE = 1 / 8
 """Unloading a working session takes a millisecond or two, and an idle one this share of that."""
@@ -49,13 +47,15 @@ class HostCore:
     def __init__(self, state: HostState) -> None:
         self.state = state
         self.outbox: Outbox = deque()
+        self.failed: ev.Event | None = None
+        """The last event whose handling raised. It may not have taken effect."""
         self._handling = False
         self._wake_s = inf
 
         outbox, salts = self.outbox, Salts(state.tenants)
         proposals, turns = Proposals(state, outbox), Turns(state, outbox)
         self._proposals, self._timelines = proposals, turns.timelines
-        self._dispatch = dispatch = Dispatch(state, outbox, proposals)
+        self._dispatch = dispatch = Dispatch(state, outbox, proposals, self._guard)
         self._reports = reports = StepReports(state, outbox, proposals, dispatch)
         self._bindings = bindings = Bindings(state, outbox, proposals, dispatch)
         self._calls = calls = CallHandler(state, proposals, dispatch, reports, turns)
@@ -77,7 +77,7 @@ class HostCore:
             ev.ReadFailed: lambda e: sessions.park_unreadable(e.shard, e.id, e.error),
             ev.EvictRequested: lambda e: sessions.evict(e.session),
             ev.Deleted: lambda e: sessions.delete(e.shard, e.id),
-            ev.Wake: self._on_wake,
+            ev.Wake: lambda e: sessions.wake(e.session),
             ev.Post: lambda e: sessions.post(e.session, e.message_id, e.value, e.digest),
             ev.AnswerRequested: lambda e: calls.answer(e.future, e.question, e.value, e.digest),
             ev.CancelRequested: lambda e: sessions.cancel(e.session),
@@ -103,7 +103,7 @@ class HostCore:
             ev.Claimed: lambda e: reports.on_claimed(e.instance, e.keys, e.round),
             ev.RoundBegan: lambda _: reports.begin_round(),
             ev.MembershipChanged: self._on_membership,
-            ev.Directed: lambda e: state.policy.on_directive(e.directive, state.now),
+            ev.Directed: self._on_directed,
             ev.TenantsPaused: self._on_paused,
             ev.Tick: self._on_tick,
             ev.TimeUp: self._on_time_up,
@@ -115,7 +115,13 @@ class HostCore:
         self._handling = True
         state = self.state
         state.now, state.wall, state.proposed_bytes = now, wall, 0
-        self._handlers[type(event)](event)
+        try:
+            self._handlers[type(event)](event)
+        except Exception:
+            if (session := self._session_of(event)) is None:
+                raise
+            self._set_aside(session)
+            self.failed = event
         while state.stirred or state.leases_due:
             self._follow_up()
         if state.timers.earliest_s < self._wake_s:
@@ -124,30 +130,51 @@ class HostCore:
         self._handling = False
 
     def check_invariants(self) -> None:
-        assert not self.state.counters["sessions_broken"], "a session was parked for a bug"
         invariants.check(self.state)
+
+    # Errors in the host's own code
+
+    def _session_of(self, event: ev.Event) -> SessionState | None:
+        """The one session that an event concerns, if there is one."""
+        match event:
+            case ev.DirectCalled(caller=caller):
+                return caller.step.session if caller.step else None
+            case ev.AnswerRequested(future):
+                return future.owner.session
+            case ev.Loaded(shard, id):
+                return shard.sessions.get(id)
+            case Released():
+                return self.state.bound.get(event.session)
+            case Done() | Kept() | Need() | Returned() | Moved() | Tokens() | Trial():
+                return step.session if (step := self.state.steps.get(event.key)) else None
+        return getattr(event, "session", None)
+
+    def _guard(self, session: SessionState, work: Callable[..., None], *args: Any) -> None:
+        try:
+            work(*args)
+        except Exception:
+            self._set_aside(session)
 
     def _set_aside(self, session: SessionState) -> None:
         """Running this session has raised. What has committed is sound, so it is parked, and the
         host's other sessions go on. A failure in what they share, such as applying a commit, is
         not caught: then memory cannot be trusted, and another host must take over."""
-        logger.exception("session %s broke an invariant of the host", session.id)
-        self.state.counters["sessions_broken"] += 1
-        if not session.finishing and session.shard.sessions.get(session.id) is session:
-            self._sessions.park(session, Parked("Stoker failed to run it: see the host's log"))
+        runs = not (session.finishing or session.parked)
+        self.state.errors.report("a session", "it stopped running that", session.id * runs)
+        if session.caller is not None:
+            self._direct.fail(session.caller, BROKEN)
+        elif runs and session.shard.sessions.get(session.id) is session:
+            self._sessions.park(session, Parked(BROKEN))
 
     def _advance(self, session: SessionState, its_turn: bool = False) -> None:
-        try:
-            self._sessions.advance(session, its_turn)
-        except Exception:
-            self._set_aside(session)
+        self._guard(session, self._sessions.advance, session, its_turn)
 
     def _follow_up(self) -> None:
         state = self.state
         stirred, state.stirred = state.stirred, {}
         for session in stirred:
             if session.caller is not None:
-                self._direct.answer(session.caller)
+                self._guard(session, self._direct.answer, session.caller)
                 continue
             tree = session.tree if state.proposed_bytes >= UNJUDGED_BYTES_MAX else None
             if tree is not None and (tree.todo or tree.withheld or tree.ends):
@@ -157,7 +184,11 @@ class HostCore:
         if state.leases_due:
             due, state.leases_due = state.leases_due, {}
             for session in due:
-                self._bindings.advance(session)
+                try:
+                    self._bindings.advance(session)
+                except Exception:
+                    self._set_aside(session)
+                    state.leases_stuck[session] = None  # Its binding must still end.
 
     # Shards
 
@@ -197,15 +228,17 @@ class HostCore:
         if answered:
             self._dispatch.finish_answered(answered)
         for session, record, size in records:
-            self._sessions.on_committed(session, record, size)
+            applied = len(session.uncompacted)
+            try:
+                self._sessions.on_committed(session, record, size)
+            except Exception:
+                # Compaction would save a history that is half changed, and parking would neither
+                # end a session nor mend its binding.
+                if len(session.uncompacted) == applied or type(record) in (Finished, Rebound):
+                    raise
+                self._set_aside(session)
 
     # Agents
-
-    def _on_wake(self, event: ev.Wake) -> None:
-        try:
-            self._sessions.wake(event.session)
-        except Exception:
-            self._set_aside(event.session)
 
     def _on_recovered(self, event: ev.Recovered) -> None:
         shard = event.shard
@@ -223,10 +256,7 @@ class HostCore:
         tree = session.tree
         assert tree is not None and agent.launched
         if not session.finishing and session.shard.owned:
-            try:
-                self._agents.on_ran(agent, tree, ran)
-            except Exception:
-                self._set_aside(session)
+            self._guard(session, self._agents.on_ran, agent, tree, ran)
             if agent.replayed_spans is None:
                 self._advance(session)
 
@@ -273,6 +303,14 @@ class HostCore:
         self.state.fleet.on_membership(event.members, event.draining, self.state.now)
         self._bindings.review_all()
 
+    def _on_directed(self, event: ev.Directed) -> None:
+        state = self.state
+        state.policy.on_directive(event.directive, state.now)
+        if event.directive.warning:
+            state.errors.warnings["planner"] = event.directive.warning
+        else:
+            state.errors.warnings.pop("planner", None)
+
     def _poll_policy(self) -> None:
         state = self.state
         self._dispatch.poll_policy()
@@ -310,8 +348,8 @@ class HostCore:
                 case None:
                     return
                 case StepState() as step:
-                    self._dispatch.route(step)
+                    self._guard(step.session, self._dispatch.route, step)
                 case FutureState() as future:
-                    self._calls.ring(future)
+                    self._guard(future.owner.session, self._calls.ring, future)
                 case session:
-                    self._bindings.on_waited_out(session)
+                    self._guard(session, self._bindings.on_waited_out, session)

@@ -21,6 +21,7 @@ from stoker.host.core.state import (
     StepState,
 )
 from stoker.host.storage.history import weight
+from stoker.host.storage.log import logged_size
 from stoker.host.storage.records import Delivered, EventEmitted, QuestionAnswered, Rebound, Record
 from stoker.limits import MIB, SESSION_BLOBS_MAX, SESSION_BYTES_MAX
 from stoker.protocol.outcomes import Entry, OutcomeStatus, Result, failed
@@ -45,10 +46,10 @@ class Proposals:
         return session.wall(self._state.now, self._state.wall)
 
     def propose(self, session: SessionState, record: Record) -> None:
-        """Its weight is worked out here, and comes back with it in `Committed`."""
+        """Its size is worked out here, and comes back with it in `Committed`."""
         if session.caller is not None:
             return
-        size = weight(record)
+        size = logged_size(record)
         self._state.proposed_bytes += size
         if type(record) is not Rebound:  # A binding outlives its session.
             assert not session.finishing, "no record may follow a session's end"
@@ -172,7 +173,7 @@ class Proposals:
         entry.state, entry.state_version = result.state, result.state_version
         if result.state_version:
             entry.lent = future.call.lent
-        entry.pool, entry.stop = step.pool, result.stop
+        entry.pool, entry.stop = state.billed_pool(step), result.stop
         entry.holds = result.holds
         if result.cache_shared:  # These would tell one tenant what another has asked.
             entry.timing = replace(result.timing, cached_tokens=-1, recompute_s=0.0, warmed_s=0.0)

@@ -413,7 +413,7 @@ class SessionHandler:
 
     def on_committed(self, session: SessionState, record: Record, size: int) -> None:
         unrun = session.history.unrun
-        entry = session.history.apply(record, size)
+        entry = session.history.apply(record)
         session.uncompacted.append(record)
         if type(record) is Rebound:
             self._bindings.on_committed(session)
@@ -428,7 +428,7 @@ class SessionHandler:
             self._on_resumed(session, unrun)
         elif type(record) is not Entry:
             self._on_other(session, record)
-        elif record.timing is not None:
+        elif record.timing is not None and record.pool:
             session.shard.unbilled.count(session.tenant, record.pool, record.timing)
         if (tree := session.tree) is not None:
             if entry is not None:

@@ -13,6 +13,7 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from stoker.config import SANDBOX_POOL, ClusterConfig, TenantConfig
+from stoker.containment import InternalErrors
 from stoker.host.core.backlog import Backlog, Heard
 from stoker.host.core.fleet import FleetHealth
 from stoker.host.core.timers import Timer, Timers
@@ -499,6 +500,7 @@ class HostState:
     rng: Random
     counters: Counter[str]
     tenants: Mapping[str, TenantConfig] = field(default_factory=dict)
+    errors: InternalErrors = field(default_factory=InternalErrors)
     previous: frozenset[str] = frozenset()
     """The versions that the app keeps only for their sessions."""
     new_sessions_version: Callable[[], str] = str
@@ -535,6 +537,14 @@ class HostState:
     """The same, for their bindings."""
     leases_stuck: dict[SessionState, None] = field(default_factory=dict)
     """Sessions whose bindings wait for something that sends no event. Each tick tries again."""
+
+    def knows_pool(self, pool: str) -> bool:
+        configured = (each.pool for node in self.config.nodes for each in node.instances)
+        return pool in self.fleet.pools or pool in configured
+
+    def billed_pool(self, step: StepState) -> str:
+        """Empty if there is no such pool, since its name may then be any text of a user's."""
+        return step.pool if step.instance or self.knows_pool(step.pool) else ""
 
     def may_store(self, session: SessionState, size: int) -> bool:
         """While its tenant is paused, a session may store only what it needs to clean up."""

@@ -195,11 +195,10 @@ class History(Struct):
             start = start._replace(at=max(start.at, at))
         return start
 
-    def apply(self, record: Record, size: int = 0) -> Entry | None:
-        """Add a committed record, whose weight is `size` if that is known. Returns the journal
-        entry that it makes, if any."""
+    def apply(self, record: Record) -> Entry | None:
+        """Add a committed record. Returns the journal entry that it makes, if any."""
         if type(record) is Entry:
-            return self._journal(record, size) if record.lent is None else self._save(record)
+            return self._journal(record) if record.lent is None else self._save(record)
         match record:
             case EventEmitted(agent, index, fingerprint, at, value, schema):
                 self.events.append((at, value))
@@ -330,12 +329,12 @@ class History(Struct):
             for entry in self.journals.get(agent, [])[max(step - 1, 0) :]:
                 entry.at = max(entry.at, at)
 
-    def _journal(self, entry: Entry, size: int = 0) -> Entry:
+    def _journal(self, entry: Entry) -> Entry:
         journal = self.journals.get(entry.agent)
         if journal is None:
             journal = self.journals[entry.agent] = []
         journal.append(entry)
-        self.size += size or weight(entry)
+        self.size += weight(entry)
         self.updated_at = entry.at
         if self.suspects:
             self.suspects.get(entry.agent, {}).pop(entry.index, None)

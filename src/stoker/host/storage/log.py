@@ -16,10 +16,13 @@ from stoker.host.storage.files import files_in
 from stoker.host.storage.history import RECORD_BYTES, weight
 from stoker.host.storage.queues import RecordBatch, RecordQueues
 from stoker.host.storage.records import (
+    NO_LOOSE_ENDS,
     EventEmitted,
     Finished,
+    Halted,
     Head,
     Item,
+    Left,
     Opened,
     Piece,
     Posted,
@@ -39,7 +42,7 @@ from stoker.protocol.bindings import binding_key, revocation_key
 from stoker.protocol.outcomes import Entry
 
 SPILL_BYTES = 32_000
-"""A record that weighs more goes to blobs, and the log holds only their names."""
+"""A larger record goes to blobs, and the log holds only their names."""
 ROOM_BYTES = 200_000
 """A transaction's room for more than each shard's `LIGHT_BYTES`. It is small because every step of
 every host waits behind a large transaction."""
@@ -99,16 +102,33 @@ def _binding_writes(record: Rebound) -> list[Write]:
             return [Range.key(bound), Range.key(revoked)]
 
 
+def logged_size(record: Record) -> int:
+    """At least what it takes in a commit, whichever of its fields are large. Its `weight` counts
+    only the values that its history keeps, and cannot change, since histories store their sums."""
+    size = weight(record)
+    if size > SPILL_BYTES:  # Encoding it would copy megabytes only to count them.
+        return size + len(getattr(record, "schema", b""))
+    return max(size, len(packing.encode(record)))
+
+
 def is_large(record: Record) -> bool:
-    return weight(record) > SPILL_BYTES
+    return logged_size(record) > SPILL_BYTES
 
 
 def _stub_for(record: Record, size: int) -> Spilled:
-    if isinstance(record, Entry):
-        return Spilled(replace(record, value=b"", state=None), size)
-    if isinstance(record, Opened | Restarted):
-        return Spilled(replace(record, args=b""), size)
-    assert isinstance(record, Posted | EventEmitted | Finished | QuestionAnswered)
+    """It keeps what a takeover reads without the blobs, and nothing whose size a user chooses."""
+    match record:
+        case Entry():
+            return Spilled(replace(record, value=b"", state=None, finish_reason="", stop=""), size)
+        case Opened() | Restarted():
+            return Spilled(replace(record, args=b""), size)
+        case EventEmitted():
+            return Spilled(replace(record, value=b"", schema=b""), size)
+        case Halted():
+            return Spilled(replace(record, reason="", unrun={}), size)
+        case Left():
+            return Spilled(replace(record, loose_ends=NO_LOOSE_ENDS), size)
+    assert isinstance(record, Posted | Finished | QuestionAnswered), "no other record can be large"
     return Spilled(replace(record, value=b""), size)
 
 
@@ -222,6 +242,7 @@ class ShardLog:
         self.append((session, Purged()), RECORD_BYTES)
 
     def append(self, item: Item, weight: int) -> None:
+        """`weight` is the record's `logged_size`."""
         if self._leaving:
             return
         if weight <= SPILL_BYTES:
@@ -230,7 +251,7 @@ class ShardLog:
         else:
             stub = _stub_for(item[1], weight)
             self._spilling[id(stub)] = spill = Spill(*item, stub, weight)
-            self.queues.add_spilled((spill.session, stub), 2 * RECORD_BYTES)
+            self.queues.add_spilled((spill.session, stub), RECORD_BYTES + logged_size(stub.outline))
             self.on_large(spill)
         growth = self.growth
         growth.bytes_left -= weight

@@ -196,7 +196,10 @@ class Lent(_Record, tag=18):
 class Spilled(_Record, tag=15):
     """Stands for a large record, in the log and in chunks. The core never applies one."""
 
-    outline: Entry | Opened | Posted | EventEmitted | Restarted | Finished | QuestionAnswered
+    outline: (
+        Entry | Opened | Posted | EventEmitted | Restarted | Finished | QuestionAnswered | Halted
+        | Left
+    )  # fmt: skip
     """The record without its values."""
     weight: int
     blobs: tuple[str, ...] = ()
