@@ -3,6 +3,7 @@
 import pytest
 from aiohttp import web
 
+from stoker.engines import probing
 from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import ask, engine_on, failure, said
 
@@ -73,7 +74,8 @@ async def test_a_server_that_takes_any_name_must_list_the_model(kind, model, sen
         (["p-0513"], ["p-0513", "p-0806"], by_name("p"), True, 0),
         (["p-0513"], ["p-0806"], by_name("p"), True, 3),
         (["p"], ["p-0806"], by_name("p"), True, 3),
-        (["p"], [], by_name("p"), True, 0),
+        (["p"], [], by_name("p"), True, 3),
+        (["p"], [], by_name(), False, 2),
         (["base", "p"], ["base"], by_name("base"), False, 2),
         (["p"], ["tiny"], said(), False, 1),
         (["large"], ["tiny"], said(), False, 1),
@@ -106,3 +108,67 @@ async def test_a_spell_of_refusing_everything_proves_no_model(kind, status, refu
         for _ in range(2):
             assert await engine.describe() is None
         assert "it serves 'tiny', and not 'p'" in engine.trouble(0)
+
+
+@pytest.mark.parametrize(("kind", "owner"), [("sglang", "sglang"), ("openai", "local")])
+@pytest.mark.parametrize("page", [(503, "later"), (404, "no route"), None])
+async def test_a_reply_is_not_committed_until_the_list_confirms_it(kind, owner, page, monkeypatch):
+    async with engine_on(kind=kind, pages=listing(owner, "p")) as (engine, mock):
+        mock.pages |= {"/v1/models": page} if page else listing(owner, "tiny")
+        with monkeypatch.context() as patch:
+            patch.setattr(probing, "HOLD_S", 0.2, raising=False)
+            assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
+        assert await engine.describe() is None
+        mock.pages |= listing(owner, "p")
+        assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
+
+
+async def test_a_reply_to_an_adapters_bare_name_is_not_committed():
+    async with engine_on(kind="sglang", model="sql") as (engine, mock):
+        mock.pages |= listing("sglang", "base", adapters=["sql"])
+        assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
+        assert (await ask(engine)).status is OutcomeStatus.OK
+    assert [chat["model"] for chat in mock.chats] == ["sql", "base:sql"]
+
+
+@pytest.mark.parametrize("at_first", [["p"], []])
+async def test_a_vllm_that_lacks_the_adapter_is_down_until_it_has_it(at_first):
+    pages = listing("vllm", "base", adapters=at_first)
+    async with engine_on(by_name("base"), kind="vllm", pages=pages) as (engine, mock):
+        mock.pages |= listing("vllm", "base")
+        assert await engine.describe() is None
+        assert "it serves 'base', and not 'p'" in engine.trouble(0)
+        mock.pages |= listing("vllm", "base", adapters=["p"])
+        assert await engine.describe()
+
+
+@pytest.mark.parametrize("kind", ["", "vllm", "sglang", "llamacpp"])
+@pytest.mark.parametrize("status", [500, 502, 503, 504])
+async def test_a_server_that_has_told_nothing_is_down(kind, status):
+    pages = dict.fromkeys(("/v1/models", "/health", "/version"), loading := (status, "loading"))
+    async with engine_on(loading, kind=kind, pages=pages) as (engine, mock):
+        assert mock.instance is None and "loading" in engine.trouble(0)
+
+
+async def test_a_new_context_and_release_are_noticed_with_no_outage(monkeypatch):
+    def pages(version, tokens):
+        base = {"id": "base", "owned_by": "vllm", "max_model_len": tokens}
+        models = [base, {"id": "p", "parent": "base"}]
+        return {"/v1/models": {"data": models}, "/version": {"version": version}}
+
+    monkeypatch.setattr(probing, "VERSION_S", 0, raising=False)
+    async with engine_on(kind="vllm", pages=pages("0.36.0", 8192)) as (engine, mock):
+        assert mock.instance.context_tokens == 8192 and not mock.instance.one_tenant
+        mock.pages |= pages("0.36.0", 131072)
+        assert (await engine.describe()).context_tokens == 131072
+        mock.pages |= pages("0.8.5", 131072)
+        assert (await engine.describe()).one_tenant
+
+
+async def test_memory_shortens_the_context_that_sglang_lists():
+    pages = {
+        "/v1/models": {"data": [{"id": "p", "max_model_len": 131072}]},
+        "/server_info": {"version": "1.0.1", "max_total_num_tokens": 8192},
+    }
+    async with engine_on(kind="sglang", pages=pages) as (_, mock):
+        assert mock.instance.context_tokens == 8192

@@ -279,3 +279,19 @@ async def test_a_reply_settles_where_an_api_with_no_list_of_models_is(status, ap
             for _ in range(4):
                 assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
     assert len(missed) <= 2
+
+
+@pytest.mark.parametrize(("rank", "held"), [(0, 2), (1, None)])
+async def test_another_ranks_work_is_no_sign_of_progress(rank, held, monkeypatch):
+    async def metrics(request):
+        made.append(1)
+        counts = {"generation_tokens_total": (len(made), 0), "num_requests_running": (2, 3)}
+        lines = (
+            f'vllm:{name}{{engine="{n}"}} {of[n]}' for name, of in counts.items() for n in (0, 1)
+        )
+        return web.Response(text="\n".join(lines))
+
+    made = []
+    monkeypatch.setattr("stoker.engines.probing.PROGRESS_S", 0)
+    async with engine_on(kind="vllm", pages={"/metrics": metrics}, rank=rank) as (engine, _):
+        assert await engine.active_requests() == held

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from aiohttp import web
 
+from stoker.control.executors import Completion
 from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import HELLO, ask, engine_on, failure, said
 
@@ -142,3 +143,34 @@ async def test_tenants_share_a_cache_only_if_the_operator_says_so(kind, pages, p
     else:
         assert failure(result) == ("NoPrivateCache", Retry.NEVER) and not mock.chats
         assert b"shared_cache = true" in result.value
+
+
+@pytest.mark.parametrize("optional", [True, False])
+@pytest.mark.parametrize(("version", "as_ids"), [("0.9.2", False), ("0.10.0", True)])
+async def test_a_salted_slice_goes_as_ids_only_where_they_take_a_salt(version, as_ids, optional):
+    pages = versioned(version) | {
+        "/tokenize": {"count": 3, "tokens": [5, 6, 7]},
+        "/v1/completions": {"usage": {"prompt_tokens": 2}},
+    }
+    async with engine_on(kind="vllm", pages=pages) as (engine, mock):
+        prompt = Completion(
+            "c", [b'{"content":"a"}'], b"{}", cache_salt="a", salt_optional=optional
+        )
+        await engine.prefill(prompt, 1, 2)
+    assert ("/v1/completions" in dict(mock.posts)) is as_ids
+
+
+@pytest.mark.parametrize(
+    ("version", "weights", "sent"),
+    [("0.10.1", "openai/gpt-oss-20b", 0), ("0.10.2", "openai/gpt-oss-20b", 1), ("0.10.1", "q", 1)],
+)
+async def test_a_vllm_that_drops_the_salt_for_its_model_gets_no_prompt(version, weights, sent):
+    pages = versioned(version) | {"/v1/models": {"data": [{"id": "p", "root": weights}]}}
+    async with engine_on(kind="vllm", pages=pages) as (engine, mock):
+        await ask(engine, **DEFAULT)
+    assert len(mock.chats) == sent
+
+
+async def test_llamacpp_takes_a_second_tenant():
+    async with engine_on(kind="llamacpp") as (_, mock):
+        assert not mock.instance.one_tenant

@@ -7,6 +7,7 @@ from contextlib import suppress
 import anthropic
 import openai
 import pytest
+from aiohttp import web
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from openai.types.responses import Response, ResponseStreamEvent
@@ -326,7 +327,11 @@ async def test_errors_have_anthropics_shape(gateway):
 
 @pytest.mark.parametrize(("engine", "rest"), [("llamacpp", "1]"), ("openai", "[1]")])
 async def test_a_begun_answer_is_continued_and_not_repeated(gateway, engine, rest):
-    async with mocked(said("[1]")) as mock, gateway(mock.url, engine=engine) as cluster:
+    async def echo(request):
+        return web.json_response(said((await request.json())["messages"][-1]["content"] + "1]"))
+
+    async with mocked(echo) as mock, gateway(mock.url, engine=engine) as cluster:
         for stream in (False, True):
             got = await answer(cluster, MESSAGES, stream, [{"role": "assistant", "content": "["}])
-            assert got.content[0].text == rest and mock.chats[-1]["continue_final_message"]
+            asked = [chat for chat in mock.chats if chat["messages"][-1]["content"] == "["]
+            assert got.content[0].text == rest and asked[-1]["continue_final_message"]

@@ -27,6 +27,7 @@ from stoker.engines.failures import (
     OVERLOADED,
     SERVER_ERROR,
     UNAUTHORIZED,
+    UNAVAILABLE,
     EngineError,
     IrregularStream,
     UnvouchedStream,
@@ -67,7 +68,9 @@ class Adapter(Protocol):
     @property
     def evidence(self) -> StreamEvidence | None: ...
     @property
-    def ignores_names(self) -> bool: ...
+    def doubts_model(self) -> bool: ...
+    @property
+    def model_name(self) -> str: ...
 
     def send(
         self,
@@ -82,8 +85,10 @@ class Adapter(Protocol):
     async def check_salts(self, private: bool) -> None:
         """Raises `EngineError` unless a prompt with a salt may go now."""
 
+    async def confirm(self, completion: Completion, sent_name: str, result: Result) -> None:
+        """Raises unless the reply is the pool's model's. Removes what the model did not write."""
+
     def takes_tenants(self) -> bool: ...
-    async def check_model(self) -> None: ...
     async def post(self, path: str, body: object) -> bytes: ...
     def salts(self, quirks: frozenset[str]) -> bool: ...
     def may_stream(self, options: bytes, now: float) -> bool: ...
@@ -97,8 +102,8 @@ class ChatCall(asyncio.Future[Result]):
 
     __slots__ = (
         "_adapter", "_answer", "_bytes", "_check", "_completion", "_doubts", "_exchange", "_first",
-        "_irregular", "_quirks", "_repairs", "_reply", "_roots", "_salted", "_suspected", "_timer",
-        "_waits",
+        "_irregular", "_quirks", "_repairs", "_reply", "_roots", "_salted", "_sent_name",
+        "_suspected", "_timer", "_waits",
     )  # fmt: skip
 
     def start(self, adapter: Adapter, completion: Completion, now: float) -> None:
@@ -153,6 +158,7 @@ class ChatCall(asyncio.Future[Result]):
     def _write(self, now: float) -> None:
         adapter, completion, reply = self._adapter, self._completion, self._reply
         self._start_timer()
+        self._sent_name = adapter.model_name
         self._salted = not completion.cache_salt or adapter.salts(self._quirks)
         self._exchange = Exchange(self._on_outcome, reply.feed_events if reply else None)
         self._bytes = adapter.send(self._exchange, completion, self._quirks, self._roots[0], now)
@@ -262,7 +268,7 @@ class ChatCall(asyncio.Future[Result]):
         self._send_again(stream=False)
 
     def _succeed(self, result: Result, streamed: bool) -> None:
-        if self._adapter.ignores_names and not self.done():
+        if self._adapter.doubts_model and not self.done():
             self._wait_for(self._check_model(result, streamed))
         else:
             self._deliver(result, streamed)
@@ -271,8 +277,8 @@ class ChatCall(asyncio.Future[Result]):
         """Another model may have taken the server's address since it was last probed."""
         self._stop_timer()
         try:
-            await self._adapter.check_model()
-        except (EngineError, OSError) as error:
+            await self._adapter.confirm(self._completion, self._sent_name, result)
+        except (EngineError, ReplyTooLarge, OSError) as error:
             self._fail(ENGINE_DOWN, error, Retry.FREE)
         else:
             self._deliver(result, streamed)
@@ -297,6 +303,7 @@ class ChatCall(asyncio.Future[Result]):
             error = EngineError(BAD_REPLY, "the reply is nested too deeply", Retry.COUNTED)
         if isinstance(error, EngineError):
             vague = error.kind in _VAGUE or error.status == BAD_GATEWAY
+            vague |= error.status == UNAVAILABLE and not error.wait_s  # Envoy's word for it
             if self._reply is not None and error.kind == BAD_REPLY and error.retry is Retry.COUNTED:
                 self._suspected = isinstance(error, UnvouchedStream)
                 self._irregular = not self._suspected

@@ -16,7 +16,8 @@ _SYNONYMS = {
     CONTENT_FILTER: "content_filtered safety recitation blocklist prohibited_content spii "
     "sensitive refusal guardrail_intervened",
     ABORT: "aborted cancelled canceled insufficient_system_resource",
-    "error": "network_error malformed_function_call time_limit timeout",
+    "error": "network_error malformed_function_call time_limit timeout repetition "
+    "repetition_detected",
 }
 _MEANINGS = {
     word: meaning for meaning, words in _SYNONYMS.items() for word in (meaning, *words.split())

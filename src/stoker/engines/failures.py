@@ -17,8 +17,8 @@ NO_PRIVATE_CACHE, UNKNOWN_ENGINE = "NoPrivateCache", "UnknownEngine"
 NOT_FOUND, SERVER_ERROR = 404, 500
 BAD_GATEWAY = 502
 """What a proxy says when the server behind it has gone."""
-GATEWAY_TIMEOUT = 504
-_BUSY = frozenset({429, BAD_GATEWAY, 503, 529})
+UNAVAILABLE, GATEWAY_TIMEOUT = 503, 504
+_BUSY = frozenset({429, BAD_GATEWAY, UNAVAILABLE, 529})
 """Not 504: a proxy that gave up on a long reply will give up on it again."""
 _TOO_LONG = re.compile(
     r"\b(max_|maximum_|exceed_)?context[ _]?(length|size|window|limit)"

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Sequence
-from functools import partial
 from math import inf
 
 import msgspec
@@ -14,7 +13,7 @@ from stoker.control.executors import Completion
 from stoker.engines.aborts import TOKEN_IDS
 from stoker.engines.calls import NO_SALT, SHARE_CACHE, ChatCall
 from stoker.engines.deltas import Fields
-from stoker.engines.echo import remove_echo
+from stoker.engines.echo import Echo
 from stoker.engines.evidence import StreamEvidence, evidence_of
 from stoker.engines.failures import (
     ENGINE_DOWN,
@@ -25,7 +24,7 @@ from stoker.engines.failures import (
 from stoker.engines.http import Exchange
 from stoker.engines.options import offered_tools, refuses_echo
 from stoker.engines.probing import ProbedServer
-from stoker.engines.releases import LLAMACPP, SGLANG, VLLM, VLLM_SALTS_SINCE, at_least
+from stoker.engines.releases import LLAMACPP, SGLANG, VLLM
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.outcomes import Result, Retry, failed
 
@@ -52,6 +51,7 @@ class OpenAIEngine(ProbedServer):
         self._trusts_streams = config.stream == "trusted"
         self._reasoning_parser = self._tool_parser = ""
         self._irregular, self._streams_from_s = 0, -inf
+        self._echo = Echo(self._chat)
 
     @property
     def evidence(self) -> StreamEvidence | None:
@@ -74,15 +74,18 @@ class OpenAIEngine(ProbedServer):
         else:
             if completion.timeout_s is None and self._config.timeout_s > 0:
                 completion = replace(completion, timeout_s=self._config.timeout_s)
-            if (
-                completion.verbatim
-                and self._engine == LLAMACPP
-                and refuses_echo(completion.options)
-            ):
+            if completion.verbatim and self._may_echo(completion):
                 completion = replace(completion, on_text=None, on_progress=None, on_reset=None)
-                call.add_done_callback(partial(remove_echo, completion.messages[-1]))
             call.start(self, completion, now)
         return call
+
+    def _may_echo(self, completion: Completion) -> bool:
+        return self._engine == LLAMACPP and refuses_echo(completion.options)
+
+    async def confirm(self, completion: Completion, sent_name: str, result: Result) -> None:
+        if completion.verbatim and self._may_echo(completion):
+            await self._echo.remove(completion.messages[-1], result)
+        await self._check_model(sent_name)
 
     def salts(self, quirks: frozenset[str]) -> bool:
         return bool(self.takes_salt) and NO_SALT not in quirks
@@ -90,12 +93,6 @@ class OpenAIEngine(ProbedServer):
     def _skips_cache(self, completion: Completion) -> bool:
         """llama.cpp has no salts, so a prompt that must not share a cache reads none."""
         return bool(completion.cache_salt) and self._engine == LLAMACPP
-
-    def takes_tenants(self) -> bool:
-        """Whether it is known to keep tenants' caches apart, or its operator lets them share."""
-        if self.takes_salt or self.shares_cache or self._engine == LLAMACPP:
-            return True
-        return self._owner == VLLM and bool(at_least(self._version, VLLM_SALTS_SINCE))
 
     async def check_salts(self, private: bool) -> None:
         """Behind a proxy, nothing need show that another release has taken the server's place."""

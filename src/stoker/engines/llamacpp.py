@@ -8,7 +8,7 @@ from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
 from stoker.engines.failures import EngineError
 from stoker.engines.generic import OpenAIEngine
-from stoker.engines.probing import HEALTH, Activity, Cache
+from stoker.engines.probing import Activity, Cache
 
 
 class _Settings(Struct):
@@ -22,7 +22,7 @@ class _Props(Struct):
 
 class LlamaCppEngine(OpenAIEngine):
     async def _check_health(self) -> bool:
-        return (await self._check(HEALTH)).status == 200 or await self._read_models()
+        return await self._check_health_and_models()
 
     def _shows_down(self, path: str, error: EngineError) -> bool:
         return "Loading model" in str(error) or super()._shows_down(path, error)
@@ -38,7 +38,6 @@ class LlamaCppEngine(OpenAIEngine):
         return Activity(slots, sum(bool(slot.get("is_processing")) for slot in slots))
 
     async def _read_cache(self) -> Cache:
-        await self._read_models()  # `has_died` believes only a page that has passed.
         props = await self._ask("props", _Props)
         if props is None:
             return Cache()

@@ -11,7 +11,7 @@ import msgspec
 from stoker.config import InstanceConfig
 from stoker.engines.failures import ENGINE_DOWN, NOT_FOUND, EngineError
 from stoker.engines.http import HttpResponse
-from stoker.engines.releases import LLAMACPP, SGLANG
+from stoker.engines.releases import LLAMACPP, SGLANG, VLLM
 from stoker.protocol.outcomes import Retry
 
 MADE_UP_NAME = "stoker-no-such-model"
@@ -26,6 +26,8 @@ class ServedModel(msgspec.Struct):
     max_model_len: int | None = None
     parent: object = None
     """The base model of an adapter."""
+    root: object = None
+    """Where vLLM found its weights."""
     aliases: object = None
     meta: object = None
 
@@ -67,26 +69,37 @@ class ModelCheck:
         """What a request must say to get the model."""
         self._listed: frozenset[str] = frozenset()
         self._expected: frozenset[str] = frozenset()
-        self._refuted: frozenset[str] = frozenset()
+        self._refuted: frozenset[str] | None = None
         """The list with which it last proved to lack the model."""
         self._takes_any_name = False
+        self._has_served = False
+        """It has listed the model, or answered for it."""
+        self.has_listed = False
+        """Whether the server has ever listed a model."""
+        self.in_doubt = False
+        """Its list lacks what is expected, and it has yet to show that it has the model."""
 
     def note(self, models: list[ServedModel], engine: str) -> None:
-        if not (names := _names(models, engine)):
+        if not ((names := _names(models, engine)) or self.has_listed):
             return
+        self.has_listed = True
+        self._has_served |= self._wanted in names or engine != VLLM
         self._listed, self.name = frozenset(names), names.get(self._wanted, self._wanted)
         self._takes_any_name = engine in IGNORE_NAMES
-        must_list = engine == SGLANG or (engine == LLAMACPP and self._config.model)
+        must_list = engine in (SGLANG, VLLM) or (engine == LLAMACPP and self._config.model)
         if self._wanted in names or (must_list and not self._expected):
-            self._expected, self._refuted = frozenset([self._wanted]), frozenset()
+            self._expected, self._refuted = frozenset([self._wanted]), None
         self._expected = self._expected or self._listed
+        self.in_doubt = not self._expected <= self._listed
 
     async def require(self) -> None:
         """Raises `WrongModel`, or what kept the server from showing that it has the right one."""
-        if self._expected <= (listed := self._listed):
+        if not self.in_doubt:
             return
+        listed = self._listed
         if listed != self._refuted and await self._serves_by_name():
-            self._expected = listed
+            self._expected, self.in_doubt = listed, not listed <= self._listed
+            self._has_served = True
             return
         self._refuted = listed
         raise WrongModel(
@@ -96,15 +109,23 @@ class ModelCheck:
 
     async def _serves_by_name(self) -> bool:
         """Only an answer between two refusals shows it: a server may refuse all for a while."""
-        if self._takes_any_name or not await self._refuses_a_made_up_name():
-            return False
+        if not self._has_served:  # A proxy may have its own name for a vLLM's model.
+            return await self._answers()
+        return (
+            not self._takes_any_name
+            and await self._refuses_a_made_up_name()
+            and await self._answers()
+            and await self._refuses_a_made_up_name()
+        )
+
+    async def _answers(self) -> bool:
         try:
             await self._chat()
         except EngineError as error:
             if error.status == NOT_FOUND:
                 return False
             raise self._unproven(error) from None
-        return await self._refuses_a_made_up_name()
+        return True
 
     async def _refuses_a_made_up_name(self) -> bool:
         try:
@@ -117,6 +138,15 @@ class ModelCheck:
 
     def _unproven(self, error: EngineError) -> WrongModel:
         return WrongModel(f"it does not list {self._wanted!r}: {error}")
+
+
+def context_of(models: list[ServedModel], name: str) -> int:
+    """An adapter has the context of its base model. 0: the list does not say."""
+    by_name = {model.id: model for model in models}
+    for model in models:
+        if name in (model.id, f"{model.parent}:{model.id}"):
+            return model.context_tokens or by_name.get(str(model.parent), model).context_tokens
+    return 0
 
 
 def _names(models: list[ServedModel], engine: str) -> dict[str, str]:
@@ -132,4 +162,5 @@ def _names(models: list[ServedModel], engine: str) -> dict[str, str]:
 
 
 def _some(names: frozenset[str]) -> str:
-    return ", ".join(map(repr, sorted(names)[:_SHOWN_MAX])) + "..." * (len(names) > _SHOWN_MAX)
+    shown = ", ".join(map(repr, sorted(names)[:_SHOWN_MAX])) or "no model"
+    return shown + "..." * (len(names) > _SHOWN_MAX)

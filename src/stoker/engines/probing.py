@@ -26,8 +26,15 @@ from stoker.engines.failures import (
     from_status,
 )
 from stoker.engines.http import HttpClient, HttpResponse, ReplyTooLarge
-from stoker.engines.models import IGNORE_NAMES, ModelCheck, ServedModel, WrongModel, listed_in
-from stoker.engines.releases import OWNERS, VLLM, at_least
+from stoker.engines.models import (
+    IGNORE_NAMES,
+    ModelCheck,
+    ServedModel,
+    WrongModel,
+    context_of,
+    listed_in,
+)
+from stoker.engines.releases import LLAMACPP, OWNERS, VLLM, vllm_takes_salt
 from stoker.errors import ConfigError
 from stoker.protocol.outcomes import Retry
 from stoker.protocol.signals import Instance
@@ -35,6 +42,10 @@ from stoker.protocol.signals import Instance
 PROBE_TIMEOUT_S = 5.0
 HEALTH_TIMEOUT_S = 2.0
 PROGRESS_S = 1.0
+HOLD_S = 10.0
+"""How long a reply waits for its server's list of models, before it is asked for again."""
+VERSION_S = 4.0
+"""A version that is older than this is read again at the next probe."""
 HEALTH = "health"
 _WRONG_KEY = 401
 _ABSENT = (_WRONG_KEY, 403, NOT_FOUND, 405, 501)
@@ -114,6 +125,15 @@ class ProbedServer:
         self._trouble = ""
         self.context_tokens = 0
         """The most that a prompt and its reply may have together. 0: the server does not say."""
+        self._memory_tokens = 0
+        """The same, as its memory allows, whatever its list says."""
+        self._weights = ""
+        """The names and paths of the models that a vLLM lists."""
+        self._has_one_model = False
+        """It is of no known kind, and lists one model. Many such servers answer to any name."""
+        self._answers_unlisted = False
+        """Its list of models has only ever failed, and a request has not."""
+        self._version_s = -inf
         self.quirks: frozenset[str] = frozenset()
         """Those that its refusals have shown."""
         self.backoff = Backoff()
@@ -135,6 +155,15 @@ class ProbedServer:
     def ignores_names(self) -> bool:
         return self._engine in IGNORE_NAMES
 
+    @property
+    def doubts_model(self) -> bool:
+        """Whether a reply may be another model's, and so must wait for the list of models."""
+        return self._model.in_doubt or self._has_one_model or self.ignores_names
+
+    @property
+    def model_name(self) -> str:
+        return self._model.name
+
     async def describe(self) -> Instance | None:
         config = self._config
         try:
@@ -150,27 +179,46 @@ class ProbedServer:
             return None
         self._trouble, self.unresponsive = "", False
         ranks = cache.ranks if config.rank is None else 1
+        context = min(self.context_tokens, self._memory_tokens or self.context_tokens)
         return Instance(
             config.name, config.pool, config.slots, config.cache_tokens or ranks * cache.tokens,
-            cache.block_tokens, cache.hints, ranks * cache.host_tokens, self.context_tokens,
-            one_tenant=not (config.shared_cache or self.takes_salt),
+            cache.block_tokens, cache.hints, ranks * cache.host_tokens, context,
+            one_tenant=not self.takes_tenants(),
         )  # fmt: skip
 
-    async def check_model(self) -> None:
-        """Those who wait together share the next reading. If that fails, the last one stands."""
+    def takes_tenants(self) -> bool:
+        """Whether it is known to keep tenants' caches apart, or its operator lets them share."""
+        if self.takes_salt or self._config.shared_cache or self._engine == LLAMACPP:
+            return True
+        return self._owner == VLLM and bool(vllm_takes_salt(self._version, self._weights))
+
+    async def _check_model(self, sent_name: str) -> None:
+        """Raises unless a list that was asked for after a reply shows that it is the model's.
+
+        Those who wait together share the next reading.
+        """
         now = asyncio.get_running_loop().time
         asked_s = now()
-        async with self._model_lock:
-            if self._model_s <= asked_s:
+        async with asyncio.timeout(HOLD_S), self._model_lock:
+            while self._model_s <= asked_s:
                 began_s = now()
-                with suppress(EngineError, ReplyTooLarge, OSError):
-                    async with asyncio.timeout(HEALTH_TIMEOUT_S):
-                        page = await self._read(f"{self._root}models")
-                    if models := listed_in(page):
-                        self._note_models(models)
-                self._model_s = began_s
+                if await self._lists_models() or not self._model.has_listed:
+                    self._model_s = began_s
+                    break
+                await asyncio.sleep(HOLD_S / 20)
+            await self._model.require()
+        if sent_name != self._model.name:
+            raise WrongModel(f"it must be asked for {self._model.name!r}, and not {sent_name!r}")
+
+    async def _lists_models(self) -> bool:
+        try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
-                await self._model.require()
+                page = await self._read(f"{self._root}models")
+        except (EngineError, ReplyTooLarge, OSError):
+            return False
+        if (models := listed_in(page)) is not None:
+            self._note_models(models)
+        return models is not None
 
     async def post(self, path: str, body: object) -> bytes:
         return await self._call(path, body)
@@ -288,7 +336,7 @@ class ProbedServer:
         return asyncio.get_running_loop().time() < self.backoff.until_s
 
     async def _probe(self) -> Cache:
-        """Any answer shows life. What its pages fail to tell is asked again at the next probe."""
+        """What its pages fail to tell is asked again at the next probe."""
         if self._cache is not None and not self._trouble and self._left_alone():
             return self._cache
         if self._outage:
@@ -297,6 +345,8 @@ class ProbedServer:
             await self._check(HEALTH)
         serves = await self._check_health()
         self._died = False
+        if serves:
+            await self._check_version()
         if self._cache is not None and not (self._unread and serves):
             return self._cache
         self._unread = False
@@ -309,6 +359,18 @@ class ProbedServer:
                 raise
             self._unread = True
             return self._cache or Cache()
+
+    async def _check_version(self) -> None:
+        """Behind a proxy, another release can take its place with no request lost."""
+        now = asyncio.get_running_loop().time()
+        if self._unread or not self._version:
+            self._version_s = now
+        elif now >= self._version_s + VERSION_S:
+            self._version_s = now
+            with suppress(EngineError, ReplyTooLarge, OSError):
+                async with asyncio.timeout(HEALTH_TIMEOUT_S):
+                    if await self._read_version() != self._version:
+                        self._unread = True
 
     async def _check_outage(self) -> None:
         """Its list of models may have gone for good, so a request has the last word."""
@@ -367,6 +429,10 @@ class ProbedServer:
         """False: a page that has passed now fails, so its other pages may be a proxy's too."""
         return await self._read_models()
 
+    async def _check_health_and_models(self) -> bool:
+        is_healthy = (await self._check(HEALTH)).status == 200
+        return await self._read_models() or is_healthy
+
     async def _read_models(self) -> bool:
         """Whatever the adapter, the server may be a vLLM, which lists its context's length."""
         pages: dict[str, HttpResponse] = {}
@@ -387,6 +453,15 @@ class ProbedServer:
         self._judge(path, response)
         if response.status == _WRONG_KEY:
             await self._check_key(self._refusal(path, response))
+        if models is None and self.doubts_model and self._model.has_listed:
+            said = f"its list of models cannot be read: {self._refusal(path, response)}"
+            raise EngineError(ENGINE_DOWN, said, Retry.FREE)
+        if response.status >= SERVER_ERROR and not (path in self._passed or self._answers_unlisted):
+            # It has told nothing yet. A proxy may always fail this page, so a request decides.
+            if (error := await self._prompt_refusal()) and error.status >= SERVER_ERROR:
+                raise error
+            self._answers_unlisted = True
+            return await self._read_models()  # It may have come up just now.
         return serves
 
     def _note_models(self, models: list[ServedModel]) -> None:
@@ -396,11 +471,15 @@ class ProbedServer:
             self._owner, self._version, self._unread = owner, "", True
             self.endings.note_vllm("" if owner == VLLM else None)
         self._model.note(models, self._engine)
-        for model in models:
-            if model.id == self._model.name or (self.ignores_names and len(models) == 1):
-                self.context_tokens = model.context_tokens
+        is_unknown = not self._engine and self._config.engine in ("", "openai")
+        self._has_one_model = is_unknown and len(models) == 1
+        if self._engine == VLLM:
+            self._weights = " ".join(f"{model.id} {model.root}" for model in models)
+        name = models[0].id if self.ignores_names and len(models) == 1 else self._model.name
+        if (context := context_of(models, name)) != self.context_tokens:
+            self.context_tokens, self._unread = context, True
 
-    async def _read_vllm_version(self) -> str:
+    async def _read_version(self) -> str:
         return (await self._ask("version", _Build) or _Build()).version
 
     async def _read_release(self) -> None:
@@ -423,7 +502,7 @@ class ProbedServer:
             try:
                 with suppress(ReplyTooLarge, OSError):
                     async with asyncio.timeout(HEALTH_TIMEOUT_S):
-                        version = await self._read_vllm_version()
+                        version = await self._read_version()
             finally:
                 self._version = version
                 self.endings.note_vllm(version)
@@ -470,8 +549,8 @@ class ProbedServer:
             self._absent = error.status
             return None
 
-    def _note_version(self, version: str, salts_since: tuple[int, int, int]) -> None:
+    def _note_version(self, version: str, takes_salt: bool | None) -> None:
         """A proxy that has lost its server may say that a page is absent."""
         if self._version and not version:
             raise EngineError(ENGINE_DOWN, "its page has gone", Retry.FREE, self._absent)
-        self._version, self.takes_salt = version, at_least(version, salts_since)
+        self._version, self.takes_salt = version, takes_salt

@@ -56,6 +56,7 @@ _ABSENT = ()
 """No JSON is read as this, so it tells a missing field from `null`."""
 _NOTHING: tuple[object, ...] = (None, "", [], {})
 _NOT_KEPT = frozenset({"role", "index", "token_id", "tool_calls", "function_call"})
+_WRAPPED = ("native_finish_reason", "stop_reason", "matched_stop", "token_ids")
 _SOURCES = ("role", "annotations", "citations")
 _KEPT_EMPTY = ("reasoning_content", "")
 """DeepSeek refuses a tool call that comes back without this field, even an empty one."""
@@ -76,6 +77,13 @@ class _Choice(Struct, gc=False):
     """vLLM has this field from 0.10.2, and lists them if it is asked to."""
     content_filter_results: Any = None
     error: Any = None
+    provider_specific_fields: Any = None
+    """Where LiteLLM puts the fields above. It may do so in the message or delta instead."""
+
+    def unwrap(self, wrapped: Any) -> None:
+        for name in _WRAPPED if type(wrapped) is dict else ():
+            if name in wrapped and (wrapped[name] or not getattr(self, name)):
+                setattr(self, name, wrapped[name])
 
 
 class _Details(Struct, gc=False):
@@ -190,6 +198,8 @@ class ReplyReader(Struct, eq=False):
     _summary: Fields | None = None
     """Perplexity streams the message so far beside each delta, and MiniMax ends with it."""
     _finish_reason: str = ""
+    _cut_by: str = ""
+    """The engine's own word for an ending that was not the model's. It overrules a proxy's."""
     _output_tokens: int = UNCOUNTED
     _total_tokens: int = 0
     _timing: Timing = msgspec.field(default_factory=Timing)
@@ -277,6 +287,10 @@ class ReplyReader(Struct, eq=False):
             self.vllm = mark.removeprefix(_VLLM)
         said, latest = "", self._latest
         for choice in choices:
+            if (fields := choice.message or choice.delta) and "provider_specific_fields" in fields:
+                choice.unwrap(fields["provider_specific_fields"])
+            if choice.provider_specific_fields:
+                choice.unwrap(choice.provider_specific_fields)
             if choice.token_ids is not _ABSENT:
                 self._suspect_vllm(choice)
             said += self._read_choice(choice)
@@ -322,6 +336,8 @@ class ReplyReader(Struct, eq=False):
                 raise IrregularStream("it went on after its end")
         if choice.content_filter_results and _filtered(choice.content_filter_results):
             self._finish_reason = CONTENT_FILTER
+        if choice.native_finish_reason or choice.stop_reason or choice.matched_stop:
+            self._cut_by = self._cut_by or self._sign_of_a_cut(choice)
         if choice.finish_reason and choice.finish_reason != "null":
             self._end(choice.finish_reason, choice)
         return self._add(fields) if fields else ""
@@ -330,16 +346,19 @@ class ReplyReader(Struct, eq=False):
         """Proxies write `stop` over what they do not know, and add one after an abort."""
         if self._finish_reason and meaning_of(self._finish_reason) not in WHOLE:
             return
-        native, stop = choice.native_finish_reason, choice.stop_reason or choice.matched_stop
+        stop = choice.stop_reason or choice.matched_stop
         self._stopped = type(stop) is int or bool(stop and stops_at(self._completion.options, stop))
         if self._stopped and type(stop) is str:
             self._stop = fix_surrogates(stop)
-        if (native or stop) and meaning_of(word) in WHOLE:
-            if native and meaning_of(str(native)) not in WHOLE:
-                word = str(native)
-            elif meaning_of(stop := fix_surrogates(str(stop))) not in ("", *WHOLE):
-                word = word if stops_at(self._completion.options, stop) else stop
         self._finish_reason = word
+
+    def _sign_of_a_cut(self, choice: _Choice) -> str:
+        """A proxy may pass it on in another piece than the one with the finish reason."""
+        if (native := choice.native_finish_reason) and meaning_of(str(native)) not in WHOLE:
+            return "" if native == "null" else str(native)
+        stop = fix_surrogates(str(choice.stop_reason or choice.matched_stop))
+        is_whole = meaning_of(stop) in ("", *WHOLE) or stops_at(self._completion.options, stop)
+        return "" if is_whole else stop
 
     def _add(self, fields: Fields) -> str:
         content = fields.pop("content", None)
@@ -393,6 +412,8 @@ class ReplyReader(Struct, eq=False):
         if not (self.begun or self._finish_reason):
             raise EngineError(EMPTY_REPLY, "the engine answered with nothing", Retry.COUNTED)
         reason = check_ending(self._finish_reason)
+        if self._cut_by and reason in WHOLE:
+            reason = check_ending(self._cut_by)
         if self._streamed and not wants_several(self._completion.options):
             self.tally.end(max(self._output_tokens, self._in_total()))
         message: Fields = {"role": "assistant", "content": join_text(self._texts)}
@@ -421,7 +442,8 @@ class ReplyReader(Struct, eq=False):
         options, made = self._completion.options, max(self._output_tokens, 0)
         calls = self._calls
         assert calls is not None
-        full = 0 < context <= self._timing.prompt_tokens + made
+        # A reply that is far past the context's end shows only that the context has grown.
+        full = context and 0 <= self._timing.prompt_tokens + made - context <= _OVERSHOOT_TOKENS
         limit = token_limit(options) or 0
         if made > limit + _OVERSHOOT_TOKENS:  # So this server's limit leaves reasoning out.
             made -= self._timing.reasoning_tokens

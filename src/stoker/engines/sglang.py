@@ -10,6 +10,7 @@ from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
 from stoker.engines.outbox import CacheOrderQueue, Orders
 from stoker.engines.probing import Activity, Cache
+from stoker.engines.releases import at_least
 from stoker.engines.token_ids import TokenIdEngine
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.outcomes import Result
@@ -37,12 +38,14 @@ class _ServerInfo(Struct):
 class _RankLoad(Struct):
     num_reqs: int
     num_tokens: int
+    dp_rank: int | None = None
 
 
 class _Load(Struct):
     num_running_reqs: int
     num_waiting_reqs: int
     num_used_tokens: int
+    dp_rank: int | None = None
 
 
 class _Loads(Struct):
@@ -83,12 +86,16 @@ class SGLangEngine(TokenIdEngine):
     async def _read_activity(self) -> Activity | None:
         """`/v1/loads` has replaced `/get_load`, which release 1.0 no longer has."""
         if page := await self._ask("v1/loads", _Loads):
-            requests = sum(load.num_running_reqs + load.num_waiting_reqs for load in page.loads)
-            return Activity([load.num_used_tokens for load in page.loads], requests)
-        ranks = await self._ask("get_load", list[_RankLoad])
-        if not ranks:
+            loads = [load for load in page.loads if self._is_own(load.dp_rank)]
+            requests = sum(load.num_running_reqs + load.num_waiting_reqs for load in loads)
+            return Activity([load.num_used_tokens for load in loads], requests)
+        ranks = await self._ask("get_load", list[_RankLoad]) or []
+        if not (ranks := [rank for rank in ranks if self._is_own(rank.dp_rank)]):
             return None
         return Activity([rank.num_tokens for rank in ranks], sum(rank.num_reqs for rank in ranks))
+
+    def _is_own(self, rank: int | None) -> bool:
+        return rank is None or self._config.rank in (None, rank)
 
     async def _read_cache(self) -> Cache:
         await super()._read_cache()
@@ -97,13 +104,20 @@ class SGLangEngine(TokenIdEngine):
         host_tokens = int(tokens * (info.hicache_ratio or 2)) * info.enable_hierarchical_cache
         return Cache(tokens, info.page_size or 0, host_tokens=host_tokens, ranks=info.dp_size)
 
-    async def _read_release(self) -> None:
-        info = (
+    async def _read_info(self) -> _ServerInfo:
+        return (
             await self._ask("server_info", _ServerInfo)
             or await self._ask("get_server_info", _ServerInfo)
             or _ServerInfo()
         )
-        self._note_version(info.version, _SALTS_SINCE)
+
+    async def _read_version(self) -> str:
+        return (await self._read_info()).version
+
+    async def _read_release(self) -> None:
+        info = await self._read_info()
+        self._note_version(info.version, at_least(info.version, _SALTS_SINCE))
+        self._memory_tokens = info.max_total_num_tokens or 0
         self._info, self._reasoning_parser = info, info.reasoning_parser or ""
         self._tool_parser = info.tool_call_parser or ""
 

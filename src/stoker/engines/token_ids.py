@@ -108,7 +108,7 @@ class TokenIdEngine(OpenAIEngine):
     async def prefill(self, completion: Completion, digest: int, tokens: int) -> Result | None:
         """Whatever is in doubt goes as text, which checks salts and judges failures."""
         now, salt = asyncio.get_running_loop().time(), completion.cache_salt
-        if now < self._ids_from_s or self._left_alone() or (salt and not self.salts(self.quirks)):
+        if now < self._ids_from_s or self._left_alone() or (salt and not self._salts_ids()):
             return None
         try:
             async with asyncio.timeout(completion.timeout_s):
@@ -116,6 +116,8 @@ class TokenIdEngine(OpenAIEngine):
                     return None
                 if salt and not completion.salt_optional:
                     await self.check_salts(private=True)
+                    if not self._salts_ids():
+                        return None
                 fields = self._dialect(completion, self.quirks, stream=False)
                 fields |= {"model": self._model.name, "max_tokens": 1, "prompt": ids.first(tokens)}
                 body = msgspec.json.encode(fields | ({"cache_salt": salt} if salt else {}))
@@ -129,6 +131,10 @@ class TokenIdEngine(OpenAIEngine):
         except (EngineError, ReplyTooLarge, OSError, msgspec.DecodeError):
             self._ids_from_s = now + AS_TEXT_S
             return None
+
+    def _salts_ids(self) -> bool:
+        """Whether a salt keeps a prompt of token ids apart, as it does a chat."""
+        return self.salts(self.quirks)
 
     async def _tokenize(self, completion: Completion, digest: int) -> TokenIds | None:
         key = digest, completion.options, completion.cache_salt

@@ -8,7 +8,7 @@ from stoker.engines.deltas import Fields
 from stoker.engines.failures import ENGINE_DOWN, SERVER_ERROR, EngineError
 from stoker.engines.generic import OpenAIEngine, int32
 from stoker.engines.probing import HEALTH, Activity, Cache
-from stoker.engines.releases import VLLM_SALTS_SINCE
+from stoker.engines.releases import VLLM_SALTS_IDS_SINCE, at_least, vllm_takes_salt
 from stoker.engines.token_ids import TokenIdEngine
 
 _CACHE_INFO, _OFFLOAD_INFO = "vllm:cache_config_info", "vllm:kv_offload_config_info"
@@ -34,7 +34,11 @@ class VllmEngine(TokenIdEngine):
         self.endings.note_vllm("" if self.has_releases else None)
 
     async def _check_health(self) -> bool:
-        return (await self._check(HEALTH)).status == 200 or await self._read_models()
+        return await self._check_health_and_models()
+
+    def _salts_ids(self) -> bool:
+        in_release = not self.has_releases or at_least(self._version, VLLM_SALTS_IDS_SINCE)
+        return super()._salts_ids() and bool(in_release)
 
     async def _works(self) -> bool | None:
         return None if await self.active_requests() is None else True
@@ -44,6 +48,8 @@ class VllmEngine(TokenIdEngine):
         try:
             families = text_string_to_metric_families("\n".join(lines))
             samples = [sample for family in families for sample in family.samples]
+            if (rank := self._config.rank) is not None:  # Another rank's work says nothing of it.
+                samples = [it for it in samples if it.labels.get("engine") in (None, str(rank))]
             requests = int(sum(sample.value for sample in samples if sample.name in _REQUESTS))
         except (ValueError, OverflowError):
             return None
@@ -55,7 +61,6 @@ class VllmEngine(TokenIdEngine):
         return tuple(line for line in lines if line.startswith(names))
 
     async def _read_cache(self) -> Cache:
-        await self._read_models()  # Unlike /health, it checks the key.
         self.quirks -= {_NO_PRIORITY}
         await self._read_release()
         if self._version and HEALTH not in self._passed:
@@ -86,8 +91,8 @@ class VllmEngine(TokenIdEngine):
                 raise ConnectionError("its engine has died")
 
     async def _read_release(self) -> None:
-        version = await self._read_vllm_version()
-        self._note_version(version, VLLM_SALTS_SINCE)
+        version = await self._read_version()
+        self._note_version(version, vllm_takes_salt(version, self._weights))
         self.endings.note_vllm(version)
 
     def _headers(self, completion: Completion) -> bytes:
