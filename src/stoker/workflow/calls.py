@@ -109,6 +109,8 @@ class RunStart(NamedTuple):
     """The rules by which `args` were encoded, after a restart. 0 stands for `loop_rules`."""
     confirmed: bool = False
     """Its session was resumed after it had parked with `Unconfirmed`."""
+    decided: tuple[tuple[int, bytes], ...] = ()
+    """Its stored decisions, each with the number of its step. See `decisions`."""
 
 
 class RunEnded(NamedTuple):
@@ -167,6 +169,9 @@ class AgentRun(Protocol):
 
     def feed(self, entry: Entry, replaying: bool) -> None:
         """Deliver one committed entry, and run until it waits. Raises `Parked`."""
+
+    def decision(self) -> bytes | None:
+        """What the host must store for the last step, ahead of all that the step leads to."""
 
     def unhandled(self) -> Sequence[Failure] | None:
         """The oldest failures that it has not handled. None if they are as when last asked."""

@@ -14,6 +14,8 @@ from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     ROOT,
     Adopted,
+    Began,
+    Decided,
     Delivered,
     Dropped,
     EventEmitted,
@@ -38,6 +40,7 @@ from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, OutcomeStatus
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.workflow.calls import Call, RunStart
+from stoker.workflow.decisions import add_decision
 
 RECORD_BYTES = 96
 """What a record is taken to weigh besides its values."""
@@ -61,7 +64,7 @@ def weight(record: Record) -> int:
         return RECORD_BYTES + len(record.value) + len(record.state or b"")
     if isinstance(record, Opened | Restarted):
         return RECORD_BYTES + len(record.args)
-    if isinstance(record, Posted | EventEmitted | Finished | QuestionAnswered | Traced):
+    if isinstance(record, Posted | EventEmitted | Finished | QuestionAnswered | Traced | Decided):
         return RECORD_BYTES + len(record.value)
     return record.weight if type(record) is Spilled else RECORD_BYTES
 
@@ -135,7 +138,7 @@ class History(Struct):
     unrun: dict[str, int] = {}
     """While it is halted: as in `Halted`."""
     resumed: dict[str, float] = {}
-    """The start times of agents whose first step was held up by a halt."""
+    """The start times of agents whose first step was held up, as by a halt."""
     suspects: dict[str, dict[int, Suspected]] = {}
     """By agent and index, for the calls that have no outcome yet."""
     unheeded: bool = False
@@ -160,6 +163,8 @@ class History(Struct):
     """When the latest turns began. `turn_at` is when the last was taken up after a question."""
     restart_count: int = 0
     """How often its first agent has restarted."""
+    decided: dict[str, dict[int, bytes]] = {}
+    """The decisions that go with each journal, by step."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -186,6 +191,7 @@ class History(Struct):
         """Given the start of any run of an agent, return that of the run whose journal is here."""
         confirmed = self.adopted is not None and self.adopted.confirmed
         start = start._replace(loop_rules=self.loop_rules, args_rules=0, confirmed=confirmed)
+        start = start._replace(decided=(*self.decided.get(start.agent, {}).items(),))
         if again := self.restarts.get(start.agent):
             start = start._replace(
                 args=again.args, at=again.at, first_index=again.first_index,
@@ -237,7 +243,13 @@ class History(Struct):
                 for entry in cancels:
                     self._journal(entry)
             case Finished():
-                for agent in [*self.journals, *self.restarts, *self.leaving, *self.loans]:
+                for agent in [
+                    *self.journals,
+                    *self.restarts,
+                    *self.leaving,
+                    *self.loans,
+                    *self.decided,
+                ]:
                     self._forget(agent)
                 self.questions = {}
                 self.finished, self.halted, self.suspects = record, "", {}
@@ -253,6 +265,11 @@ class History(Struct):
                 self.fence = binding.fence
             case Suspected(agent, index):
                 self.suspects.setdefault(agent, {})[index] = record
+            case Decided(agent, step, value):
+                add_decision(self.decided.setdefault(agent, {}), step, value)
+                self.size += len(value)
+            case Began(agent, at):
+                self.resumed[agent] = at
             case Ticked(at):
                 self.updated_at = max(self.updated_at, at)
             case Unheeded(stands):
@@ -352,6 +369,8 @@ class History(Struct):
             self._close_questions(agent)
         if self.loans:
             self.size -= sum(loan.size for loan in self.loans.pop(agent, {}).values())
+        if self.decided:
+            self.size -= sum(map(len, self.decided.pop(agent, {}).values()))
         if self.resumed:
             self.resumed.pop(agent, None)
         if self.leaving:

@@ -17,6 +17,7 @@ from stoker.host.storage.history import RECORD_BYTES, weight
 from stoker.host.storage.queues import RecordBatch, RecordQueues
 from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
+    Decided,
     EventEmitted,
     Finished,
     Halted,
@@ -128,7 +129,7 @@ def _stub_for(record: Record, size: int) -> Spilled:
             return Spilled(replace(record, reason="", unrun={}), size)
         case Left():
             return Spilled(replace(record, loose_ends=NO_LOOSE_ENDS), size)
-    assert isinstance(record, Posted | Finished | QuestionAnswered), "no other record can be large"
+    assert isinstance(record, Posted | Finished | QuestionAnswered | Decided), "it cannot be large"
     return Spilled(replace(record, value=b""), size)
 
 

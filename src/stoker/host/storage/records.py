@@ -97,6 +97,8 @@ class Restarted(_Record, tag=5):
     """The rules of the run that encoded `args`."""
     version: str = ""
     """The app's version, if the session moves to a newer one."""
+    cancels_spent: int = 0
+    """How many cancellations the run has had and carried on from. The next run gets any others."""
 
 
 class Finished(_Record, tag=6):
@@ -193,12 +195,27 @@ class Lent(_Record, tag=18):
     agent: str
 
 
+class Decided(_Record, tag=20):
+    """What a step decided by anything but its journal. See `workflow.decisions`."""
+
+    agent: str
+    step: int
+    value: bytes
+
+
+class Began(_Record, tag=21):
+    """A child agent that was held back starts at this time, and not at that of its call."""
+
+    agent: str
+    at: float
+
+
 class Spilled(_Record, tag=15):
     """Stands for a large record, in the log and in chunks. The core never applies one."""
 
     outline: (
         Entry | Opened | Posted | EventEmitted | Restarted | Finished | QuestionAnswered | Halted
-        | Left
+        | Left | Decided
     )  # fmt: skip
     """The record without its values."""
     weight: int
@@ -228,7 +245,7 @@ class Traced(_Record, tag=19):
 Record = (
     Entry | Opened | Posted | Delivered | EventEmitted | Restarted | Finished | Rebound | Halted
     | Purged | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | QuestionAnswered
-    | Lent | Traced
+    | Lent | Traced | Decided | Began
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""

@@ -87,6 +87,7 @@ def encode(value: History | list[Record]) -> Iterator[bytes]:
     fields = {name: copy(field) for name, field in asdict(value).items()}
     fields["journals"] = {agent: journal[:] for agent, journal in value.journals.items()}
     fields["loans"] = {maker: dict(loans) for maker, loans in value.loans.items()}
+    fields["decided"] = {agent: dict(steps) for agent, steps in value.decided.items()}
     return _history_fields(fields)
 
 
@@ -115,6 +116,7 @@ def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
     ends_size = sum(weight(record) for record in (fields["opened"], fields["finished"]) if record)
     ends_size += sum(loan.size for loans in fields["loans"].values() for loan in loans.values())
     ends_size += fields["traces_bytes"]
+    ends_size += sum(len(each) for steps in fields["decided"].values() for each in steps.values())
     yield from _members(fields | {"size": size + ends_size}, ends_size)
 
 
