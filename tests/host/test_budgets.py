@@ -22,7 +22,7 @@ from stoker.limits import MIB
 from tests.host.rig import Parrot, crash_hosts, noise
 
 STEP_BYTECODES_MAX = 14_000
-ENTRY_BYTECODES_MAX = 3_500
+ENTRY_BYTECODES_MAX = 3_900
 """About 10% above the counts on Python 3.11."""
 MANY_TENANTS_FACTOR_MAX = 1.1
 STORAGE_BYTECODES_MAX = 3_000

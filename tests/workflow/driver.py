@@ -51,12 +51,14 @@ class Driver:
         start = RunStart("s", "s~1", "t", path, "main", args, 100.0, first_index, rules, **more)
         self.run = self.app.begin(start)
         self.out, self.cancels, self.journal, self.handed = {}, [], [], []
-        self.now = 100.0
+        self.now, self.decided = 100.0, ()
         weakref.finalize(self, self.run.close)
         self.run.start(replaying)
         self._drain()
 
     def _drain(self):
+        if self.run.decided is not None:
+            self.decided += (self.run.decided,)
         for call in self.run.calls:
             self.out[call.index] = call
             self.handed.append((call.index, call.kind, call.fingerprint, call.at, call.after))

@@ -1,7 +1,7 @@
 """A cancel that succeeds leaves nothing behind, and every wait can be cancelled."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 
 import anyio
 import pytest
@@ -257,3 +257,39 @@ def test_an_anyio_scope_can_be_cancelled_at_an_emit():
 
     ring(d := Driver(main))
     assert "after" in out(d)
+
+
+@asynccontextmanager
+async def tidying():
+    try:
+        yield
+    finally:
+        await echo("tidy")
+
+
+async def tidy_work():
+    async with tidying():
+        await echo("long")
+
+
+@pytest.mark.parametrize("wait", WAITS)
+def test_a_repeated_cancel_leaves_a_clean_up_alone(wait):
+    async def main():
+        await WAITS[wait](tidy_work())
+
+    d = Driver(main)
+    for _ in range(3):
+        d.stop()
+    assert finish(d) == ["tidy"] and d.run.ended.status is OutcomeStatus.CANCELLED
+
+
+def test_a_repeated_cancel_stops_an_agent_that_has_gone_back_to_work():
+    async def main():
+        while True:
+            with suppress(stoker.CallFailed):
+                await tidy_work()
+
+    (d := Driver(main)).stop()
+    d.fail(out(d)["tidy"])
+    d.stop()
+    assert finish(d) == ["tidy"] and d.run.ended.status is OutcomeStatus.CANCELLED

@@ -601,7 +601,10 @@ def test_a_chat_with_a_model_among_its_options_can_be_passed_on():
 
 @pytest.mark.parametrize("ending", ["fails", "is cancelled"])
 @pytest.mark.parametrize("truncates", [False, True])
-def test_a_chat_goes_on_once_the_agent_knows_that_an_add_failed(ending, truncates):
+@pytest.mark.parametrize("rules", [4, 5])
+def test_a_chat_goes_on_once_the_agent_knows_that_an_add_failed(ending, truncates, rules):
+    must_be_told = ending == "fails" or rules > 4
+
     async def main():
         chat, running = model.chat("first"), echo()
         chat.add(running)
@@ -609,17 +612,17 @@ def test_a_chat_goes_on_once_the_agent_knows_that_an_add_failed(ending, truncate
         if ending == "is cancelled":
             running.cancel()
         await asyncio.gather(running, return_exceptions=True)
-        if ending == "fails":
+        if must_be_told:
             with pytest.raises(stoker.CallFailed):
                 await chat.ask("blind")
         if truncates:
             chat.truncate(1)
         return await chat.copy().ask("next") + await chat.ask("next")
 
-    d = Driver(main)
+    d = Driver(main, rules=rules)
     if ending == "fails":
         d.fail(0)
-    for index in (2, 3) if ending == "fails" else (1, 2):
+    for index in (2, 3) if must_be_told else (1, 2):
         assert d.prompt(index) == (["first", "next"] if truncates else ["first", "kept", "next"])
         d.say(index, "a")
     assert d.result == "aa"

@@ -191,6 +191,6 @@ async def leaves_a_task_that_needs_another():
     [(leaves_a_generator_with_a_lock, "aclosing"), (leaves_a_task_that_needs_another, "finish")],
 )
 def test_a_deadlock_that_earlier_rules_could_avoid_parks_only_their_sessions(main, fix):
-    assert fix in Driver(main).failure.message
+    assert fix in Driver(main, rules=4).failure.message
     with pytest.raises(Parked, match=fix):
         Driver(main, rules=3)

@@ -119,7 +119,8 @@ def test_leftover_tasks_and_generators_are_closed_in_the_agent():
 
     async def main():
         task = asyncio.create_task(background())
-        async for _ in numbers():
+        kept = numbers()
+        async for _ in kept:
             break
         await asyncio.sleep(0)
         return task.done()

@@ -40,7 +40,7 @@ def test_as_completed_gives_finished_calls_in_the_order_given():
 
 
 @pytest.mark.parametrize("collecting", [False, True])
-def test_a_generator_that_is_left_early_is_closed_at_the_end_and_not_by_the_collector(collecting):
+def test_a_generator_that_is_left_early_is_closed_by_the_loop_and_not_by_the_collector(collecting):
     async def pages():
         try:
             yield
@@ -54,4 +54,5 @@ def test_a_generator_that_is_left_early_is_closed_at_the_end_and_not_by_the_coll
         await echo("first")
         await echo("second")
 
-    assert finish(Driver(main)) == ["first", "second", "closed"]
+    assert finish(Driver(main)) == ["first", "closed", "second"]
+    assert finish(Driver(main, rules=4)) == ["first", "second", "closed"]

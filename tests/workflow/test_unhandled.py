@@ -395,7 +395,7 @@ def test_a_journal_of_the_first_rules_replays_as_it_ran(agent):
 
 
 @pytest.mark.parametrize("how", ["dropped", "kept", "closed"])
-def test_a_generator_that_was_dropped_unfinished_is_listed_until_the_agent_ends(how):
+def test_a_generator_that_earlier_rules_leave_open_is_listed_until_the_agent_ends(how):
     async def pages():
         yield
 
@@ -407,7 +407,8 @@ def test_a_generator_that_was_dropped_unfinished_is_listed_until_the_agent_ends(
             del generator
         await stoker.receive()
 
-    d = Driver(main)
+    assert not Driver(main).run.unhandled()
+    d = Driver(main, rules=4)
     listed = d.run.unhandled() or []
     assert [each.kind for each in listed] == ["GeneratorLeftOpen"] * (how == "dropped")
     d.answer(*d.out)

@@ -39,6 +39,7 @@ from stoker.testing.objects import Objects
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.workflow.app import App
 from stoker.workflow.calls import Call, CallKind, Parked, RunEnded, RunStart
+from stoker.workflow.decisions import add_decision
 from stoker.workflow.objects.lifecycle import forget_classes
 from stoker.workflow.replay.futures import describe_call
 from stoker.workflow.replay.run import WorkflowRun
@@ -63,6 +64,7 @@ class RehearsedAgent:
         self.children: dict[int, RehearsedAgent] = {}
         self.tasks: dict[int, asyncio.Task[None]] = {}
         self._journal: list[Entry] = []
+        self._decided: dict[int, bytes] = {}
         self.run = host.app.begin(start)
         self.ended: RunEnded | None = None
         self.label = ""
@@ -98,6 +100,8 @@ class RehearsedAgent:
     def _act(self) -> None:
         fresh, cancels = [call.index for call in self.run.calls], list(self.run.cancels)
         self.out.update((call.index, call) for call in self.run.calls)
+        if self.run.decided is not None:
+            add_decision(self._decided, *self.run.decided)
         if self._host.crash:
             self._replay()
         self.run.calls.clear()
@@ -115,7 +119,8 @@ class RehearsedAgent:
             self._finish(ended)
 
     def _replay(self) -> None:
-        before, self.run = self.run, self._host.app.begin(self._start)
+        start = self._start._replace(decided=(*self._decided.items(),))
+        before, self.run = self.run, self._host.app.begin(start)
         first = _doings(self.out, before)
         before.close()
         self.run.start(replaying=True)
@@ -188,7 +193,7 @@ class RehearsedAgent:
         self._start = self._start._replace(
             args=ended.value, at=self._host.wall(), first_index=ended.next_index
         )
-        self._journal, self.run = [], self._host.app.begin(self._start)
+        self._journal, self._decided, self.run = [], {}, self._host.app.begin(self._start)
         self._host.soon(self.begin)
 
     def close(self) -> None:

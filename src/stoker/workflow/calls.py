@@ -163,15 +163,14 @@ class AgentRun(Protocol):
     """Set once the agent has returned and all its calls have settled."""
     unread: int
     """The messages that it has been given and has not read. A restart hands them on."""
+    decided: tuple[int, bytes] | None
+    """The last step's number and decision, if the host must store one ahead of the step's calls."""
 
     def start(self, replaying: bool) -> None:
         """Run until it waits. Raises `Parked`."""
 
     def feed(self, entry: Entry, replaying: bool) -> None:
         """Deliver one committed entry, and run until it waits. Raises `Parked`."""
-
-    def decision(self) -> bytes | None:
-        """What the host must store for the last step, ahead of all that the step leads to."""
 
     def unhandled(self) -> Sequence[Failure] | None:
         """The oldest failures that it has not handled. None if they are as when last asked."""

@@ -136,10 +136,12 @@ class Model:
 class _Log:
     """A chat's messages. Those past `count` belong to a call that has not settled."""
 
-    __slots__ = ("count", "marks", "named", "source", "state", "unread")
+    __slots__ = ("count", "marks", "named", "shared", "source", "state", "unread")
 
     def __init__(self, state: ChatState) -> None:
         self.state = state
+        self.shared = state
+        """What the host sees. It differs from `state` only until a cancelled call has settled."""
         self.count = 0
         self.named: dict[int, NamedMessage] = {}
         """The messages that are prompts, by position."""
@@ -152,7 +154,7 @@ class _Log:
 
     def __del__(self) -> None:
         # The run keeps the state until it ends, but nothing can read these messages again.
-        self.state.transcript = _NO_MESSAGES
+        self.shared.transcript = _NO_MESSAGES
 
     def read(self, run: WorkflowRun) -> Transcript:
         """Return the transcript, or replay the run if its worker has dropped the messages."""
@@ -267,8 +269,16 @@ class _Ask(Work):
         # The start of a value can be a value too, as 12 is of 1234.
         return "" if self.returns is str else "the reply was cut short by its token limit"
 
+    def step_aside(self) -> None:
+        log = self.log
+        log.state = ChatState(log.shared.number, log.shared.transcript, home_count=log.count)
+        log.keep(log.count)
+
     def abandon(self, entry: Entry | None) -> None:
-        self.log.keep(self.log.count)
+        log, edited = self.log, self.log.state
+        log.state, log.shared.transcript = log.shared, edited.transcript
+        log.shared.home_count = min(log.shared.home_count, edited.home_count)
+        log.keep(log.count)
 
 
 def _read_reply(message: bytes, finish_reason: str, usage: TokenUsage | None = None) -> Reply:
@@ -454,7 +464,7 @@ class Chat(Owned):
         if "model" in model._options and is_checked():
             raise BadRequest("`model` is not an option: give that model a pool of its own")
         retries, timeout_s, length = model._limits
-        state = self._log.state
+        state = self._log.shared
         data, marked = model._request()
         call = Call(
             -1, _MODEL, model.pool, data, 0, 0.0, (), retries, timeout_s, state, None, length

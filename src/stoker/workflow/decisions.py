@@ -31,13 +31,15 @@ class Decision(Struct, omit_defaults=True):
 class Decisions:
     """Those of one run."""
 
-    __slots__ = ("_counts", "_last", "_stored", "current", "is_fixed", "is_judging")
+    __slots__ = ("_counts", "_last", "_stored", "current", "is_fixed", "is_in_use", "is_judging")
 
     def __init__(self, stored: Iterable[tuple[int, bytes]] = ()) -> None:
         self._stored = dict(stored)
         self._last = max(self._stored, default=-1)
         self._counts: dict[str, int] = {}
         self.current: Decision | None = None
+        self.is_in_use = bool(self._stored)
+        """Most runs never decide anything, and their steps need not call this at all."""
         self.is_fixed = False
         """The step has run before, and must follow `current`."""
         self.is_judging = False
@@ -51,20 +53,21 @@ class Decisions:
 
     def consult(self) -> Decision:
         """The step's decision. From now on the step must be stored, even if that stays empty."""
-        self.current = self.current or Decision()
+        self.current, self.is_in_use = self.current or Decision(), True
         return self.current
 
     def key(self, what: str) -> int:
         """Name a value by what it is, and by how many such the step has read."""
+        self.is_in_use = True
         count = self._counts[what] = self._counts.get(what, 0) + 1
         return xxh3_64_intdigest(what.encode(errors="replace"), count)
 
-    def take_news(self) -> bytes | None:
+    def end_step(self, number: int) -> tuple[int, bytes] | None:
         """What the host must store for the step that has just run, if anything."""
         decision, self.current = self.current, None
         if self.is_fixed or decision is None:
             return None
-        return b"" if decision == Decision() else msgspec.msgpack.encode(decision)
+        return number, b"" if decision == Decision() else msgspec.msgpack.encode(decision)
 
 
 def running_decisions() -> Decisions | None:

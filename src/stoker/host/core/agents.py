@@ -21,6 +21,8 @@ from stoker.host.storage.history import child_start
 from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     UNHANDLED_MAX,
+    Began,
+    Decided,
     Ending,
     Finished,
     Left,
@@ -31,11 +33,17 @@ from stoker.limits import PENDING_CALLS_MAX
 from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Failure, OutcomeStatus
 from stoker.protocol.requests import CANCEL, END, RESTART, TIMEOUT, Span
 from stoker.workflow.calls import LOOP_RULES, OF_A_TIMEOUT, Call, CallKind, RunEnded, RunStart
+from stoker.workflow.decisions import add_decision
+from stoker.workflow.rules import EXACT_RULES
 
 SMALL_END_BYTES = 1000
 """A result of this size never waits for space."""
 LAUNCHES_MAX = 16
 """How many agents of one session start at once. Each may make `PENDING_CALLS_MAX` calls."""
+LATE_START_S = 1.0
+"""A child that waits longer for its first step is given a later clock."""
+REPEATED_CANCELS_MAX = 8
+"""Further cancellations in a row are not stored, or they alone could fill a session."""
 TURN_SPANS_MAX = 20_000
 OUTAGE_S = 5.0
 """A longer delay than a takeover causes."""
@@ -83,8 +91,8 @@ class Agents:
             if entry.timing is not None:
                 agent.steps_done += 1
             elif entry.index == CANCEL_INDEX:
-                agent.cancelled = True
-                if caller is None:
+                agent.cancels += 1
+                if caller is None and agent.cancels == 1:
                     session.cancelled_at = entry.at
         tree.live[start.agent] = agent
         agent.cause, agent.cause_at = _end_index(start.first_index), start.at
@@ -103,6 +111,8 @@ class Agents:
         path = f"{parent.start.agent}.{call.index}"
         if (child := tree.live.get(path)) is None:
             child = self.add(parent.session, tree, child_start(parent.start, call), future)
+            if child.cancelled:  # A replay repeats no cancellation.
+                return
         if future.unwanted:
             self.cancel(child)
             if child in tree.dormant:
@@ -121,25 +131,36 @@ class Agents:
             if crowded and not tree.unlaunched[0].cancelled:
                 return
             agent = tree.unlaunched.popleft()
+            if agent.caller is not None and tree.unrun.get(agent.start.agent) == 0:
+                self._start_clock(agent)
             journal = list(session.history.journals.get(agent.start.agent, ()))
             agent.launched, agent.unfed = True, len(journal) + 1
             tree.starting += 1
             tree.unfed += agent.unfed
-            replaying = bool(journal) or tree.heard is not None
+            replaying = bool(journal) or (tree.waking and not tree.first)
             self._outbox.append(StartAgent(agent, journal, replaying))
+
+    def _start_clock(self, child: AgentState) -> None:
+        """Its timers would otherwise be spent by the time that it waited for its turn."""
+        start, at = child.start, self._proposals.wall(child.session)
+        if at > start.at + LATE_START_S and start.loop_rules >= EXACT_RULES:
+            child.start, child.cause_at = start._replace(at=at), at
+            self._proposals.propose(child.session, Began(start.agent, at))
 
     def restart(self, tree: AgentTree, record: Restarted) -> None:
         agent = tree.live[record.agent]
         self._retire(tree, agent, finished=True)
         again = self.add(agent.session, tree, agent.start, agent.caller)
-        again.cancelled, again.uncommitted = agent.cancelled, agent.uncommitted
+        again.cancels, again.uncommitted = agent.cancels - record.cancels_spent, agent.uncommitted
+        if agent.cancelled and not again.cancelled and agent.caller is None:
+            agent.session.clean_up_limit, agent.session.cancelled_at = 0, 0.0
 
     def cancel(self, agent: AgentState) -> None:
         restarts = agent.ended is not None and agent.ended.status is OutcomeStatus.RESTARTED
-        if not agent.cancelled and (restarts or not agent.ending):
-            agent.cancelled = True
+        if (not agent.cancelled or _may_cancel_again(agent)) and (restarts or not agent.ending):
+            agent.cancels += 1
             at = self._proposals.wall(agent.session)
-            if agent.caller is None:
+            if agent.caller is None and agent.cancels == 1:
                 agent.session.cancelled_at = at
             entry = Entry(agent.start.agent, CANCEL_INDEX, 0, OutcomeStatus.CANCELLED, b"", at)
             self._proposals.enter(agent, entry)
@@ -175,7 +196,9 @@ class Agents:
             if entry.index != CANCEL_INDEX:
                 self._close_future(tree, agent, entry)
             else:
-                _mark(agent, CANCEL, CANCEL_INDEX, entry.at)
+                if not agent.cancels_heard:
+                    _mark(agent, CANCEL, CANCEL_INDEX, entry.at)
+                agent.cancels_heard += agent.ended is None
             agent.cause, agent.cause_at = entry.index, entry.at
         for call in ran.calls:
             future = self._open_future(agent, call)
@@ -189,6 +212,11 @@ class Agents:
                 unwanted.unwanted, unwanted.span.cancelled_by = True, agent.cause
                 if not replaying:
                     tree.todo.append(unwanted)
+        if ran.decided is not None:
+            add_decision(agent.decided, *ran.decided)
+            if not replaying:
+                self._store_decisions(agent)
+        agent.mid_step = ran.more
         if ran.more:
             return
         agent.unfed -= 1
@@ -205,6 +233,12 @@ class Agents:
         agent.ended = agent.ended or ran.ended
         if agent.ended is not None and agent.replayed_spans is None and not agent.ending:
             self._end(tree, agent, agent.ended)
+
+    def _store_decisions(self, agent: AgentState) -> None:
+        """The log keeps a session's order, so nothing that follows from them commits first."""
+        for step, value in agent.decided.items():
+            self._proposals.propose(agent.session, Decided(agent.start.agent, step, value))
+        agent.decided.clear()
 
     def _open_future(self, agent: AgentState, call: Call) -> FutureState:
         span = Span(agent.start.agent, call.index, call.kind, call.name, call.after, call.at)
@@ -262,6 +296,7 @@ class Agents:
         session, spans, futures = agent.session, agent.replayed_spans, agent.futures.values()
         assert spans is not None
         agent.replayed_spans = None
+        self._store_decisions(agent)
         tree.starting -= 1
         tree.unrun.pop(agent.start.agent, None)
         spans += map(attrgetter("span"), futures)
@@ -294,7 +329,7 @@ class Agents:
     def _end(self, tree: AgentTree, agent: AgentState, ended: RunEnded) -> None:
         session, proposals = agent.session, self._proposals
         at = proposals.wall(session)
-        if ended.status is OutcomeStatus.RESTARTED and agent.cancelled:
+        if ended.status is OutcomeStatus.RESTARTED and agent.cancels > _cancels_spent(agent):
             # If it never waits between restarts, it would never get to hear of the cancellation.
             ended = RunEnded(OutcomeStatus.CANCELLED, b"null", ended.next_index)
         if not self._has_room(session, ended):
@@ -329,7 +364,8 @@ class Agents:
         newer = next((each for each in ended.fits if each == state.new_sessions_version()), "")
         frozen = (newer or agent.version) in state.previous  # Nobody adapts it to new rules.
         new = LOOP_RULES if agent.caller is None and not frozen else old
-        return Restarted(agent.start.agent, ended.value, ended.next_index, at, new, old, newer)
+        path, spent = agent.start.agent, _cancels_spent(agent)
+        return Restarted(path, ended.value, ended.next_index, at, new, old, newer, spent)
 
     def _leave(self, session: SessionState, path: str, status: OutcomeStatus) -> None:
         left = session.holding.pop(path, NO_LOOSE_ENDS)
@@ -345,7 +381,8 @@ class Agents:
         steps = dict(tree.unrun)
         for path, agent in tree.live.items():
             if agent.replayed_spans is None and agent.ended is None:
-                steps[path] = len(session.history.journals.get(path, ())) + 1 - agent.unfed
+                given = len(session.history.journals.get(path, ())) + 1
+                steps[path] = given - agent.unfed + agent.mid_step
         return steps
 
     def freeze(self, tree: AgentTree) -> None:
@@ -397,6 +434,17 @@ def _can_wait(tree: AgentTree, agent: AgentState) -> bool:
     if tree.heard is None or agent.caller is None or agent.cancelled or not agent.steps_done:
         return False
     return tree.heard.can_wait(agent.name) and not (tree.in_doubt or tree.cancelled_unseen)
+
+
+def _may_cancel_again(agent: AgentState) -> bool:
+    last = agent.session.history.journals.get(agent.start.agent, [])[-REPEATED_CANCELS_MAX:]
+    in_a_row = sum(entry.index == CANCEL_INDEX for entry in last)
+    return agent.start.loop_rules >= EXACT_RULES and in_a_row < REPEATED_CANCELS_MAX
+
+
+def _cancels_spent(agent: AgentState) -> int:
+    """A run restarts only if it has carried on from each cancellation that it has had."""
+    return agent.cancels_heard if agent.start.loop_rules >= EXACT_RULES else 0
 
 
 def _was_held_up(span: Span) -> bool:

@@ -42,6 +42,12 @@ _ORDERS = {CallKind.EMIT: "out", CallKind.QUESTION: "out", CallKind.RECEIVE: "in
 """The kinds of calls that keep their order among each other."""
 
 
+def _is_wanted(tree: AgentTree, path: str, index: int) -> bool:
+    """A question counts as withdrawn as soon as its agent has cancelled it."""
+    future = tree.live[path].futures.get(index) if path in tree.live else None
+    return future is None or not future.unwanted
+
+
 class CallHandler:
     def __init__(
         self,
@@ -116,7 +122,10 @@ class CallHandler:
         tree.questions[path, call.index] = future
         if marks.get((path, call.index)) == call.fingerprint:
             return  # It was asked before this replay.
-        if len(marks.keys() | tree.questions.keys()) > OPEN_QUESTIONS_MAX:
+        if (
+            sum(_is_wanted(tree, *key) for key in marks.keys() | tree.questions)
+            > OPEN_QUESTIONS_MAX
+        ):
             message = f"a session may have {OPEN_QUESTIONS_MAX} open questions"
             del tree.questions[path, call.index]
             self._proposals.settle(future, OutcomeStatus.FAILED, failed("TooLarge", message).value)

@@ -375,8 +375,14 @@ class AgentState(AgentTask):
     cause: int = 0
     cause_at: float = 0.0
     """The index and the time of the last entry that it has had."""
-    cancelled: bool = False
-    """A cancellation is in its journal, or on the way there."""
+    cancels: int = 0
+    """How many cancellations are in its journal, or on the way there."""
+    cancels_heard: int = 0
+    """How many of them it had before its run ended."""
+    mid_step: bool = False
+    """It has reported some pieces of a step, but not the last."""
+    decided: dict[int, bytes] = field(default_factory=dict)
+    """New decisions of a replay. They are stored only if that reaches the journal's end."""
     ended: RunEnded | None = None
     ending: bool = False
     """Its result or restart is on the way to the ledger."""
@@ -389,6 +395,10 @@ class AgentState(AgentTask):
     def key(self, separator: str, number: int) -> str:
         """A name, unique in the cluster, for one of its calls, chats or objects."""
         return f"{self.name}{separator}{number}"
+
+    @property
+    def cancelled(self) -> bool:
+        return self.cancels > 0
 
     @property
     def is_behind(self) -> bool:

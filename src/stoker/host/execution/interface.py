@@ -57,8 +57,9 @@ class AgentRan(Struct, gc=False):
     """None for the start, and for each piece after the first."""
     calls: Sequence[Call]
     cancels: Sequence[int]
-    """Only in the last piece, as are `ended` and all that follows `more`."""
+    """Only in the first piece, so that what is cancelled makes room for what is new."""
     ended: RunEnded | None
+    """Only in the last piece, as are `unhandled`, `plain` and `unread`."""
     more: bool = False
     """Another piece follows for the same start or entry."""
     unhandled: Sequence[Failure] | None = None
@@ -67,6 +68,8 @@ class AgentRan(Struct, gc=False):
     """`AgentRun.is_plain`. It is worked out only for rules before `CONTRACT_RULES`."""
     unread: int = 0
     """`AgentRun.unread`."""
+    decided: tuple[int, bytes] | None = None
+    """In the first piece: the number of the step, and its `AgentRun.decision`."""
 
 
 class AgentParked(Struct, gc=False):

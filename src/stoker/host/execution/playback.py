@@ -52,22 +52,24 @@ class Playback:
                 self.on_parked(AgentParked(self.task, reason.with_traceback(None)))
                 return False
         calls: Sequence[Call] = run.calls
+        cancels: Sequence[int] = ()
+        if run.cancels:
+            cancels = run.cancels.copy()
+            run.cancels.clear()
+        decided, run.decided = run.decided, None
         self.events += 1
         if len(calls) > CALLS_A_PIECE:
             first, self._handed = self._handed, self._handed + CALLS_A_PIECE
             if self._handed < len(calls):
                 self.calls_made += CALLS_A_PIECE
-                self.on_ran(AgentRan(self.task, entry, calls[first : self._handed], (), None, True))
+                calls = calls[first : self._handed]
+                self.on_ran(AgentRan(self.task, entry, calls, cancels, None, True, decided=decided))
                 return True
             calls, self._handed = calls[first:], 0
         run.calls = []
         self.calls_made += len(calls)
-        cancels: Sequence[int] = ()
-        if run.cancels:
-            cancels = run.cancels.copy()
-            run.cancels.clear()
         plain = self.task.start.loop_rules >= CONTRACT_RULES or run.is_plain()
-        news = run.unhandled(), plain, run.unread
+        news = run.unhandled(), plain, run.unread, decided
         self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended, False, *news))
         return self.fed < self._stretch
 

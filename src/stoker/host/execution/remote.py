@@ -16,6 +16,7 @@ from stoker.host.execution.wire import WorkerKind
 from stoker.limits import MIB
 from stoker.protocol.outcomes import Entry
 from stoker.workflow.calls import Blocking, Call, Parked, RunEnded, strayed
+from stoker.workflow.decisions import add_decision
 from stoker.workflow.replay import watchdog
 
 LOSSES_MAX = 3
@@ -46,6 +47,7 @@ class RemoteRun:
     __slots__ = (
         "_calls",
         "_calls_made",
+        "_decided",
         "_emit",
         "_events",
         "_fed",
@@ -87,6 +89,8 @@ class RemoteRun:
         """The job's number, while a worker has it."""
         self._place, self._pool, self._work, self._emit = place, pool, work, emit
         self._replica = StateReplica()
+        self._decided = dict(start.decided)
+        """Its next worker needs those that have yet to commit too."""
         self._replaying, self._replay_count = order.replaying, len(order.journal)
         self._fed = self._events = self._calls_made = self._sent = 0
         self._owed = 1 + len(order.journal)
@@ -139,7 +143,8 @@ class RemoteRun:
         self.number = worker.add(self)
         self._calls, self._sent = [], 0
         begin = wire.BeginRun(
-            self.number, start._replace(args=b""), start.args, version,
+            self.number, start._replace(args=b"", decided=(*self._decided.items(),)),
+            start.args, version,
             self._replaying or self._events > 0, max(self._replay_count, self._fed),
             self._events, self._calls_made, self.agent in pool.chat_readers,
         )  # fmt: skip
@@ -292,7 +297,9 @@ class RemoteRun:
             if self._weight:
                 self._weigh(0)
         ended = None if part.ended is None else RunEnded(*part.ended)
-        news = part.more, part.unhandled, part.plain, part.unread
+        if part.decided is not None:
+            add_decision(self._decided, *part.decided)
+        news = part.more, part.unhandled, part.plain, part.unread, part.decided
         self._emit(AgentRan(self.task, entry, calls, part.cancels, ended, *news))
 
     def _park(self, reason: Parked) -> None:

@@ -121,6 +121,7 @@ class Ran(RanPart, tag=1):
     unhandled: Sequence[Failure] | None
     plain: bool
     unread: int
+    decided: tuple[int, bytes] | None
 
 
 class FetchJournal(_Wire, tag=2):

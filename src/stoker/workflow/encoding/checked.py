@@ -3,15 +3,16 @@
 from __future__ import annotations
 
 import gc
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from enum import Enum, auto
 from functools import cached_property, lru_cache, partial
 from typing import Any, NoReturn
 
 import msgspec
+from xxhash import xxh3_64_intdigest
 
-from stoker.errors import BadRequest
+from stoker.errors import BadRequest, StokerError
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.workflow.calls import Parked
 from stoker.workflow.encoding import records, shapes, values
@@ -25,6 +26,7 @@ from stoker.workflow.encoding.comparing import (
 )
 from stoker.workflow.encoding.digits import with_long_numbers
 from stoker.workflow.encoding.holes import Gap, defer, encode_future, is_chat, once, outcome
+from stoker.workflow.encoding.lenient import as_accepted
 from stoker.workflow.encoding.matching import may_move_items
 from stoker.workflow.encoding.note_paths import aliases_within, find
 from stoker.workflow.encoding.notes import (
@@ -44,6 +46,7 @@ from stoker.workflow.encoding.reading import JsonReader, ReadMode
 from stoker.workflow.encoding.simple import simple_type, spell, write_unannotated
 from stoker.workflow.encoding.splicing import split
 from stoker.workflow.encoding.values import LARGE_BYTES, Owned, check_size, uncollected
+from stoker.workflow.encoding.verdicts import Source, has_refusals, judged, require_same
 from stoker.workflow.encoding.writing import (
     SIMPLE,
     JsonWriter,
@@ -146,6 +149,18 @@ class CheckedCodec:
     def _has_choice(self) -> bool:
         return self._reader.has_pydantic and shapes.has_choice_of_records(self.kind)
 
+    @cached_property
+    def _has_validators(self) -> bool:
+        """Whether reading it runs code that might look at the clock."""
+        return self._reader.may_rearrange or (self._reader.has_pydantic and self._simple is None)
+
+    @cached_property
+    def _fields(self) -> str:
+        """The names of the fields of the app's own classes within it, which a deploy may change."""
+        classes = map(records.class_of, records.all_types_within(self.kind))
+        own = (c for c in classes if isinstance(c, type) and not c.__module__.startswith("stoker."))
+        return " ".join(name for each in own for name in records.field_names(each) or ())
+
     def require_clear(self, what: str) -> None:
         if self.unclear:
             _refuse(what, self.unclear)
@@ -175,6 +190,14 @@ class CheckedCodec:
         value: Any,
         loose: Collection[int],
         holes: list[Any] | None = None,
+    ) -> bytes:
+        if not self._has_validators:
+            return self._write(what, use, value, loose, holes)
+        write = partial(self._write, what, use, value, loose, holes)
+        return judged(what, Source.OUTSIDE, write, may_vary=True)
+
+    def _write(
+        self, what: str, use: _Use, value: Any, loose: Collection[int], holes: list[Any] | None
     ) -> bytes:
         outward = use is _OUTPUT
         notes: list[Note] = []
@@ -347,25 +370,32 @@ class CheckedCodec:
 
     def accept(self, data: bytes, what: str) -> tuple[Any, bytes]:
         """A call's result, and what its future holds."""
-        return self._held(self.decode(data, what), data, data, what)
+        if not (self._has_validators or has_refusals()):
+            try:
+                return self._held(self.decode(data, what), data, data, what)
+            except StokerError:
+                pass  # Only now is there anything to judge.
+        value, _ = self._admit(what, Source.CHECKED, lambda: (self.decode(data, what), data))
+        return self._held(value, data, data, what)
 
     def _held(self, value: Any, data: bytes, exact: bytes, what: str) -> tuple[Any, bytes]:
         if type(value) in SIMPLE and self.kind in (type(value), Any) and data[:1] != b"{":
             return value, data
         mutable = type(value) not in _IMMUTABLE and not self._reader.has_owned
-        held = outcome(data, partial(self.decode, exact, what, sealed=True), mutable)
+        held = outcome(data, partial(as_accepted, self.decode, exact, what, sealed=True), mutable)
         if self._reader.has_owned and current_rules() >= EXACT_RULES:
-            held.copy, held.mutable = partial(self.decode, exact, what), True
+            held.copy, held.mutable = partial(as_accepted, self.decode, exact, what), True
         return value, held
 
     def receive(self, message: bytes, what: str) -> tuple[Any, bytes]:
         """A client's message, and what its future holds."""
-        value, exact = self._from_client(message, what)
+        value, exact = self._admit(what, Source.OUTSIDE, partial(self._from_client, message, what))
         return self._held(value, message, exact, what)
 
     def read_reply(self, text: bytes, what: str) -> tuple[Any, bytes]:
         """A model's reply, which may have fields that its type lacks."""
-        value, exact = self.take(text, [], what, Terms.PARTIAL | Terms.REPLAYED)
+        take = partial(self.take, text, [], what, Terms.PARTIAL | Terms.REPLAYED)
+        value, exact = self._admit(what, Source.OUTSIDE, take)
         return self._held(value, exact, exact, what)
 
     def read_argument(self, data: bytes | msgspec.Raw, what: str, checked: bool) -> Any:
@@ -373,11 +403,25 @@ class CheckedCodec:
         if not checked:
             self.require_clear(what)
             return self._from_client(bytes(data), what)[0]
+        return self._admit(what, Source.CHECKED, partial(self._take_checked, data, what))[0]
+
+    def _take_checked(self, data: bytes | msgspec.Raw, what: str) -> tuple[Any, bytes]:
         data, notes = _unwrap(data, what)
         with suppress(BadRequest):
-            return self.take(data, notes, what, Terms.REPLAYED, _Origin.CHECKED)[0]
+            return self.take(data, notes, what, Terms.REPLAYED, _Origin.CHECKED)
         # Another agent wrote it, and its model's serializer may have added keys.
-        return self.take(data, notes, what, Terms.PARTIAL | Terms.OWN_CODE | Terms.REPLAYED)[0]
+        return self.take(data, notes, what, Terms.PARTIAL | Terms.OWN_CODE | Terms.REPLAYED)
+
+    def _admit(
+        self, what: str, source: Source, take: Callable[[], tuple[Any, bytes]]
+    ) -> tuple[Any, bytes]:
+        """Take a value that each replay reads again, and must find the same."""
+        may_vary = source is Source.OUTSIDE and (self._has_validators or bool(self._fields))
+        value, exact = judged(what, source, take, may_vary)
+        if self._reader.may_rearrange:
+            with suppress(StokerError):  # A validator may make what cannot be written.
+                require_same(what, self._fields, xxh3_64_intdigest(JsonWriter().write(value, what)))
+        return value, exact
 
     def _from_client(self, data: bytes, what: str) -> tuple[Any, bytes]:
         source = _Origin.PYTHON if data.startswith(ENVELOPE_OPENING) else _Origin.ANYONE

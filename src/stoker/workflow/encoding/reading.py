@@ -13,7 +13,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
 from datetime import datetime, time
-from functools import cached_property
+from enum import IntEnum
+from functools import cached_property, partial
 from importlib import import_module
 from typing import Annotated, Any, NamedTuple
 
@@ -21,6 +22,7 @@ import msgspec
 from msgspec import NODEFAULT, UNSET, Struct, structs
 
 from stoker.workflow.encoding import records
+from stoker.workflow.encoding.lenient import LENIENT, constructed
 from stoker.workflow.encoding.models import BINARY, is_model, unwrap_binary
 from stoker.workflow.encoding.records import UNIONS, types_within
 from stoker.workflow.encoding.values import (
@@ -50,6 +52,14 @@ class ReadMode(NamedTuple):
 _MODE = ContextVar("stoker.mode", default=ReadMode())  # noqa: B039
 
 
+class _Way(IntEnum):
+    PLAIN = 0
+    ZONED = 1
+    """A time has its zone before any validator sees it."""
+    LENIENT = 2
+    """So it has here, and a validator that raises is passed over."""
+
+
 class JsonReader:
     """Raises `TypeError` or `NameError` for an annotation that cannot be read."""
 
@@ -63,12 +73,15 @@ class JsonReader:
             msgspec.json.Decoder(kind)
         self._shadow = _shadow(kind)
         self._decode = msgspec.json.Decoder(self._shadow, dec_hook=_hook).decode
-        self._zoned = _Built(kind, _same, zoned=True)
+        self._in_zones = _Built(kind, _same, _Way.ZONED)
+        self._lenient = _Built(kind, _same, _Way.LENIENT)
 
     def read(self, data: bytes, mode: ReadMode) -> Any:
         token = _MODE.set(mode)
         try:
-            return self._zoned.read(parse(data)) if mode.zones else self._read(data)
+            if LENIENT.get():
+                return self._lenient.read(parse(data))
+            return self._in_zones.read(parse(data)) if mode.zones else self._read(data)
         finally:
             _MODE.reset(token)
 
@@ -99,6 +112,8 @@ def _hook(kind: Any, plain: Any) -> Any:
     if isinstance(kind, _StandIn):
         return kind.part.read(plain)
     if is_model(kind):
+        if LENIENT.get():
+            return _validate_by(_lenient_model(kind), plain)
         if _MODE.get().zones and kind.model_validate_json.__module__ == "pydantic.main":
             return _validate_by(_zoned_model(kind), plain)
         return _validate(plain, kind.model_validate_json, kind.model_validate)
@@ -127,6 +142,11 @@ def _in_zones(value: Any) -> Any:
 def _zoned_model(kind: Any) -> Any:
     kind.model_rebuild()  # It may not have been built yet.
     return zoned_validator(kind.__pydantic_core_schema__, {"title": kind.__name__}, _in_zones)
+
+
+@records.cached_by_type
+def _lenient_model(kind: Any) -> Any:
+    return _adapter(kind, None, _Way.LENIENT)
 
 
 def _validate_by(validator: Any, plain: Any) -> Any:
@@ -186,11 +206,12 @@ def _is_time(kind: Any) -> bool:
     return kind is datetime or kind is time
 
 
-def _shadow(kind: Any, zoned: bool = False) -> Any:
-    """The annotation that msgspec is given. If `zoned`, a time has its zone before it is used."""
+def _shadow(kind: Any, way: _Way = _Way.PLAIN) -> Any:
+    """The annotation that msgspec is given."""
     if is_msgspecs(kind):
-        within = list(types_within(kind)) if zoned else []
-        if not any(map(_is_time, within)):
+        within = list(types_within(kind)) if way else []
+        has_checks = way is _Way.LENIENT and any(map(records.may_rearrange, within))
+        if is_model(kind) or not (has_checks or any(map(_is_time, within))):
             return kind
         if not any(map(records.may_rearrange, within)):
             return _stand_in(_Built(kind, _in_zones))
@@ -199,22 +220,22 @@ def _shadow(kind: Any, zoned: bool = False) -> Any:
     if origin in UNIONS:
         others = [each for each in args if each is not type(None)]
         if len(others) == 1:
-            return _shadow(others[0], zoned) | None
+            return _shadow(others[0], way) | None
         if is_msgspecs(kind):
-            return _stand_in(_Either([_Built(each, _same, zoned) for each in _apart(args)]))
-        return _stand_in(_Mixed(alias, zoned))
+            return _stand_in(_Either([_Built(each, _same, way) for each in _apart(args)]))
+        return _stand_in(_Mixed(alias, way))
     if _is_pydantics(kind) and not records.needs_base64(kind):
-        return _stand_in(_Mixed(alias, zoned))  # Only an alias can refer to itself.
+        return _stand_in(_Mixed(alias, way))  # Only an alias can refer to itself.
     if origin is Annotated:
-        return Annotated[_shadow(args[0], zoned), *args[1:]]
+        return Annotated[_shadow(args[0], way), *args[1:]]
     if origin in _COLLECTIONS:
         if origin is deque:
-            return _stand_in(_Built(list[args] if args else list, deque, zoned))  # type: ignore[valid-type]
+            return _stand_in(_Built(list[args] if args else list, deque, way))  # type: ignore[valid-type]
         pair = (*args, int) if origin is Counter else args
-        return _stand_in(_Built(dict[pair] if args else dict, origin, zoned))  # type: ignore[misc, valid-type]
+        return _stand_in(_Built(dict[pair] if args else dict, origin, way))  # type: ignore[misc, valid-type]
     if records.field_types(kind):
-        return _stand_in(_RecordReader(kind, zoned))
-    return origin[tuple(each if each is Ellipsis else _shadow(each, zoned) for each in args)]
+        return _stand_in(_RecordReader(kind, way))
+    return origin[tuple(each if each is Ellipsis else _shadow(each, way) for each in args)]
 
 
 def _apart(members: tuple[Any, ...]) -> list[Any]:
@@ -244,12 +265,12 @@ def _stand_in(part: _PartReader) -> Any:
 class _Built:
     """Is read as another type, and then made from that. The other may refer back to this one."""
 
-    def __init__(self, source: Any, build: Callable[[Any], Any], zoned: bool = False) -> None:
-        self._source, self._build, self._zoned = source, build, zoned
+    def __init__(self, source: Any, build: Callable[[Any], Any], way: _Way = _Way.PLAIN) -> None:
+        self._source, self._build, self._way = source, build, way
 
     @cached_property
     def _shadow(self) -> Any:
-        return _shadow(self._source, self._zoned)
+        return _shadow(self._source, self._way)
 
     @cached_property
     def _decode(self) -> Callable[[bytes], Any]:
@@ -265,8 +286,8 @@ class _Built:
 class _RecordReader(_Built):
     """A class with fields, of which some are beyond msgspec."""
 
-    def __init__(self, kind: Any, zoned: bool) -> None:
-        super().__init__(kind, self._construct, zoned)
+    def __init__(self, kind: Any, way: _Way) -> None:
+        super().__init__(kind, self._construct, way)
         self._class, self._types = records.class_of(kind), records.field_types(kind)
         self._parameters = records.parameters(self._class)
         has_init = dataclasses.is_dataclass(self._class) or hasattr(self._class, "__attrs_attrs__")
@@ -283,7 +304,7 @@ class _RecordReader(_Built):
         fields = [
             (
                 f"f{n}",
-                _shadow(kind, self._zoned),
+                _shadow(kind, self._way),
                 msgspec.field(name=key, default=self._default(name)),
             )
             for n, (key, (name, kind)) in enumerate(zip(keys, self._types.items(), strict=True))
@@ -300,6 +321,9 @@ class _RecordReader(_Built):
         return NODEFAULT if self._parameters.get(name) else UNSET
 
     def _construct(self, struct: Struct) -> Any:
+        return constructed(self._class, partial(self._make, struct))
+
+    def _make(self, struct: Struct) -> Any:
         pairs = zip(self._types, structs.astuple(struct), strict=True)
         given = {name: value for name, value in pairs if value is not UNSET}
         if self._is_msgspecs:
@@ -320,16 +344,16 @@ class _RecordReader(_Built):
         return {"$ref": f"#/$defs/{name}"}
 
 
-def _adapter(kind: Any, config: dict[str, Any], zoned: bool = False) -> Any:
+def _adapter(kind: Any, config: dict[str, Any] | None, way: _Way = _Way.PLAIN) -> Any:
     """Pydantic's own regular expressions cannot look ahead or behind, but Python's can."""
     make = import_module("pydantic").TypeAdapter
     try:
         adapter = make(kind, config=config)
     except import_module("pydantic_core").SchemaError:
-        config = config | {"regex_engine": "python-re"}
+        config = (config or {}) | {"regex_engine": "python-re"}
         adapter = make(kind, config=config)
-    if zoned:
-        return zoned_validator(adapter.core_schema, config, _in_zones)
+    if way:
+        return zoned_validator(adapter.core_schema, config, _in_zones, lenient=way is _Way.LENIENT)
     return adapter
 
 
@@ -356,13 +380,13 @@ class _Either:
 class _Mixed(_Either):
     """Pydantic's class, a type with Pydantic's rules, or a union that msgspec cannot tell apart."""
 
-    def __init__(self, kind: Any, zoned: bool) -> None:
+    def __init__(self, kind: Any, way: _Way) -> None:
         super().__init__([])
         pydantic = import_module("pydantic")
         self._adapter: Any = None
         dicts = (e for e in records.members_of(kind) if records.class_of(e) is dict)
         is_union = typing.get_origin(records.unaliased(kind)) in UNIONS
-        self._dicts = [_Built(each, dict, zoned) for each in dicts if is_union]
+        self._dicts = [_Built(each, dict, way) for each in dicts if is_union]
         """Pydantic always prefers a model to these."""
         metadata = (getattr(each, "__metadata__", ()) for each in types_within(kind))
         try:
@@ -372,7 +396,7 @@ class _Mixed(_Either):
                 raise TypeError("Pydantic would read base64 as text")
             # A class cannot be given a config, but a tuple of one can. Models keep their own.
             config = {"val_json_bytes": "base64", "ser_json_bytes": "base64"}
-            self._adapter = _adapter(tuple[kind], config, zoned)
+            self._adapter = _adapter(tuple[kind], config, way)
         except (TypeError, pydantic.PydanticUserError):
             kind = records.unaliased(kind)
             origin, args = typing.get_origin(kind), typing.get_args(kind)
@@ -380,10 +404,12 @@ class _Mixed(_Either):
                 rules = [each for each in args[1:] if _is_rule(each)]
                 others = [each for each in args[1:] if not _is_rule(each)]
                 inner = Annotated[args[0], *others] if others else args[0]
-                check = _adapter(Annotated[Any, *rules], {}).validate_python
-                self._members = [_Built(inner, check, zoned)]
+                check = _adapter(
+                    Annotated[Any, *rules], {}, _Way(way & _Way.LENIENT)
+                ).validate_python
+                self._members = [_Built(inner, check, way)]
             elif origin in UNIONS:
-                self._members = [_Built(each, _same, zoned) for each in args]
+                self._members = [_Built(each, _same, way) for each in args]
             else:
                 raise TypeError(f"Pydantic cannot read {kind!r}") from None
 

@@ -17,6 +17,7 @@ from importlib import import_module
 from typing import Any
 
 from stoker.workflow.encoding import records
+from stoker.workflow.encoding.lenient import LENIENT, relaxed
 from stoker.workflow.encoding.matching import as_json
 from stoker.workflow.encoding.note_paths import aliases_within, find
 from stoker.workflow.encoding.notes import Note, apply_note, parts_of
@@ -94,7 +95,7 @@ def _spelt(text: Any) -> str:
 
 
 def zoned_validator(
-    schema: Any, config: Any, give: Callable[[Any], Any], within: Any = None
+    schema: Any, config: Any, give: Callable[[Any], Any], within: Any = None, lenient: bool = False
 ) -> Any:
     """Pydantic's validator for a core schema, which passes each time through `give` first.
     `within` is the model whose own `__init__` will use it."""
@@ -108,11 +109,12 @@ def zoned_validator(
         inner = {key: each for key, each in part.items() if key != "ref"}
         if part.get("type") in _TIME_SCHEMAS:
             wrap = core.core_schema.no_info_after_validator_function
-            return wrap(give, inner, ref=part.get("ref"))
+            return wrap(give, relaxed(inner) if lenient else inner, ref=part.get("ref"))
         if part.get("custom_init") is True and part["cls"] is not within and not part["root_model"]:
             wrap = core.core_schema.no_info_before_validator_function
             return wrap(partial(_initialise, part["cls"], give), inner, ref=part.get("ref"))
-        return dict(_rewritten(part, rewrite))
+        part = dict(_rewritten(part, rewrite))
+        return relaxed(part) if lenient else part
 
     # Otherwise it takes each model's own validator, and passes over the schema.
     options = {"_use_prebuilt"}.intersection(inspect.signature(core.SchemaValidator).parameters)
@@ -125,15 +127,15 @@ def _initialise(kind: Any, give: Callable[[Any], Any], plain: Any) -> Any:
     if type(plain) is not dict:
         return plain
     model = kind.__new__(kind)
-    vars(model)["__pydantic_validator__"] = _own_validator(kind, give)
+    vars(model)["__pydantic_validator__"] = _own_validator(kind, give, LENIENT.get())
     model.__init__(**plain)
     return model
 
 
 @lru_cache(maxsize=1024)
-def _own_validator(kind: Any, give: Callable[[Any], Any]) -> Any:
+def _own_validator(kind: Any, give: Callable[[Any], Any], lenient: bool) -> Any:
     kind.model_rebuild()
-    return zoned_validator(kind.__pydantic_core_schema__, None, give, kind)
+    return zoned_validator(kind.__pydantic_core_schema__, None, give, kind, lenient)
 
 
 def _rewritten(part: dict[Any, Any], rewrite: Callable[[Any], Any]) -> Iterator[tuple[Any, Any]]:

@@ -45,7 +45,8 @@ _NO_ARGUMENT = (
 
 class Ending:
     __slots__ = (
-        "_callback_error", "_closer", "_forced", "_holes", "_interrupted", "_questions", "_run",
+        "_callback_error", "_cancelled_wait", "_carried_on",
+        "_forced", "_holes", "_interrupted", "_questions", "_run",
         "_spared", "_sweeping", "_value", "asked_to_stop", "began_at", "main", "only_calls_left",
         "restarting", "status",
     )  # fmt: skip
@@ -75,8 +76,10 @@ class Ending:
         self._questions: Sequence[Work] = ()
         """The questions that stay open after a return, since their answers are needed."""
         self._callback_error: Exception | None = None
-        self._closer: NumberedTask | None = None
-        """The task that is closing a generator."""
+        self._cancelled_wait: object = None
+        """What the agent's own task was waiting for when it was last cancelled."""
+        self._carried_on = False
+        """It has taken a message since then, outside any clean-up."""
         self._forced = False
         """Clean-ups that were stuck have been cancelled."""
 
@@ -108,13 +111,33 @@ class Ending:
         self._callback_error = self._callback_error or error
 
     def stop(self) -> None:
-        """The agent has been cancelled."""
+        """The agent has been cancelled. A repeat reaches it only if it is not cleaning up."""
         self._begin()
-        if self.status is None and not self.asked_to_stop:
+        if self.status is None and (not self.asked_to_stop or self._is_back_at_work()):
+            self._cancelled_wait, self._carried_on = self.main.awaited, False
             self.main.cancel()
         elif self.has_returned:
             self._overrule(OutcomeStatus.CANCELLED)
         self.asked_to_stop, self.only_calls_left = True, False
+
+    def _is_back_at_work(self) -> bool:
+        main = self.main
+        has_heard = main.awaited is not self._cancelled_wait
+        return self._run.rules >= EXACT_RULES and has_heard and not main.is_handling_a_cancel()
+
+    def on_message(self) -> None:
+        self._carried_on |= self.asked_to_stop and self._is_back_at_work()
+
+    @property
+    def cancel_stands(self) -> bool:
+        """The agent has been cancelled, and has not shown that it carries on."""
+        if not self.asked_to_stop or self._run.rules < EXACT_RULES:
+            return self.asked_to_stop
+        return self.main.is_being_cancelled() and not self._carried_on
+
+    def is_at_work(self) -> bool:
+        """The agent's function or a clean-up is running, and may need what a generator holds."""
+        return not self.main.done() or any(task.is_being_cancelled() for task in self._run.tasks)
 
     def abandon(self) -> None:
         self._overrule(OutcomeStatus.CANCELLED)
@@ -161,7 +184,7 @@ class Ending:
                 return False
             self._break_deadlock()
         elif run.tasks:
-            leftovers = [t for t in run.tasks if not (t.is_being_cancelled() or t is self._closer)]
+            leftovers = [t for t in run.tasks if not (t.is_being_cancelled() or t.is_closer)]
             if len(leftovers) < len(run.tasks) and not self._is_stuck():
                 return False  # A clean-up is never interrupted, and it may need the other tasks.
             if leftovers:
@@ -172,9 +195,7 @@ class Ending:
             if all(map(self._is_needed, self._questions)):
                 return False
             self._cancel_calls()
-        elif (closer := run.close_generator()) is not None:
-            self._closer = closer
-        else:
+        elif not run.close_generator():
             self._cancel_calls()
         return True
 
@@ -193,7 +214,7 @@ class Ending:
         return True
 
     def _is_stopping(self) -> bool:
-        return self.asked_to_stop and self.status is None and self.main.is_being_cancelled()
+        return self.status is None and self.cancel_stands
 
     def _is_stuck(self) -> bool:
         """Only started calls count: one that waits for a receive that is not served never will."""
@@ -238,7 +259,7 @@ class Ending:
                 for index, work in calls.items()
                 if work.maker not in makers and work.call.kind not in FROM_THE_USER
             }
-        self._interrupted = {task._fut_waiter for task in leftovers} - {None}  # type: ignore[attr-defined]
+        self._interrupted = {task.awaited for task in leftovers} - {None}
         self._sweeping = True
         for task in leftovers:
             task.cancel_as_leftover()
@@ -294,7 +315,7 @@ class Ending:
 
     def forget(self) -> None:
         """Leave no cycle."""
-        self._closer = self._callback_error = None
+        self._cancelled_wait = self._callback_error = None
         self._holes = self._questions = self._interrupted = ()
         del self._run
         if hasattr(self, "main"):

@@ -180,8 +180,7 @@ class PendingCalls:
             asyncio.Future.cancel(future, future._cancel_message)
             self._tell_dependents(work, succeeded=False)
         if is_done(future):
-            if not _has_left_its_chat(work):
-                work.abandon(entry)
+            work.abandon(entry)
             self._settle(work)
         elif entry.status is OK:
             try:
@@ -206,7 +205,7 @@ class PendingCalls:
         if 0 <= work.started < self.fed:
             self._withdraw(work)
             if _has_left_its_chat(work) and work.call_queue is not None:
-                work.abandon(None)
+                work.step_aside()
                 self._queue += work.call_queue[1:2]
         else:
             if work.started >= 0:

@@ -1,0 +1,80 @@
+"""Rebuilds a value that was accepted once, although its validators would now refuse it.
+
+They still run, since they may convert the value, but one that raises is passed over.
+"""
+
+from collections.abc import Callable
+from contextvars import ContextVar
+from functools import partial
+from traceback import walk_tb
+from typing import Any, TypeVar
+
+import msgspec
+
+from stoker.errors import BadRequest
+
+T = TypeVar("T")
+
+LENIENT = ContextVar("stoker.lenient", default=False)
+_PASSED_OVER = ("function-before", "function-after", "function-wrap")
+
+
+def leniently(read: Callable[[], T]) -> T:
+    token = LENIENT.set(True)
+    try:
+        return read()
+    finally:
+        LENIENT.reset(token)
+
+
+def as_accepted(read: Callable[..., T], *args: Any, **options: Any) -> T:
+    try:
+        return read(*args, **options)
+    except BadRequest:
+        return leniently(partial(read, *args, **options))
+
+
+def relaxed(schema: dict[str, Any]) -> dict[str, Any]:
+    """One level of Pydantic's core schema, with no rule that could have changed its mind."""
+    kind = schema.get("type")
+    if kind in ("date", "datetime"):
+        return {key: each for key, each in schema.items() if key != "now_op"}
+    if kind in _PASSED_OVER:
+        own = schema["function"]
+        validator = partial(_validate, own["function"], kind == "function-wrap")
+        return schema | {"function": own | {"function": validator}}
+    if kind in ("model", "dataclass") and (hook := schema.get("post_init")):
+        inner = {key: each for key, each in schema.items() if key not in ("post_init", "ref")}
+        finish = partial(_finish, "__post_init__" if hook is True else hook)
+        after = {"type": "function-after", "function": {"type": "no-info", "function": finish}}
+        return after | {"schema": inner} | ({"ref": schema["ref"]} if "ref" in schema else {})
+    return schema
+
+
+def _validate(validator: Any, wraps: bool, value: Any, *more: Any) -> Any:
+    try:
+        return validator(value, *more)
+    except Exception:
+        return more[0](value) if wraps else value
+
+
+def _finish(hook: str, record: Any) -> Any:
+    try:
+        getattr(record, hook)(*[None] * (hook == "model_post_init"))
+    except Exception:
+        return record
+    return record
+
+
+def constructed(cls: type, make: Callable[[], Any]) -> Any:
+    """A record has its fields before its own checks run, so it is found in the one that raised."""
+    try:
+        return make()
+    except Exception as error:
+        own = error.__cause__ if isinstance(error, msgspec.ValidationError) else None
+        for frame, _ in walk_tb((own or error).__traceback__) if LENIENT.get() else ():
+            if frame.f_code.co_name in ("__init__", "__post_init__"):
+                record = frame.f_locals.get(frame.f_code.co_varnames[0])
+                if type(record) is cls:
+                    return record
+        raise
