@@ -173,3 +173,22 @@ async def test_a_ledger_outage_causes_no_election(world):
         await asyncio.sleep(30)
     await asyncio.sleep(10)
     assert world.acting() == acting
+
+
+@pytest.mark.parametrize("method", ["describe", "complete"])
+def test_a_server_whose_driver_raises_is_down_and_comes_back(method, internal_errors):
+    async def test(world):
+        setattr(world.engine, method, lambda *_: 1 / 0)
+        world.run("first")
+        async with asyncio.timeout(30):
+            while not internal_errors:  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
+        delattr(world.engine, method)
+        report = (await world.hear(Report, 1))[-1]
+        assert not report.loads and "error in the driver of m" in report.warnings[0]
+        await asyncio.sleep(3)
+        world.run("second")
+        assert [done.key for done in await world.hear(Done, 11)] == ["second"]
+
+    simulated(test)()
+    assert "ZeroDivisionError" in internal_errors.pop()

@@ -31,10 +31,10 @@ def replaced(c, prefix, value):
 def failing_to_apply(c):
     apply = History.apply
 
-    def flawed(history, record, size=0):
+    def flawed(history, record):
         if type(record) is Posted and record.message_id == "last":
             raise IndexError("a bug")
-        return apply(history, record, size)
+        return apply(history, record)
 
     with patch.object(History, "apply", flawed):
         yield

@@ -60,6 +60,9 @@ class AddedEngines:
         except ConfigError as error:  # Such as a key that this node's environment lacks.
             self._ctx.warnings[topic] = f"{self._ctx.node.name} cannot use {error}."
             await asyncio.Event().wait()
+        except Exception:  # Were the node to end, the server would go on to end the next.
+            self._ctx.errors.report(f"opening {config.name}", "that server is not used")
+            await asyncio.Event().wait()
         finally:
             self._ctx.warnings.pop(topic, None)
             if engine is not None:

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from typing import TypeVar
 
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
@@ -22,8 +23,11 @@ from stoker.protocol.steps import Discard, Done, Need, Release, Released, Return
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
 _TIMER_S = 0.001
 """Event loops round timers to this, so a nearer alarm would ring before its time."""
+REDRIVE_S = 2.0
 SURVEY_SLICE = 8
 """Controllers that are ticked in one turn of the loop. Each takes 20 to 250 us."""
 
@@ -44,6 +48,8 @@ class InstanceNode:
         self._sandboxes = sandboxes
         self._sandbox_names = [i.name for i in ctx.node.instances if i.pool == SANDBOX_POOL]
         self._drivers: dict[str, EngineDriver] = {}
+        self._failures: dict[str, asyncio.Future[Exception]] = {}
+        """For each driver, the first error of a call on it."""
         self._alarms: dict[str, asyncio.TimerHandle] = {}
         self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
         self._changed: list[str] = []
@@ -57,7 +63,7 @@ class InstanceNode:
             ctx.counters,
         )
         self._added = open_engine and AddedEngines(
-            ctx, self._membership, self.board, open_engine, self._drive_added
+            ctx, self._membership, self.board, open_engine, self._drive
         )
 
     async def run(self) -> None:
@@ -86,7 +92,7 @@ class InstanceNode:
 
     async def _start(self, tasks: asyncio.TaskGroup) -> None:
         for name, engine in self._engines.items():
-            tasks.create_task(self._add_driver(name, engine, tasks).watch())
+            tasks.create_task(self._drive(name, engine))
         if self._sandboxes is not None:
             tasks.create_task(self._sandboxes.run(self))
         await self._ctx.endpoint.listen(self._receive)
@@ -98,10 +104,22 @@ class InstanceNode:
         )
         return self._drivers[name]
 
-    async def _drive_added(self, name: str, engine: ModelServer) -> None:
+    async def _drive(self, name: str, engine: ModelServer) -> None:
+        """A server whose driver raises is down, until a new driver has probed it."""
+        while True:
+            try:
+                await self._run_driver(name, engine)
+            except Exception:
+                consequence = "that server's calls were sent again"
+                self._ctx.errors.report(f"the driver of {name}", consequence)
+            await asyncio.sleep(REDRIVE_S)
+
+    async def _run_driver(self, name: str, engine: ModelServer) -> None:
+        failure = self._failures[name] = self._loop.create_future()
         async with asyncio.TaskGroup() as tasks:
             try:
-                await self._add_driver(name, engine, tasks).watch()
+                tasks.create_task(self._add_driver(name, engine, tasks).watch())
+                raise await failure
             finally:
                 self.board.remove(name, self._loop.time())
                 self._flush()
@@ -109,6 +127,14 @@ class InstanceNode:
                 if alarm := self._alarms.pop(name, None):
                     alarm.cancel()
                 self._on_membership()
+
+    def _guard(self, name: str, call: Callable[[T], None], argument: T) -> None:
+        """Call a driver. If it raises, its own task ends, and not the caller's."""
+        try:
+            call(argument)
+        except Exception as error:
+            if not (failure := self._failures[name]).done():
+                failure.set_result(error)
 
     def _member(self) -> EnrolledNode:
         ctx = self._ctx
@@ -163,8 +189,8 @@ class InstanceNode:
             self.board.survey(names[start : start + SURVEY_SLICE], self._loop.time())
             self._flush()
         now = self._loop.time()
-        for driver in self._drivers.values():
-            driver.tick(now)
+        for name, driver in self._drivers.items():
+            self._guard(name, driver.tick, now)
         self._report()
 
     def _receive(self, sender: str, message: Message) -> None:
@@ -196,18 +222,21 @@ class InstanceNode:
                     endpoint.send(effect.address, effect.message)
             elif type(effect) is StartJob:
                 if driver := self._drivers.get(effect.run.instance):
-                    driver.start(effect)
+                    self._guard(effect.run.instance, driver.start, effect)
                 else:
                     assert self._sandboxes is not None
                     self._sandboxes.start(effect.run)
             elif type(effect) is AbortJob:
-                executor = self._drivers.get(effect.run.instance) or self._sandboxes
-                assert executor is not None
-                executor.abort(effect.run)
+                if driver := self._drivers.get(effect.run.instance):
+                    self._guard(effect.run.instance, driver.abort, effect.run)
+                else:
+                    assert self._sandboxes is not None
+                    self._sandboxes.abort(effect.run)
             elif type(effect) is Retain:
-                self._drivers[effect.instance].engine.order(effect.orders)
+                order = self._drivers[effect.instance].engine.order
+                self._guard(effect.instance, order, effect.orders)
             elif type(effect) is StartWarm:
-                self._drivers[effect.instance].warm(effect)
+                self._guard(effect.instance, self._drivers[effect.instance].warm, effect)
             elif type(effect) is SetAlarm:
                 self._set_alarm(effect)
 

@@ -16,6 +16,7 @@ def locate(config: InstanceConfig) -> tuple[URL, tuple[str, ...]]:
     api = given.removesuffix("/chat/completions")
     try:
         url = URL(api.removesuffix("/v1"))
+        (url.raw_host or "").encode("idna")  # as the resolver will: no label is empty or too long
     except ValueError:
         url = URL()
     if url.scheme not in ("http", "https") or not url.host:

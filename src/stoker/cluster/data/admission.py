@@ -10,7 +10,8 @@ from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.host.cluster.atlas import Atlas
 from stoker.host.storage.privacy import PRIVATE_KEY
-from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range, read_key
+from stoker.ledger import large_values
+from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Write, read_key
 from stoker.ledger.retry import with_retries
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.membership import LINEAGE, TICKET_KEY, Membership
@@ -83,8 +84,14 @@ async def copy_facts(source: Ledger, ledger: Ledger, cell: int) -> None:
     """Release 0.4.0 kept these only in the first of its ledgers."""
     await (theirs := Membership(source, "")).refresh()
     await Membership(ledger, f"cell-{cell}").settings.merge(theirs.settings.entries)
-    puts = [Put(*it) for found in await source.read([*map(Range.key, _FACTS)]) for it in found]
-    await ledger.txn([Guard(SERVED_WITH_KEY, None)], puts)
+    new, last = [Guard(SERVED_WITH_KEY, None)], list[Write]()
+    for key in _FACTS:
+        if value := large_values.joined(key, await large_values.read(source, key)):
+            *parts, writes = large_values.transactions(key, value)
+            for part in parts:
+                await ledger.txn(new, part)
+            last += writes
+    await ledger.txn(new, last)
 
 
 def mixed(cell: int, problem: str) -> ConfigError:

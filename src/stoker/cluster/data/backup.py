@@ -36,6 +36,7 @@ from stoker.host.moving.turns import TURN_KEY, hold_moves
 from stoker.host.storage.reader import blobs_needed
 from stoker.host.storage.records import HEADS, Head, chunk_prefix, log_prefix, row_prefix
 from stoker.host.storage.uptime import UPTIME_KEY
+from stoker.ledger import large_values
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
@@ -62,7 +63,7 @@ _SHARD_RANGES_MAX = 64
 """Short ranges spare the ledger, but each takes round trips of its own."""
 _SESSIONS = (Range.key(UPTIME_KEY), *map(Range.prefix, (HEADS, b"log/", b"row/")))
 _STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY), Range.key(TURN_KEY))
-_WRITTEN = (*_STAMPS, Range.key(SERVED_WITH_KEY), Range.key(LINEAGE))
+_WRITTEN = (*_STAMPS, *large_values.ranges(SERVED_WITH_KEY), Range.key(LINEAGE))
 _NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))
 """The restored cluster has nodes of its own, and the restore writes the rest anew."""
 
@@ -242,9 +243,12 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
             for batch in _batches([each for each in record.items if not _in(_NOT_RESTORED, each)]):
                 await _write(ledgers[record.position], mark, batch, mark)
     lineage = Put(LINEAGE, stored.encode(secrets.token_hex(4)))
-    facts: list[Write] = [Put(SERVED_WITH_KEY, stored.encode(served)), lineage, receipt]
+    *parts, facts = large_values.transactions(SERVED_WITH_KEY, stored.encode(served))
+    facts += (lineage, receipt)
     identity = Put(IDENTITY_KEY, stored.encode(ClusterIdentity.draw(config)))
     for ledger, mark, shape in reversed(list(zip(ledgers, marks, shapes, strict=True))):
+        for part in parts:
+            await _write(ledger, mark, part, mark)
         stamp = stored.encode(shape)
         await _write(ledger, mark, [Put(SHAPE_KEY, stamp), identity, *facts], stamp)
     return summary

@@ -12,12 +12,13 @@ from msgspec.structs import replace
 
 from stoker.config import SANDBOX_POOL, STANDIN_ENGINE, ClusterConfig, TenantConfig
 from stoker.errors import ConfigError
-from stoker.ledger.interface import Guard, Items, Ledger, Put, Range
+from stoker.ledger import large_values
+from stoker.ledger.interface import Items, Ledger, Range
 from stoker.membership import MEMBERS, EnrolledNode
 from stoker.protocol import stored
 
 SERVED_WITH_KEY = b"cluster/usage"
-EVIDENCE = (Range.key(SERVED_WITH_KEY), Range.prefix(MEMBERS))
+EVIDENCE = (*large_values.ranges(SERVED_WITH_KEY), Range.prefix(MEMBERS))
 """The keys that `ServedWith.read` needs."""
 LIMITS = {"retention_s": "delete results", "idle_expiry_s": "close waiting sessions"}
 """The settings by which sessions expire, and what each does."""
@@ -38,9 +39,9 @@ class ServedWith(Struct, frozen=True):
     def read(cls, items: Items) -> "ServedWith":
         """Release 0.3.0 kept no record. Its membership lists the model servers, and of those only
         the stand-ins take retention hints."""
-        if (record := dict(items).get(SERVED_WITH_KEY)) is not None:
+        if (record := large_values.joined(SERVED_WITH_KEY, items)) is not None:
             return stored.decode(record, cls)
-        members = (stored.decode(value, EnrolledNode) for _, value in items)
+        members = (stored.decode(it, EnrolledNode) for key, it in items if key.startswith(MEMBERS))
         instances = (each for member in members for each in member.instances)
         return cls()._with_pools((each.pool, not each.hints) for each in instances)
 
@@ -114,9 +115,7 @@ async def record_served_with(ledger: Ledger, config: ClusterConfig, serves_clien
     """Safe to repeat. It writes only if the record changes."""
     while True:
         items = await read_evidence(ledger)
-        before = dict(items).get(SERVED_WITH_KEY)
+        before = large_values.joined(SERVED_WITH_KEY, items)
         after = stored.encode(ServedWith.read(items).after(config, serves_clients))
-        if after == before:
-            return
-        if (await ledger.txn([Guard(SERVED_WITH_KEY, before)], [Put(SERVED_WITH_KEY, after)])).ok:
+        if after == before or await large_values.swap(ledger, SERVED_WITH_KEY, items, after):
             return

@@ -10,11 +10,14 @@ from collections.abc import Iterable
 from operator import add
 
 from stoker.host.storage import packing
+from stoker.limits import NAME_CHARS_MAX
 from stoker.protocol import stored
 from stoker.protocol.outcomes import Timing
 
 BILLS = b"bill/"
 STEPS, PROMPT_TOKENS, CACHED_TOKENS, OUTPUT_TOKENS, MICROSECONDS = range(5)
+NAMED_BYTES_MAX = 100_000
+UNKNOWN_POOL = "(unknown)"
 
 Line = tuple[tuple[str, str], list[int]]
 
@@ -46,14 +49,37 @@ class UsageCounts(dict[tuple[str, str], list[int]]):
 
 
 def pack(lines: Iterable[Line]) -> bytes:
+    """Before format 5, a call to a model that did not exist was billed under whatever name it gave.
+    Such lines may be any number, so they lose their names if they take too much room."""
+    lines = list(lines)
+    if len(value := _encode(lines)) <= NAMED_BYTES_MAX:
+        return value
+    folded = UsageCounts()
+    folded.merge(_unnamed(line) if _is_unserved(line) else line for line in lines)
+    return _encode(folded.items())
+
+
+def unpack(value: bytes) -> list[Line]:
+    """Return a bill's lines, in order. A name that no pool would have is never shown."""
+    lines = UsageCounts()
+    for line in packing.unpack(stored.decode(value, bytes), list[Line]):
+        is_odd = len(pool := line[0][1]) > NAME_CHARS_MAX or not pool.isprintable()
+        lines.merge([_unnamed(line) if is_odd and _is_unserved(line) else line])
+    return list(lines.items())
+
+
+def _encode(lines: Iterable[Line]) -> bytes:
     """An engine may report any count, and a sum of those must still fit 64 bits."""
     bounded = [(key, [min(each, 1 << 53) for each in counts]) for key, counts in lines]
     return stored.encode(packing.pack(sorted(bounded)))
 
 
-def unpack(value: bytes) -> list[Line]:
-    """Return a bill's lines, in order."""
-    return packing.unpack(stored.decode(value, bytes), list[Line])
+def _is_unserved(line: Line) -> bool:
+    return not any(line[1][PROMPT_TOKENS:])
+
+
+def _unnamed(line: Line) -> Line:
+    return (line[0][0], UNKNOWN_POOL), line[1]
 
 
 def bill_key(shard: int, seq: int) -> bytes:

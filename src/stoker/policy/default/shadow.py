@@ -4,10 +4,12 @@ An engine that obeys ranks is told them. One that evicts the least recently used
 same end: a valuable context is refreshed just before its turn to go.
 """
 
-from collections import Counter, OrderedDict, deque
+from collections import OrderedDict, deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain
 from math import inf, pow
+from operator import attrgetter
 
 from stoker.policy.interface import CacheOrder, Evict, Rank
 from stoker.policy.queues import KeyedHeap
@@ -35,6 +37,16 @@ UNADVISED_S = 8.0
 """Hosts tell of every long wait, so a chat that is silent for longer is probably over."""
 WORKING_RANK = 0.005
 """A chat that is expected back less often than this a second is not counted as working."""
+_K = attrgetter("k")
+
+
+@dataclass(slots=True, eq=False)
+class Head:
+    """A message that chats may share. All its holders count it at this one size."""
+
+    digest: int
+    k: float
+    holders: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -52,9 +64,7 @@ class Context:
     """The bytes and the tokens of that prompt and its reply."""
     prompt_k: float = 0.0
     """Without the reply, of which a chat template may leave out the reasoning."""
-    heads: tuple[tuple[int, float], ...] = ()
-    """The digest and the size of each message that it may share."""
-    heads_k: float = 0.0
+    heads: tuple[Head, ...] = ()
     held_k: float = 0.0
     """How much of it is cached, or is being computed. 0: it is lost."""
     evicted: bool = False
@@ -95,8 +105,9 @@ class ShadowCache:
         self.working, self.working_k, self.pinned_k, self.evict_age_s = 0, 0.0, 0.0, 3600.0
         self._ranked, self._costs = ranked, PRIOR
         self._chats: OrderedDict[str, Context] = OrderedDict()
-        self._holders: Counter[int] = Counter()
-        self._head_k: dict[int, float] = {}
+        self._heads: dict[int, Head] = {}
+        self._ended: OrderedDict[Context, None] = OrderedDict()
+        """Those whose chats are over, and that still take room."""
         self._used_k = self._doomed_k = self._price = 0.0
         self._missed_s = -inf
         """When the last request that missed unexpectedly was sent."""
@@ -125,12 +136,12 @@ class ShadowCache:
         if context.held_k and context.count:
             return min(context.held_k, context.k)
         heads = transcript.digests[1 : min(HEADS + 1, len(transcript))]
-        return sum(self._head_k.get(digest, 0.0) for digest in heads)
+        return sum(self._heads[digest].k for digest in heads if digest in self._heads)
 
     def common_k(self, transcript: Transcript) -> float:
         """Its first message, if that is a system prompt which any server is likely to have."""
-        digest = transcript.digests[min(len(transcript), 1)]
-        return self._head_k[digest] if self._holders[digest] > 1 else 0.0
+        head = self._heads.get(transcript.digests[min(len(transcript), 1)])
+        return head.k if head and head.holders > 1 else 0.0
 
     def whole(self, k: float) -> float:
         """Engines keep only whole blocks."""
@@ -151,19 +162,20 @@ class ShadowCache:
     ) -> None:
         """The engine is to hold `k` of this prompt's `whole_k`, and evicts others to fit it."""
         if not context.held_k:
-            context.heads, context.heads_k = (), 0.0
+            context.heads = ()
         sizes = transcript.sizes
         for n in range(len(context.heads) + 1, min(HEADS + 1, len(transcript))):
             if whole_k * sizes[n] > k * sizes[-1]:
                 break
             digest = transcript.digests[n]
-            head_k = self._head_k.setdefault(
-                digest, whole_k * (sizes[n] - sizes[n - 1]) / sizes[-1]
-            )
-            self._used_k -= head_k * (digest in self._holders)
-            self._holders[digest] += 1
-            context.heads += ((digest, head_k),)
-            context.heads_k += head_k
+            if (head := self._heads.get(digest)) is None:
+                head_k = whole_k * (sizes[n] - sizes[n - 1]) / sizes[-1]
+                head = self._heads[digest] = Head(digest, head_k)
+            else:
+                self._used_k -= head.k
+            head.holders += 1
+            context.heads += (head,)
+        self._fit_heads(context.heads, sizes, whole_k)
         self._used_k += k - context.held_k
         context.held_k = k
         self._touch(context, now)
@@ -217,7 +229,7 @@ class ShadowCache:
             self.capacity_k = min(self.capacity_k * (1 + CORRECTION), self._most_k)
         context.evicted = False
         if not missed:
-            if cached_k > error_k + sum(k for _, k in context.heads):
+            if cached_k > error_k + sum(map(_K, context.heads)):
                 self._hits.append((used_s, sent_s))
             return -inf
         emptied_s, self._missed_s = min(self._missed_s, sent_s), sent_s
@@ -270,8 +282,22 @@ class ShadowCache:
 
     def check_invariants(self) -> None:
         assert all(context.held_k for context in (*self._idle, *self._doomed))
-        assert self._holders.keys() == self._head_k.keys()
+        assert all(head.holders > 0 for head in self._heads.values())
+        assert self._used_k > -1e-3 and self.working_k >= 0 and self.pinned_k >= 0
         assert abs(self._doomed_k - sum(self._doomed.values())) < 1e-3
+
+    def _fit_heads(self, heads: tuple[Head, ...], sizes: Sequence[int], whole_k: float) -> None:
+        """A head's size is a guess from its bytes. If the guesses leave too little for the rest of
+        a prompt, they are too high, and each new holder would seem to take no room, or to free it.
+        """
+        if not heads or len(heads) >= len(sizes):
+            return
+        heads_k, share_k = sum(map(_K, heads)), whole_k * sizes[len(heads)] / sizes[-1]
+        if heads_k > (share_k + whole_k) / 2:
+            for head in heads:
+                excess_k = head.k * (1 - share_k / heads_k)
+                head.k -= excess_k
+                self._used_k += excess_k * (head.holders - 1)
 
     def _touch(self, context: Context, now: float) -> None:
         """A request keeps its blocks in the first tier. In the host's they age while it runs."""
@@ -296,10 +322,10 @@ class ShadowCache:
 
     def _own_k(self, context: Context) -> float:
         own_k = context.held_k
-        for digest, k in context.heads:
-            if self._holders[digest] < 2:
+        for head in context.heads:
+            if head.holders < 2:
                 break
-            own_k -= k
+            own_k -= head.k
         return own_k
 
     def _next_to_go(self) -> Context | None:
@@ -309,20 +335,26 @@ class ShadowCache:
         context.transcript, context.rank = None, 0.0
         if self._ranked and not context.users:
             self._drop(context)
+        elif context.held_k or context.users:
+            self._ended[context] = None
+            if len(self._ended) > CHATS_MAX:  # Tiny ones could be millions before a cache is full.
+                self._drop(next(iter(self._ended)))
 
     def _drop(self, context: Context) -> None:
+        self._ended.pop(context, None)
         self._idle.discard(context)
         self._doomed_k -= self._doomed.pop(context, 0.0)
         if context.held_k:
             self._used_k -= self._own_k(context)
             context.held_k = 0.0
-            for digest, _ in context.heads:
-                self._holders[digest] -= 1
-                if not self._holders[digest]:
-                    del self._holders[digest], self._head_k[digest]
+            for head in context.heads:
+                head.holders -= 1
+                if not head.holders:
+                    del self._heads[head.digest]
 
 
 def _together_k(contexts: list[Context]) -> float:
-    """With what they share counted once."""
-    own_k = sum([(c.k if c.k > c.held_k else c.held_k) - c.heads_k for c in contexts])
-    return own_k + sum(dict(chain.from_iterable([c.heads for c in contexts])).values())
+    """With what they share counted once. A context that is lost may be less than its heads."""
+    own_k = sum([max(max(c.k, c.held_k) - sum(map(_K, c.heads)), 0.0) for c in contexts])
+    heads = dict.fromkeys(chain.from_iterable([c.heads for c in contexts]))
+    return float(own_k + sum(map(_K, heads)))

@@ -1,0 +1,44 @@
+"""The picture of a cache stays sound, however an engine's counts differ from the estimates."""
+
+import gc
+from random import Random
+
+import pytest
+
+from stoker.policy.default.shadow import CHATS_MAX, Context, ShadowCache
+from stoker.protocol.costs import PRIOR
+from stoker.protocol.signals import Instance
+from tests.policy.server import chat, message
+
+
+def ask(cache, name, transcript, guess_k, counted_k):
+    context = cache.find(name, transcript)
+    cache.pin(context)
+    cache.fill(context, transcript, guess_k, guess_k, 0)
+    transcript.append(message("reply", 1))
+    cache.answered(context, transcript, counted_k, 0.001, 0)
+    cache.unpin(context, 0)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_size_is_negative_whatever_the_engine_counts(seed):
+    rng = Random(seed)
+    cache = ShadowCache(Instance("m", "model", 8, rng.choice([0, 9000, 1 << 20]), 16), seed % 2)
+    ratios = rng.sample([0.001, 0.3, 0.87, 1.0, 4.0], 2)
+    for n in range(300):
+        transcript = chat((rng.randrange(3), 2000), (n, rng.choice([1, 10, 100])))
+        k = transcript.sizes[-1] / 4000
+        ask(cache, str(n), transcript, k, k * rng.choice(ratios))
+        if rng.random() < 0.3:
+            cache.release(str(rng.randrange(n + 1)))
+        cache.review(PRIOR, 0)
+        assert cache.working_k >= 0
+        cache.check_invariants()
+
+
+def test_ended_chats_that_shared_a_prompt_are_forgotten():
+    cache = ShadowCache(Instance("m", "model", 64), ranked=False)
+    for n in range(3 * CHATS_MAX):
+        ask(cache, str(n), chat(("system", 2000), (n, 10)), 2.01, 1.75)
+        cache.release(str(n))
+    assert sum(type(each) is Context for each in gc.get_objects()) < 2 * CHATS_MAX
