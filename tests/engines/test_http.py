@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+import threading
 from contextlib import asynccontextmanager, closing
 
 import pytest
@@ -11,6 +12,7 @@ from yarl import URL
 from stoker.cluster.configuration.credentials import issue_certificates, tls_files
 from stoker.engines import http
 from stoker.engines.http import HttpClient, HttpResponse
+from tests.engines.mock import mocked
 
 OK = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
 CLOSE = None
@@ -96,3 +98,27 @@ async def test_https_checks_the_certificate(tmp_path, monkeypatch):
             await client.request(b"x")
         monkeypatch.setattr(http, "_trust", lambda: ssl.create_default_context(cafile=files.ca))
         assert await client.request(b"x") == HttpResponse(200, b"ok")
+
+
+async def test_silent_dns_holds_up_neither_a_known_name_nor_any_other(monkeypatch):
+    def getaddrinfo(host, *args, real=socket.getaddrinfo, **options):
+        if host in silent:
+            waiting.append(host)
+            over.wait()
+        return real("127.0.0.1", *args, **options)
+
+    async def status(client):
+        with closing(client):  # So that the next request connects anew.
+            return (await client.request(b"health")).status
+
+    silent, waiting, over = set(), [], threading.Event()
+    monkeypatch.setattr(socket, "getaddrinfo", getaddrinfo)
+    async with mocked() as mock:
+        east, west = (HttpClient(URL(mock.url).with_host(f"{n}.localhost"), "", 4) for n in "ew")
+        assert await status(east) == 200
+        silent.add("e.localhost")
+        try:
+            assert {*await asyncio.gather(*map(status, [east] * 40 + [west]))} == {200}
+        finally:
+            over.set()
+    assert waiting == ["e.localhost"]

@@ -7,7 +7,9 @@ from random import Random
 import pytest
 
 import stoker
+from stoker.control.added import AddedEngines
 from stoker.host.operations import servers
+from stoker.protocol.operations import RemoveServer
 from tests.host.rig import Parrot, crash_hosts, reach, simulated, turn
 
 
@@ -66,7 +68,8 @@ async def test_a_server_finishes_its_request_before_it_goes(c, requests, how):
     else:
         await c.user.drain(node)
     await asyncio.sleep(10)
-    assert [it.state for it in (await c.user.servers())[0].instances] == ["draining"]
+    states = {it.name: it.state for it in (await c.user.servers())[0].instances}
+    assert states == {"gpu": "draining"} | ({} if how == "remove" else {"gpu@interim": "up"})
     assert await session.result() == "1:hello" and requests == ["http://one"]
     left, later = await settled(c), await c.user.open("lost")
     if how == "remove":
@@ -105,7 +108,11 @@ async def test_a_drained_server_that_is_removed_comes_back_undrained(c):
 @simulated()
 async def test_the_pool_follows_dns_down_to_nothing_and_keeps_the_last_answer(c, dns, requests):
     await c.user.add_server("pods", "nowhere", "dns+http://vllm.example:8000/v1")
-    assert not await settled(c)
+    await asyncio.sleep(15)
+    assert (await c.user.overview()).warnings == [
+        "vllm.example has no address in DNS, so it gives no server."
+    ]
+    assert not (await c.user.servers())[0].instances
     waiting = await c.user.open("lost")
     await asyncio.sleep(30)
     dns[:] = ["fd00::1"]
@@ -198,3 +205,74 @@ async def test_one_server_is_not_added_to_a_pool_under_two_names(c):
         await c.user.add_server("twin", "nowhere", "http://one/v1/")
     await c.user.add_server("gpu", "nowhere", "http://one/v1")
     await c.user.add_server("adapter", "model", "http://one")
+
+
+@pytest.mark.parametrize("how", ["change it", "drain its node"])
+@simulated()
+async def test_a_server_takes_new_work_while_its_old_instance_finishes(c, requests, how):
+    await c.user.add_server("gpu", "nowhere", "http://one")
+    first = await c.user.open("lost")
+    await reach(lambda: requests)
+    if how == "change it":
+        await c.user.add_server("gpu", "nowhere", "http://one", slots=64)
+    else:
+        await c.user.drain((await c.user.servers())[0].instances[0].node)
+    await asyncio.sleep(3)
+    second = await c.user.open("lost")
+    await asyncio.sleep(10)
+    assert len(requests) == 2
+    assert await first.result() == await second.result() == "1:hello"
+    assert len(requests) == 2 and list(await settled(c)) == ["gpu"]
+
+
+@simulated()
+async def test_a_pools_last_server_is_not_moved_to_another(c):
+    await c.user.add_server("gpu", "nowhere", "http://one")
+    with pytest.raises(stoker.Conflict, match="last server of the pool 'nowhere'"):
+        await c.user.add_server("gpu", "nowhre", "http://one")
+
+
+@simulated()
+async def test_two_removals_at_once_leave_a_pool_one_server(c):
+    for name in "ab":
+        await c.user.add_server(name, "nowhere", f"http://{name}")
+    await settled(c)
+    admins = [host._operations._servers for host in c.hosts.values()]
+    removals = (it.answer(RemoveServer(name)) for it, name in zip(admins, "ab", strict=False))
+    outcomes = await asyncio.gather(*removals, return_exceptions=True)
+    assert sorted(type(it).__name__ for it in outcomes) == ["Conflict", "ServerList"]
+
+
+@simulated()
+async def test_a_lost_node_does_not_keep_a_removed_servers_name(c):
+    await c.user.add_server("gpu", "model", "http://one")
+    c.kill((await settled(c, "model"))["gpu"])
+    await asyncio.sleep(15)
+    await c.user.remove_server("gpu")
+    await asyncio.sleep(15)
+    assert not (await c.user.add_server("gpu", "model", "http://one")).removing
+
+
+@simulated()
+async def test_addresses_outlive_their_node_and_the_hosts_while_dns_is_silent(c, dns):
+    dns[:] = ["192.0.2.1"]
+    await c.user.add_server("pods", "nowhere", "dns+http://vllm.example")
+    (node,) = (await settled(c)).values()
+    dns[:] = [None]
+    await crash_hosts(c)
+    c.kill(node)
+    await asyncio.sleep(30)
+    assert [it.state for it in (await c.user.servers())[0].instances] == ["up"]
+
+
+@simulated()
+async def test_a_placement_that_its_node_does_not_take_up_moves(c, monkeypatch):
+    def review(self, tasks, review=AddedEngines.review):
+        if self._ctx.node.name != "instances-0":
+            review(self, tasks)
+
+    monkeypatch.setattr(AddedEngines, "review", review)
+    await c.user.add_server("gpu", "nowhere", "http://one")
+    await asyncio.sleep(5)
+    assert (await c.user.servers())[0].instances[0].node == "instances-0"
+    assert await settled(c) == {"gpu": "instances-1"}

@@ -20,6 +20,7 @@ from yarl import URL
 
 from stoker import limits
 from stoker.engines.failures import BAD_REPLY, EngineError
+from stoker.net.names import HostName
 from stoker.protocol.outcomes import Retry
 
 CONNECT_TIMEOUT_S = 5.0
@@ -213,7 +214,7 @@ class HttpClient:
     """A connection for each request in flight. One idle for `keepalive_s` is not used again."""
 
     def __init__(self, base: URL, token: str, keepalive_s: float) -> None:
-        self._base = base
+        self._base, self._host = base, HostName(base.raw_host or "")
         self._keepalive_s = keepalive_s
         self._prefix = base.raw_path.rstrip("/").encode()
         headers = [
@@ -263,16 +264,9 @@ class HttpClient:
             self._idle.pop().transport.abort()
 
     async def _connect(self, exchange: Exchange, pieces: Sequence[bytes]) -> None:
-        base, loop = self._base, asyncio.get_running_loop()
-        assert base.raw_host and base.port
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                transport, connection = await loop.create_connection(
-                    partial(_HttpConnection, self._idle),
-                    base.raw_host,
-                    base.port,
-                    ssl=_trust() if base.scheme == "https" else None,
-                )
+                transport, connection = await self._open_any(await self._host.addresses())
             if transport.is_closing():
                 raise ConnectionResetError("the server closed the connection")
         except Exception as error:
@@ -281,6 +275,27 @@ class HttpClient:
         else:
             exchange.connecting = None
             connection.send(exchange, pieces)
+
+    async def _open_any(self, addresses: list[str]) -> tuple[asyncio.Transport, _HttpConnection]:
+        for address in addresses[:-1]:
+            try:
+                return await self._open(address)
+            except ssl.SSLError:  # It was reached, and this says more than the next refusal would.
+                raise
+            except OSError:
+                continue
+        return await self._open(addresses[-1])
+
+    async def _open(self, address: str) -> tuple[asyncio.Transport, _HttpConnection]:
+        base, is_secure = self._base, self._base.scheme == "https"
+        assert base.port
+        return await asyncio.get_running_loop().create_connection(
+            partial(_HttpConnection, self._idle),
+            address,
+            base.port,
+            ssl=_trust() if is_secure else None,
+            server_hostname=base.raw_host if is_secure else None,
+        )
 
 
 @cache

@@ -6,9 +6,9 @@ if need be, and places each on a node. An instance with no placement drains, and
 
 import asyncio
 import re
-import socket
 from collections import Counter
 from contextlib import suppress
+from math import inf
 
 from msgspec.structs import replace
 from yarl import URL
@@ -17,34 +17,38 @@ from stoker.config import SANDBOX_POOL, InstanceConfig
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, Conflict, NotFound
 from stoker.host.core.fleet import FleetHealth
-from stoker.membership import EnrolledNode, Membership
+from stoker.ledger.interface import Guard
+from stoker.membership import VERSION, EnrolledNode, Membership
+from stoker.net.names import begin_look_up
 from stoker.protocol import stored
 from stoker.protocol.operations import (
     AddServer,
     Carried,
     OfServers,
     ReadServers,
+    RemoveServer,
     ServerList,
     ServerView,
 )
 from stoker.settings import DNS_SCHEME, PLACEMENT, SERVER, AddedServer, InstancePlacement, server_of
 
 LOOK_UP_S = 5.0
+TAKE_UP_S = 8.0
+"""A placement that its node has not taken up in this time moves to another."""
+PASSED_OVER_S = 60.0
+"""For so long afterwards, that node comes last."""
+INTERIM, INTERIM_AFTER_S = "@interim", 3.0
+"""An instance that must finish its requests before it is placed anew may take long. After this
+time a second one, whose name ends so, serves in its place."""
 ADDRESSES_MAX = 1000
+_SILENT = "DNS does not answer for {}, so its servers are kept."
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
-_NO_ADDRESS = (socket.EAI_NONAME, socket.EAI_NODATA)
 
 
 async def look_up(host: str) -> list[str]:
     """Its IPv4 addresses, or else its IPv6 ones. Raises `OSError` if DNS gives no answer."""
-    try:
-        found = await asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_STREAM)
-    except socket.gaierror as error:
-        if error.errno not in _NO_ADDRESS:
-            raise
-        return []
-    found = [each for each in found if each[0] == socket.AF_INET] or found
-    return sorted({str(each[4][0]) for each in found})[:ADDRESSES_MAX]
+    found = await asyncio.wrap_future(begin_look_up(host))
+    return sorted([each for each in found if ":" not in each] or found)[:ADDRESSES_MAX]
 
 
 def _dns_url(config: InstanceConfig) -> URL | None:
@@ -59,6 +63,11 @@ class ServerAdmin:
         self._addresses: dict[str, list[str]] = {}
         """The last answer for each DNS name."""
         self._asked_s: dict[str, float] = {}
+        self._asking: dict[str, asyncio.Task[None]] = {}
+        self._stuck_s: dict[tuple[str, str], float] = {}
+        """Since when each instance has waited for a node to take it up, or with none to drain."""
+        self._deaf_s: dict[str, float] = {}
+        """When each node last failed to take up a placement."""
         self._now = asyncio.get_running_loop().time
 
     def on_membership(self) -> None:
@@ -70,8 +79,19 @@ class ServerAdmin:
         """Answer a request about this cell's servers."""
         if isinstance(request, ReadServers):
             return ServerList([*map(self._view, self._own().values())])
+        while True:  # Another host may change what the checks have read.
+            unchanged = Guard(VERSION, self._membership.version)
+            server = await self._checked(request)
+            value = {SERVER + server.config.name: stored.encode(server)}
+            if await self._membership.change_settings(value, self._ctx.wall(), unchanged):
+                return ServerList([self._view(server)])
+
+    async def _checked(self, request: AddServer | RemoveServer) -> AddedServer:
         if isinstance(request, AddServer):
             await self._check(request.config)
+            before = self._own().get(request.config.name)
+            if before and before.config.pool != request.config.pool:
+                self._require_pool_to_outlast(before)
             server = AddedServer(self._ctx.node.cell, request.config)
         elif request.name in self._own():
             self._require_pool_to_outlast(server := self._own()[request.name])
@@ -79,8 +99,7 @@ class ServerAdmin:
         else:
             self._require_unused(request.name)
             raise NotFound(f"no server named {request.name!r} has been added, or it is gone")
-        await self._set({SERVER + server.config.name: server})
-        return ServerList([self._view(server)])
+        return server
 
     async def _check(self, config: InstanceConfig) -> None:
         if config.pool in ("", SANDBOX_POOL):
@@ -117,7 +136,11 @@ class ServerAdmin:
             )
 
     def _require_unused(self, name: str) -> None:
-        cluster, known = self._ctx.cluster, {*self._fleet.servers, *self._membership.members}
+        cluster, known = self._ctx.cluster, {*self._fleet.servers}
+        for member in (members := self._membership.members).values():
+            # A node that was lost still lists the added servers that it had.
+            known -= {it for it in member.added if server_of(it) == it}
+        known |= members.keys()
         known |= {each.name for each in cluster.nodes} | {each.name for each in cluster.instances}
         if name in known:
             raise Conflict(
@@ -154,26 +177,36 @@ class ServerAdmin:
         for host in self._asked_s:
             self._ctx.warnings.pop(f"dns {host}", None)
         self._ctx.warnings.pop("carriers", None)
-        self._addresses, self._asked_s = {}, {}
+        for asking in self._asking.values():
+            asking.cancel()
+        self._addresses, self._asked_s, self._asking, self._stuck_s = {}, {}, {}, {}
 
     async def look_up_names(self) -> None:
         urls = (_dns_url(it.config) for it in self._own().values() if not it.removing)
         hosts, warnings = sorted({url.host or "" for url in urls if url}), self._ctx.warnings
         for host in self._asked_s.keys() - hosts:
             del self._asked_s[host]
+            self._asking.pop(host).cancel()
             self._addresses.pop(host, None)
             warnings.pop(f"dns {host}", None)
+        for host in hosts:
+            if self._now() < self._asked_s.get(host, -inf) + LOOK_UP_S:
+                continue
+            if host in self._asking and not self._asking[host].done():
+                warnings[f"dns {host}"] = _SILENT.format(host)
+            else:
+                self._asked_s[host] = self._now()
+                self._asking[host] = asyncio.create_task(self._ask(host))
 
-        async def ask(host: str) -> None:
-            self._asked_s[host] = self._now()
-            with suppress(OSError, UnicodeError):
-                self._addresses[host] = await asyncio.wait_for(look_up(host), LOOK_UP_S)
-                warnings.pop(f"dns {host}", None)
-                return
-            warnings[f"dns {host}"] = f"DNS does not answer for {host}, so its servers are kept."
-
-        due_s = self._now() - LOOK_UP_S
-        await asyncio.gather(*(ask(it) for it in hosts if self._asked_s.get(it, due_s) <= due_s))
+    async def _ask(self, host: str) -> None:
+        warnings, topic = self._ctx.warnings, f"dns {host}"
+        with suppress(OSError, UnicodeError):
+            found = self._addresses[host] = await look_up(host)
+            warnings.pop(topic, None)
+            if not found:
+                warnings[topic] = f"{host} has no address in DNS, so it gives no server."
+            return
+        warnings[topic] = _SILENT.format(host)
 
     async def place(self) -> None:
         """Raises `LedgerUnavailable`."""
@@ -184,14 +217,31 @@ class ServerAdmin:
         placed = {name: it for name, it in membership.placements.items() if it.cell == cell}
         wanted = {it.name: it for server in own.values() for it in self._instances(server, placed)}
         changes: dict[str, AddedServer | InstancePlacement | None] = {}
+        now = self._now()
+        stuck = [(name, "") for name in wanted if name in carried and name not in placed]
+        stuck += (
+            (name, it.node)
+            for name, it in placed.items()
+            if it.node in carriers and name not in carriers[it.node].added
+        )
+        self._stuck_s = {key: self._stuck_s.get(key, now) for key in stuck}
+        wanted |= {
+            name + INTERIM: replace(config, name=name + INTERIM)
+            for name, config in wanted.items()
+            if self._needs_interim(name)
+        }
         for name, placement in placed.items():
-            if placement.config != wanted.get(name) or (
-                carriers and placement.node not in carriers
-            ):
+            since_s = self._stuck_s.get((name, placement.node), now)
+            if unheard := now - since_s > TAKE_UP_S and len(carriers) > 1:
+                self._deaf_s[placement.node] = now
+            must_move = unheard or (carriers and placement.node not in carriers)
+            if must_move or placement.config != wanted.get(name):
                 changes[PLACEMENT + name] = None
+        self._deaf_s = {node: at for node, at in self._deaf_s.items() if now - at < PASSED_OVER_S}
+        able = [it for it in carriers.values() if it.name not in self._deaf_s] or carriers.values()
         counts = Counter(each.node for each in placed.values())
         for name in sorted(wanted.keys() - placed.keys() - carried) if carriers else ():
-            node = min(carriers.values(), key=lambda member: _burden(member, counts)).name
+            node = min(able, key=lambda member: _burden(member, counts)).name
             changes[PLACEMENT + name] = InstancePlacement(cell, node, wanted[name])
             counts[node] += 1
         in_use = set(map(server_of, (*placed, *carried)))
@@ -204,6 +254,15 @@ class ServerAdmin:
         if wanted and not carriers:
             self._ctx.warnings["carriers"] = "Added servers need an instance node that is serving."
 
+    def _needs_interim(self, name: str) -> bool:
+        membership, servers = self._membership, self._fleet.servers
+        if name in membership.drained_by_hand:
+            return False
+        if name + INTERIM not in membership.placements:
+            return self._now() - self._stuck_s.get((name, ""), inf) >= INTERIM_AFTER_S
+        up = {it for it in (name, name + INTERIM) if it in servers and servers[it].up}
+        return name not in membership.placements or up == {name + INTERIM}
+
     def _instances(
         self, server: AddedServer, placed: dict[str, InstancePlacement]
     ) -> list[InstanceConfig]:
@@ -211,7 +270,11 @@ class ServerAdmin:
         if server.removing or (url := _dns_url(config)) is None:
             return [] if server.removing else [config]
         if (addresses := self._addresses.get(url.host or "")) is None:
-            return [it.config for name, it in placed.items() if server_of(name) == config.name]
+            # The placements are the only record of the last answer, and may be about to go.
+            own = (it.config for name, it in placed.items() if server_of(name) == config.name)
+            addresses = sorted({URL(it.url).host or "" for it in own})
+            if addresses:
+                self._addresses[url.host or ""] = addresses
         return [
             replace(config, name=f"{config.name}@{address}", url=str(url.with_host(address)))
             for address in addresses
