@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 SANDBOX_POOL = "sandbox"
 STANDIN_ENGINE = "standin"
+DEFAULT_TENANT = "default"
+"""The tenant of every caller of a cluster that has no tokens."""
 DEFAULT_PORT = 7420
 UNSTATED_SHARDS = 64
 """What a configuration or a data folder has if it names no count."""

@@ -1,12 +1,13 @@
 """No call fails or waits because of an unsound server, and no request makes a server unsound."""
 
 import asyncio
+from math import inf
 
 import msgspec
 import pytest
 
-from stoker.protocol.outcomes import OK, Result, Retry, Timing, failed
-from tests.control.test_stalls import on_fleet
+from stoker.protocol.outcomes import OK, Result, Retry, Suspicion, Timing, failed
+from tests.control.test_stalls import now, on_fleet
 
 FAILURES = [
     ("EngineError", Retry.COUNTED),
@@ -58,16 +59,121 @@ def test_the_one_sound_server_of_a_large_pool_is_found():
 
 
 @pytest.mark.parametrize("size", [1, 4])
-def test_calls_fail_promptly_when_every_server_fails_them(size):
+@pytest.mark.parametrize(("kind", "retry"), [FAILURES[2], FAILURES[4]])
+def test_calls_fail_promptly_when_every_server_refuses_them(size, kind, retry):
     async def main(fleet):
         for server in fleet:
-            server.takes = fails(*FAILURES[0])
+            server.takes = fails(kind, retry)
         for _ in range(8):
             result, took = await fleet.ask()
-            assert result == "EngineError: broken" and took < 2
+            assert result == f"{kind}: broken" and took < 2
         assert "m0 fails every request" in await fleet.warnings(after_s=3)
 
     on_fleet(size, main)
+
+
+def broke_off(_):
+    result = failed("EngineDown", "broken", Retry.FREE)
+    result.suspicion = Suspicion(crashes=1)
+    return result
+
+
+@pytest.mark.parametrize("size", [1, 4])
+@pytest.mark.parametrize("outage", [fails(*FAILURES[0]), fails(*FAILURES[1]), broke_off])
+def test_calls_wait_while_every_server_fails_everything(size, outage):
+    async def main(fleet):
+        await servers_used(fleet)
+        for server in fleet:
+            server.takes = outage
+        asking = asyncio.create_task(fleet.ask_many(4, gap_s=5))
+        assert "m0 fails every request" in await fleet.warnings(after_s=90)
+        for server in fleet:
+            server.recover()
+        assert max(await asking) < 100
+
+    on_fleet(size, main)
+
+
+def test_a_calls_timeout_ends_its_wait_for_a_sound_server():
+    async def main(fleet):
+        fleet[0].takes, began = fails(*FAILURES[0]), now()
+        session = await fleet.client.open("ask", {"text": "1", "limit_s": 5})
+        assert (await session.result()).startswith("Timeout: no server could take this call")
+        assert 5 < now() - began < 8
+
+    on_fleet(1, main)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("outage", [fails(*FAILURES[0]), broke_off])
+def test_a_request_that_crashes_engines_behind_proxies_fails(size, outage):
+    def crashing():
+        def takes(text):
+            nonlocal back_s
+            if text == "bad" and now() >= back_s:
+                back_s = now() + 7
+            return outage(text) if now() < back_s else float(text)
+
+        back_s = 0
+        return takes
+
+    async def main(fleet):
+        await servers_used(fleet)
+        for server in fleet:
+            server.takes = crashing()
+        others = asyncio.create_task(fleet.ask_many(10, gap_s=3))
+        result, took = await fleet.ask("bad")
+        assert result.startswith("CrashesEngine") and 14 < took < 200
+        await others
+
+    on_fleet(size, main)
+
+
+@pytest.mark.parametrize("kind", ["NoPrivateCache", "UnknownEngine", "ContextTooLong"])
+def test_one_servers_refusal_sends_a_call_to_another_even_if_that_is_busy(kind):
+    async def main(fleet):
+        fleet[0].takes = fails(kind, Retry.NEVER)
+        assert len(await servers_used(fleet)) == 2
+        fleet[1].refuses = "Overloaded", "later", 10
+        asking = asyncio.create_task(fleet.ask_many(4, gap_s=1))
+        await asyncio.sleep(5)
+        fleet[1].refuses = None
+        await asking
+
+    on_fleet(2, main)
+
+
+def test_a_long_prompt_is_tried_on_few_servers_that_list_no_length():
+    async def main(fleet):
+        for server in fleet:
+            server.takes = too_long
+        assert (await fleet.ask())[0] == "ContextTooLong: no room" and len(fleet.requests) == 3
+
+    on_fleet(8, main)
+
+
+@pytest.mark.parametrize("sign_s", [inf, 0.0], ids=["the server", "the request"])
+def test_a_call_that_hangs_on_a_draining_server_goes_elsewhere(sign_s):
+    async def main(fleet):
+        fleet[0].hang(sign_s)
+        asking = asyncio.create_task(fleet.ask_many(6, gap_s=0))
+        await asyncio.sleep(1)
+        assert fleet[0].running
+        await fleet.client.drain("m0")
+        assert max(await asking) < 30
+
+    on_fleet(2, main)
+
+
+def test_a_server_that_keeps_answering_is_still_probed():
+    async def main(fleet):
+        asking = asyncio.create_task(fleet.ask_many(200, gap_s=0.05))
+        await asyncio.sleep(1)
+        fleet[0].context, fleet[1].context = 1000, 8000
+        assert "a shorter one on m0" in await fleet.warnings(after_s=8)
+        await asking
+
+    on_fleet(2, main, slots=4)
 
 
 @pytest.mark.parametrize(("kind", "retry"), FAILURES)

@@ -19,9 +19,9 @@ model = app.model("model")
 
 
 @app.agent
-async def ask(text: str, retries: int = 0) -> str:
+async def ask(text: str, retries: int = 0, limit_s: float | None = None) -> str:
     try:
-        return await model.ask(text, retries=retries)
+        return await model.ask(text, retries=retries, timeout=limit_s)
     except stoker.CallFailed as error:
         return f"{error.kind}: {error.message}"
 

@@ -130,10 +130,8 @@ def test_no_policy_can_send_a_chat_to_another_pool():
     assert "small" not in told
 
 
-@pytest.mark.parametrize(("rules", "state"), [(3, "parked"), (4, "failed")])
-def test_a_server_s_missing_setting_parks_a_session_that_began_before_it_was_needed(
-    monkeypatch, rules, state
-):
+@pytest.mark.parametrize("rules", [3, 4, 5])
+def test_a_server_s_missing_setting_parks_a_session(monkeypatch, rules):
     class Unnamed(Parrot):
         async def complete(self, completion):
             refusal = failed("UnknownEngine", "set `engine`", Retry.NEVER)
@@ -144,11 +142,10 @@ def test_a_server_s_missing_setting_parks_a_session_that_began_before_it_was_nee
             session = await c.client(timeout_s=60).open("brief")
             await asyncio.sleep(5)
             status = await session.status()
-            assert status.state == state and "set `engine`" in status.error.message
-            if state == "parked":
-                named.append(True)
-                await session.resume()
-                assert await session.result()
+            assert status.state == "parked" and "set `engine`" in status.error.message
+            named.append(True)
+            await session.resume()
+            assert await session.result()
 
     named = []
     monkeypatch.setattr("stoker.host.serving.service.LOOP_RULES", rules)

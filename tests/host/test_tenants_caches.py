@@ -3,6 +3,7 @@
 import pytest
 
 from stoker.config import TenantConfig
+from stoker.host.core.salts import Salts
 from stoker.protocol.outcomes import failed
 from tests.host.rig import Parrot, reach, simulated
 
@@ -19,6 +20,13 @@ def served(monkeypatch):
 
     monkeypatch.setattr(Parrot, "complete", without_salts)
     return prompts
+
+
+def test_the_first_token_makes_no_second_tenant():
+    salts = Salts(tenants := {"ops": TenantConfig(token_sha256="a")})
+    assert salts.of("default") == salts.of("ops") == ("", False) != salts.of("unlisted")
+    tenants["acme"] = TenantConfig()
+    assert len({"", *(salts.of(name)[0] for name in ("default", "ops", "acme"))}) == 4
 
 
 def restart(c):

@@ -464,7 +464,8 @@ class Controller:
             scheduler.enqueue(step, now)
         if orders := scheduler.orders(now):
             self._obey(orders)
-        if self.mover.loads and (offers := scheduler.offers(self.mover.loads, now)):
+        peers = self.mover.loads
+        if peers and not self.draining and (offers := scheduler.offers(peers, now)):
             self._offer(offers, now)
         wake_s = scheduler.wake_s
         if wake_s is not None and (self._alarm_s is None or wake_s < self._alarm_s):

@@ -103,6 +103,8 @@ class EngineDriver:
         self._sign: asyncio.Task[None] | None = None
         self._count: asyncio.Task[None] | None = None
         self._up = self._gathering = False
+        self._warming = 0
+        """How many slices and refreshes the server owes a reply."""
         self._probed_s = self._stays_until_s = self._hung_s = -inf
 
     def _load(self) -> tuple[int, int]:
@@ -129,6 +131,9 @@ class EngineDriver:
         reply: Awaitable[Result]
         if self._has_hung(run, 0.0):
             reply, sent_s = asyncio.sleep(0, self._hung()), now
+        elif suspicion.crashes and self._soundness and self._soundness.is_out(now):
+            # It might crash the engine again before any canary had shown that it was back.
+            reply, sent_s = asyncio.sleep(0, self._held_back()), inf
         elif suspicion.crashes < SUSPECT_CRASHES:
             complete = self._complete_copy if run.attempt == COPY_ATTEMPT else self.engine.complete
             reply, sent_s = complete(completion), now
@@ -165,16 +170,27 @@ class EngineDriver:
 
     async def _try_suspect(self, run: Run, completion: Completion) -> Result:
         request = self._requests[run.key]
+        if not await self._has_engine():
+            return self._held_back()
         self._board.counters["suspects_tried"] += 1
         request.waited_s = wait_s(request.suspicion, self._rng)
         await asyncio.sleep(request.waited_s)
         async with self._trials.turn(request.suspicion):
-            if await self.engine.describe() is None:
+            if await self.engine.describe() is None or not await self._has_engine():
                 return self._down()
             request.sent_s = request.silence.since_s = self._now()
             self._stalls.on_sent(request.sent_s)
             self._tell_of_watched(request.sent_s)
             return await self.engine.complete(completion)
+
+    async def _has_engine(self) -> bool:
+        return self._soundness is None or await self._soundness.has_engine()
+
+    def _held_back(self) -> Result:
+        trouble = self._soundness and self._soundness.trouble
+        result = failed("EngineError", f"{self._name} {trouble or 'fails a canary'}", Retry.COUNTED)
+        result.unsound, result.timing.attempts = True, 0
+        return result
 
     def _tell_of_watched(self, now: float) -> None:
         self._watched = {k: r for k, r in self._watched.items() if self._requests.get(k) is r}
@@ -252,8 +268,14 @@ class EngineDriver:
             self._stalls.on_idle()
         if self._remote is not None and self._up:
             self._choose_part(controller, now)
-        if result.retry is Retry.FREE:
+        if result.retry is Retry.FREE or result.unsound:
             self._doubted.set()
+        if (soundness := self._soundness) and soundness.is_out(now) and request.sent_s <= now:
+            result.unsound |= result.suspicion is not None
+            if result.unsound:
+                fell, result.suspicion = soundness.fell_with(request.sent_s), None
+                return self._judge(request, result, now) if fell else result
+        if result.retry is Retry.FREE:
             if result.suspicion is not None:
                 return self._judge(request, result, now)
             if kind in _LIMITED:
@@ -302,11 +324,18 @@ class EngineDriver:
         if prompt is None:
             result = failed("Forgotten", "the chat is no longer here")
         else:
+            # Where a call's request would be copied, this one is given up, and the call goes whole.
+            timeout_s = min(self._stalls.late_after_s(began_s), WARM_TIMEOUT_S)
             completion = Completion(
                 prompt.chat, prompt.messages, prompt.options, start.order.engine_priority,
-                prompt.cache_salt, WARM_TIMEOUT_S, None, prompt.salt_optional, warming=True,
+                prompt.cache_salt, timeout_s, None, prompt.salt_optional, warming=True,
             )  # fmt: skip
+            self._warming += 1
+            self._stalls.on_sent(began_s)
             result = await self._complete_cut(completion, start.order)
+            self._warming -= 1
+            if not (self._warming or self._requests):
+                self._stalls.on_idle()
         now = self._now()
         if result.status is OK:
             self._stalls.on_sign(now)
@@ -325,13 +354,14 @@ class EngineDriver:
     # Health
 
     def tick(self, now: float) -> None:
-        """A reply is proof of health, so an engine that keeps answering is never probed."""
+        """A reply is proof of health, but does not show what model or release made it."""
         controller = self._board.controllers.get(self._name)
         if self._watched:
             self._tell_of_watched(now)
         idle = self._up and not self._requests
         quiet_s = now - max(self._probed_s, self._stalls.answered_s)
-        if quiet_s >= (IDLE_PROBE_S if idle else PROBE_S):
+        expired = self._remote is not None and now - self._probed_s >= IDLE_PROBE_S
+        if expired or quiet_s >= (IDLE_PROBE_S if idle else PROBE_S):
             self._doubted.set()
         if self._remote is not None:
             overdue = []
@@ -420,7 +450,7 @@ class EngineDriver:
     ) -> list[SentRequest]:
         """Returns the requests that are overdue."""
         stalls, requests = self._stalls, self._requests
-        if stalls.wants_sign(bool(requests), now) and self._sign is None:
+        if stalls.wants_sign(bool(requests or self._warming), now) and self._sign is None:
             self._sign = self._tasks.create_task(self._ask_for_sign(remote))
         oldest = next(iter(requests.values()), None)
         if oldest is None or now - oldest.began_s < OVERDUE_S:

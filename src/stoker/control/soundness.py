@@ -12,7 +12,7 @@ from math import inf
 import msgspec
 
 from stoker.control.executors import Completion, RemoteEngine
-from stoker.protocol.outcomes import OK, Failure, Result, Retry
+from stoker.protocol.outcomes import NOT_WAITED_OUT, OK, Failure, Result, Retry
 
 CANARY_TIMEOUT_S = 30.0
 CANARY_GAP_S = 0.25
@@ -23,7 +23,7 @@ RECHECK_S = 2.0
 EJECTED_S = 30.0
 """After this long, real requests try a server again, in case it refuses only canaries."""
 LONE_FAILURES = 3
-"""A server with no peers is checked only for the warning's sake, after so many in a row."""
+"""Where no call's fate depends on it, a server is checked for the warning's sake, after so many."""
 _GREETING = (b'{"role":"user","content":"hi"}',)
 _OPTIONS = (b'{"max_tokens":1}', b"{}")
 """Hosted reasoning models refuse the first."""
@@ -32,6 +32,8 @@ _DOUBTFUL = (
     "QuotaSpent", "Unauthorized",
 )  # fmt: skip
 """The failures that may be either side's fault. A busy server is still sound."""
+_OUT = ("BrokenStream", "EngineDown", "EngineError")
+"""How requests fail when a proxy or an HTTP server has lost the engine behind it."""
 
 
 class Soundness:
@@ -49,7 +51,11 @@ class Soundness:
         self._failures = 0
         self._refusal = ""
         """The words with which it fails canaries."""
+        self._canary_kind = ""
+        """How the last canary failed, if it did."""
         self._ejected_s = self._replied_s = -inf
+        self._has_worked, self._fell_s = False, -inf
+        """Whether it has ever answered, and when it was then last found to have lost its engine."""
         self._refuses_only_canaries = False
         """Its canaries prove nothing for as long as it answers real requests."""
         self._doubted, self._judged = asyncio.Event(), asyncio.Event()
@@ -79,22 +85,37 @@ class Soundness:
         failing = bool(self._refusal) and now < self._ejected_s + EJECTED_S
         return failing or self._clogged or not self._ready
 
+    def is_out(self, now: float) -> bool:
+        """Whether its canaries show that it has lost its engine, whatever its pages say."""
+        return bool(self._refusal) and self._canary_kind in _OUT and self.ejected(now)
+
+    def fell_with(self, sent_s: float) -> bool:
+        """Whether it has lost its engine, and was not known to when a request was sent."""
+        return bool(self._refusal) and sent_s <= self._fell_s
+
+    async def has_engine(self) -> bool:
+        """Asks it now, with a canary."""
+        failure = await self._send_canary()
+        return failure is None or failure.kind not in _OUT or self._is_excused()
+
     def on_reply(self, sent_s: float, now: float) -> None:
-        self._failures, self._replied_s = 0, now
+        self._failures, self._replied_s, self._has_worked = 0, now, True
         if self._refusal and sent_s > self._ejected_s:
             self._refusal, self._refuses_only_canaries = "", True
             self._doubted.set()  # If it has just recovered, a canary shows that.
 
     def on_failure(self, result: Result) -> bool:
         """Returns whether the call's fate depends on `judge`."""
-        if msgspec.json.decode(result.value, type=Failure).kind not in _DOUBTFUL:
+        if (kind := msgspec.json.decode(result.value, type=Failure).kind) not in _DOUBTFUL:
             return False
+        may_go_on = self._has_peers() or kind not in NOT_WAITED_OUT
+        depends = may_go_on and result.retry is not Retry.FREE
         self._failures += 1
         if self._refusal:
             self._ejected_s = self._now()
-        elif self._has_peers() or self._failures >= LONE_FAILURES:
+        elif depends or self._has_peers() or self._failures >= LONE_FAILURES:
             self._doubted.set()
-        return result.retry is not Retry.FREE and self._has_peers()
+        return depends
 
     def on_abandoned(self) -> None:
         if self._has_peers():
@@ -106,12 +127,13 @@ class Soundness:
         return asyncio.create_task(self._judge(failure, took_s, self._judged))
 
     async def _judge(self, failure: Result, took_s: float, judged: asyncio.Event) -> Result:
-        """A server that fails everything fails a canary as fast as it did the request."""
+        """A server that fails everything fails a canary as fast as it did the request. An earlier
+        canary may have to end first."""
         if not self._refusal:
             with suppress(TimeoutError):
-                async with asyncio.timeout(CANARY_GAP_S + PROMPT_S + took_s):
+                async with asyncio.timeout(CANARY_GAP_S + PROMPT_S + 2 * took_s):
                     await judged.wait()
-        failure.unsound = bool(self.trouble)
+        failure.unsound = bool(self.trouble) or self._canary_kind == "Overloaded"
         return failure
 
     async def may_begin(self) -> bool:
@@ -137,11 +159,15 @@ class Soundness:
                 await self._doubted.wait()
             self._doubted.clear()
             judged, self._judged = self._judged, asyncio.Event()
-            if (failure := await self._send_canary()) is None:
-                self._refusal, self._refuses_only_canaries = "", False
+            failure = await self._send_canary()
+            self._canary_kind = failure.kind if failure else ""
+            if failure is None:
+                self._refusal, self._refuses_only_canaries, self._has_worked = "", False, True
             elif failure.kind in _DOUBTFUL and not self._is_excused():
                 if not self._refusal:
                     self._ejected_s = self._now()
+                    if self._has_worked and failure.kind in _OUT:
+                        self._fell_s = self._ejected_s
                 self._refusal = failure.message or failure.kind
                 self._judged.set()  # Those that have failed meanwhile need no other canary.
                 self._judged = asyncio.Event()

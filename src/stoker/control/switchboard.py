@@ -168,23 +168,37 @@ class Switchboard:
     def on_membership(self, members: Iterable[EnrolledNode], draining: Collection[str]) -> None:
         self._listeners = {}
         pools: defaultdict[_Kin, dict[str, str]] = defaultdict(dict)
+        leaving: list[tuple[str, _Kin, str]] = []
         own: tuple[str, ...] = ()
         for member in members:
             if member.name == self._node:
                 own = member.versions
             if member.role != "instances":
                 self._listeners[member.address] = None
-            elif member.name not in draining:
-                for instance in member.instances:
-                    if instance.name not in draining:
-                        pools[_kin(instance, member.versions)][instance.name] = member.address
+                continue
+            for instance in member.instances:
+                kin = _kin(instance, member.versions)
+                if member.name not in draining and instance.name not in draining:
+                    pools[kin][instance.name] = member.address
+                elif instance.pool != SANDBOX_POOL:
+                    leaving.append((instance.name, kin, member.address))
         rings = {pool: sorted(addresses) for pool, addresses in pools.items()}
         self._peer_nodes, self._watchers = {}, {}
+        # A draining server takes no work, but may still hang or fail what it has.
+        helpers: dict[str, list[str]] = {}
+        for name, kin, address in leaving:
+            with_it = sorted([name, *rings.get(kin, ())])
+            helpers[name] = peers_of(with_it.index(name), with_it)
+            for peer in filter(self.controllers.__contains__, helpers[name]):
+                self._peer_nodes.setdefault(address, {})[peer] = None
         for name, controller in self.controllers.items():
             controller.draining = name in draining or self._node in draining
             kin = _kin(controller.instance, own)
             addresses, ring = pools[kin], rings.get(kin)
-            peers = peers_of(ring.index(name), ring) if ring and name in addresses else []
+            peers = helpers.get(name, [])
+            if ring and name in addresses:
+                peers = peers_of(ring.index(name), ring)
+            peers = [peer for peer in peers if peer in addresses]  # Its pool may have changed.
             controller.mover.set_peers({peer: addresses[peer] for peer in peers})
             for peer in peers:
                 self._peer_nodes.setdefault(addresses[peer], {})[name] = None

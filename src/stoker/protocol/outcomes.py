@@ -39,6 +39,10 @@ class Failure(Struct):
     traceback: str = ""
 
 
+NOT_WAITED_OUT = ("BadRequest", "QuotaSpent")
+"""A call that every model server fails so ends, even if they all fail every request so."""
+
+
 class Timing(Struct, array_like=True, gc=False):
     """Where a step's time went, in real seconds."""
 

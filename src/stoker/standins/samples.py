@@ -6,6 +6,18 @@ from typing import Any
 _DEPTH_MAX = 6
 _ITEMS, _ITEMS_MAX = 2, 8
 _SCALARS = {"boolean": True, "null": None, "string": "sample"}
+_FORMATS = {
+    "date": "2025-01-31",
+    "date-time": "2025-01-31T12:00:00Z",
+    "time": "12:00:00Z",
+    "duration": "PT60S",
+    "decimal": "1.5",
+    "email": "sample@example.com",
+    "uri": "https://example.com/",
+    "ipv4": "192.0.2.1",
+    "ipv6": "2001:db8::1",
+    **dict.fromkeys(("uuid", "uuid4"), "00000000-0000-4000-8000-000000000000"),
+}
 
 
 def sample_json(response_format: dict[str, Any] | None) -> str | None:
@@ -35,4 +47,6 @@ def _sample(schema: dict[str, Any], definitions: dict[str, Any], depth: int) -> 
         count = min(count, schema.get("maxItems", _ITEMS_MAX), _ITEMS_MAX)
         items = schema.get("prefixItems") or [schema.get("items", {})] * count
         return [_sample(item, definitions, depth + 1) for item in items]
+    if kind == "string" and schema.get("format") in _FORMATS:
+        return _FORMATS[schema["format"]]
     return _SCALARS.get(kind, schema.get("minimum", 1))

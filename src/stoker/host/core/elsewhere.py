@@ -1,57 +1,122 @@
-"""An outcome that is a model server's own fault does not count while another server may do better.
+"""An outcome that is a model server's own fault rules that server out, and uses no retry.
 
-Each such attempt rules out one more server, so a call that all of them fail still ends.
+The call goes to another server, or waits for one. See journal/one-server-fails-no-call.md.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from enum import Enum
+from math import inf
 
 from msgspec import json
 
+from stoker.config import InstanceConfig
 from stoker.host.core.fleet import InstanceState
 from stoker.host.core.state import StepState, Tried
-from stoker.protocol.outcomes import OK, Failure, Result
+from stoker.protocol.outcomes import NOT_WAITED_OUT, OK, Failure, Result, Retry
 from stoker.protocol.signals import Instance
 
+LACKS_SETTING = ("NoPrivateCache", "UnknownEngine")
+"""How a controller refuses a call that its server's settings do not allow."""
+UNMEASURED_MAX = 3
+"""A prompt that is too long is tried on at most so many servers that list no length."""
+OUTAGE_GAP_S = 30.0
+"""Failures that lie further apart belong to two outages."""
 _NAMED_MAX = 8
+
+
+class Next(Enum):
+    """What follows an attempt."""
+
+    COUNT = "Its outcome counts against the call."
+    MOVE = "The call goes to another server."
+    WAIT = "The call waits, since a server that cannot take it now may do so later."
+
+
+@dataclass(slots=True)
+class Findings(Tried):
+    unsuited: set[str] = field(default_factory=set)
+    """They are sound, but cannot take this call."""
+    unmeasured: set[str] = field(default_factory=set)
+    """They list no length, and have found its prompt too long."""
+    waits_since_s: float = inf
+    waited_at_s: float = -inf
+    """When it first and last had no sound server left, in this outage."""
+
+    def wait(self, now: float) -> float:
+        """Returns how long it has waited."""
+        if now - self.waited_at_s > OUTAGE_GAP_S:
+            self.waits_since_s = now
+        self.waited_at_s = now
+        return now - self.waits_since_s
+
+
+def findings(step: StepState) -> Findings:
+    if not isinstance(step.tried, Findings):
+        step.tried = Findings()
+    return step.tried
 
 
 def candidates(step: StepState, servers: Mapping[str, InstanceState]) -> list[InstanceState]:
     """List the servers that may take a step, preferring any that have not failed it."""
-    tried = step.tried or Tried()
-    able = [
-        server
-        for name, server in servers.items()
-        if server.up
-        and server.instance.pool == step.pool
-        and server.instance.context_tokens >= tried.needs_tokens
-        and name not in tried.unsound
-    ]
+    tried = findings(step)
+    able = [it for it in _suited(step, servers) if it.up and it.instance.name not in tried.unsound]
     return [server for server in able if server.instance.name not in tried.failed] or able
 
 
+def _suited(step: StepState, servers: Mapping[str, InstanceState]) -> Iterator[InstanceState]:
+    """Those that might take the step if they were up and sound."""
+    tried = findings(step)
+    for name, server in servers.items():
+        if server.instance.pool == step.pool and not server.draining and name not in tried.unsuited:
+            tokens = server.instance.context_tokens
+            if tokens >= tried.needs_tokens if tokens else len(tried.unmeasured) < UNMEASURED_MAX:
+                yield server
+
+
 def rule_out(
-    step: StepState, result: Result, name: str, servers: Mapping[str, InstanceState]
-) -> bool:
-    """Note a failure or a cut reply. True: its server is to blame, and another may do better."""
+    step: StepState,
+    result: Result,
+    name: str,
+    servers: Mapping[str, InstanceState],
+    configured: Iterable[InstanceConfig],
+) -> Next:
+    """Note a failure or a cut reply from the server `name`."""
     tokens = servers[name].instance.context_tokens if name in servers else 0
-    outgrew = tokens > 0 and _outgrew(result, tokens)
-    if result.status is OK and not outgrew:
-        return False
-    tried = step.tried = step.tried or Tried()
-    tried.failed.add(name)
-    if result.unsound:
-        tried.unsound.add(name)
-    if outgrew:
-        tried.needs_tokens = max(tried.needs_tokens, tokens + 1)
-    return (result.unsound or outgrew) and bool(candidates(step, servers))
-
-
-def _outgrew(result: Result, tokens: int) -> bool:
     if result.status is not OK:
-        return json.decode(result.value, type=Failure).kind == "ContextTooLong"
+        kind = json.decode(result.value, type=Failure).kind
     # Engines keep the last token or two of a context for themselves.
-    return result.timing.prompt_tokens + result.timing.output_tokens >= tokens - 2
+    elif 0 < tokens <= result.timing.prompt_tokens + result.timing.output_tokens + 2:
+        kind = "ContextTooLong"
+    else:
+        return Next.COUNT
+    tried = findings(step)
+    tried.failed.add(name)
+    if kind == "ContextTooLong" and tokens:
+        tried.needs_tokens = max(tried.needs_tokens, tokens + 1)
+    elif kind == "ContextTooLong" or kind in LACKS_SETTING:
+        tried.unsuited.add(name)
+        if kind == "ContextTooLong":
+            tried.unmeasured.add(name)
+    elif result.unsound:
+        tried.unsound.add(name)
+    else:
+        return Next.COUNT
+    if candidates(step, servers):
+        return Next.MOVE
+    if kind in LACKS_SETTING:  # A server that has yet to answer is in the file alone.
+        unseen = any(it.pool == step.pool and it.name not in servers for it in configured)
+        waits = unseen or any(_suited(step, servers))
+    elif kind == "ContextTooLong":
+        waits = result.status is not OK and any(not it.lost for it in _suited(step, servers))
+    else:
+        waits = kind not in NOT_WAITED_OUT and result.retry is not Retry.NEVER
+    if not waits:
+        return Next.COUNT
+    tried.unsound.clear()
+    tried.unsuited.clear()
+    return Next.WAIT
 
 
 def context_warnings(servers: Mapping[str, InstanceState]) -> Iterator[str]:

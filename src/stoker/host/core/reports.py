@@ -1,11 +1,14 @@
 """Acts on what controllers report of steps: results, failures, moves, and which they hold."""
 
+from math import inf
+
 from msgspec import json
 
 from stoker.host.core.backlog import Heard, session_of
+from stoker.host.core.direct import UNSERVED_S
 from stoker.host.core.dispatch import NO_ATTEMPT, Dispatch, is_bound_to
 from stoker.host.core.effects import Outbox
-from stoker.host.core.elsewhere import rule_out
+from stoker.host.core.elsewhere import Next, findings, rule_out
 from stoker.host.core.fetching import Fetcher
 from stoker.host.core.fleet import InstanceState
 from stoker.host.core.proposals import Proposals
@@ -16,7 +19,7 @@ from stoker.host.core.state import (
     HostState,
     StepState,
 )
-from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion
+from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
 from stoker.protocol.steps import (
     Done,
     Kept,
@@ -25,7 +28,6 @@ from stoker.protocol.steps import (
     Returned,
     Trial,
 )
-from stoker.workflow.rules import CONTRACT_RULES
 
 BACKOFF_S = 0.1
 BACKOFF_MAX_S = 10.0
@@ -97,13 +99,29 @@ class StepReports:
 
     def _goes_elsewhere(self, step: StepState, done: Done) -> bool:
         result, is_current = done.result, self._dispatch.current(done.key, done.attempt) is not None
-        counts = result.status is OK or (is_current and result.retry is not Retry.FREE)
-        if not (step.chat and counts and rule_out(step, result, done.instance, self._servers)):
+        matters = result.retry is not Retry.FREE or result.unsound
+        if not (step.chat and (result.status is OK or (is_current and matters))):
             return False
+        now, configured = self._state.now, self._state.config.nodes
+        instances = (each for node in configured for each in node.instances)
+        then = rule_out(step, result, done.instance, self._servers, instances)
+        if then is Next.COUNT:
+            return False
+        tried = findings(step)
+        if then is Next.WAIT:
+            tried.waits_since_s = min(tried.waits_since_s, now)
+            if given_up := _after_waiting(step, result, now - tried.waits_since_s):
+                self._accept(step, done, given_up)
+                return True
         self._dispatch.drop(done.instance, done.key, done.shard)
         if is_current:
             self._counters["retries_free"] += 1
-            self._dispatch.again(step, 0)
+            step.suspicion = result.suspicion or step.suspicion
+            step.held_back += (held_back := not result.timing.attempts)
+            if tried.waits_since_s <= now:
+                self._dispatch.bounce(step, held_back)
+            else:
+                self._dispatch.again(step, 0)
         return True
 
     def on_kept(self, kept: Kept) -> None:
@@ -162,7 +180,7 @@ class StepReports:
             delay_s = min(BACKOFF_S * 2 ** min(step.failures, 10), BACKOFF_MAX_S)
             step.failures += 1
             self._dispatch.again(step, delay_s * self._state.rng.uniform(0.5, 1))
-        elif result.retry is Retry.PARK or _is_new_refusal(step, result):
+        elif result.retry is Retry.PARK or _needs_operator(step, result):
             self._dispatch.drop(done.instance, done.key, done.shard)
             self._park(step, json.decode(result.value, type=Failure))
         else:
@@ -280,15 +298,29 @@ class StepReports:
         return session.tree.heard if session and session.tree else None
 
 
-def _is_new_refusal(step: StepState, result: Result) -> bool:
-    """A server lacks a setting that it did not need when this session began. The session's code
-    never expected that failure, so it parks until the operator has added the setting."""
+def _after_waiting(step: StepState, last: Result, waited_s: float) -> Result | None:
+    """The failure of a call that may wait no longer for a sound server."""
+    if step.session.is_gateway and waited_s >= UNSERVED_S:
+        why = json.decode(last.value, type=Failure).message
+        return failed(
+            "Unavailable", f"no server could take this request for {UNSERVED_S:g} s: {why}"
+        )
+    call = step.future.call
+    timeout_s = inf if call.timeout_s is None else call.timeout_s * (call.retries + 1)
+    if waited_s >= timeout_s and not _needs_operator(step, last):
+        why = json.decode(last.value, type=Failure).message
+        return failed("Timeout", f"no server could take this call for {timeout_s:g} s: {why}")
+    return None
+
+
+def _needs_operator(step: StepState, result: Result) -> bool:
+    """Every server lacks a setting, so the session parks until the operator has added it. No
+    setting lets a private tenant share a cache, and a gateway client needs an answer."""
     session = step.session
-    if session.history.loop_rules >= CONTRACT_RULES or step.chat is None or result.status is OK:
+    if step.chat is None or result.status is OK or session.is_gateway:
         return False
     kind, may_share = json.decode(result.value, type=Failure).kind, session.salt[1]
-    is_new = kind == "UnknownEngine" or (kind == "NoPrivateCache" and may_share)
-    return is_new and not session.is_gateway
+    return kind == "UnknownEngine" or (kind == "NoPrivateCache" and may_share)
 
 
 def _is_lost(server: InstanceState, step: StepState) -> bool:

@@ -4,7 +4,7 @@ import hashlib
 from collections.abc import Mapping
 from functools import lru_cache
 
-from stoker.config import TenantConfig
+from stoker.config import DEFAULT_TENANT, TenantConfig
 
 
 class Salts:
@@ -22,7 +22,9 @@ class Salts:
         secret = known.token_sha256 if known else ""
         if was_private if known is None else known.private_cache:
             return _salt(tenant, secret), False
-        if len(self._tenants) + (known is None) > 1:  # A tenant that is not listed is one more.
+        # A tenant that is not listed is one more, but sessions that began before the cluster had
+        # tokens are its owner's, who now has the first.
+        if len(self._tenants) + (known is None and tenant != DEFAULT_TENANT) > 1:
             return _salt(tenant, secret), True
         return "", False
 
