@@ -44,6 +44,7 @@ class Node:
         mock = [sys.executable, "-m", "audit.model", place.ip, str(place.ports[0])]
         node = [*STOKER, "node", str(plan.config), place.name]
         self.command = [*prefix, *(mock if place.role == "mock" else node)]
+        self._log_read = 0
         self._process = None
         self._holds = 0
         self._pauses = {}
@@ -58,9 +59,19 @@ class Node:
                     await asyncio.sleep(1)
                 if self._process is None and not self._holds:
                     self._start()
+                self._note_errors()
                 await asyncio.sleep(0.05)
         finally:
             _signal(self._pick("tree"), signal.SIGKILL)
+
+    def _note_errors(self):
+        """A node survives an error in its own code, which must fail the audit as an exit does."""
+        with contextlib.suppress(FileNotFoundError), self._log.open("rb") as log:
+            log.seek(self._log_read)
+            for line in log:
+                if b"internal error in" in line:
+                    note("internal_error", name=self.name, line=line[:300].decode(errors="replace"))
+            self._log_read = log.tell()
 
     def _start(self):
         command = list(self.command)

@@ -76,6 +76,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 
 ## Hosts, takeovers and the network
 
+- [Containing errors](containing-errors.md)
 - [The host: one log a shard, and what follows from it](host.md)
 - [The host's core as a state machine](host-core.md)
 - [Commits in order only within a session, and long histories in slices](commit-order.md)

@@ -20,6 +20,8 @@ def all_finish(record):
 def no_node_exits(record):
     for entry in record.of("exit"):
         yield f"{entry['name']} exited by itself with {entry['code']} at {record.when(entry)}"
+    for entry in record.of("internal_error"):
+        yield f"{entry['name']} had an internal error at {record.when(entry)}: {entry['line']}"
 
 
 def short_steps(record):

@@ -192,3 +192,17 @@ def test_a_server_whose_driver_raises_is_down_and_comes_back(method, internal_er
 
     simulated(test)()
     assert "ZeroDivisionError" in internal_errors.pop()
+
+
+def test_an_error_in_one_request_fails_only_that_attempt(internal_errors):
+    async def broken(completion):
+        raise ZeroDivisionError
+
+    async def test(world):
+        world.engine.complete = broken
+        world.run("step")
+        (done,) = await world.hear(Done, 1)
+        assert done.result.retry is Retry.FREE and (await world.hear(Report, 0.5))[-1].loads
+
+    simulated(test)()
+    assert "ZeroDivisionError" in internal_errors.pop()

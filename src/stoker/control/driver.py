@@ -85,6 +85,7 @@ class EngineDriver:
         self._tasks = tasks
         self._flush = flush
         self._changed = changed
+        self._errors = ctx.errors
         self._rng, self._tick_s = ctx.rng, ctx.tick_s
         self._warnings, self._topic = ctx.warnings, f"engine {name}"
         self._now = asyncio.get_running_loop().time
@@ -221,17 +222,28 @@ class EngineDriver:
         if request is None or reply.cancelled():
             return
         try:
-            if reply is request.copy and reply.result().status is OK:
+            result = self._result_of(reply)
+            if reply is request.copy and result.status is OK:
                 self._hung_s, request.silence.since_s = self._now(), request.silence.copied_s
                 request.heard = False
-            elif reply is not request.reply or self._waits_for_check(request, reply.result()):
+            elif reply is not request.reply or self._waits_for_check(request, result):
                 return
             del self._requests[run.key]
             if request.copy is not None:
                 request.cancel()
-            self._finish(request, reply.result())
+            self._finish(request, result)
         except Exception as error:
             self._tasks.create_task(_fail_node(error))
+
+    def _result_of(self, reply: asyncio.Future[Result]) -> Result:
+        """An error in one request fails that attempt, or it would go on to down every server."""
+        try:
+            return reply.result()
+        except Exception:
+            self._errors.report(f"a request to {self._name}", "that attempt failed")
+            return failed(
+                "EngineError", "Stoker failed to serve it: see the node's log", Retry.FREE
+            )
 
     def _waits_for_check(self, request: SentRequest, result: Result) -> bool:
         """A failure gives up its slot meanwhile, so that bad requests hold up no others."""
