@@ -19,6 +19,7 @@ import stoker
 from stoker.blobs.memory import MemoryBlobs
 from stoker.blobs.names import layer_prefix, parse_layer
 from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
+from stoker.workflow.calls import LOOP_RULES
 from stoker.workspace import layers, scanning, watching
 from stoker.workspace.copying import Packer
 from stoker.workspace.directory import DurableDirectory, on_the_spot
@@ -33,7 +34,8 @@ def programs():
 
 
 class Bench:
-    def __init__(self, base, **options):
+    def __init__(self, base, rules=LOOP_RULES, **options):
+        self.rules = rules
         self.blobs, self.root, self._numbers = MemoryBlobs(), "", itertools.count()
         self._folder, self.options = path_for(str(base)), options
         self.files = self._new()
@@ -41,7 +43,7 @@ class Bench:
 
     def _new(self):
         options = stoker.Directory(**self.options)
-        return DurableDirectory(self._folder, options, self.blobs, 7, on_the_spot)
+        return DurableDirectory(self._folder, options, self.blobs, 7, on_the_spot, self.rules)
 
     async def save(self, commit=True):
         """A commit deletes every blob that the host would."""
@@ -66,7 +68,7 @@ class Bench:
 @pytest.fixture(params=["scanned", "watched"])
 async def bench(request, tmp_path, monkeypatch):
     monkeypatch.setattr(watching, "FILES_LEAST", 0 if request.param == "watched" else 10**9)
-    await (bench := Bench(tmp_path, exclude=["*.pyc", "cache/", "/build/out"])).undo()
+    await (bench := Bench(tmp_path, exclude=["*.pyc", "**/cache/", "/build/out"])).undo()
     yield bench
     await bench.files.remove()
     assert not list(tmp_path.glob("stoker-*"))

@@ -8,6 +8,7 @@ from contextlib import contextmanager, suppress
 
 from zstandard import decompress
 
+from stoker.errors import TooLarge
 from stoker.workspace import layers
 from stoker.workspace.disk import FILE, Cursor, PathChanged, open_in, split
 from stoker.workspace.layers import Extent, Item, Layer, Manifest, digest_of, find
@@ -26,11 +27,15 @@ def _closing(descriptor: int) -> Iterator[int]:
         os.close(descriptor)
 
 
-def _pieces(cursor: Cursor, path: bytes, size: int) -> Iterator[bytes]:
-    """Up to the size that the scan saw, so a file that keeps growing has an end."""
+def _pieces(cursor: Cursor, path: bytes, max_bytes: int) -> Iterator[bytes]:
+    """Up to the size that it has once it is open, so a file that keeps growing has an end. The size
+    that the scan saw may be that of another file, which this one has replaced."""
     with _closing(open_in(*cursor.at(path), FILE)) as file:
-        if not stat.S_ISREG(os.fstat(file).st_mode):
+        if not stat.S_ISREG((found := os.fstat(file)).st_mode):
             raise PathChanged
+        if (size := found.st_size) > max_bytes:
+            name = os.fsdecode(path.partition(b"/")[2])
+            raise TooLarge(f"{name!r} has grown past the limit of {max_bytes:,} bytes")
         while size and (piece := os.read(file, min(size, layers.PIECE_BYTES))):
             size -= len(piece)
             yield piece
@@ -56,7 +61,7 @@ def differing(
         twin = tree.twins.get(path, b"")
         if item != Item(stamp.mode, stamp.mtime_ns, stamp.size, item.content, twin):
             return True
-        with suppress(FileNotFoundError):
+        with suppress(FileNotFoundError, TooLarge):
             if item.size:
                 return item.digests() != list(map(digest_of, _pieces(cursor, path, item.size)))
             return stat.S_ISLNK(item.mode) and item.content != _target(cursor, path)
@@ -69,10 +74,10 @@ def differing(
 class Packer:
     """Makes one layer."""
 
-    def __init__(self, top: int, tree: ScannedTree, below: Sequence[Layer]) -> None:
+    def __init__(self, top: int, tree: ScannedTree, below: Sequence[Layer], max_bytes: int) -> None:
         self.manifest = Manifest([layer.name for layer in below])
         self.missed: set[bytes] = set()
-        self._top, self._tree, self._below = top, tree, below
+        self._top, self._tree, self._below, self._max_bytes = top, tree, below, max_bytes
         self._known = [*(layer.manifest.pieces for layer in below), self.manifest.pieces]
         self._pack: list[bytes] = []
         self._packs = self._filled = 0
@@ -98,10 +103,11 @@ class Packer:
         self.manifest.data = self._take_pack()
 
     def _read(self, cursor: Cursor, path: bytes, stamp: FileStamp) -> Generator[bytes, None, Item]:
+        twin = self._tree.twins.get(path, b"")
         if stat.S_ISLNK(stamp.mode):
-            return Item(stamp.mode, stamp.mtime_ns, 0, _target(cursor, path))
+            return Item(stamp.mode, stamp.mtime_ns, 0, _target(cursor, path), twin)
         size, digests = 0, []
-        for piece in _pieces(cursor, path, stamp.size) if stamp.size else ():
+        for piece in _pieces(cursor, path, self._max_bytes) if stamp.size else ():
             size += len(piece)
             digests.append(digest := digest_of(piece))
             if not any(digest in known for known in self._known):
@@ -110,7 +116,6 @@ class Packer:
                 self._filled += len(piece)
                 if self._filled >= layers.PACK_BYTES:
                     yield self._take_pack()
-        twin = self._tree.twins.get(path, b"")
         return Item(stamp.mode, stamp.mtime_ns, size, b"".join(digests), twin)
 
     def _take_pack(self) -> bytes:
@@ -153,13 +158,13 @@ class Unpacker:
         folder, name = cursor.at(path)
         if stat.S_ISDIR(item.mode):
             os.mkdir(name, 0o700, dir_fd=folder)
+        elif item.twin not in (b"", path) and find(self._stack, item.twin) == item:
+            self._links.append(path)
         elif stat.S_ISLNK(item.mode):
             os.symlink(item.content, name, dir_fd=folder)
             os.utime(name, ns=(item.mtime_ns,) * 2, dir_fd=folder, follow_symlinks=False)
         elif stat.S_ISFIFO(item.mode):
             os.mkfifo(name, 0o600, dir_fd=folder)
-        elif item.twin not in (b"", path) and find(self._stack, item.twin) == item:
-            self._links.append(path)
         elif item.size:
             self._want(path, item)
         else:

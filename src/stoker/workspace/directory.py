@@ -7,7 +7,7 @@ has committed. It learns that from the version that the next call asks for.
 import asyncio
 import os
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Generator
 from contextlib import asynccontextmanager, closing
 from math import inf
 from typing import Any, Protocol, TypeVar
@@ -18,13 +18,15 @@ from stoker.errors import TooLarge
 from stoker.ledger.retry import with_retries
 from stoker.protocol import stored
 from stoker.protocol.outcomes import Holds, Result
+from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.keeping import Directory
 from stoker.workflow.objects.leftovers import Programs
 from stoker.workspace.copying import Packer, Unpacker, differing
+from stoker.workspace.excluding import Exclusion
 from stoker.workspace.folders import OwnedFolder
 from stoker.workspace.layers import ITEM_BYTES, Layer, compress, cost_of, find, layers_to_keep
 from stoker.workspace.scanning import TOP, ScannedTree
-from stoker.workspace.watching import mapped_inodes
+from stoker.workspace.watching import mapped_inodes, open_inodes
 
 T = TypeVar("T")
 
@@ -54,12 +56,19 @@ class DurableDirectory:
     """One of its coroutines runs at a time."""
 
     def __init__(
-        self, path: str, options: Directory, blobs: Blobs, shard: int, offload: RunInThread
+        self,
+        path: str,
+        options: Directory,
+        blobs: Blobs,
+        shard: int,
+        offload: RunInThread,
+        rules: int = LOOP_RULES,
     ) -> None:
         self.path = os.path.join(path, TOP.decode())
         self._shard = shard
         """No name that is stored has it, since a restore of the cluster may change it."""
         self._options, self._blobs, self._offload = options, blobs, offload
+        self._exclusion = Exclusion(options.exclude, rules)
         self._folder: OwnedFolder | None = None
         self._sound = False
         """The disk is as `_stack` has it, but for `_dirty` and for what a scan would find."""
@@ -86,11 +95,14 @@ class DurableDirectory:
         """Make the files as this manifest has them, or with none make an empty directory. This is
         both a restore and a rollback. All the object's programs must be dead."""
         if not self.resume(root) or not root:
-            await self.remove()
-            self._stack = await self._load(root)
-            await self._offload(self._make_folder)
+            await self._begin_afresh(root)
         self._sound = False
-        if unpacker := await self._offload(self._clear):
+        try:
+            unpacker = await self._offload(self._clear)
+        except TooLarge:  # A failed call has left more than a scan takes in.
+            await self._begin_afresh(root)
+            unpacker = await self._offload(self._clear)
+        if unpacker:
             await self._fill(unpacker)
             await self._offload(self._finish, unpacker)
         self._sound = True
@@ -101,7 +113,7 @@ class DurableDirectory:
         written: list[str] = []
         if plan := await self._offload(self._plan, pids):
             below, paths = plan
-            packer = Packer(self._top, self._tree, below)
+            packer = Packer(self._top, self._tree, below, self._options.max_bytes)
             try:
                 await self._put_all(prefix, self._packs(packer, paths), written, is_bulk=True)
                 packer.manifest.packs = written[:]
@@ -123,6 +135,11 @@ class DurableDirectory:
 
     async def remove(self) -> None:
         await self._offload(self.remove_now)
+
+    async def _begin_afresh(self, root: str) -> None:
+        await self.remove()
+        self._stack = await self._load(root)
+        await self._offload(self._make_folder)
 
     # The blob store. An outage only delays a call, as one of the ledger does.
 
@@ -179,7 +196,7 @@ class DurableDirectory:
         self._folder = OwnedFolder(os.path.dirname(self.path))
         self._top = self._folder.descriptor
         self._dirty = {path for layer in self._stack for path in layer.manifest.items}
-        self._tree = ScannedTree(self._top, self._options.exclude, len(self._dirty))
+        self._tree = ScannedTree(self._top, self._exclusion, len(self._dirty))
         if not self._stack:
             os.mkdir(TOP, dir_fd=self._top)
 
@@ -191,23 +208,23 @@ class DurableDirectory:
             del self._tree
             folder.remove()
 
-    def _scan(self) -> set[bytes]:
+    def _scan(self, pids: Collection[int] = ()) -> set[bytes]:
         was_sound, self._sound = self._sound, False
-        self._dirty |= (changed := self._tree.scan())
+        self._dirty |= (changed := self._tree.scan(open_inodes(pids)))
         self._sound = was_sound
         return changed
 
-    def _differing(self, mapped: set[int]) -> set[bytes]:
+    def _differing(self, pids: Collection[int] = ()) -> set[bytes]:
+        mapped = mapped_inodes(pids)
         self._dirty |= self._tree.take_unsure()
-        self._scan()
+        self._scan(pids)
         inodes, self._mapped = self._mapped | mapped, mapped
-        stamps = self._tree.stamps.items() if inodes else ()
-        self._dirty.update(path for path, stamp in stamps if stamp.inode in inodes)
+        self._dirty.update(self._tree.paths_of(inodes), self._tree.unproven)
         self._dirty = differing(self._top, self._tree, self._stack, self._dirty)
         return self._dirty
 
     def _clear(self) -> Unpacker | None:
-        if self._stack and (wrong := self._differing(set()) | self._tree.unsavable):
+        if self._stack and (wrong := self._differing() | self._tree.unsavable):
             return Unpacker(self._top, self._tree, self._stack, wrong)
         return None
 
@@ -219,7 +236,7 @@ class DurableDirectory:
 
     def _plan(self, pids: Programs) -> tuple[list[Layer], set[bytes]] | None:
         tree, stack = self._tree, self._stack
-        paths = self._differing(mapped_inodes(pids()))
+        paths = self._differing(list(pids()))
         if stack and not paths:
             return None
         new_cost = cost_of(it.size if it else 0 for it in map(tree.stamps.get, paths))

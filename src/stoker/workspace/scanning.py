@@ -1,11 +1,9 @@
 """Finding what has changed in a tree of files since the last look."""
 
-import fnmatch
 import os
-import re
 import stat
 import time
-from collections.abc import Iterable
+from collections.abc import Collection
 from contextlib import suppress
 
 from msgspec import Struct
@@ -13,7 +11,8 @@ from msgspec import Struct
 from stoker.errors import TooLarge
 from stoker.limits import DIRECTORY_FILES_MAX
 from stoker.workspace.disk import Cursor, names_in, split
-from stoker.workspace.watching import Watcher
+from stoker.workspace.excluding import Exclusion
+from stoker.workspace.watching import Watcher, times_show_writes
 
 TOP = b"files"
 """Every path begins with it. So the directory itself is saved like anything in it."""
@@ -21,6 +20,8 @@ TICK_NS, COARSE_TICK_NS = 20_000_000, 2_000_000_000
 """Two writes that are this close may give a file the same times. The second is for file systems
 that count in seconds."""
 DEPTH_MAX = 256
+TIME_NS_MIN, TIME_NS_MAX = -(2**63), 2**64 - 1
+"""What a manifest can hold: the years 1677 to 2554."""
 _SAVED = (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK, stat.S_IFIFO)
 
 
@@ -31,7 +32,7 @@ class FileStamp(Struct, frozen=True, gc=False):
     ctime_ns: int
     inode: int
     linked: bool
-    """It is a file with more than one name."""
+    """It has more than one name."""
 
     def is_recent(self, now_ns: int) -> bool:
         return self.ctime_ns > now_ns - (TICK_NS if self.ctime_ns % 10**9 else COARSE_TICK_NS)
@@ -42,19 +43,16 @@ def _stamp(folder: int, name: bytes) -> FileStamp | None:
         found = os.lstat(name, dir_fd=folder)
     except FileNotFoundError:
         return None
-    is_file = stat.S_ISREG(mode := found.st_mode)
-    size, linked = found.st_size * is_file, is_file and found.st_nlink > 1
-    return FileStamp(mode, size, found.st_mtime_ns, found.st_ctime_ns, found.st_ino, linked)
-
-
-def _matcher(patterns: Iterable[str]) -> re.Pattern[bytes]:
-    return re.compile(os.fsencode("|".join(map(fnmatch.translate, patterns)) or "(?!)"))
+    size = found.st_size * stat.S_ISREG(mode := found.st_mode)
+    linked = found.st_nlink > 1 and not stat.S_ISDIR(mode)
+    mtime_ns = min(max(found.st_mtime_ns, TIME_NS_MIN), TIME_NS_MAX)
+    return FileStamp(mode, size, mtime_ns, found.st_ctime_ns, found.st_ino, linked)
 
 
 class ScannedTree:
     """What was below a folder at the last scan, less what is excluded."""
 
-    def __init__(self, top: int, exclude: Iterable[str], expected_files: int) -> None:
+    def __init__(self, top: int, exclusion: Exclusion, expected_files: int) -> None:
         self.stamps: dict[bytes, FileStamp] = {}
         self.size = 0
         self.twins: dict[bytes, bytes] = {}
@@ -63,29 +61,31 @@ class ScannedTree:
         """Devices and sockets. An old socket would only keep the next server from binding."""
         self.unsure: set[bytes] = set()
         """Files whose stamps may not show what is new, as when read just after a write."""
+        self.unproven: list[bytes] = []
+        """Where times do not show every write: what the last scan could not rule out."""
         self.watcher = Watcher()
         self._top, self._expected_files = top, expected_files
-        patterns = [each.rstrip("/").removeprefix("**/") for each in exclude]
-        self._by_name = _matcher(each for each in patterns if "/" not in each).match
-        paths = (f"{TOP.decode()}/{each.lstrip('/')}" for each in patterns if "/" in each)
-        self._by_path = _matcher(paths).match
+        self._exclusion, self._trusts_times = exclusion, times_show_writes(top)
         self._children: dict[bytes, set[bytes]] = {}
         self._linked: dict[bytes, int] = {}
         self._changed: set[bytes] = set()
         self._links_changed = False
 
-    def scan(self) -> set[bytes]:
-        """The paths that have come, changed or gone. After it has raised, the tree is useless."""
-        files = len(self.stamps) or self._expected_files
-        now_ns, news = time.time_ns(), self.watcher.take(len(self._children), files)
+    def scan(self, open_inodes: Collection[int] = ()) -> set[bytes]:
+        """The paths that have come, changed or gone, given the files that are open for writing.
+        After it has raised, the tree is useless."""
+        now_ns, news = time.time_ns(), self.watcher.take(len(self.stamps) or self._expected_files)
         with Cursor(self._top) as cursor:
             for folder, names in sorted(news.items()) if news is not None else ():
                 if folder in self._children:
                     self._look_again(cursor, folder, names)
-            if (
-                news is None or self._links_changed
-            ):  # A write is told only to the name that it used.
+            for path in (opened := self.paths_of(open_inodes)):
+                if path in self.stamps and self._look_at(cursor, path):
+                    self._walk(cursor, path)
+            if news is None or self._links_changed:  # A write is told to only one of its names.
                 self._walk(cursor, b"")
+        if not self._trusts_times:
+            self.unproven = list(self.stamps) if news is None else opened
         changed, self._changed = self._changed, set()
         if self._links_changed:
             changed |= self._find_twins()
@@ -93,6 +93,9 @@ class ScannedTree:
             if (stamp := self.stamps.get(path)) and stamp.size and stamp.is_recent(now_ns):
                 self.unsure.add(path)
         return changed
+
+    def paths_of(self, inodes: Collection[int]) -> list[bytes]:
+        return [path for path, it in self.stamps.items() if it.inode in inodes] if inodes else []
 
     def take_unsure(self) -> set[bytes]:
         unsure, self.unsure = self.unsure, set()
@@ -110,15 +113,23 @@ class ScannedTree:
     def _look_at(self, cursor: Cursor, path: bytes) -> bool:
         stamp = None
         with suppress(FileNotFoundError):
-            stamp = _stamp(*cursor.at(path))
+            stamp = self._watch_and_stamp(*cursor.at(path), path)
         return self._note(path, stamp)
+
+    def _watch_and_stamp(self, folder: int, name: bytes, path: bytes) -> FileStamp | None:
+        """None if it is absent, or is a folder that is excluded."""
+        self.watcher.watch(folder, name, path)
+        stamp = _stamp(folder, name)
+        if stamp and stat.S_ISDIR(stamp.mode) and self._exclusion.covers(path, is_folder=True):
+            return None
+        return stamp
 
     def _walk(self, cursor: Cursor, top: bytes) -> None:
         folders = [top]
         while folders:
             try:
                 opened = cursor.enter(folder := folders.pop())
-                self.watcher.watch(opened, folder)
+                self.watcher.watch(opened, b".", folder)
                 names = names_in(opened)
             except FileNotFoundError:
                 self._note(folder, None)
@@ -127,7 +138,7 @@ class ScannedTree:
             for name in names:
                 if path := self._path(folder, name):
                     gone.discard(path)
-                    if self._note(path, _stamp(opened, name)):
+                    if self._note(path, self._watch_and_stamp(opened, name, path)):
                         folders.append(path)
             for path in gone:
                 self._note(path, None)
@@ -137,7 +148,7 @@ class ScannedTree:
         if not folder:
             return name * (name == TOP)
         path = folder + b"/" + name
-        return b"" if self._by_name(name) or self._by_path(path) else path
+        return b"" if self._exclusion.covers(path) else path
 
     def _note(self, path: bytes, stamp: FileStamp | None) -> bool:
         """Returns whether it is a folder."""

@@ -1,9 +1,12 @@
 """Asks Linux which names have changed, so that a scan of a large tree need not visit the rest."""
 
 import ctypes
+import errno
 import fcntl
+import mmap
 import os
 import re
+import stat
 import struct
 import termios
 import threading
@@ -12,15 +15,17 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
+from stoker.workspace.disk import split
+
 FILES_LEAST = 500
 """A smaller tree is scanned whole, in a few milliseconds."""
 SHARE = 4
 """A node takes at most one in so many of its user's watches, which development servers need too."""
 
 _WRITTEN, _GONE, _NEW = 0x2 | 0x4 | 0x8, 0x40 | 0x200, 0x80 | 0x100
-_OVERFLOW, _IGNORED = 0x4000, 0x8000
+_OVERFLOW, _IGNORED, _DONT_FOLLOW = 0x4000, 0x8000, 0x2000000
 _EVENT = struct.Struct("iIII")
-_libc = ctypes.CDLL(None)
+_libc = ctypes.CDLL(None, use_errno=True)
 _lock = threading.RLock()
 _open: dict["Watcher", None] = {}
 """The least recently used is first."""
@@ -38,27 +43,31 @@ class Watcher:
 
     def __init__(self) -> None:
         self._events = -1
-        self._folders: dict[int, bytes] = {}
+        self._paths: dict[int, bytes] = {}
 
-    def take(self, folders: int, files: int) -> dict[bytes, dict[bytes, bool]] | None:
+    def take(self, files: int) -> dict[bytes, dict[bytes, bool]] | None:
         """By folder, the names that have changed, each with whether it is new.
-        After None, the caller must `watch` each folder before it lists that."""
+        After None, the caller must `watch` each path before it looks at that."""
         with _lock:
             if self in _open:
                 _open[self] = _open.pop(self)
                 if (news := self._read()) is not None:
                     return news
             self.close()
-            if files >= FILES_LEAST and folders < _most("watches") and _most("instances"):
-                self._start(folders)
+            if files >= FILES_LEAST and files < _most("watches") and _most("instances"):
+                self._start(files)
         return None
 
-    def watch(self, descriptor: int, folder: bytes) -> None:
+    def watch(self, folder: int, name: bytes, path: bytes) -> None:
+        """A file has a watch of its own, since its folder hears nothing of a write through a hard
+        link that is elsewhere."""
         with _lock:
             if self in _open:
-                path, mask = b"/proc/self/fd/%d" % descriptor, _WRITTEN | _GONE | _NEW
-                self._folders[number := _libc.inotify_add_watch(self._events, path, mask)] = folder
-                if number < 0 or len(self._folders) > _most("watches"):
+                way, mask = b"/proc/self/fd/%d/%b" % (folder, name), _WRITTEN | _GONE | _NEW
+                if (number := _libc.inotify_add_watch(self._events, way, mask | _DONT_FOLLOW)) >= 0:
+                    self._paths[number] = path
+                has_failed = number < 0 and ctypes.get_errno() != errno.ENOENT
+                if has_failed or len(self._paths) > _most("watches"):
                     self.close()
 
     def close(self) -> None:
@@ -67,11 +76,11 @@ class Watcher:
                 del _open[self]
                 # Closing it takes some milliseconds, in which the kernel only waits.
                 threading.Thread(target=os.close, args=[self._events]).start()
-                self._folders = {}
+                self._paths = {}
 
-    def _start(self, folders: int) -> None:
-        room = _most("watches") - folders
-        while len(_open) >= _most("instances") or sum(len(it._folders) for it in _open) > room:
+    def _start(self, files: int) -> None:
+        room = _most("watches") - files
+        while len(_open) >= _most("instances") or sum(len(it._paths) for it in _open) > room:
             next(iter(_open)).close()
         self._events = _libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK)
         if self._events >= 0:
@@ -88,10 +97,11 @@ class Watcher:
             if mask & _OVERFLOW:
                 return None
             if mask & _IGNORED:
-                self._folders.pop(number, None)
-            elif length and number in self._folders:
-                names = news.setdefault(self._folders[number], {})
+                self._paths.pop(number, None)
+            elif (path := self._paths.get(number)) is not None:
                 name = data[at - length : at].rstrip(b"\0")
+                folder, name = (path, name) if name else split(path)
+                names = news.setdefault(folder, {})
                 names[name] = names.get(name, False) or bool(mask & _NEW)
         return news
 
@@ -106,3 +116,32 @@ def mapped_inodes(pids: Iterable[int]) -> set[int]:
             maps = Path(f"/proc/{pid}/maps").read_bytes()
             found.update(map(int, re.findall(rb"s \w+ \w+:\w+ (\d+) ", maps)))
     return found
+
+
+def open_inodes(pids: Iterable[int]) -> set[int]:
+    """Find the files that these processes have open for writing. A write through a brief mapping,
+    or by asynchronous I/O, gives no event until the file is closed."""
+    found: set[int] = set()
+    for pid in pids:
+        with suppress(OSError):
+            for link in Path(f"/proc/{pid}/fd").iterdir():
+                with suppress(OSError):
+                    if link.lstat().st_mode & stat.S_IWUSR:
+                        file = link.stat()
+                        if stat.S_ISREG(file.st_mode) and file.st_nlink:
+                            found.add(file.st_ino)
+    return found
+
+
+def times_show_writes(folder: int) -> bool:
+    """Whether this file system dates a file that is written through a mapping. tmpfs does not."""
+    file = os.open(name := "probe", os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=folder)
+    try:
+        os.unlink(name, dir_fd=folder)
+        os.write(file, b"0")
+        with mmap.mmap(file, 1) as memory:
+            os.utime(file, ns=(0, 0))
+            memory[0] += 1
+        return os.fstat(file).st_mtime_ns != 0
+    finally:
+        os.close(file)
