@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 import uuid
+from contextvars import ContextVar
 
 import psutil
 import pytest
@@ -19,6 +20,7 @@ from tests.sandbox.rig import until
 
 SERVE = "python -m http.server 8123 -b 127.0.0.1 &>/dev/null &"
 CONNECT = "(: <>/dev/tcp/127.0.0.1/{}) 2>/dev/null".format
+AGENT = ContextVar("the calling agent", default="0")
 either_way = pytest.mark.parametrize("bubblewrap", [True, False])
 
 
@@ -27,6 +29,7 @@ def workspace(tmp_path, monkeypatch):
     require_bubblewrap()
     (tmp_path / "files").mkdir()
     monkeypatch.setattr(ready, "directory", lambda: tmp_path / "files")
+    monkeypatch.setattr(ready, "_calling_agent", AGENT.get)
     made = []
 
     def make(**limits):

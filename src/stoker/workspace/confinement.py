@@ -3,7 +3,7 @@
 import os
 import shutil
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import inf
 from pathlib import Path
@@ -71,7 +71,7 @@ class Confinement:
         """Starts `init_main` in `directory`."""
         init = [sys.executable, "-IS", str(_INIT)]
         if not self.bubblewrap:
-            return init
+            return [*init, str(directory)]
         if (program := shutil.which("bwrap")) is None:
             raise ConfigError(f"commands cannot be confined, since there is no `bwrap`. {WAYS_OUT}")
         words = [program, "--unshare-all", "--unshare-user", *["--share-net"] * bool(self.network)]
@@ -79,9 +79,20 @@ class Confinement:
         words += "--proc", "/proc", "--remount-ro", "/proc", "--dev", "/dev"
         for scratch in ("/tmp", "/dev/shm"):
             words += "--size", str(self.memory_bytes), "--tmpfs", scratch
+        shown = [*map(str, (sys.base_prefix, sys.prefix, _INIT.parents[1], *self.readable))]
+        for link in _links_to(sys.executable):
+            words += "--symlink", os.path.realpath(link), link
         for name in (*_SYSTEM.split(), *(f"etc/{each}" for each in _SETTINGS.split())):
             words += "--ro-bind-try", f"/{name}", f"/{name}"
-        for path in map(str, (sys.base_prefix, sys.prefix, _INIT.parents[1], *self.readable)):
+        for path in dict.fromkeys([os.path.realpath(sys.base_prefix), *shown]):
             words += "--ro-bind", path, path
-        words += "--bind", str(directory), _ROOT, "--chdir", _ROOT
-        return [*words, "--remount-ro", "/dev", "--remount-ro", "/", *init]
+        words += "--bind", str(directory), _ROOT, "--chdir", "/"
+        return [*words, "--remount-ro", "/dev", "--remount-ro", "/", *init, _ROOT]
+
+
+def _links_to(program: str) -> Iterator[str]:
+    """The other names on the way from this one to a program, such as `~/.local/bin/python3`."""
+    while os.path.islink(program):
+        program = os.path.normpath(os.path.join(os.path.dirname(program), os.readlink(program)))
+        if program != os.path.realpath(program):
+            yield program

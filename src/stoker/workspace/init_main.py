@@ -9,16 +9,21 @@ from __future__ import annotations
 
 import codecs
 import ctypes
+import fcntl
 import json
 import os
+import re
 import resource
 import select
 import shlex
 import signal
+import stat
 import sys
+import termios
 import threading
 import time
-from collections.abc import Collection, Iterator
+import warnings
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 
 TYPE_CHECKING = False  # Importing `typing` would add a tenth to its start.
@@ -29,36 +34,43 @@ SHOW_S, SHOWN_BYTES_MAX = 0.05, 64_000
 GRACE_S = 0.3
 """The time from asking a command's processes to end until they are killed."""
 CHECK_S = 0.1
-UNASKED_BYTES_MAX = 4000
-"""The most that is kept of what the shell's background programs print between its commands."""
+NOT_RUN_CODE = 125
+NOT_RUN = (
+    b"The command was not run, because the shell was lost with its folder and its variables. "
+    b"Set allow_new_shell to run a command in a new shell, which starts in the top folder.\n"
+)
 
 _PR_SET_DUMPABLE, _PR_SET_CHILD_SUBREAPER = 4, 36
-_READ_BYTES = 1 << 16
+_RLIMIT_LOCKS, _FIRST_NUMBER = 10, 1 << 30
+"""Linux ignores this limit, and every process inherits it. So it carries a command's number to all
+that the command starts, even to a daemon that has left its parent, session and variables."""
 _CONFINED = os.getpid() == 1
 # Only an interactive bash gives up a whole command line and lives on. It does so on a SIGINT that
 # comes while it waits for no program, so the trap sends one once that program has ended.
 _SHELL = "bash", "--norc", "--noprofile", "--noediting", "+H", "-i"
-_TRAP = "trap '[[ $_busy ]] && trap - INT && kill -INT $$' USR1; "
+_TRAP = "trap 'builtin test $_busy && trap - INT && kill -INT $$' USR1; "
 _VOLATILE = (
-    "@(_|_busy|_code|_new|BASHPID|BASH_@(COMMAND|LINENO|REMATCH|CMDS)|EPOCH@(REALTIME|SECONDS)"
-    "|HISTCMD|LINENO|PIPESTATUS|?(S)RANDOM|SECONDS)"
+    "@(_|_busy|_code|_new|BASHPID|BASH_@(COMMAND|LINENO|REMATCH|CMDS|SOURCE)|FUNCNAME"
+    "|EPOCH@(REALTIME|SECONDS)|HISTCMD|LINENO|PIPESTATUS|?(S)RANDOM|SECONDS)"
 )
 """The variables that change though no command assigns them."""
 _SET_UP = _TRAP + (
     "set +o history; unset HISTFILE; shopt -u checkwinsize; _state() { "
     'builtin echo $# "$@"; for _busy in pwd umask alias trap shopt; do builtin $_busy; done; '
-    "builtin set +o; builtin ulimit -a; builtin declare -f; builtin shopt -s extglob; "
+    "builtin set +o; builtin ulimit -Sx hard; builtin ulimit -a; builtin declare -f; "
+    "builtin shopt -s extglob; "
     f"builtin declare -p $(builtin compgen -v -X '{_VOLATILE}'); }} 2>&1; "
-    "readonly -f _state; readonly PROMPT_COMMAND='_code=$? _busy=; "
-    """[[ $(_state "$@") == "$_new" ]] && builtin echo same >&3; builtin echo $_code >&3'; """
-    "readonly _new=$(_state)\n"
+    # After an error inside `[[`, bash fails to parse another, so the prompt calls a function.
+    # It passes the options on, since a command substitution turns some of them off.
+    """_ended() { [[ $(_state "$@") == "$_new" ]] && builtin echo same; builtin echo $_code; }; """
+    """readonly -f _state _ended; readonly PROMPT_COMMAND='_code=$? _busy=; _ended $- "$@" >&3'; """
+    "PS2= _code=$-; readonly _new=$(_state $_code)\n"
 )
+# The `&&` keeps `set -e` from acting on the status of `eval` itself. It still acts inside.
 _LINE = _TRAP + (
-    "_busy=1; builtin echo begun >&3; builtin eval -- {} </dev/null >&4 2>&4 3>&- 4>&-\n"
-)
-_NOT_RUN = (
-    b"The command was not run, because the shell was lost with its folder and its variables. "
-    b"Set allow_new_shell to run a command in a new shell, which starts in the top folder.\n"
+    "builtin eval '[[ 1 ]]' && builtin :; "  # If the next `[[` is to fail, let it be this one.
+    "_busy=1; builtin echo begun >&3; "
+    "builtin eval -- {} </dev/null >&4 2>&4 3>&- 4>&- && builtin :\n"
 )
 
 
@@ -74,15 +86,13 @@ def _threads(pid: int) -> list[str]:
     return []
 
 
-def _descendants(but: Collection[int] = ()) -> Iterator[int]:
-    """Without those of `but`, and theirs."""
+def _descendants() -> Iterator[int]:
     parents = [os.getpid()]
     for parent in parents:
         for thread in _threads(parent):
             for pid in map(int, _read(f"/proc/{parent}/task/{thread}/children").split()):
-                if pid not in but:
-                    parents.append(pid)
-                    yield pid
+                parents.append(pid)
+                yield pid
 
 
 def _signal(pids: Collection[int], number: int) -> None:
@@ -104,14 +114,63 @@ def _limit_passed(processes: int, memory_bytes: int) -> str:
     pids = list(_descendants())
     if sum(len(_threads(pid)) for pid in pids) > processes:
         return "processes"
-    for scratch in map(os.statvfs, ("/tmp", "/dev/shm") if _CONFINED else ()):
-        memory_bytes -= (scratch.f_blocks - scratch.f_bfree) * scratch.f_frsize
+    scratch = ("/tmp", "/dev/shm") if _CONFINED else ()
+    for each in map(os.statvfs, scratch):
+        memory_bytes -= (each.f_blocks - each.f_bfree) * each.f_frsize
+    files = {file.st_ino: file.st_blocks * 512 for pid in pids for file in _memory_files(pid)}
+    memory_bytes -= sum(files.values())
     resident = {pid: _memory(pid, "status", b"RssAnon", b"RssShmem") for pid in pids}
     if sum(resident.values()) <= memory_bytes:
         return ""
-    # That counted a page once for each fork that shares it. This does not, but is far slower.
-    shares = (_memory(p, "smaps_rollup", b"Pss_Anon", b"Pss_Shmem") or resident[p] for p in pids)
-    return "memory" if sum(shares) > memory_bytes else ""
+    # That counted a page once for each fork that shares it, and again if it is a file's. This does
+    # not, but is far slower.
+    devices = {os.stat(each).st_dev for each in scratch}
+    for pid in pids:
+        counted = _mapped_share(pid, devices, files)
+        share = _memory(pid, "smaps_rollup", b"Pss_Anon", b"Pss_Shmem")
+        share = share or _memory(pid, "status", b"RssAnon", b"RssShmem")
+        memory_bytes -= max(0, share - max(counted, _mapped_share(pid, devices, files)))
+    return "memory" if memory_bytes < 0 else ""
+
+
+def _memory_files(pid: int) -> Iterator[os.stat_result]:
+    """The files from `memfd_create` that it has open."""
+    with suppress(OSError):
+        for name in os.listdir(folder := f"/proc/{pid}/fd/"):
+            with suppress(OSError):
+                if os.readlink(folder + name).startswith("/memfd:"):
+                    yield os.stat(folder + name)
+
+
+def _mapped_share(pid: int, devices: Collection[int], memory_files: Collection[int]) -> int:
+    """Its share of the pages of these devices and files."""
+    mapping = rb"(?ms)^\S+ ...s \w+ (\w+):(\w+) (\d+) +(/memfd:)?.*?^Pss: +(\d+)"
+    return sum(
+        1024 * int(share)
+        for major, minor, inode, memfd, share in re.findall(mapping, _read(f"/proc/{pid}/smaps"))
+        if os.makedev(int(major, 16), int(minor, 16)) in devices
+        or (memfd and int(inode) in memory_files)
+    )
+
+
+def _set_number(pid: int, number: int) -> None:
+    if sys.platform == "linux":
+        with suppress(OSError):
+            resource.prlimit(pid, _RLIMIT_LOCKS, (number, resource.RLIM_INFINITY))
+
+
+def _is_older(pid: int, number: int) -> bool:
+    """Whether an earlier command than this one started it, or it is beyond our reach."""
+    try:
+        return _FIRST_NUMBER <= resource.prlimit(pid, _RLIMIT_LOCKS)[0] < number
+    except OSError:
+        return True
+
+
+def _drain(descriptor: int) -> bytes:
+    """All that it holds, though a program may have made its pipe larger."""
+    held = int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
+    return os.read(descriptor, max(held, 1 << 16))
 
 
 def _write(descriptor: int, data: bytes, close: bool = False) -> None:
@@ -119,29 +178,41 @@ def _write(descriptor: int, data: bytes, close: bool = False) -> None:
         file.write(data)
 
 
+def _feed(descriptor: int, text: str) -> None:
+    """Write and close it in a thread, since its reader may be waiting for us to read."""
+    threading.Thread(target=_write, args=(descriptor, text.encode(), True), daemon=True).start()
+
+
 def _say(value: object) -> None:
     _write(0, json.dumps(value).encode() + b"\n")
 
 
-def _spawn(words: Collection[str], *descriptors: int) -> int:
-    """The program gets the descriptors as its 0, 1, 2 and so on."""
-    moves = [(os.POSIX_SPAWN_DUP2, each, 100 + to) for to, each in enumerate(descriptors)]
-    moves += [(os.POSIX_SPAWN_DUP2, 100 + to, to) for to in range(len(descriptors))]
-    closes = [(os.POSIX_SPAWN_CLOSE, 100 + to) for to in range(len(descriptors))]
-    return os.posix_spawnp(
-        "bash", [*words], os.environ, file_actions=[*moves, *closes], setsid=True, setsigmask=(),
-        setsigdef=(signal.SIGPIPE, signal.SIGXFSZ, signal.SIGTERM, signal.SIGQUIT, signal.SIGHUP),
-    )  # fmt: skip
+def _spawn(words: Sequence[str], env: Mapping[str, str], *descriptors: int) -> int:
+    """The program gets the descriptors as its 0, 1, 2 and so on. Some builds of Python cannot
+    start a session with `posix_spawn`, and `subprocess` cannot number descriptors."""
+    if pid := os.fork():
+        return pid
+    try:
+        os.setsid()
+        copies = [fcntl.fcntl(each, fcntl.F_DUPFD_CLOEXEC, 100) for each in descriptors]
+        for to, each in enumerate(copies):
+            os.dup2(each, to)
+        for each in signal.SIGPIPE, signal.SIGXFSZ, signal.SIGTERM, signal.SIGQUIT, signal.SIGHUP:
+            signal.signal(each, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())
+        os.execvpe(words[0], [*words], env)
+    except OSError as error:
+        os.write(descriptors[-1], f"{words[0]}: {error.strerror}\n".encode())
+    finally:
+        os._exit(127)
 
 
 class _Command:
     """Its output so far, and how it stands."""
 
-    def __init__(self, kept_bytes: int, shown: bool, older: set[int]) -> None:
-        self.older = older
-        """The processes that stopping it spares, with their descendants."""
+    def __init__(self, kept_bytes: int, shown: bool) -> None:
         self.pid = self.output = -1
-        self.begun = False
+        self.begun = self.is_new_shell = False
         self.changed = True
         """It has left the shell with another folder, variables or functions than a new one has."""
         self.exit_code: int | None = None
@@ -172,14 +243,16 @@ class _Command:
         gap = b"\n[%d bytes left out]\n" % omitted if omitted else b""
         data = (self._head + gap + self._tail).decode("latin-1")
         ending = {"exit_code": self.exit_code, "stopped": self.stopped, "changed": self.changed}
-        return {"data": data, "omitted": omitted, **ending}
+        return {"data": data, "omitted": omitted, "is_new_shell": self.is_new_shell, **ending}
 
 
 class _Init:
     def __init__(self) -> None:
         self._command: _Command | None = None
         self._shell = self._to_shell = self._marks = self._shell_output = -1
-        self._unasked, self._heard = b"", bytearray()
+        self._next_in_shell: _Command | None = None
+        """It takes what the shell's background programs print until it begins."""
+        self._number, self._heard = _FIRST_NUMBER, bytearray()
         self._in_use = threading.Event()
         self._deaths, wake = os.pipe()
         os.set_blocking(wake, False)
@@ -202,7 +275,7 @@ class _Init:
     def _listen(self, wait_s: float | None) -> None:
         for descriptor in select.select(self._watched, [], [], wait_s)[0]:
             command = self._command
-            if not (data := os.read(descriptor, _READ_BYTES)):
+            if not (data := _drain(descriptor)):
                 self._watched.remove(descriptor)
             elif descriptor == 0:
                 self._heard += data
@@ -210,8 +283,8 @@ class _Init:
                 self._reap()
             elif command is not None and descriptor == command.output:
                 command.add(data)
-            elif descriptor == self._shell_output:
-                self._unasked = (self._unasked + data)[-UNASKED_BYTES_MAX:]
+            elif descriptor == self._shell_output and self._next_in_shell:
+                self._next_in_shell.add(data)
             elif descriptor == self._marks and command and command.output == self._shell_output:
                 for mark in data.split():
                     if command.begun and mark.isdigit():
@@ -256,37 +329,40 @@ class _Init:
             os._exit(1)
 
     def _begin(
-        self, command: str, in_shell: bool, stdin: str, kept: int, shown: bool, needs_state: bool
-    ) -> None:
-        self._command = begun = _Command(kept, shown, set(_descendants()) - {self._shell})
+        self, command: str, in_shell: bool, stdin: str, kept: int, shown: bool, needs_state: bool,
+        words: list[str],
+    ) -> None:  # fmt: skip
+        self._command = begun = (in_shell and self._next_in_shell) or _Command(kept, shown)
+        self._number += 1
         self._in_use.set()
         if in_shell:
+            self._next_in_shell = _Command(kept, shown)
             if self._shell < 0 and needs_state:
-                begun.add(_NOT_RUN)
-                begun.exit_code, self._command = 125, None
+                begun.add(NOT_RUN)
+                begun.exit_code, self._command = NOT_RUN_CODE, None
                 return _say(begun.outcome() | {"has_shell": False})
             if self._shell < 0:
                 self._start_shell()
+                begun.is_new_shell = True
             begun.pid, begun.output = self._shell, self._shell_output
-            begun.add(self._unasked)
-            self._unasked = b""
-            _write(self._to_shell, _LINE.format(shlex.quote(command)).encode())
-            return
+            _set_number(self._shell, self._number)
+            return _feed(os.dup(self._to_shell), _LINE.format(shlex.quote(command)))
         (given, feed), (begun.output, output) = os.pipe(), os.pipe()
-        begun.pid, begun.begun = _spawn(["bash", "-c", "--", command], given, output, output), True
+        if words:
+            begun.pid = _spawn(words, {}, given, self._terminal, self._terminal, output)
+        else:
+            begun.pid = _spawn(["bash", "-c", "--", command], os.environ, given, output, output)
+        begun.begun = True
         self._watched.add(begun.output)
         self._close(given, output)
-        if stdin:
-            threading.Thread(target=_write, args=(feed, stdin.encode(), True), daemon=True).start()
-        else:
-            os.close(feed)
+        _feed(feed, stdin)
 
     def _start_shell(self) -> None:
         if self._marks >= 0:
             self._close(self._to_shell, self._marks, self._shell_output)
         (lines, self._to_shell), (self._marks, marks) = os.pipe(), os.pipe()
         self._shell_output, output = os.pipe()
-        self._shell = _spawn(_SHELL, lines, output, self._terminal, marks, output)
+        self._shell = _spawn(_SHELL, os.environ, lines, output, self._terminal, marks, output)
         self._close(lines, marks, output)
         self._watched |= {self._marks, self._shell_output}
         _write(self._to_shell, _SET_UP.encode())
@@ -300,22 +376,23 @@ class _Init:
                 if ended[0] == self._shell:
                     self._shell = -1
 
-    def _started_by(self, command: _Command) -> list[int]:
-        return [pid for pid in _descendants(command.older) if pid != self._shell]
+    def _commands_processes(self) -> list[int]:
+        pids = _descendants()
+        return [pid for pid in pids if pid != self._shell and not _is_older(pid, self._number)]
 
     def _stop(self, command: _Command) -> None:
         if command.kill_at is None:
             command.kill_at = time.monotonic() + GRACE_S
             if command.pid == self._shell and command.exit_code is None:
                 os.kill(self._shell, signal.SIGUSR1)
-            _signal(self._started_by(command), signal.SIGTERM)
+            _signal(self._commands_processes(), signal.SIGTERM)
         elif time.monotonic() >= command.kill_at:
-            _signal(self._started_by(command), signal.SIGKILL)
+            _signal(self._commands_processes(), signal.SIGKILL)
 
     def _finish(self, command: _Command) -> None:
         """Only a command of the shell that ran its course may leave programs running."""
         may_leave = command.pid == self._shell and not command.stopped
-        while not may_leave and self._started_by(command):
+        while not may_leave and self._commands_processes():
             self._stop(command)
             self._listen(0.001)
         self._listen(0)  # One read empties a pipe.
@@ -331,6 +408,14 @@ class _Init:
             os.close(each)
 
 
+def _enter(folder: str) -> None:
+    """Even if a command has taken away the right to, since only a command can give that back."""
+    mode = os.stat(folder).st_mode
+    os.chmod(folder, mode | stat.S_IXUSR)
+    os.chdir(folder)
+    os.chmod(folder, mode)
+
+
 def main() -> None:
     # Commands cannot send a namespace's first process a signal that it does not handle, and cannot
     # trace one that is not dumpable. So they cannot lift their limits.
@@ -340,6 +425,9 @@ def main() -> None:
             ctypes.CDLL(None).prctl(option, ctypes.c_ulong(value))
     if _CONFINED and not os.path.exists("/proc/1/task/1/children"):
         sys.exit("this kernel lacks CONFIG_PROC_CHILDREN, without which no limit would hold")
+    warnings.simplefilter("ignore")  # They would go to the socket. A fork here only calls `exec`.
+    _set_number(0, resource.RLIM_INFINITY)  # Stoker itself may be running in a workspace.
+    _enter(sys.argv[1])
     try:
         _Init().serve()
     finally:

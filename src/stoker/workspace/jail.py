@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import subprocess
+import sys
 import weakref
 from contextlib import suppress
 from pathlib import Path
@@ -18,6 +19,7 @@ STOP_S = 1.5
 """If a command is not over this long after it was stopped, the whole jail is killed. That must be
 done within the grace that a cancelled call has."""
 SEND_S = 30.0
+_SEAL = Path(__file__).with_name("seal_main.py")
 
 Limit = Literal["", "time", "memory", "processes"]
 
@@ -31,6 +33,8 @@ class JailCommand(msgspec.Struct):
     shown: bool
     needs_state: bool = False
     """It must not run in a new shell."""
+    words: list[str] = []
+    """A program of Stoker's own, to run in place of the command and with none of its variables."""
 
 
 class JailOutcome(msgspec.Struct):
@@ -42,6 +46,7 @@ class JailOutcome(msgspec.Struct):
     has_shell: bool
     changed: bool = True
     """Of a shell's command: that shell is no longer as a new one would be."""
+    is_new_shell: bool = False
 
 
 _decode = msgspec.json.Decoder(str | JailOutcome).decode
@@ -57,11 +62,12 @@ class Jail:
         with theirs:
             end = theirs.fileno()
             self._process = subprocess.Popen(
-                words, stdin=end, stdout=end, stderr=end, cwd=directory, env={}
+                words, stdin=end, stdout=end, stderr=end, cwd="/", env={}
             )
         self._socket.settimeout(SEND_S)
         self._heard = bytearray()
         self._is_ready = False
+        self._ended: JailOutcome | None = None
         self.close = weakref.finalize(self, _end, self._process, self._socket)
 
     @property
@@ -70,7 +76,7 @@ class Jail:
 
     async def run(self, order: JailCommand, timeout_s: float) -> JailOutcome:
         """Cancelling it stops only this command."""
-        outcome = None
+        self._ended = None
         try:
             if not self._is_ready:
                 await self._set_up()
@@ -78,31 +84,45 @@ class Jail:
             try:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(timeout_s):
-                        outcome = await self._outcome()
+                        await self._await_outcome()
             finally:
-                outcome = outcome or await self._stop()
+                if self._ended is None:
+                    self._send(None)
+                    await self._await_stop(asyncio.get_running_loop().time() + STOP_S)
         finally:
-            if outcome is None or outcome.stopped in ("memory", "processes"):
+            if self._ended is None or self._ended.stopped in ("memory", "processes"):
                 self.close()  # That also frees its temporary files.
-        return outcome or JailOutcome(137, "", 0, "time", has_shell=False)
+        return self._ended or JailOutcome(137, "", 0, "time", has_shell=False)
 
     async def _set_up(self) -> None:
         limits = self._confinement
         sizes = {"processes": limits.processes, "memory_bytes": limits.memory_bytes}
         self._send({"env": limits.environment(), **sizes})
-        if (line := await self._line()) != b'""':
-            said = line.decode(errors="replace")
+        if (line := await self._line()) != b'""' or (line := self._seal()):
+            said = line.decode(errors="replace").strip()
             raise ConfigError(f"commands cannot be confined ({said}). {WAYS_OUT}")
         self._is_ready = True
 
-    async def _stop(self) -> JailOutcome | None:
-        self._send(None)
-        with suppress(TimeoutError, ChildProcessError):
-            async with asyncio.timeout(STOP_S):
-                return await self._outcome()
-        return None
+    def _seal(self) -> bytes:
+        """Returns why it has failed, if it has. It blocks while a Python starts."""
+        if not self._confinement.bubblewrap:
+            return b""
+        first = Path(f"/proc/{self._process.pid}/task/{self._process.pid}/children").read_text()
+        words = [sys.executable, "-IS", str(_SEAL), *first.split()]
+        done = subprocess.run(words, capture_output=True, env={})
+        return (done.stderr or b"a helper was killed") if done.returncode else b""
 
-    async def _outcome(self) -> JailOutcome:
+    async def _await_stop(self, deadline: float) -> None:
+        """A cancellation waits for it, since the whole jail would have to be killed otherwise."""
+        try:
+            with suppress(TimeoutError, ChildProcessError):
+                async with asyncio.timeout_at(deadline):
+                    await self._await_outcome()
+        except asyncio.CancelledError:
+            await self._await_stop(deadline)
+            raise
+
+    async def _await_outcome(self) -> None:
         while True:
             try:
                 said: str | JailOutcome = _decode(line := await self._line())
@@ -110,7 +130,8 @@ class Jail:
                 last = (line + self._heard).decode(errors="replace")
                 raise ChildProcessError(f"the workspace's processes were lost. {last}") from None
             if isinstance(said, JailOutcome):
-                return said
+                self._ended = said
+                return
             show(said)
 
     def _send(self, value: object) -> None:

@@ -1,8 +1,9 @@
 """The ready class for a coding agent: a durable directory, with confined commands and a shell."""
 
 import asyncio
-import shlex
 import sys
+from collections.abc import Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -10,16 +11,16 @@ from typing import Any, ClassVar
 
 from stoker.errors import BadRequest, TooLarge
 from stoker.workflow.keeping import Directory, directory
+from stoker.workflow.tooling import step
 from stoker.workspace.confinement import TEXT_BYTES_MAX, Confinement
+from stoker.workspace.init_main import NOT_RUN, NOT_RUN_CODE
 from stoker.workspace.jail import Jail, JailCommand, JailOutcome, Limit
 
 COMMAND_BYTES_MAX = 100_000
 """Linux takes no argument of over 128 KiB."""
-_READ = (
-    'f={}; if [ -d "$f" ]; then echo "$f: Is a folder: list it with ls"; exit 1; '
-    'elif [ -e "$f" ] && [ ! -f "$f" ]; then echo "$f: Not a regular file"; exit 1; fi; cat < "$f"'
-)
-_WRITE = "exec", sys.executable, "-IS", str(Path(__file__).with_name("write_main.py"))
+_FILES = sys.executable, "-IS", "-Xutf8", str(Path(__file__).with_name("files_main.py"))
+_EDIT_TURN: ContextVar[asyncio.Lock] = ContextVar("stoker.edit_turn")
+"""An edit holds the workspace's turn, so its own read and write take this in place of that."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,6 +48,11 @@ class Workspace:
 
     _jail: Jail | None = None
     _has_shell = _lost_shell = _shell_changed = False
+    _shell_users: Sequence[str] = ()
+    _untold: Sequence[str] = ()
+    """The agents that used a lost shell, and have not been told of its loss."""
+    _held_back: Sequence[str] = ()
+    """The agents whose lost shell had been changed, and that have not allowed a new one."""
 
     async def run(self, command: str, stdin: str = "", timeout_s: float | None = None) -> Output:
         """Run a bash command in the workspace's top folder. Whatever it starts ends with it."""
@@ -61,19 +67,21 @@ class Workspace:
 
     async def read(self, path: str) -> str:
         """Read a text file. The path starts from the workspace's top folder."""
-        return await self._on_file(_READ.format(shlex.quote(path)))
+        return await self._on_file("read", path, TEXT_BYTES_MAX + 1)
 
     async def write(self, path: str, text: str) -> None:
         """Write a text file, and make its folders. The path starts from the top folder."""
-        await self._on_file(shlex.join([*_WRITE, path, str(len(text.encode()))]), text)
+        await self._on_file("write", path, len(text.encode()), text)
 
     async def edit(self, path: str, old: str, new: str) -> None:
         """Replace the text `old`, which must be in the file exactly once, with `new`."""
-        text = await self.read(path)
-        if (first := text.find(old)) < 0 or first != text.rfind(old):
-            how = "more than once: give more of what is around it" if first >= 0 else "nowhere"
-            raise BadRequest(f"{path} has that text {how}")
-        await self.write(path, text.replace(old, new))
+        async with _EDIT_TURN.get(self._turn):
+            token = _EDIT_TURN.set(asyncio.Lock())
+            try:
+                text = await self.read(path)
+                await self.write(path, _replace_once(path, text, old, new))
+            finally:
+                _EDIT_TURN.reset(token)
 
     def snapshot(self) -> dict[str, Any]:
         return {name: value for name, value in vars(self).items() if name not in ("_jail", "_turn")}
@@ -93,23 +101,24 @@ class Workspace:
         order = JailCommand(command, in_shell, stdin, self.confinement.output_bytes, shown=True)
         order.needs_state = not anew
         outcome = await self._obey(order, timeout_s)
-        if restarted := in_shell and self._lost_shell:
+        if restarted := in_shell and (self._lost_shell or _calling_agent() in self._untold):
             self._lost_shell = False
+            self._untold = sorted({*self._untold} - {_calling_agent()})
         text = outcome.data.encode("latin-1").decode(errors="replace")
         return Output(outcome.exit_code, text, outcome.stopped, restarted)
 
-    async def _on_file(self, command: str, stdin: str = "") -> str:
+    async def _on_file(self, action: str, path: str, size: int, stdin: str = "") -> str:
         """It is confined too, so no path or link leads to a file that a command cannot reach."""
-        outcome = await self._obey(
-            JailCommand(command, False, stdin, TEXT_BYTES_MAX, shown=False), None
-        )
+        order = JailCommand(path, False, stdin, TEXT_BYTES_MAX, shown=False)
+        order.words = [*_FILES, action, path, str(size)]
+        outcome = await self._obey(order, None)
         data = outcome.data.encode("latin-1")
         if outcome.omitted:
             raise TooLarge(f"the file has over {TEXT_BYTES_MAX:,} bytes: read a part, as with sed")
         if outcome.stopped:
             raise OSError(f"it passed the workspace's limit on {outcome.stopped}")
         if outcome.exit_code:
-            raise OSError(data.decode(errors="replace").removeprefix("bash: line 1: ").strip())
+            raise OSError(data.decode(errors="replace") or f"{path}: the {action} was killed")
         return data.decode()
 
     async def _obey(self, order: JailCommand, timeout_s: float | None) -> JailOutcome:
@@ -118,19 +127,48 @@ class Workspace:
         if len(order.command.encode()) > COMMAND_BYTES_MAX:
             raise TooLarge(f"a command may have {COMMAND_BYTES_MAX:,} bytes: write it to a file")
         longest_s = self.confinement.timeout_s
-        async with self._turn:
+        async with _EDIT_TURN.get(self._turn):
             if self._jail is None or not self._jail.alive:
                 self._note_shell(False)
                 self._jail = Jail(self.confinement, directory())
-            if order.in_shell:  # If it is cancelled, nothing shows what it has changed.
-                order.needs_state &= self._shell_changed
-                self._has_shell = self._shell_changed = True
-            outcome = await self._jail.run(order, min(timeout_s or longest_s, longest_s))
-            if order.in_shell:
-                self._shell_changed = outcome.changed
+            run = self._run_in_shell if order.in_shell else Jail.run
+            outcome = await run(self._jail, order, min(timeout_s or longest_s, longest_s))
         self._note_shell(outcome.has_shell and self._jail.alive)
         return outcome
 
+    async def _run_in_shell(self, jail: Jail, order: JailCommand, timeout_s: float) -> JailOutcome:
+        agent, had_shell, was_changed = _calling_agent(), self._has_shell, self._shell_changed
+        if order.needs_state and agent in self._held_back:
+            self._untold = sorted({*self._untold, agent})
+            return JailOutcome(NOT_RUN_CODE, NOT_RUN.decode(), 0, "", had_shell)
+        self._held_back = sorted({*self._held_back} - {agent})
+        self._shell_users = sorted({*self._shell_users, agent})
+        order.needs_state &= was_changed
+        self._has_shell = self._shell_changed = True  # A cancelled command may have changed it.
+        outcome = await jail.run(order, timeout_s)
+        if had_shell and outcome.is_new_shell:  # The last one had died between two commands.
+            self._shell_changed = was_changed
+            self._note_shell(False)
+            self._has_shell, self._shell_users = True, [agent]
+        self._shell_changed = outcome.changed
+        return outcome
+
     def _note_shell(self, is_there: bool) -> None:
-        self._lost_shell |= self._has_shell and not is_there
+        if self._has_shell and not is_there:
+            users, self._shell_users, self._lost_shell = self._shell_users, [], True
+            self._untold = sorted({*self._untold, *users})
+            if self._shell_changed:
+                self._held_back = sorted({*self._held_back, *users})
         self._has_shell = is_there
+
+
+def _calling_agent() -> str:
+    """A step's key ends with a slash, its agent, a dot and the call."""
+    return step().key.rpartition("/")[2].rpartition(".")[0]
+
+
+def _replace_once(path: str, text: str, old: str, new: str) -> str:
+    if (first := text.find(old)) < 0 or first != text.rfind(old):
+        how = "more than once: give more of what is around it" if first >= 0 else "nowhere"
+        raise BadRequest(f"{path} has that text {how}")
+    return text.replace(old, new)

@@ -1,0 +1,58 @@
+"""Reads a file, or replaces it with its standard input.
+
+It runs inside a workspace's confinement, and needs only the standard library. It answers on
+descriptor 3, so nothing that Python prints can be taken for a part of the file.
+"""
+
+import os
+import signal
+import stat
+import sys
+
+
+def read(path: str, max_bytes: int) -> bytes:
+    if os.path.isdir(path):
+        raise OSError(0, "Is a folder: list it with ls")
+    if not stat.S_ISREG(os.stat(path).st_mode):
+        raise OSError(0, "Not a regular file")
+    with open(path, "rb") as file:
+        return file.read(max_bytes)
+
+
+def write(path: str, size: int) -> bytes:
+    """However it is stopped, the file is wholly old or wholly new."""
+    if len(data := sys.stdin.buffer.read()) != size:
+        raise OSError(0, "The text did not arrive whole")
+    folder = os.path.dirname(real := os.path.realpath(path))
+    os.makedirs(folder, exist_ok=True)
+    try:
+        mode: int | None = os.stat(real).st_mode
+    except FileNotFoundError:
+        mode = None
+    if path.endswith("/") or not (mode is None or stat.S_ISREG(mode)):
+        raise OSError(0, "Not a regular file")
+    if mode is not None:
+        os.close(os.open(real, os.O_WRONLY))  # A rename would not ask the file's permissions.
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # The rest is brief, and leaves no draft behind.
+    draft = os.path.join(folder, f".stoker-{os.urandom(6).hex()}")
+    with open(draft, "xb") as file:
+        try:
+            if mode is not None:
+                os.chmod(draft, stat.S_IMODE(mode))
+            file.write(data)
+            file.flush()
+            os.replace(draft, real)
+        except OSError:
+            os.unlink(draft)
+            raise
+    return b""
+
+
+if __name__ == "__main__":
+    action, name, count = sys.argv[1:]
+    with open(3, "wb") as answer:
+        try:
+            answer.write((read if action == "read" else write)(name, int(count)))
+        except OSError as error:
+            answer.write(os.fsencode(f"{name}: {error.strerror}"))
+            sys.exit(1)
