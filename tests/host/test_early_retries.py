@@ -13,11 +13,11 @@ from tests.host.rig import simulated
 async def test_the_policy_hears_of_a_session_again_only_when_it_is_due(c, monkeypatch):
     host, asked = c.hosts["host-0"], []
 
-    def admit(tenant, root, waited_s, now):
+    def admit(self, tenant, root, waited_s, now):
         asked.append(now)
         return 10.0 if len(asked) == 1 else 0.0
 
-    monkeypatch.setattr(host._rt.policy, "admit", admit)
+    monkeypatch.setattr(type(host._rt.policy), "admit", admit)
     opening = rq.Open("s", "default", "once", b"{}")
     for second in range(10):
         with pytest.raises(Refused) as refusal:

@@ -71,6 +71,9 @@ class _FailsafeDispatcher(_Failsafe):
         self._call("instance_down", name, now)
         self._instances.pop(name, None)
 
+    def admit(self, tenant: str, root: str, waited_s: float, now: float) -> float:
+        return float(self._call("admit", tenant, root, waited_s, now))
+
     def step_ready(self, step: StepInfo, now: float) -> bool:
         try:
             go: bool = self.part.step_ready(step, now)
