@@ -34,6 +34,8 @@ OPENS_AT = 1.2
 minutes in line would ruin those."""
 TURNS_MIN = 3
 """So many may always work. Even on one slot, their equal steps take under 3x."""
+PLENTY = 1 / 3
+"""While so much of a pool is spare, no host is held to its share of it."""
 PLACES_UNPLANNED = 8.0
 """While no instance has reported."""
 PAUSE_S, MOMENT_S = 0.5, 0.04
@@ -233,7 +235,10 @@ class AdmissionPolicy:
             return burst * use.tolerance * line.limit - line.running - opening
 
         fleet_limit = line.fleet_limit if line.fleet_limit < inf else PLACES_UNPLANNED
-        limit = fleet_limit * self._share if contended or line.limit == inf else line.limit
+        # Each refusal is a ticket, so tickets alone do not show that the fleet is short of room.
+        share = fleet_limit * self._share
+        is_short = contended and line.limit - line.wanting < PLENTY * share
+        limit = share if is_short or line.limit == inf else max(line.limit, share * contended)
         prompt = ((sqrt(SPARE_DEVIATIONS**2 + 4 * fleet_limit) - SPARE_DEVIATIONS) / 2) ** 2
         # Long turns are better off admitted and held, until they wait for as long as they run.
         limit *= prompt / fleet_limit * (1 + self._limiter.patient.value) * burst

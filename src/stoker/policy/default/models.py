@@ -35,6 +35,8 @@ FEW = 2
 """With more cold jobs than this, one that went whole would make more steps late than it saved."""
 LATE_S, SETBACK_MAX_S = 1.0, 120.0
 """A step that has queued so long is likely to be late, and is set back by half its turn's time."""
+LULL_WAIT_S = 30.0
+"""A slice waits no longer for the engine to catch up, since smaller prompts may never let it."""
 REPLY_TOKENS = 200
 """A shorter reply counts for less in the time of a token, since more of its own is waiting."""
 KIN_MAX = 32
@@ -298,7 +300,8 @@ class ModelScheduler(BaseScheduler):
         cache, prefill, done_k = self._cache, self._fit.costs.prefill, request.done_k
         self._engine.advance(now)
         slice_s = self._pacer.slice_s(request)
-        if slice_s and (self._engine.owed_s > slice_s or self._pacer.yields(request, slice_s, now)):
+        is_busy = self._engine.owed_s > slice_s and now < request.sent.at_s + LULL_WAIT_S
+        if slice_s and (is_busy or self._pacer.yields(request, slice_s, now)):
             self.wake_s = now + AHEAD_S
         elif not slice_s or (self._pacer.is_overdue(request, now) and len(self._cold) <= FEW):
             request.may_slice = False

@@ -24,6 +24,8 @@ CALM = 3.0
 """A turn has slack until it has taken this many times its floor, however idle the fleet."""
 FAVOUR = 0.78
 """Young turns are to have this share of the fleet's slowness. It costs 1 to 2% of throughput."""
+WEIGHTED_MAX_S = 120.0
+"""No estimate sets a request back further. One that takes an image for text can be hours."""
 AHEAD_S = 0.1
 """How often a step that yields looks again, and so how far ahead it must look."""
 STILL_S = 8.0
@@ -83,7 +85,8 @@ class Pacer:
 
     def weighted_s(self, request: PacedRequest) -> float:
         """Smith's rule: the least work goes first, weighted by how much its turn can bear."""
-        return self.todo_s(request) * (2 + 0.4 * min(request.hint.floor_s, YOUNG_S))
+        weight = 2 + 0.4 * min(request.hint.floor_s, YOUNG_S)
+        return min(self.todo_s(request) * weight, WEIGHTED_MAX_S)
 
     def priority(self, request: PacedRequest) -> int:
         """Its place in an engine whose prefills queue apart from decoding. Elsewhere priorities

@@ -9,6 +9,7 @@ from __future__ import annotations
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
+from itertools import islice
 from math import ceil, exp, inf
 
 from stoker.policy.default import SHORT_S
@@ -27,6 +28,11 @@ RETURN_S = 600.0
 """One is kept for this long after another session's short call, since its user may come back."""
 OVERRUN_S = 2 * SHORT_S
 """A call that has run this long no longer counts as short, whatever it was taken for."""
+STARVED_S = 60.0
+"""Calls that have waited this long go in order of arrival, whatever else waits. They have only one
+slot for that, for half of the time, so that a backlog cannot take the others' shares."""
+TENANTS_TRIED = 32
+"""For a kept slot that the first in line may not have."""
 _SHORT, _LONG = Length.SHORT, Length.LONG
 
 
@@ -79,6 +85,13 @@ class Slots:
         self._all = _Party("", None, count / 4)
         self._tenants: dict[str, _Party] = {}
         self._sessions: dict[str, _Party] = {}
+        self._quarters = 0.0
+        """The sum of the tenants' own. Weights count only in relation to each other."""
+        self._since_s: OrderedDict[Job, float] = OrderedDict()
+        """When each waiting call came, oldest first."""
+        self._passer: Job | None = None
+        """The running call that was let ahead for its age."""
+        self._passed_s = self._may_pass_s = -inf
         self._short_waiting: dict[Job, None] = {}
         self._short_running: dict[Job, float] = {}
         self._short_peak = self._now = 0.0
@@ -95,6 +108,7 @@ class Slots:
     def wait(self, job: Job, due_s: float) -> None:
         session, short = self._enter(job), job.hint.length is _SHORT
         self.queued += 1
+        self._since_s[job] = self._now
         if short:
             self._short_waiting[job] = None
         session.put(short, job, due_s)
@@ -108,6 +122,10 @@ class Slots:
         """Give a slot to a call that waits, if any may have one."""
         if not (self.free and self.queued):
             return None
+        oldest, since_s = next(iter(self._since_s.items()))
+        if now > max(since_s + STARVED_S, self._may_pass_s) and self.has_room(oldest):
+            self._passer, self._passed_s, self._may_pass_s = oldest, now, inf
+            return self._start(oldest, now)
         firsts = [
             (line.peek()[0], not short, self._all.first(short))
             for short, line in self._all.waiting.items()
@@ -115,13 +133,21 @@ class Slots:
         ]
         for _, _, job in sorted(firsts):
             if self.has_room(job):
-                self._hold(job, session := self._dequeue(job), now)
-                session.reorder()
-                return job
+                return self._start(job, now)
+        for tenant in islice(reversed(self._tenants.values()), TENANTS_TRIED):
+            if tenant.waiting.get(False) and self.has_room(job := tenant.first(False)):
+                return self._start(job, now)
         return None
+
+    def _start(self, job: Job, now: float) -> Job:
+        self._hold(job, session := self._dequeue(job), now)
+        session.reorder()
+        return job
 
     def release(self, job: Job, service_s: float | None) -> None:
         self.free += 1
+        if job is self._passer:
+            self._passer, self._may_pass_s = None, 2 * self._now - self._passed_s
         self._short_running.pop(job, None)
         if service_s is not None and service_s <= SHORT_S:
             if not job.hint.length and self._short_peak < FIRST_CALLS:
@@ -143,7 +169,7 @@ class Slots:
         kept = min(max(ceil(self._short_peak - 0.5), expected), self._count // 4)
         tenant, session = self._tenants.get(job.hint.tenant), self._sessions.get(job.session)
         if len(self._tenants) > 1:
-            if not tenant or tenant.calls * len(self._tenants) <= 4 * tenant.quarter:
+            if not tenant or tenant.calls * self._quarters <= self._count * tenant.quarter + 1e-6:
                 kept = kept // 2 if job.hint.length is _LONG else 0
         elif not (session and session.held) and len(self._sessions) <= self._count:
             modest = self.queued <= self._count // 2 + 1
@@ -167,6 +193,7 @@ class Slots:
             if (tenant := self._tenants.get(name)) is None:
                 tenant = _Party(name, self._all, quarter * self._weights.get(name, 1.0))
                 self._tenants[name] = tenant
+                self._quarters += tenant.quarter
             session = self._sessions[job.session] = _Party(job.session, tenant, quarter)
         assert session.parent
         session.calls += 1
@@ -186,6 +213,7 @@ class Slots:
         session = self._sessions[job.session]
         session.waiting[job.hint.length is _SHORT].discard(job)
         self._short_waiting.pop(job, None)
+        del self._since_s[job]
         self.queued -= 1
         return session
 
@@ -197,4 +225,6 @@ class Slots:
             party.held -= held
             if not party.calls:
                 del parties[party.name]
+        if not session.parent.calls:
+            self._quarters -= session.parent.quarter
         return session
