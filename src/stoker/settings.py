@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from stoker.config import InstanceConfig, TenantConfig
 from stoker.errors import Unauthorized
 from stoker.ledger.replica import Replica
+from stoker.ledger.tentative import standing
 from stoker.protocol import stored
 from stoker.protocol.requests import Credential
 
@@ -63,7 +64,7 @@ class Tenants(dict[str, TenantConfig]):
         self._rebuild()
 
     def follow(self, settings: Replica) -> None:
-        if (entries := settings.under(TENANT)) != self._entries:
+        if (entries := standing(settings, TENANT)) != self._entries:
             self._entries = entries
             self._rebuild()
 

@@ -99,3 +99,28 @@ async def test_an_operator_replaces_its_own_token_on_every_host(c):
     await send(c.hosts["host-0"], "ended", op.SetTenant("ended", change))
     for host in c.hosts.values():
         assert (await send(host, "new", rq.ListSessions())).complete
+
+
+@endings
+@two_cells
+async def test_what_an_ended_token_changed_in_a_cell_that_was_cut_off_is_undone(c, change):
+    async def unreached(cell):
+        return False
+
+    async def change_in_cell_1(token, name, **fields):
+        with pytest.raises(Unavailable, match="the change is stored"):
+            await send(c.hosts["host-0.1"], token, op.SetTenant(name, op.TenantChange(**fields)))
+
+    for host in c.hosts.values():
+        host.cells._compare_with = unreached
+    await asyncio.sleep(1)
+    await change_without_cell_1(c, change)
+    expected = c.hosts["host-0"]._ctx.tenants | {"honest": TenantConfig(weight=2)}
+    await change_in_cell_1("kept", "honest", weight=2)
+    await change_in_cell_1("ended", "ended", token_sha256=digest("renewed"))
+    await change_in_cell_1("renewed", "heir", token_sha256=digest("heir"), operator=True)
+    await change_in_cell_1("heir", "kept", token_sha256="")
+    for host in c.hosts.values():
+        del host.cells._compare_with
+    await asyncio.sleep(5)
+    assert all(host._ctx.tenants == expected for host in c.hosts.values())

@@ -21,6 +21,7 @@ WAIT_S, CELLS_WAIT_S = 1.0, 0.8
 class _Reading:
     by_day: Counter[date] = field(default_factory=Counter)
     read_s: float = -inf
+    failed: bool = False
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
@@ -30,11 +31,13 @@ class Budgets:
         tenants: Tenants,
         read_month: Callable[[str], Awaitable[list[Used]]],
         today: Callable[[], date],
+        has_ledger: Callable[[], bool] = lambda: True,
     ) -> None:
         """`read_month` gives a tenant's usage by day."""
         self._tenants = tenants
         self._read_month = read_month
         self._today = today
+        self._has_ledger = has_ledger
         self._readings: dict[str, _Reading] = {}
 
     async def refusal(self, name: str) -> str:
@@ -60,10 +63,14 @@ class Budgets:
         if (reading := self._readings.get(name)) is None:
             reading = self._readings[name] = _Reading()
         now = asyncio.get_running_loop().time
-        if now() < reading.read_s + FRESH_S * (1 + reading.turn.locked()):
+        # A failed read is repeated at once, unless that would only hold every request up.
+        asked_s, fresh_s = now(), 0.0 if reading.failed and self._has_ledger() else FRESH_S
+        if asked_s < reading.read_s + fresh_s * (1 + reading.turn.locked()):
             return reading.by_day  # A busy tenant's other requests do not wait for the next one.
+        last_s = reading.read_s
         async with reading.turn:
-            if now() >= reading.read_s + FRESH_S:
+            if reading.read_s == last_s:
+                failed = True
                 with suppress(Unavailable, TimeoutError):
                     rows = await asyncio.wait_for(self._read_month(name), WAIT_S)
                     # Usage only grows, so a lower total lacks some cell's part.
@@ -72,5 +79,6 @@ class Budgets:
                         assert row.day is not None
                         by_day[row.day] += row.prompt_tokens + row.output_tokens
                     reading.by_day |= by_day
-                reading.read_s = now()
+                    failed = False
+                reading.read_s, reading.failed = now(), failed
         return reading.by_day

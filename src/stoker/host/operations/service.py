@@ -47,7 +47,7 @@ class Operations:
         cells: Cells,
         forwarder: Forwarder,
     ) -> None:
-        self.budgets = Budgets(ctx.tenants, self._read_month, self._today)
+        self.budgets = Budgets(ctx.tenants, self._read_month, self._today, lambda: peers.confirmed)
         self._ctx = ctx
         self._rt = runtime
         self._membership = membership
@@ -95,15 +95,16 @@ class Operations:
         if isinstance(request, op.ReadServers):
             return await self._servers.answer(request)
         # The change will reach every cell, so first learn what they know of the caller's token.
+        tentative = True
         with _as_host(), suppress(TimeoutError):
-            await asyncio.wait_for(self._cells.spread(), CATCH_UP_S)
+            tentative = bool(await asyncio.wait_for(self._cells.spread(), CATCH_UP_S))
         async with self._changing:
             await self._membership.refresh()
             self._ctx.tenants.verify(CREDENTIAL.get())
             if not CALLER_WAITS.get()():  # It may have gone on to another host, and later changes.
                 raise Unavailable("the request's sender has left")
             reply = await (
-                self._tenants.answer(request)
+                self._tenants.answer(request, tentative)
                 if isinstance(request, op.OfTenants)
                 else self._servers.answer(request)
             )

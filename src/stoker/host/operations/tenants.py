@@ -7,6 +7,7 @@ from stoker.config import TenantConfig
 from stoker.context import NodeContext
 from stoker.errors import Conflict, TooLarge, Unavailable
 from stoker.host.core.fleet import FleetHealth
+from stoker.ledger.tentative import ABSENT, TENTATIVE, TentativeChange, standing
 from stoker.membership import Membership
 from stoker.protocol import stored
 from stoker.protocol.operations import (
@@ -31,7 +32,8 @@ class TenantAdmin:
         self._membership = membership
         self._fleet = fleet
 
-    async def answer(self, request: OfTenants) -> TenantList:
+    async def answer(self, request: OfTenants, tentative: bool = False) -> TenantList:
+        """`tentative`: a cell that did not answer may have ended the caller's token."""
         if isinstance(request, ReadTenants):
             return TenantList([*map(self._view, sorted(self._tenants))])
         name, membership = request.name, self._membership
@@ -39,10 +41,22 @@ class TenantAdmin:
             guard = membership.settings_guard()  # The checks read other tenants' settings too.
             self._tenants.verify(CREDENTIAL.get())
             changes = await self._changes_for(request)
+            if changes and tentative:
+                changes |= self._note_of(changes)
             if not CALLER_WAITS.get()():
                 raise Unavailable("the request's sender has left")
             if not changes or await membership.change_settings(changes, self._ctx.wall(), guard):
                 return TenantList([self._view(name)] if name in self._tenants else [])
+
+    def _note_of(self, changes: dict[str, bytes | None]) -> dict[str, bytes]:
+        entries, relied_on = self._membership.settings.entries, {}
+        if caller := CREDENTIAL.get():
+            for field, value in (("token_sha256", caller.digest), ("operator", True)):
+                key = f"{TENANT}{caller.tenant}/{field}"
+                relied_on[key] = replace(entries.get(key, ABSENT), value=stored.encode(value))
+        replaced = {key: entries.get(key, ABSENT) for key in changes}
+        note = TentativeChange(relied_on, replaced, changes)
+        return {TENTATIVE + self._ctx.rng.randbytes(12).hex(): stored.encode(note)}
 
     async def _changes_for(self, request: SetTenant | RemoveTenant) -> dict[str, bytes | None]:
         name, prefix = request.name, f"{TENANT}{request.name}/"
@@ -60,7 +74,9 @@ class TenantAdmin:
         if (tenant := self._tenants.get(name)) is None:
             return {}
         await self._check(name, TenantConfig())
-        gone = dict.fromkeys(prefix + field for field in self._membership.settings.under(prefix))
+        gone = dict.fromkeys(
+            prefix + field for field in standing(self._membership.settings, prefix)
+        )
         if tenant.private_cache:
             gone[REMOVED_PRIVATE + name] = stored.encode(True)
         return gone
