@@ -51,3 +51,15 @@ async def test_what_a_tool_logs_has_no_credentials(set_up, capfd):
     assert f"{'mine: ' * set_up}sent Bearer [redacted]" in log
     assert "no way to db://" in log
     assert "made-up" not in log
+
+
+async def test_what_a_tools_program_prints_has_no_credentials(capfd):
+    command = (
+        "exec >&2; printf 'Bearer '; printf 'made-up-token\\n';"
+        " echo db://me:p@made-up@nowhere/0; printf db://me:made-up/1@nowhere"
+    )
+    async with sandboxes(app=APP) as rig:
+        value(await rig.call("shell", {"command": command}))
+    log = capfd.readouterr().err
+    assert log.count("[redacted]") == 3
+    assert "made-up" not in log

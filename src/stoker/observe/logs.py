@@ -11,7 +11,10 @@ from stoker.errors import ConfigError
 
 _STANDARD = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 # Libraries quote the header or URL that they could not use, credentials and all.
-_CREDENTIAL = re.compile(r"(?i)(?<=bearer )[\w.~+/=-]{8,}|(?<=://)[^/\s@]{1,512}(?=@)")
+_CREDENTIAL = re.compile(
+    r"(?i)(?<=bearer )[\w.~+/=-]{8,}"
+    r"|(?<=://)(?:[^/\s:]{0,256}:\S{1,2048}|[^/\s]{1,512})(?=@)"  # A password may hold / and @.
+)
 
 
 def redact(text: str) -> str:

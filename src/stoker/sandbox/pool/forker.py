@@ -13,9 +13,11 @@ from typing import NamedTuple
 from stoker.config import ClusterConfig
 from stoker.sandbox.killing.kill_switch import KillSwitch
 from stoker.sandbox.pipe import FORK_SHARED, FORK_SOLO
+from stoker.sandbox.pool.output import LogPipe
 from stoker.workflow.filestore import nameless_file
 
 FREE_REAPERS_MAX = 16
+LAST_OUTPUT_S = 0.2
 
 
 class Reaper(NamedTuple):
@@ -30,7 +32,8 @@ class Forker:
     def __init__(
         self, cluster: ClusterConfig, hidden: tuple[str, ...], silent: bool = False
     ) -> None:
-        self._output = subprocess.DEVNULL if silent else None
+        self._silent = silent
+        self._pipes: list[LogPipe] = []
         self._args = (cluster.app, repr(cluster.tick_s), json.dumps(hidden))
         self._sources: int | None = None
         """The file in which the first process leaves the app's source for those after it."""
@@ -86,6 +89,8 @@ class Forker:
 
     def close(self) -> None:
         self.stop()
+        for pipe in self._pipes:
+            pipe.thread.join(LAST_OUTPUT_S)
         if self._sources is not None:
             os.close(self._sources)
             self._sources = None
@@ -107,14 +112,18 @@ class Forker:
         self._socket, theirs = socket.socketpair()
         self._socket.setblocking(False)
         module = "stoker.sandbox.worker.forker_main"
-        with theirs:
+        self._pipes = [] if self._silent else [LogPipe(1), LogPipe(2)]
+        stdout, stderr = [pipe.inlet for pipe in self._pipes] or [subprocess.DEVNULL] * 2
+        with theirs, ExitStack() as inlets:
+            for pipe in self._pipes:
+                inlets.callback(os.close, pipe.inlet)
             given = (theirs.fileno(), self._sources)
             args = (*self._args, *map(str, given), "end", "")
             self._process = subprocess.Popen(
                 [sys.executable, "-uP", "-m", module, *args],
                 stdin=subprocess.DEVNULL,
-                stdout=self._output,
-                stderr=self._output,
+                stdout=stdout,
+                stderr=stderr,
                 pass_fds=given,
                 start_new_session=True,
             )

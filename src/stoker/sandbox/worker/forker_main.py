@@ -11,7 +11,6 @@ import contextlib
 import gc
 import importlib
 import json
-import logging
 import os
 import select
 import selectors
@@ -21,9 +20,8 @@ import sys
 import time
 import traceback
 from functools import partial
-from typing import Any, NoReturn
+from typing import NoReturn
 
-from stoker.observe.logs import redact
 from stoker.sandbox.killing.trees import adopt_orphans, children_of, kill_children, resume_tree
 from stoker.sandbox.pipe import FORK_SHARED
 from stoker.sandbox.worker import children
@@ -217,19 +215,6 @@ def _give_way() -> None:
         session.write(b"%d" % NICENESS)
 
 
-def _redact_logs() -> None:
-    """The app sets up its logging as any program does. Its standard streams are the node's log."""
-    plain = logging.StreamHandler.format
-
-    def redacted(handler: "logging.StreamHandler[Any]", record: logging.LogRecord) -> str:
-        line = plain(handler, record)
-        stream = getattr(handler, "stream", None)  # A subclass may have none, or format to a dict.
-        is_the_nodes = stream is sys.__stdout__ or stream is sys.__stderr__
-        return redact(line) if is_the_nodes and isinstance(line, str) else line
-
-    logging.StreamHandler.format = redacted  # type: ignore[method-assign, assignment]
-
-
 def main() -> None:
     spec, tick_s, hidden, node_fd, sources_fd, place, held = sys.argv[1:]
     signal.signal(signal.SIGTERM, lambda *_: None)
@@ -238,7 +223,6 @@ def main() -> None:
     node.set_inheritable(False)
     adopt_orphans()
     children.watch()
-    _redact_logs()
     sources = Sources(int(sources_fd), checks_data=True)
     sys.path.append(sources.folder)  # Last, so that nothing in it can replace another module.
     load = partial(sources.load, spec)
