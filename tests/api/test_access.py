@@ -64,7 +64,7 @@ async def test_a_tenant_can_neither_see_nor_touch_anothers_session(url):
         session = await ann.open("echo", id="s")
         for route in ROUTES:
             if "{id}" in route.path and route.handler.__name__ != "open_session":
-                assert (await http.request(route.method, path_of(route), json=1)).status == (
+                assert (await http.request(route.method, path_of(route), json={})).status == (
                     403 if route.for_operators else 404
                 )
         with pytest.raises(Forbidden):
@@ -106,7 +106,7 @@ async def test_a_tenant_that_becomes_an_operator_never_takes_anothers_session_fo
     async with aiohttp.ClientSession(url, headers=bearer("bob")) as http:
         for route in ROUTES:
             if "{id}" in route.path and route.handler.__name__ != "open_session":
-                assert (await http.request(route.method, path_of(route), json=1)).status == 409
+                assert (await http.request(route.method, path_of(route), json={})).status == 409
         for name in "ann", "bob":
             status = await (await http.get("/v1/sessions/s", params={"tenant": name})).json()
             assert status["tenant"] == name

@@ -1,5 +1,6 @@
 """What a client sends arrives as it was, or is refused."""
 
+import asyncio
 import json
 from contextlib import nullcontext
 
@@ -8,9 +9,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from stoker.api.access import Caller
 from stoker.api.checks import ITEM_BYTES, QUICK_BYTES_MAX, check_value
+from stoker.api.occupancy import Occupancy
 from stoker.client import AsyncClient
-from stoker.errors import BadRequest, Conflict
+from stoker.errors import BadRequest, Conflict, Unavailable
 
 JSON = {"Content-Type": "application/json"}
 REFUSED = {
@@ -44,10 +47,16 @@ async def test_what_a_parser_would_change_is_refused_with_its_cause(http, paddin
 async def test_nothing_that_was_meant_to_matter_is_ignored(http):
     await http.put("/v1/sessions/s", json={"agent": "echo"})
     twice = b'{"agent":"echo","agent":"same"}'
+    envelope = {"$stoker": [], "value": 1}
     for request, cause in [
         (http.put("/v1/sessions/t", data=twice, headers=JSON), "twice"),
         (http.get("/v1/sessions?state=done&state=failed"), "more than once"),
         (http.post("/v1/sessions/s/close", json={"tenant": "other"}), "takes no body"),
+        (http.delete("/v1/sessions/s", data={"tenant": "other"}), "takes no body"),
+        (http.patch("/v1/tenants/a", data=b'{"weight":1,"weight":2}', headers=JSON), "twice"),
+        (http.get("/metrics/usage?tenant=a"), "does not fit"),
+        (http.put("/v1/sessions/s/messages/m", json=envelope), "notes=1"),
+        (http.put("/v1/sessions/t", json={"agent": "same", "args": {"value": envelope}}), "notes"),
     ]:
         response = await request
         assert (response.status, cause in await response.text()) == (400, True)
@@ -110,3 +119,49 @@ def test_the_scan_agrees_with_a_parser(text):
     json.loads(text, object_pairs_hook=on_object, parse_float=on_float)
     with pytest.raises(BadRequest) if any(faults) else nullcontext():
         assert msgspec.json.decode(check_value("it", text.encode())) == json.loads(text)
+
+
+@pytest.mark.parametrize(
+    ("header", "body", "status"),
+    [
+        (b"Transfer-Encoding: chunked", b"zz\r\n", b"400"),
+    ],
+    ids=["bad chunk"],
+)
+async def test_a_connection_that_cannot_go_on_is_answered_and_closed(
+    rig, http, header, body, status
+):
+    await http.put("/v1/sessions/s", json={"agent": "echo"})
+    reader, writer = await asyncio.open_connection("127.0.0.1", rig.url.rpartition(":")[2])
+    writer.write(
+        b"PUT /v1/sessions/s/messages/m HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
+        b"Content-Type: application/json\r\n%b\r\n\r\n" % header
+    )
+    async with asyncio.timeout(20):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(body)
+        assert (await reader.read()).split()[1] == status
+    writer.close()
+
+
+def test_an_operator_has_only_a_tenants_share_of_requests():
+    occupancy, operator = Occupancy(100), Caller("ops", operator=True)
+    for _ in range(60):
+        occupancy.enter(operator)
+    with pytest.raises(Unavailable):
+        occupancy.enter(operator)
+    occupancy.enter(Caller("ann", operator=False))
+
+
+async def test_a_stream_resumes_only_after_the_event_that_was_read(rig, http):
+    async with AsyncClient(rig.url) as client:
+        session = await client.open("echo", id="s")
+        status = await session.send(1)
+        event = await session.next_event()
+        session._last = 1, event.at - 1
+        with pytest.raises(Conflict):
+            await session.drop_events()
+    for at, expected in ((event.at, 200), (event.at - 1, 409)):
+        headers = {"Last-Event-ID": f"1@{status.generation}@{at!r}"}
+        async with http.get("/v1/sessions/s/stream", headers=headers) as response:
+            assert response.status == expected

@@ -39,8 +39,15 @@ async def test_last_event_id_wins_over_the_query(http):
     response = await http.get("/v1/sessions/s/stream?after=1", headers={"Last-Event-ID": "2"})
     assert response.content_type == "text/event-stream"
     lines = re.findall(r"^(?:id|event): .*", await response.text(), re.MULTILINE)
-    at = f"@{response.headers['Stoker-Generation']}"
-    assert lines == ["event: message", f"id: 3{at}", "event: message", f"id: 4{at}", "event: end"]
+    events = (await (await http.get("/v1/sessions/s/events?after=2")).json())["events"]
+    three, four = (f"@{response.headers['Stoker-Generation']}@{it['at']}" for it in events)
+    assert lines == [
+        "event: message",
+        f"id: 3{three}",
+        "event: message",
+        f"id: 4{four}",
+        "event: end",
+    ]
 
 
 async def test_a_quiet_stream_carries_heartbeats(http, monkeypatch):

@@ -35,7 +35,7 @@ async def test_a_stream_does_not_go_on_in_the_next_session(http, monkeypatch):
     monkeypatch.setattr(routes, "write", write_slowly)
     response = await http.get(f"{PATH}/stream")
     lines = re.findall(r"^(?:id|event): .*", await response.text(), re.MULTILINE)
-    last_seen = f"1@{page['status']['generation']}"
+    last_seen = f"1@{page['status']['generation']}@{page['events'][0]['at']}"
     assert lines == ["event: message", f"id: {last_seen}", "event: deleted", "id: deleted"]
     assert response.headers["Stoker-Generation"] == page["status"]["generation"] != ""
     for id, status in [("deleted", 404), (last_seen, 404), ("1", 428), ("0", 200), ("1@x", 400)]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from contextlib import suppress
 
 import pytest
 
@@ -288,3 +289,22 @@ def test_a_long_line_of_retries_does_not_outlast_the_timeout():
     kinds, took_s = run_virtual(main())
     assert kinds == {Unavailable}
     assert 3 <= took_s < 3.6
+
+
+@pytest.mark.parametrize("patience_s", [0.1, 0.5, 0.9])
+def test_a_caller_that_gives_up_each_poll_still_leaves_a_silent_host(patience_s):
+    async def main():
+        paused, healthy = ScriptedLink(0), ScriptedLink()
+        failover, moved = Failover([paused, healthy], None, First()), False
+
+        async def poll(link):
+            return link is healthy or await asyncio.Future()
+
+        for _ in range(8):
+            with suppress(TimeoutError):
+                moved = await asyncio.wait_for(failover.call(poll, 30), patience_s)
+            await asyncio.sleep(0.5)
+        await failover.close()
+        return moved
+
+    assert run_virtual(main())

@@ -77,3 +77,10 @@ def test_what_is_missing_is_named():
     assert "1 of 4 shards" in shards
     assert "global controller" in controller
     assert "s-1" in lost
+
+
+def test_the_first_look_shows_the_failures_before_it():
+    stats = healthy()
+    stats.hosts[0].sessions = {"done": 400, "failed": 30}
+    stats.hosts[0].recent = {"sessions_failed": 30}
+    assert "30 of the 30 sessions" in " ".join(overview(stats).warnings)

@@ -58,6 +58,34 @@ async def job(how: str, ends: bool = True) -> None:
             async with asyncio.timeout(7):
                 await work(5)
             await asyncio.sleep(4)
+        case "timeout beside background" | "stopped beside background":
+            other = aside(600)
+            try:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(5 if "timeout" in how else None):
+                        await work(600)
+            finally:
+                other.cancel()
+        case "backup":
+            await asyncio.wait([slow := work(600)], timeout=4)
+            await aside(1)
+            slow.cancel()
+        case "winner returns":
+            await asyncio.wait([aside(9), work(5)], return_when="FIRST_COMPLETED")
+            return
+        case "button":
+            await aside(1)
+            await asyncio.wait([long := work(600), stoker.receive()], return_when="FIRST_COMPLETED")
+            long.cancel()
+        case "queued":
+            crowd = [aside(600) for _ in range(40)]
+            await asyncio.sleep(1)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(aside(600), 60)
+            for each in crowd:
+                each.cancel()
+        case "long sleep" | "nap":
+            await asyncio.sleep(5 if how == "nap" else 600)
         case "one chat":
             chat = model.chat()
             await [chat.ask(str(n)) for n in range(5)][-1]
@@ -117,6 +145,8 @@ def path(timeline):
         ("race", ["work"], 5),
         ("failed gather", ["work"], 5),
         ("spent timeout", ["work", "sleep"], 9),
+        ("timeout beside background", ["work"], 5),
+        ("backup", ["work", "aside"], 5),
         ("one chat", ["model"] * 5, 1),
         ("children", ["work", "work", "sleep"], 37),
     ],
@@ -146,7 +176,17 @@ def test_the_path_is_what_the_agent_waited_for(how, calls, length_s, ends):
         ("sleep", "cancel", ["sleep", "aside"], "10 s in 1 call of sleep. A sleep was cut short."),
         ("tool", "cancel", ["work", "aside"], "A call of work was cancelled after 10 s."),
         ("loser runs on", "status", ["work"], "Calls that nothing waited for ran on for 4.0 s."),
-        ("approval", "status", ["work"], "It waits for 1 answer from the user."),
+        ("stopped beside background", "cancel", ["work"], "work was cancelled after 10 s."),
+        (
+            "backup",
+            "status",
+            ["work", "aside"],
+            "4.0 s for a call of work, and went on without it.",
+        ),
+        ("long sleep", "status", ["sleep"], "s in 1 call of sleep."),
+        ("long sleep", "close", ["sleep"], "10 s in 1 call of sleep. A sleep was cut short."),
+        ("race", "cancel", ["work"], "5.0 s in 1 call of work."),
+        ("approval", "status", ["work", "question"], "It waits for 1 answer from the user."),
     ],
 )
 def test_a_turn_that_is_stopped_or_rests(how, then, calls, truth):
@@ -160,6 +200,29 @@ def test_a_turn_that_is_stopped_or_rests(how, then, calls, truth):
 
     timeline = play(story)
     assert path(timeline) == calls and timeline.turn.why.endswith(truth)
+
+
+def test_a_turn_that_a_message_stops_keeps_the_call_that_it_was_in():
+    async def story(c):
+        session = await c.user.open("job", {"how": "button"})
+        await asyncio.sleep(16)
+        await session.send("stop")
+        await session.result()
+        return await session.timeline(1)
+
+    assert path(timeline := play(story)) == ["aside", "work"]
+    assert timeline.turn.why.endswith("A call of work was cancelled after 15 s.")
+
+
+def test_an_outage_is_not_put_down_to_a_sleep():
+    async def story(c):
+        session = await c.user.open("job", {"how": "nap"})
+        await c.fault("kill", "host", list(c.hosts), 35)
+        await session.result()
+        return (await session.timeline()).turn
+
+    assert (account := play(story)).critical.service_s == pytest.approx(5, abs=0.1)
+    assert "in which its host had stopped" in account.why
 
 
 def test_an_approval_hides_none_of_the_work_before_it():

@@ -7,6 +7,7 @@ import msgspec
 
 from stoker.errors import BadRequest, TooLarge
 from stoker.limits import MIB, NAME_CHARS_MAX, VALUE_BYTES_MAX
+from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.workflow.encoding.nesting import nests_deeper
 
 DEFAULT_TENANT = "default"
@@ -80,6 +81,19 @@ def check_question(seq: object) -> int:
 
 def check_message(body: bytes) -> bytes:
     return check_value("the message", body)
+
+
+def refuse_envelope(value: bytes | msgspec.Raw) -> None:
+    if memoryview(value)[: len(ENVELOPE_OPENING)] == ENVELOPE_OPENING:
+        raise BadRequest(
+            "an object whose first key is `$stoker` is an envelope, which needs `?notes=1`. "
+            "To send such an object as it is, put it in an envelope"
+        )
+
+
+def refuse_envelopes(args: bytes) -> None:
+    for value in msgspec.json.decode(args, type=dict[str, msgspec.Raw]).values():
+        refuse_envelope(value)
 
 
 def check_value(what: str, value: bytes | msgspec.Raw) -> bytes:

@@ -133,6 +133,9 @@ class Requests(web.RequestHandler):
         requests, awaited_head = self._request_count, self.awaits_head
         super().data_received(data)
         if self._request_count != requests:
+            if (body := self._last_body) is not None and not body.is_eof():
+                # What follows an unfinished body is a parser's error. aiohttp only queues that.
+                body.set_exception(web.RequestPayloadError())
             self._last_body, self._head_bytes = self._messages[-1][1], 0
         elif awaited_head and not self._close:  # One that is closing has parsed nothing.
             self._head_bytes += len(data)

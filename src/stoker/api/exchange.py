@@ -3,7 +3,6 @@
 import asyncio
 import math
 import random
-import re
 import zlib
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Iterator
 from contextlib import aclosing, suppress
@@ -32,7 +31,6 @@ _CLOSED_SHARE = 0.1
 another host. Closing all would cost a TLS handshake for each retry of an outage. Clients of other
 APIs try only three times, so theirs are always closed."""
 _ZLIB_WINDOW_BITS = {"gzip": 16 + zlib.MAX_WBITS, "deflate": zlib.MAX_WBITS}
-_FIELD = re.compile(rb'\s*\{\s*"')
 
 ErrorShape = Callable[[int, str, str], object]
 """Makes an error's body of its status, its code and its message."""
@@ -75,8 +73,9 @@ async def read_body(request: web.Request) -> bytes:
 async def refuse_fields(request: web.Request) -> None:
     """Refuse a body on a route that takes none. An empty one such as `{}` does no harm."""
     async with aclosing(_received(request)) as received:
-        if _FIELD.match(await anext(received, b"")):
-            raise BadRequest("this route takes no body: its options go in the query")
+        async for chunk in received:
+            if chunk.strip(b'{}[]" \t\r\n') not in (b"", b"null"):
+                raise BadRequest("this route takes no body: its options go in the query")
 
 
 def release_body(request: web.Request) -> None:

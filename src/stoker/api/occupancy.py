@@ -14,7 +14,9 @@ TENANT_SHARE = 0.75
 
 
 class Occupancy:
-    def __init__(self, open_files_max: int) -> None:
+    def __init__(self, open_files_max: int, shared: bool = True) -> None:
+        """Unless it is `shared`, all requests come from one caller."""
+        self._shared = shared
         unlimited = open_files_max < 0
         self._max = REQUESTS_MAX if unlimited else min(FILES_SHARE * open_files_max, REQUESTS_MAX)
         self.connections_max = CONNECTIONS_A_REQUEST * self._max + 2
@@ -27,7 +29,7 @@ class Occupancy:
                 f"this host has {self.total:,} requests in progress, which is its limit:"
                 " add hosts, or raise its limit on open files"
             )
-        if not caller.operator and self._by_tenant[caller.tenant] >= TENANT_SHARE * self._max:
+        if self._shared and self._by_tenant[caller.tenant] >= TENANT_SHARE * self._max:
             raise Unavailable("this tenant has as many requests in progress as one may on a host")
         self._by_tenant[caller.tenant] += 1
         self.total += 1

@@ -6,7 +6,7 @@ from aiohttp import web
 
 from stoker.api import queries
 from stoker.api.access import CALLER
-from stoker.api.checks import check_name, decode_body
+from stoker.api.checks import check_name, check_unambiguous, decode_body
 from stoker.api.exchange import read_body
 from stoker.api.routes import ROUTES, _ask_once, _route, _survey
 from stoker.config import InstanceConfig
@@ -23,7 +23,9 @@ T = TypeVar("T")
 async def _settings(request: web.Request, kind: type[T]) -> T:
     if len(body := await read_body(request)) > SETTINGS_BYTES_MAX:
         raise TooLarge(f"this request's body may have {SETTINGS_BYTES_MAX} bytes")
-    return decode_body(body, kind)
+    settings = decode_body(body, kind)
+    check_unambiguous("the request's body", body)
+    return settings
 
 
 def _tenant(request: web.Request) -> str:

@@ -94,6 +94,14 @@ class OfUsage(Scoped):
     by_day: bool = False
 
 
+def read_time(text: str) -> float:
+    """Read the `at` of a cursor's event. It is 0 if none was given."""
+    try:
+        return float(text or 0)
+    except ValueError:
+        raise BadRequest(f"{text[:40]!r} is not the `at` of an event") from None
+
+
 Q = TypeVar("Q", bound=Query)
 
 

@@ -12,7 +12,14 @@ from msgspec.structs import replace
 from stoker.api import bodies, queries
 from stoker.api.access import CALLER
 from stoker.api.budget import FREE_BYTES
-from stoker.api.checks import check_message, check_name, check_question, check_session_key
+from stoker.api.checks import (
+    check_message,
+    check_name,
+    check_question,
+    check_session_key,
+    refuse_envelope,
+    refuse_envelopes,
+)
 from stoker.api.exchange import (
     PARSERS,
     ROOM,
@@ -27,6 +34,7 @@ from stoker.api.polls import SharedPolls
 from stoker.api.streams import (
     DELETED,
     DELETED_ID,
+    EVENT_AT_HEADER,
     GENERATION_HEADER,
     STREAM_HEADERS,
     advance,
@@ -36,6 +44,7 @@ from stoker.errors import NotFound, StokerError
 from stoker.observe.overview import Overview
 from stoker.observe.watch import OverviewCache
 from stoker.protocol import requests
+from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.protocol.pinning import Poll, generation_in, poll_one_session
 from stoker.protocol.sharding import OWNED_HEADER, OWNER_HEADER, encode_owned, shard_of
 
@@ -103,6 +112,17 @@ def _session(request: web.Request, query: queries.Scoped) -> tuple[str, str | No
 def _pinned(request: web.Request, question: Q, query: queries.OfSession) -> Q:
     question.generation, question.caller = query.generation, request[CALLER].tenant
     return question
+
+
+def _cursor_at(request: web.Request) -> float:
+    return queries.read_time(request.headers.get(EVENT_AT_HEADER, ""))
+
+
+async def _read_message(request: web.Request, query: queries.Writing) -> bytes:
+    value = await parse(request, check_message, await read_body(request))
+    if not query.notes:
+        refuse_envelope(value)
+    return value
 
 
 async def _ask(
@@ -180,6 +200,8 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
     A full cluster answers 429: come back after `retry_after_s`, with the ticket."""
     session, tenant = _session(request, query)
     agent, args, ticket = await parse(request, bodies.read_opening, await read_body(request))
+    if not query.notes and ENVELOPE_OPENING in args:
+        await parse(request, refuse_envelopes, args)
     tenant = tenant or request[CALLER].tenant
     # An operator's later requests may name no tenant, and would reach the other session.
     exclusive = request[CALLER].operator
@@ -205,7 +227,7 @@ async def send_message(request: web.Request, query: queries.Writing) -> web.Stre
     Repeating it is safe; the same id with another body is a conflict."""
     session, tenant = _session(request, query)
     message_id = check_name("message id", request.match_info["message_id"])
-    value = await parse(request, check_message, await read_body(request))
+    value = await _read_message(request, query)
     question = requests.Send(session, tenant, message_id, value, query.stream)
     return await _answer(request, _pinned(request, question, query))
 
@@ -222,7 +244,7 @@ async def answer_question(request: web.Request, query: queries.Answering) -> web
     """Answer the question that is event `seq`. The body must fit its `schema`, and is durable once
     this answers. Repeating it is safe; another answer, or a withdrawn question, is a conflict."""
     session, seq = _session(request, query), check_question(request.match_info["seq"])
-    value = await parse(request, check_message, await read_body(request))
+    value = await _read_message(request, query)
     send = requests.Send(*session, "", value, query.stream, question=seq, asked_at=query.at)
     return await _answer(request, _pinned(request, send, query))
 
@@ -238,6 +260,7 @@ async def get_session(request: web.Request, query: queries.Describing) -> web.St
 async def poll_events(request: web.Request, query: queries.Polling) -> web.StreamResponse:
     """Read events past a cursor, waiting up to `wait_s` for the first."""
     question = requests.ReadEvents(*_session(request, query), query.after, query.wait_s)
+    question.cursor_at = _cursor_at(request)
     return await _answer(request, _pinned(request, question, query))
 
 
@@ -246,6 +269,7 @@ async def drop_events(request: web.Request, query: queries.Dropping) -> web.Stre
     """Forget the events up to `through`, so that they no longer count towards the session's size.
     Later events keep their numbers, and reading from an earlier cursor is a conflict."""
     question = requests.DropEvents(*_session(request, query), query.through)
+    question.cursor_at = _cursor_at(request)
     return await _answer(request, _pinned(request, question, query))
 
 
@@ -262,8 +286,11 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
     """Follow a session as server-sent events: `message`, `tokens`, and last `end`.
     If the stream closes before `end`, ask any host again, with the last event's `id` in
     `Last-Event-ID`. After `deleted`, do not."""
+    cursor_at = _cursor_at(request)
     if last_seen := request.headers.get("Last-Event-ID"):
-        after, _, generation = last_seen.partition("@")
+        after, _, rest = last_seen.partition("@")
+        generation, _, at = rest.partition("@")
+        cursor_at = queries.read_time(at)
         if last_seen == DELETED_ID or (generation and query.generation not in ("", generation)):
             raise NotFound("the session that this stream followed has been deleted")
         generation = generation or query.generation
@@ -287,6 +314,7 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
 
     # Until something is sent, an error can have its own status.
     first = requests.ReadEvents(*_session(request, query), query.after, 0.0, tokens_after)
+    first.cursor_at = cursor_at
     question = await relay(_pinned(request, first, query))
     with suppress(StokerError):
         try:

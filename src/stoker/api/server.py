@@ -18,7 +18,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
-from stoker.api import openapi
+from stoker.api import openapi, queries
 from stoker.api.accepting import Acceptor
 from stoker.api.access import CALLER, Access, UnknownToken
 from stoker.api.budget import Budget
@@ -124,6 +124,8 @@ async def _handle(request: web.Request, handler: Handler) -> web.StreamResponse:
     finally:
         request[ROOM].hold(0)
     request.app[_METRICS].requests[_label(request.match_info.route), response.status] += 1
+    if "Upgrade" in request.headers:
+        response.force_close()  # aiohttp may have dropped the requests behind it.
     if not request.content.is_eof():
         await discard_body(request, response)
     return response
@@ -189,18 +191,21 @@ async def _ready(request: web.Request) -> web.StreamResponse:
 
 async def _node_metrics(request: web.Request) -> web.Response:
     request[CALLER].require_operator()
+    queries.read_query(request, queries.Query)
     body = request.app[_METRICS].render()
     return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
 
 
 async def _cluster_metrics(request: web.Request) -> web.Response:
     request[CALLER].require_operator()
+    queries.read_query(request, queries.Query)
     body = metrics.render_cluster(await request.app[WATCH].overview())
     return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
 
 
 async def _usage_metrics(request: web.Request) -> web.Response:
     request[CALLER].require_operator()
+    queries.read_query(request, queries.Query)
     report = await request.app[SESSIONS].ask(ReadUsage())
     assert isinstance(report, UsageReport)
     rows = msgspec.msgpack.encode(report.rows)  # Thousands take too long to write here.
@@ -238,7 +243,9 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
     app[_TIMESHARE] = TimeShare(slice_s=SLICE_S if app[_ACCESS].has_tokens else SLICE_MAX_S)
     app[ERROR_SHAPES] = {}
     app[PARSERS] = Parsers()
-    app[_OCCUPANCY] = Occupancy(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+    app[_OCCUPANCY] = Occupancy(
+        resource.getrlimit(resource.RLIMIT_NOFILE)[0], app[_ACCESS].has_tokens
+    )
     app[_METRICS] = metrics.NodeMetrics(ctx, sessions)
     app.router.add_get("/health", _health)
     app.router.add_get("/ready", _ready)

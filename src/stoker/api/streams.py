@@ -25,6 +25,8 @@ STREAM_HEADERS = {
 }
 HEARTBEAT = b":\n\n"
 GENERATION_HEADER = "Stoker-Generation"
+EVENT_AT_HEADER = "Stoker-Event-At"
+"""On a request with a cursor: the `at` of that event."""
 DELETED_ID = "deleted"
 DELETED = b"event: deleted\nid: %b\ndata: {}\n\n" % DELETED_ID.encode()
 """It has an id so that a reader which reconnects by itself does not go on in the next session."""
@@ -44,6 +46,7 @@ def advance(request: ReadEvents, reply: Reply) -> tuple[list[StreamItem], ReadEv
     return batch, replace(
         request,
         after=after,
+        cursor_at=reply.events[-1].at if reply.events else request.cursor_at,
         wait_s=HEARTBEAT_S,
         tokens_after=tokens_after,
         generation=request.generation or status.generation,
@@ -59,13 +62,13 @@ async def follow(sessions: Sessions, first: ReadEvents) -> AsyncGenerator[list[S
 
 
 def encode_frames(items: Iterable[StreamItem], generation: str) -> bytes:
-    """An event's id has the generation, so that a stream which resumes finds no later session."""
+    """An event's id has its generation and time, so a stream resumes after no other event."""
     frames: list[bytes] = []
     for item in items:
         data = on_one_line(msgspec.json.encode(item))  # A line break would end the field.
         cursor = b""
         if isinstance(item, Emitted):
-            cursor = b"id: %d@%b\n" % (item.seq, generation.encode())
+            cursor = b"id: %d@%b@%r\n" % (item.seq, generation.encode(), item.at)
         frames += b"event: %b\n%bdata: " % (_NAMES[type(item)], cursor), data, b"\n\n"
     return b"".join(frames) or HEARTBEAT
 

@@ -261,6 +261,7 @@ def list_sessions(
     client: Client, as_json: bool, state: State | None, slowest: bool, limit: int
 ) -> None:
     """List sessions."""
+    from stoker.api.checks import PAGE_SESSIONS_MAX
     from stoker.client import PartialListing
 
     try:
@@ -269,6 +270,8 @@ def list_sessions(
         _echo_sessions(error.sessions, as_json, limit)
         raise
     _echo_sessions(found, as_json, limit)
+    if slowest and len(found) == PAGE_SESSIONS_MAX != limit:
+        echo(f"These are the slowest {len(found):,}. Leave out --slowest to list more.", err=True)
 
 
 def _echo_sessions(found: Sequence[Status], as_json: bool, limit: int) -> None:

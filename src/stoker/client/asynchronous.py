@@ -274,12 +274,14 @@ class AsyncSession:
     A handle keeps to the first session that it finds, and never reaches a later one with that id.
     """
 
-    __slots__ = ("_client", "_generation", "_unread", "cursor", "id", "refusals", "tenant")
+    __slots__ = ("_client", "_generation", "_last", "_unread", "cursor", "id", "refusals", "tenant")
 
     def __init__(self, client: AsyncClient, id: str, tenant: str | None) -> None:
         self._client = client
         self._generation = ""
         self._unread: dict[int, Emitted] = {}
+        self._last = 0, 0.0
+        """The number and time of the event that it gave out last."""
         self.id = id
         self.tenant = tenant
         self.cursor = 0
@@ -335,6 +337,7 @@ class AsyncSession:
         waits = _waits_within(timeout_s)
         while (emitted := self._unread.pop(self.cursor + 1, None)) is None:
             request = requests.ReadEvents(self.id, self.tenant, self.cursor, next(waits))
+            request.cursor_at = self._time_of(self.cursor)
             page = await self._ask(request, EventPage)
             if page.status.stopped and self.cursor >= page.status.events:
                 raise why_stopped(page.status)
@@ -363,7 +366,9 @@ class AsyncSession:
         """Forget the events up to `through` (or `cursor`), so that they no longer count towards the
         session's size. Nobody can read them afterwards."""
         through = self.cursor if through is None else through
-        return await self._change(requests.DropEvents(self.id, self.tenant, through))
+        return await self._change(
+            requests.DropEvents(self.id, self.tenant, through, self._time_of(through))
+        )
 
     async def result(self, returns: type[T] = ANY) -> T:
         """Wait for what the agent returns. Raises `SessionFailed` if it will not."""
@@ -393,7 +398,7 @@ class AsyncSession:
         `at` is when the agent was given one, or 0 if it has not been."""
         found: list[Event[T]] = []
         while True:
-            request = requests.ReadMessages(self.id, self.tenant, len(found))
+            request = requests.ReadMessages(self.id, self.tenant, found[-1].seq if found else 0)
             if not (page := (await self._ask(request, EventPage)).events):
                 return found
             for each in page:
@@ -432,6 +437,8 @@ class AsyncSession:
             request = replace(request, generation=await self._read_generation(opening=True))
             with suppress(NotFound):
                 await self._client._ask(request, Status)
+            with suppress(NotFound):
+                await self._change(request)  # An opening may have landed just before the bar.
 
     async def resume(self) -> Status:
         """Replay a parked session again."""
@@ -475,7 +482,9 @@ class AsyncSession:
     ) -> AsyncGenerator[Event[T] | Provisional]:
         require_readable(returns)
         after = self.cursor if after is None else after
-        request = requests.ReadEvents(self.id, self.tenant, after, 0.0, tokens_after)
+        request = requests.ReadEvents(
+            self.id, self.tenant, after, 0.0, tokens_after, self._time_of(after)
+        )
         request.generation = await self._pin()
         async with aclosing(self._client._failover.follow(request)) as items:
             async for item in items:
@@ -488,7 +497,12 @@ class AsyncSession:
 
     def _deliver(self, emitted: Emitted, returns: type[T]) -> Event[T]:
         event, self.cursor = _read_event(emitted, returns), emitted.seq
+        self._last = event.seq, event.at
         return event
+
+    def _time_of(self, cursor: int) -> float:
+        seq, at = self._last
+        return at if seq == cursor else 0.0
 
 
 def _read_event(emitted: Emitted, returns: type[T]) -> Event[T]:

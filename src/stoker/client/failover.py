@@ -184,11 +184,12 @@ class Failover:
     async def follow(self, request: ReadEvents) -> AsyncGenerator[StreamItem]:
         """Yield each event once and in order, whichever hosts it takes, and last the status."""
         await self._enter_loop()
-        host, outage, after = None, None, request.after
+        host, outage, after, at = None, None, request.after, request.cursor_at
         while True:
             host = self._choose(request.session, instead_of=host)
+            request = replace(request, after=after, cursor_at=at)
             try:
-                async with aclosing(host.link.follow(replace(request, after=after))) as batches:
+                async with aclosing(host.link.follow(request)) as batches:
                     while True:
                         self._watch()
                         attempt = self._attempt(host, HEARTBEAT_S, outage)
@@ -200,7 +201,7 @@ class Failover:
                         outage = None
                         for item in batch:
                             if isinstance(item, Emitted):
-                                after = item.seq
+                                after, at = item.seq, item.at
                             yield item
                             if isinstance(item, Status):
                                 return

@@ -71,6 +71,8 @@ class KnownHost:
         self.heard_at = 0
         self.quiet_ticks = 0
         """Since it was last heard, or its tries were last abandoned."""
+        self._owes_answer = False
+        """It has been tried since it was last heard, though the caller may have given up."""
         self.attempts: dict[Attempt, None] = {}
         self.long: dict[Attempt, None] = {}
         """The tries that have many bytes to move."""
@@ -80,7 +82,7 @@ class KnownHost:
         outer = TRANSFER.set(attempt.transfer)
         try:
             async with attempt.timeout:
-                self.attempts[attempt] = None
+                self.attempts[attempt], self._owes_answer = None, True
                 answer = await trying
         except TimeoutError:
             raise Unreachable("it did not answer") from None
@@ -97,7 +99,7 @@ class KnownHost:
 
     def tick(self, silent_ticks: int) -> None:
         self.ticks += 1
-        if self.usable and not self.attempts:
+        if self.usable and not (self.attempts or self._owes_answer):
             self._hear()
             return
         self.quiet_ticks += 1
@@ -132,7 +134,7 @@ class KnownHost:
                     self._hear()
 
     def _hear(self) -> None:
-        self.quiet_ticks, self.heard_at = 0, self.ticks
+        self.quiet_ticks, self.heard_at, self._owes_answer = 0, self.ticks, False
 
     async def _probe(self) -> None:
         with suppress(StokerError):

@@ -199,6 +199,12 @@ def _call_for(request: Request) -> _HttpCall:
     return _HttpCall("POST", f"{path}/{_VERBS[type(request)]}", bodies.Status, query)
 
 
+def _headers_for(request: Request) -> dict[str, str] | None:
+    if isinstance(request, ReadEvents | requests.DropEvents) and request.cursor_at:
+        return {streams.EVENT_AT_HEADER: repr(request.cursor_at)}
+    return None
+
+
 def _error_from(status: int, body: bytes) -> StokerError:
     try:
         problem = msgspec.json.decode(body, type=bodies.ErrorBody).error
@@ -310,7 +316,7 @@ class HttpLink:
         method, path, reply, query, body = _call_for(request)
         purpose = "waiting" if query.get("wait_s") else "quick"
         url, session = self._url(path, query), session_of(request)
-        return await self._fetch(purpose, method, url, reply, body, session)
+        return await self._fetch(purpose, method, url, reply, body, session, _headers_for(request))
 
     async def overview(self) -> Overview:
         return await self._fetch("quick", "GET", self._url("overview", {}), Overview)
@@ -323,9 +329,12 @@ class HttpLink:
         reply: type[T],
         body: bytes | None = None,
         session: str = "",
+        headers: dict[str, str] | None = None,
     ) -> T:
         with self._translating():
-            pool, headers = self._pool(purpose), self._ask_for_shards() if session else None
+            pool = self._pool(purpose)
+            if session and (asking := self._ask_for_shards()):
+                headers = asking | (headers or {})
             sending = pool.request(method, url, data=body, headers=headers, allow_redirects=False)
             if body and len(body) > _LONG_BODY_BYTES:
                 current_transfer().note_long()
@@ -345,7 +354,8 @@ class HttpLink:
         query["generation"] = request.generation
         url = self._url(f"sessions/{request.session}/stream", query)
         with self._translating():
-            async with self._pool("waiting").get(url, allow_redirects=False) as response:
+            pool, headers = self._pool("waiting"), _headers_for(request)
+            async with pool.get(url, headers=headers, allow_redirects=False) as response:
                 if response.status != 200:
                     raise _error_from(response.status, await response.read())
                 if response.content_type != streams.STREAM_HEADERS["Content-Type"]:

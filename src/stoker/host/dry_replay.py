@@ -20,6 +20,10 @@ class DryReplay:
     async def run(self, runtime: Runtime, start: RunStart, history: History) -> list[Call]:
         """Replay one agent, and return its open calls of other agents."""
         journal, over = history.journals.get(start.agent, [])[:], asyncio.Event()
+        if (unrun := history.unrun.get(start.agent)) is not None:  # That step might block again.
+            if not unrun:
+                return []
+            del journal[unrun - 1 :]
         children, events_left = dict[int, Call](), len(journal) + 1
 
         def hear(event: AgentRan | AgentParked) -> None:

@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from stoker.limits import SILENCE_S
-from stoker.observe.causes import RESTS, STEP_KINDS, critical_path
+from stoker.observe.causes import RESTS, STEP_KINDS, critical_path, is_resting
 from stoker.observe.wording import counted, duration
 from stoker.protocol.outcomes import OutcomeStatus, Timing
 from stoker.protocol.requests import CANCEL, END, TIMEOUT, Span, TimelineReply
@@ -92,11 +92,16 @@ class Account(Struct):
 def account_for(timeline: TimelineReply) -> Account:
     status, spans = timeline.status, timeline.spans
     is_latest = timeline.turn in (0, status.turns)
-    finished = not is_latest or status.state != "working"
+    rests = is_latest and is_resting(spans)
+    finished = not is_latest or not (
+        status.state == "working" or (rests and status.state == "waiting")
+    )
     began = timeline.began_at or min((span.ready_at for span in spans), default=timeline.now)
-    work = (span for span in spans if span.kind not in RESTS)
+    work = (span for span in spans if span.kind not in (*RESTS, CANCEL, END))
     heard_at = max((span.committed_at or span.ready_at for span in work), default=began)
     now = max(began + status.turn_s * is_latest if finished else timeline.now, heard_at)
+    if rests and status.state == "closed":
+        now = max(now, status.updated_at)
     was_stopped = status.state not in ("working", "waiting") and is_latest
     cut_at = critical_path(spans, not finished or (was_stopped and now > heard_at + GAP_S_MIN))
     shown = [_as_shown(span, cut_at, was_stopped) for span in spans if _matters(span, cut_at)]
@@ -104,14 +109,31 @@ def account_for(timeline: TimelineReply) -> Account:
     futures = _futures(shown, began, now)
     for span, future in zip(shown, futures, strict=True):
         future.critical = (span.agent, span.index) in cut_at
-    path = [future for future in futures if future.critical]
+    path = [
+        _until(future, cut_at[span.agent, span.index] - began)
+        for span, future in zip(shown, futures, strict=True)
+        if future.critical
+    ]
     account = Account(began, now - began, finished, "", _sum(path), futures, timeline.turn)
     account.why = _why(account, path)
     if is_latest and status.questions:
         account.why += f" It waits for {counted(len(status.questions), 'answer')} from the user."
     if is_latest and status.state == "parked":
-        account.why = "This turn stopped when its session was parked. The calls before are shown."
+        account.why = (
+            f"This turn stopped when its session was parked, after {duration(account.length_s)}. "
+            "The calls before are shown."
+        )
     return account
+
+
+def _until(future: FutureTiming, end_s: float) -> FutureTiming:
+    """The part of a step that its agent waited for. It was still pending then."""
+    if future.kind not in STEP_KINDS or future.end_s <= end_s + GAP_S_MIN:
+        return future
+    waited_s = max(end_s - future.start_s, 0.0)
+    waiting_s = min(future.split.waiting_s, waited_s)
+    split = Split(waiting_s, under_way_s=waited_s - waiting_s)
+    return replace(future, end_s=end_s, split=split, outcome="pending")
 
 
 def _matters(span: Span, path: Container[tuple[str, int]]) -> bool:
@@ -158,6 +180,8 @@ def _future(
     held = span.kind in STEP_KINDS and span.status is None and span.timing is None
     ran_on_s = 0.0 if span.sent_at else timing.queued_s
     interrupted_s = max(min(span.resumed_at - span.ready_at, split.waiting_s - ran_on_s), 0.0)
+    if span.kind == "sleep":  # Nothing else makes one late.
+        interrupted_s = split.waiting_s
     waiting_s = split.waiting_s - interrupted_s
     # A run that outlasted the interruption, and was delayed by it, can only have begun after it.
     began_late = interrupted_s > GAP_S_MIN and (span.finished_at or 0) > span.resumed_at + SILENCE_S
@@ -165,7 +189,8 @@ def _future(
     gated_s = waiting_s if held else min(timing.gated_s, waiting_s)
     unsent = span.status is None and not timing.instance
     unsent_s = waiting_s if unsent else min(max(span.unsent_s, gated_s), waiting_s)
-    queued_s = inf if span.finished_at is None else timing.queued_s - timing.warmed_s
+    never_served = span.finished_at is None or span.status is OutcomeStatus.CANCELLED
+    queued_s = inf if never_served else timing.queued_s - timing.warmed_s
     cached = timing.cached_tokens >= 0 and not timing.warmed_s
     return FutureTiming(
         id=f"{span.agent}.{span.index}",
@@ -177,7 +202,7 @@ def _future(
         end_s=end_s,
         outcome=_OUTCOMES[span.status],
         split=split,
-        instance=timing.instance,
+        instance=timing.instance or span.sent_to,
         gated_s=gated_s,
         unplaced_s=unsent_s - gated_s,
         queued_s=max(min(queued_s, waiting_s - unsent_s), 0.0),
@@ -196,7 +221,9 @@ def _split(span: Span, before_s: float, commit_s: float) -> Split:
     if span.kind == "agent":
         return Split(commit_s=commit_s)
     if span.kind in RESTS:
-        return Split(service_s=before_s, commit_s=commit_s)
+        late_s = min((span.finished_at or 0.0) - (span.due_at or inf), before_s)
+        late_s = late_s if late_s > GAP_S_MIN else 0.0
+        return Split(late_s, service_s=before_s - late_s, commit_s=commit_s)
     if span.kind not in STEP_KINDS:
         return Split(commit_s=before_s + commit_s)
     timing = span.timing or _NO_TIMING
@@ -233,7 +260,9 @@ def _why(account: Account, path: list[FutureTiming]) -> str:
     step = max(path, key=lambda future: future.split.under_way_s)
     if step.split.under_way_s > SLOW_SHARE * length_s:
         age = duration(step.split.under_way_s)
-        if step.outcome == "pending" and step.taken_over:
+        if step.outcome == "pending" and step.end_s < length_s - GAP_S_MIN:
+            words.append(f"It waited {age} for a call of {step.name}, and went on without it.")
+        elif step.outcome == "pending" and step.taken_over:
             words.append(f"A call of {step.name} is {age} old, and is with {step.instance}.")
             words.append("Its session has changed hosts meanwhile, which may have delayed it.")
         elif step.outcome == "pending":

@@ -46,20 +46,52 @@ class _Walk:
         self._heard_at = heard_at
         self._cancelled = {
             span.cancelled_by: span
-            for span in reversed(calls.values())
+            for span in sorted(calls.values(), key=lambda it: (it.cancelled_first, -it.index))
             if span.cancelled_by is not None and span.kind != "sleep"
         }
 
-    def back(self, under_way: bool) -> Iterator[tuple[Span, float]]:
-        link, until, seen = self._last(under_way), inf, set[int]()
+    def back(self, under_way: bool) -> list[tuple[Span, float]]:
+        """An agent that returned with calls open has two ends. Only its events outlast the first,
+        unless it waited for nothing until then."""
+        ends = [span for span in self._calls.values() if span.kind == END]
+        if not ends:
+            return list(self._back_from(self._last(under_way)))
+        last = list(self._back_from(ends[-1]))
+        if len(ends) == 1 or (last and last[0][0].kind == "emit"):
+            return last
+        return list(self._back_from(ends[0])) or last
+
+    def _back_from(self, link: Span | None) -> Iterator[tuple[Span, float]]:
+        until, seen, has_calls = inf, set[int](), False
         while link is not None and link.index not in seen:
             seen.add(link.index)
             if link.kind == CANCEL:
-                until, link = link.ready_at, self._awaited_at(link.ready_at)
+                until, link = link.ready_at, self._interrupted_by(link)
                 continue
-            if link.kind not in MARKS:
+            if _is_timeout(link) and (at := link.finished_at) and (slow := self._work_at(at)):
+                until, link = at, slow  # The agent stopped waiting, and let it run on.
+                continue
+            was_idle = link.kind == "receive" and until < inf and not has_calls
+            if link.kind not in MARKS and not was_idle:
+                has_calls = True
                 yield link, until
             until, link = inf, self._waited_for(link.cause)
+
+    def _interrupted_by(self, cancel: Span) -> Span | None:
+        first = self._cancelled.get(cancel.index)
+        return first if first and first.cancelled_first else self._awaited_at(cancel.ready_at)
+
+    def _work_at(self, at: float) -> Span | None:
+        span = self._awaited_at(at)
+        return span if span and span.kind not in RESTS else None
+
+    def _stopped_by_message(self) -> Span | None:
+        """The call that raced the wait for the next turn's message, and lost."""
+        for index, span in self._cancelled.items():
+            message = self._calls.get(index)
+            if message and message.kind == "receive" and message.ready_at <= span.ready_at:
+                return span
+        return None
 
     def _waited_for(self, index: int | None) -> Span | None:
         """What the agent was waiting for when it got this call's outcome."""
@@ -87,6 +119,8 @@ class _Walk:
         awaited = self._awaited_at(inf) if under_way else None
         if awaited and awaited.kind != "receive":
             return awaited
+        if stopped := self._stopped_by_message():
+            return stopped
         causes = {span.cause for span in calls if span.cause is not None}
         led_on = self._latest(filter(None, map(self._waited_for, causes)))
         since = self._ended_at(led_on) if led_on else -inf
@@ -104,6 +138,12 @@ class _Walk:
 
     def _ended_at(self, span: Span) -> float:
         return span.committed_at or self._heard_at.get(f"{span.agent}.{span.index}", span.ready_at)
+
+
+def is_resting(spans: list[Span]) -> bool:
+    """Whether an open question or sleep keeps a turn from its end."""
+    kinds = {span.kind for span in spans if span.status is None and not _is_timeout(span)}
+    return "question" in kinds or ("sleep" in kinds and "receive" not in kinds)
 
 
 def _is_timeout(span: Span) -> bool:

@@ -394,9 +394,9 @@ def _of_hosts(overview: Overview, shards: int, nodes: Sequence[NodeConfig]) -> I
 
 
 def _of_failures(overview: Overview, window: Window) -> Iterator[str]:
-    """A few failures are an app's own business. The window is empty until someone looks."""
+    """A few failures are an app's own business."""
     kept = overview.sessions.get("failed", 0), overview.sessions.get("done", 0)
-    recent = window.growth("sessions_failed"), window.growth("sessions_done")
+    recent = window.recent("sessions_failed"), window.recent("sessions_done")
     for (failed, done), which in (recent, "have just ended"), (kept, "have ended and are kept"):
         if failed > FAILED_SHARE_MAX * (failed + done):
             yield (

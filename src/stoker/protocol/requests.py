@@ -113,6 +113,8 @@ class DropEvents(SessionRequest):
     """Forget the events up to this number. A session that has ended keeps those that it has."""
 
     through: int
+    cursor_at: float = 0.0
+    """As in `ReadEvents`."""
 
 
 class Describe(SessionRequest):
@@ -129,6 +131,8 @@ class ReadEvents(SessionRequest):
     wait_s: float = 0.0
     tokens_after: int | None = None
     """Also follow provisional model output from this cursor. Start at 0."""
+    cursor_at: float = 0.0
+    """Unless 0: the time of the cursor's event. If that is another now, it is a `Conflict`."""
 
 
 class ReadMessages(SessionRequest):
@@ -308,6 +312,12 @@ class Span(Struct, array_like=True, gc=False):
     """When its last attempt was sent."""
     resumed_at: float = 0.0
     """When a replay took it up, after its host had stopped or its session had parked."""
+    cancelled_first: bool = False
+    """It was the first call that `cancelled_by` cancelled. An interrupted task loses the call that
+    it awaits before its clean-up can cancel any other."""
+    sent_to: str = ""
+    due_at: float = 0.0
+    """When a sleep should end."""
 
 
 class TimelineReply(Struct, tag="Timeline", tag_field="type"):

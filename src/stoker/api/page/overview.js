@@ -80,7 +80,7 @@ function figures(now) {
       "",
       live,
       `${count(sessions.working ?? 0)} working · ${count(sessions.waiting ?? 0)} waiting · ` +
-        `${count(sessions.failed ?? 0)} failed`,
+        `${count(sessions.parked ?? 0)} parked`,
     ),
     figure(
       "Work",

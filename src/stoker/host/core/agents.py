@@ -181,7 +181,7 @@ class Agents:
                     self._retire(tree, child, finished=True)
             else:
                 self._calls.release(tree, future, drop=True)
-                if session.turn is None and span.name != TIMEOUT:
+                if session.turn is None and span.name != TIMEOUT and span.kind != "receive":
                     self._turns.prolong(session)
                 elif span.resumed_at and _was_held_up(span):
                     self._turns.timelines.store_agent(agent)  # The shard often moves again soon.
@@ -191,7 +191,8 @@ class Agents:
             self._outbox.append(FeedAgent(agent, entry))
 
     def on_ran(self, agent: AgentState, tree: AgentTree, ran: AgentRan) -> None:
-        replaying = agent.replayed_spans is not None
+        if replaying := agent.replayed_spans is not None:
+            self._state.counters["steps_replayed"] += 1
         if (entry := ran.entry) is not None:
             if entry.index != CANCEL_INDEX:
                 self._close_future(tree, agent, entry)
@@ -207,9 +208,12 @@ class Agents:
                     spans.append(future.span)
                     agent.spans.append(future.span)
                 tree.todo.append(future)
+        is_first = True
         for index in ran.cancels:
             if (unwanted := agent.futures.get(index)) is not None:
                 unwanted.unwanted, unwanted.span.cancelled_by = True, agent.cause
+                if is_first and unwanted.call.kind is not _SLEEP:
+                    unwanted.span.cancelled_first, is_first = True, False
                 if not replaying:
                     tree.todo.append(unwanted)
         if ran.decided is not None:
@@ -248,6 +252,7 @@ class Agents:
                 agent.cause_at,
                 TIMEOUT if call.args == OF_A_TIMEOUT else call.name,
             )
+            span.due_at = call.at
             span.cause = call.after[0] if call.after else _end_index(agent.start.first_index)
         future = agent.futures[call.index] = FutureState(agent, call, span, self._state.now)
         if (chat := call.chat) is not None:

@@ -223,6 +223,7 @@ class Dispatch:
         if not step.sends:
             step.future.span.unsent_s = self._state.now - step.ready_s
         step.instance, step.future.span.sent_at = instance, self._state.wall
+        step.future.span.sent_to = instance
         if self._set_aside:
             self._take_up(step)
         step.attempt = shard.epoch << 40 | self._attempts

@@ -17,6 +17,7 @@ from stoker.protocol.requests import Span
 STORE_AFTER_S = 1.0
 """The wait after a turn's end. A commit of its own at once would delay a quick next turn."""
 SPANS_A_RECORD = 250
+_LONG_WAITS = ("sleep", "question")
 
 
 class Timelines:
@@ -37,11 +38,17 @@ class Timelines:
             self.store_all(session, stopped=False)
 
     def store_all(self, session: SessionState, stopped: bool) -> None:
-        """Unless it is being `stopped`, its open calls alone are not worth a record."""
+        """Unless it is being `stopped`, its open steps alone are not worth a record."""
         if (tree := session.tree) is None or not self._may_store(session):
             return
         agents, through = tree.live.values(), 0.0 if tree.waking else session.history.updated_at
-        if stopped or any(span.status is not None for agent in agents for span in agent.spans):
+        news = (
+            span.status is not None
+            or (span.kind in _LONG_WAITS and span.ready_at > session.history.traced_through)
+            for agent in agents
+            for span in agent.spans
+        )
+        if stopped or any(news):
             self._store(session, _take(agents), through, session.turn_age(self._state.now))
 
     def store_agent(self, agent: AgentState) -> None:

@@ -1,5 +1,7 @@
 """Which of a shard's sessions a request means, from its id, its tenant and its generation."""
 
+from collections.abc import Iterable
+
 from stoker.errors import Conflict, GenerationRequired, Gone
 from stoker.host.core.state import SessionState
 from stoker.host.shards.shard import Shard
@@ -18,10 +20,15 @@ def is_meant(found: SessionState | Row, request: rq.SessionRequest) -> bool:
 
 
 def key_of(shard: Shard, request: rq.SessionRequest) -> str:
-    """Where the tenant's session of this id is, if it has one."""
-    if request.tenant is not None and shard.has(key := own_key(request.session, request.tenant)):
+    """Where the tenant's session of this id is, if it has one. An operator that names no tenant
+    means its own if that has the generation, or if no other has the bare id."""
+    id, tenant = request.session, request.caller if request.tenant is None else request.tenant
+    if not shard.has(key := own_key(id, tenant)):
+        return id
+    if request.tenant is not None or not shard.has(id):
         return key
-    return request.session
+    found = shard.sessions.get(key) or shard.rows.get(key)  # None until it has been recovered.
+    return key if request.generation and (found is None or is_meant(found, request)) else id
 
 
 def require_unambiguous(shard: Shard, request: rq.SessionRequest) -> None:
@@ -34,14 +41,15 @@ def require_unambiguous(shard: Shard, request: rq.SessionRequest) -> None:
         )
 
 
-def free_key(shard: Shard, request: rq.Open) -> str:
+def free_key(shard: Shard, request: rq.Open, tenants: Iterable[str]) -> str:
     """Choose the key of a new session, whose tenant has none of this id."""
     require_unused(shard, request)
-    if not shard.has(request.session):
-        return request.session
-    if request.exclusive or request.tenant is None:
+    id = request.session
+    if request.tenant is not None and not request.exclusive:
+        return own_key(id, request.tenant) if shard.has(id) else id
+    if shard.has(id) or any(shard.has(own_key(id, tenant)) for tenant in tenants):
         raise opened_differently(request)
-    return own_key(request.session, request.tenant)
+    return id
 
 
 def opened_differently(request: rq.Open) -> Conflict:

@@ -28,11 +28,10 @@ from stoker.host.runtime import Runtime
 from stoker.host.serving import naming
 from stoker.host.serving.admission import AdmissionControl
 from stoker.host.serving.views import (
-    as_output,
     chat_messages,
     event_of,
     listed,
-    messages_of,
+    messages_after,
     status_of,
     timeline_of,
 )
@@ -40,18 +39,20 @@ from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.recovery import Unreadable
 from stoker.host.shards.shard import BARRIER, Shard
 from stoker.host.shards.tombstones import names_of, uid_of
-from stoker.host.storage.history import answer_id, is_same_message, message_digest
+from stoker.host.storage.history import answer_id, is_same_message, json_part, message_digest
 from stoker.host.storage.records import ENDINGS, ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
 from stoker.settings import Tenants
 from stoker.workflow.calls import LOOP_RULES, ChatState, Program
+from stoker.workflow.rules import CONTRACT_RULES
 
 COMMIT_WAIT_S = 5.0
 REPLAY_WAIT_S = 20.0
 """How long a message waits for a replay to show whether the session can take it."""
 STATUS_WAIT_S = 1.0
 """How long any other request does. After that the session is shown as working."""
+STUCK_REPLAY_S = 0.4
 DELETE_WAIT_S = 20.0
 PAGE_EVENTS_MAX = 1000
 PAGE_BYTES = 4 * MIB
@@ -117,17 +118,19 @@ class SessionService:
                 await self._await_replay(shard, session)  # If it parks, it is ended as it is.
                 self._change(events.CancelRequested(session))
             case rq.Close():
+                if not request.delete:
+                    await self._await_counts(shard, session)
                 self._change(events.CloseRequested(session))
             case rq.Resume():
                 await self._resume(shard, session)
             case rq.DropEvents():
+                _check_cursor(session, request.through, request.cursor_at)
                 await self._drop_events(shard, session, request.through)
             case rq.ReadTimeline() | rq.ReadChats():
                 await self._await_replay(shard, session)
         await self._barrier(shard, session.id)
         if isinstance(request, rq.ReadMessages):
-            held = islice(enumerate(messages_of(session), 1), max(request.after, 0), None)
-            page = _page_of(rq.SessionEvent(seq, at, as_output(value)) for seq, (at, value) in held)
+            page = _page_of(messages_after(session, request.after))
             return rq.Events(page, self._status(session))
         if isinstance(request, rq.ReadChats):
             page = _page_of(chat_messages(await self._chats_of(session), request.after))
@@ -186,6 +189,17 @@ class SessionService:
                     break
                 await self._await_news(shard, session.id, left_s)
             _require_resident(shard, session)
+
+    async def _await_counts(self, shard: Shard, session: SessionState) -> None:
+        """Only a replay can tell which messages were read. One that is stuck must not keep its
+        session from being closed, so this waits only while the host's replays advance."""
+        rt = self._rt
+        deadline_s = rt.now() + REPLAY_WAIT_S
+        while (session.waking or not session.root_replayed) and rt.now() < deadline_s:
+            replayed = rt.counters["steps_replayed"]
+            await self._await_replay(shard, session, STUCK_REPLAY_S)
+            if rt.counters["steps_replayed"] == replayed:
+                return
 
     # Finding
 
@@ -272,13 +286,13 @@ class SessionService:
         if session is None and request.over_budget:
             raise OverBudget(request.over_budget)
         while session is None:
-            key = naming.free_key(manager.shard, request)
+            key = naming.free_key(manager.shard, request, self._tenants)
             program = self._program_for(request.agent)
             if not waited_s:
                 await rt.executor.check_args(tenant, program.version, request.agent, request.args)
                 if session := await self._find_own(manager, request, load=True):
                     break  # A copy of this request got there first.
-                key = naming.free_key(manager.shard, request)
+                key = naming.free_key(manager.shard, request, self._tenants)
             moment_s = self._admission.admit(
                 request.session, tenant, request.ticket, waited_s, request.agent,
                 under_way=request.under_way,
@@ -300,7 +314,7 @@ class SessionService:
             naming.require_unused(manager.shard, request)
         opened = session.history.opened
         if (opened.tenant, opened.agent) != (tenant, request.agent) or not _same(
-            opened.args, request.args
+            opened.args, request.args, with_notes=opened.loop_rules >= CONTRACT_RULES
         ):
             raise naming.opened_differently(request)
         if not naming.is_meant(session, request):
@@ -335,7 +349,10 @@ class SessionService:
     async def _answer(self, shard: Shard, session: SessionState, request: rq.Send) -> None:
         rt, history, number = self._rt, session.history, request.question
         _check_size(request.value)
-        digest, what = message_digest(request.value), f"question {number} of {session.name!r}"
+        digest, what = (
+            message_digest(request.value, request.asked_at),
+            f"question {number} of {session.name!r}",
+        )
         place = number - history.events_dropped - 1  # An open question is never dropped.
         if 0 <= place < len(history.events) and history.events[place][0] != request.asked_at:
             raise Conflict(
@@ -425,8 +442,10 @@ class SessionService:
     # Reading
 
     async def _chats_of(self, session: SessionState) -> list[tuple[str, ChatState]]:
-        """Looking wakes no session. One that is halted might block a worker again."""
-        if session.tree is None and not (session.finishing or session.history.halted):
+        """Looking wakes no session."""
+        if session.tree is None and not session.finishing:
+            if session.history.halted and not session.history.unrun:  # Any step might block.
+                raise Conflict(f"the chats of {session.name!r} cannot be read until it is resumed")
             replay = await replay_dry(self._rt, session.id, session.history)
             if session.tree is None and not session.finishing:
                 return [*replay.chats]
@@ -458,7 +477,7 @@ class SessionService:
             found = await self._look_up(manager, request, load=False)
             if not request.generation and 0 < request.after < _NO_EVENTS:
                 naming.require_first_use(shard, request)
-            if isinstance(found, Row) and (found.events > request.after or found.state in _OVER):
+            if isinstance(found, Row) and _needs_history(found, request):
                 found = await self._session(manager, request)
             id = naming.key_of(shard, request)
             if (
@@ -469,6 +488,7 @@ class SessionService:
                 await self._await_replay(shard, found, waited_s=POLL_WAITED_S)
             page = rq.Events([], status_of(self._rt, id, found), [], request.tokens_after or 0)
             if isinstance(found, SessionState):
+                _check_cursor(found, request.after, request.cursor_at)
                 page.events = _events_of(found, request.after)
                 self._add_tokens(page, found, request)
             left_s, parked = deadline_s - now(), found.state == "parked"
@@ -528,23 +548,39 @@ def _is_repeat(session: SessionState, request: rq.Send, digest: int) -> bool:
     return False
 
 
-def _same(one: bytes, other: bytes) -> bool:
-    """Whether two sets of arguments are the same, given that each has its own notes."""
+def _same(one: bytes, other: bytes, with_notes: bool) -> bool:
+    """Whether two sets of arguments are the same. Early clients wrote other notes, or none."""
     if one == other:
         return True
     try:
         first, again = (msgspec.json.decode(it, type=dict[str, msgspec.Raw]) for it in (one, other))
     except (msgspec.DecodeError, RecursionError):
         return False
-    pairs = ((bytes(first[name]), bytes(again[name])) for name in first)
+    pairs = ((message_digest(bytes(first[it])), message_digest(bytes(again[it]))) for it in first)
     return first.keys() == again.keys() and all(
-        message_digest(old) == message_digest(new) for old, new in pairs
+        old == new if with_notes else json_part(old) == json_part(new) for old, new in pairs
     )
 
 
 def _check_size(value: bytes) -> None:
     if len(value) > VALUE_BYTES_MAX:
         raise TooLarge(f"a value may have {VALUE_BYTES_MAX} bytes, and this has {len(value)}")
+
+
+def _needs_history(row: Row, poll: rq.ReadEvents) -> bool:
+    is_ahead = bool(poll.cursor_at) and poll.after > row.events
+    return is_ahead or row.events > poll.after or row.state in _OVER
+
+
+def _check_cursor(session: SessionState, seq: int, at: float) -> None:
+    """A restore gives numbers to other events, so only its time shows which one a client read."""
+    history = session.history
+    is_held = history.events_dropped < seq <= history.event_count
+    if at and (seq > history.event_count or (is_held and event_of(history, seq).at != at)):
+        raise Conflict(
+            f"session {session.name!r} no longer has the event {seq} that you read, as happens "
+            "after a restore from a backup: read its events again from an earlier cursor"
+        )
 
 
 def _events_of(session: SessionState, after: int) -> list[rq.SessionEvent]:

@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from stoker.errors import NotFound
+from stoker.host.core.failures import brief_failure, failure_of
 from stoker.host.core.state import HELD, SessionState
 from stoker.host.core.timelines import spans_between
 from stoker.host.runtime import Runtime
@@ -40,20 +41,19 @@ def status_of(
             id, found.tenant, found.agent, found.version, found.state, found.created_at,
             found.updated_at, found.turns, found.events, found.turn_s, generation=found.generation,
             unread=loose.unread, unhandled=loose.unhandled, events_dropped=found.events_dropped,
-            questions=found.questions,
+            questions=found.questions, error=found.failure,
         )  # fmt: skip
     history, tree, loose = found.history, found.tree, found.loose_ends()
     opened, finished = history.opened, history.finished
     status = SessionStatus(
         id, opened.tenant, opened.agent, opened.version, found.state, opened.at,
         history.updated_at, history.turns, history.event_count, _turn_s(found, runtime.now()),
-        pending=tree.steps + tree.calls_waiting if tree else 0, error=found.parked,
+        pending=tree.steps + tree.calls_waiting if tree else 0,
+        error=brief_failure(found) if brief else failure_of(found),
         generation=generation_of(found.uid), unread=loose.unread, unhandled=loose.unhandled,
         events_dropped=history.events_dropped, questions=tuple(history.questions),
     )  # fmt: skip
-    if finished is not None and finished.state == "failed":
-        status.error = _failure_in(finished.value)
-    elif finished is not None and finished.state == "done" and not brief:
+    if finished is not None and finished.state == "done" and not brief:
         status.result = finished.value
     elif status.state == "working" and (reason := runtime.state.paused.get(opened.tenant)):
         status.error = Failure("Paused", reason)
@@ -68,13 +68,6 @@ def listed(runtime: Runtime, shard: Shard, key: str, found: SessionState | Row) 
     return status
 
 
-def _failure_in(value: bytes) -> Failure:
-    try:
-        return msgspec.json.decode(value, type=Failure)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        return Failure("Unreadable", f"the session's failure cannot be decoded: {error}")
-
-
 def messages_of(session: SessionState) -> list[tuple[float, bytes]]:
     """List the messages of the first agent's current run, and then those that wait."""
     history, mark = session.history, receive_call().fingerprint
@@ -84,6 +77,14 @@ def messages_of(session: SessionState) -> list[tuple[float, bytes]]:
     received = (each for each in history.journals.get(ROOT, ()) if each.fingerprint == mark)
     found += ((entry.at, bytes(entry.value)) for entry in received if entry.status is OK)
     return found + [(0.0, value) for value in history.inbox]
+
+
+def messages_after(session: SessionState, after: int) -> Iterator[SessionEvent]:
+    """They are numbered back from the session's last, so a restart lowers no message's number."""
+    held, history = messages_of(session), session.history
+    first = max(history.turns + len(history.inbox) - len(held), 1)
+    for seq, (at, value) in islice(enumerate(held, first), max(after + 1 - first, 0), None):
+        yield SessionEvent(seq, at, as_output(value))
 
 
 def event_of(history: History, seq: int) -> SessionEvent:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from stoker.blobs.names import LAYER_KIND, session_mark
 from stoker.errors import ConfigError
+from stoker.host.core.failures import brief_failure
 from stoker.host.core.state import SessionState
 from stoker.host.shards.contents import Contents
 from stoker.host.shards.shard import Shard
@@ -313,7 +314,7 @@ class Compactor:
             session.wake_at(), seq, (), chunk.stored_bytes, 0, self._uptime_s(),
             generation_of(opened.uid), held=_if_any(session.held()),
             loose_ends=_if_any(session.loose_ends()), events_dropped=history.events_dropped,
-            questions=tuple(history.questions),
+            questions=tuple(history.questions), failure=brief_failure(session),
         )  # fmt: skip
         row.files, row.binding, row.warm_until = files, history.binding, warm_until(history)
         writes: list[Write] = []

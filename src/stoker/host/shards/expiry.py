@@ -12,12 +12,12 @@ from stoker.host.storage.records import ENDINGS, Row
 
 
 def due_s(row: Row, config: ClusterConfig) -> float:
-    """The uptime after which it is deleted, or closed if it has no timer or unread message and
-    does not wait for its code to be fixed."""
+    """The uptime after which it is deleted, or closed if it has no timer, unread message or
+    open question, and does not wait for its code to be fixed."""
     if row.state in ENDINGS:
         return row.since_s + config.retention_s
     has_unread = row.loose_ends is not None and row.loose_ends.unread > 0
-    idle = row.state == "waiting" and row.wake_at is None and not has_unread
+    idle = row.state == "waiting" and row.wake_at is None and not (has_unread or row.questions)
     return row.since_s + config.idle_expiry_s if idle else inf
 
 

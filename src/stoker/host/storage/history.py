@@ -2,7 +2,7 @@
 
 from contextlib import suppress
 from decimal import Decimal
-from itertools import chain, islice
+from itertools import chain
 from operator import attrgetter
 
 import msgspec
@@ -54,9 +54,18 @@ TRACES_BYTES_MAX, TURN_TIMES_MAX = 2 << 20, 2000
 _REFORMAT_BYTES_MAX = 64_000
 _decode_exactly = msgspec.json.Decoder(float_hook=Decimal).decode
 _encode_sorted = msgspec.json.Encoder(order="sorted", decimal_format="number").encode
-_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
-_NOTES_BITS = 0xFFFF
+_WHOLE_BITS = 31
+_ANSWER_MARK = "?"
+_FORM_NOTES = ("literal", "kinds", "count")
 _VALUE, _STATE = attrgetter("value"), attrgetter("state")
+
+
+class _Envelope(Struct):
+    value: msgspec.Raw
+    notes: msgspec.Raw = msgspec.field(name="$stoker")
+
+
+_decode_envelope = msgspec.json.Decoder(_Envelope).decode
 
 
 def weight(record: Record) -> int:
@@ -69,21 +78,43 @@ def weight(record: Record) -> int:
     return record.weight if type(record) is Spilled else RECORD_BYTES
 
 
-def message_digest(value: bytes) -> int:
-    """64 bits that tell one JSON value from another, whatever its spaces, escapes and order of
-    keys. A large one is taken as it is spelt: the API has only stripped it, off the event loop.
+def message_digest(value: bytes, asked_at: float = 0.0) -> int:
+    """63 bits that tell one message from another, whatever its spaces, escapes and order of keys.
+    A large one is taken as it is spelt: the API has only stripped it, off the event loop.
 
-    Its notes do not count, since clients of other releases send the same value with other notes.
+    The top bits are of the JSON alone. The rest also cover its notes and, for an answer, when its
+    question was asked. It is negative, which no digest was before format 5.
     """
+    notes = b"[]"
     if value.startswith(ENVELOPE_OPENING):
-        with suppress(msgspec.DecodeError, KeyError, RecursionError):
-            value = bytes(_decode_fields(value)["value"])
-    return _digest(value)
+        with suppress(msgspec.DecodeError, RecursionError):
+            envelope = _decode_envelope(value)
+            value, notes = bytes(envelope.value), bytes(envelope.notes)
+    plain = _digest(value)
+    whole = xxh3_64_intdigest(b"%r %b" % (asked_at, _essential_notes(notes)), plain)
+    return ~(plain >> 32 << _WHOLE_BITS | whole >> (64 - _WHOLE_BITS))
 
 
 def is_same_message(known: int, digest: int) -> bool:
-    """Format 3 let a message's notes change the lowest bits of the digest that it stored."""
-    return known ^ digest <= _NOTES_BITS
+    """A digest from before format 5 tells only of the JSON."""
+    return known == digest if known < 0 else known >> 32 == json_part(digest)
+
+
+def json_part(digest: int) -> int:
+    return ~digest >> _WHOLE_BITS
+
+
+def _essential_notes(notes: bytes) -> bytes:
+    """In one order, and without those that say how a client wrote the value, not what it is."""
+    if len(b"[]") < len(notes) <= _REFORMAT_BYTES_MAX:
+        with suppress(ValueError, RecursionError):
+            kept = (
+                {name: part for name, part in note.items() if part and name not in _FORM_NOTES}
+                for note in msgspec.json.decode(notes, type=list[dict[str, object]])
+            )
+            said = (_encode_sorted(note) for note in kept if note.keys() - {"at", "run"})
+            return b"[%b]" % b",".join(sorted(said))
+    return notes
 
 
 def _digest(value: bytes) -> int:
@@ -100,7 +131,7 @@ def child_start(parent: RunStart, call: Call) -> RunStart:
 
 def answer_id(question: int) -> str:
     """Its key among the ids of messages, none of which has this form."""
-    return f"?{question}"
+    return f"{_ANSWER_MARK}{question}"
 
 
 class Loan(Struct, array_like=True, frozen=True, gc=False):
@@ -334,9 +365,12 @@ class History(Struct):
         self.size -= sum(RECORD_BYTES + len(value) for _, value in self.events[:count])
         del self.events[:count]
         self.events_dropped += count
-        for id in list(islice(self.message_ids, max(len(self.message_ids) - MESSAGE_IDS_KEPT, 0))):
-            del self.message_ids[id]
-            self.size -= RECORD_BYTES
+        if len(self.message_ids) > MESSAGE_IDS_KEPT:
+            answers = [id for id in self.message_ids if id.startswith(_ANSWER_MARK)]
+            messages = [id for id in self.message_ids if not id.startswith(_ANSWER_MARK)]
+            for id in answers[:-MESSAGE_IDS_KEPT] + messages[:-MESSAGE_IDS_KEPT]:
+                del self.message_ids[id]
+                self.size -= RECORD_BYTES
 
     def _postpone(self, at: float) -> None:
         """A step that has never run takes the time of the resume, or its timers would be spent."""

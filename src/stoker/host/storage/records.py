@@ -295,7 +295,7 @@ class Piece(Struct, array_like=True):
 class Row(Struct, array_like=True, gc=False):
     """Enough of a session to list it and to know when to load it."""
 
-    stored_format: ClassVar[int] = 4
+    stored_format: ClassVar[int] = 5
     tenant: str
     agent: str
     version: str
@@ -340,6 +340,8 @@ class Row(Struct, array_like=True, gc=False):
     binding: Binding | None = None
     warm_until: float = 0.0
     """If it waits, the wall time at which it should give up that binding."""
+    failure: Failure | None = None
+    """Why it failed or parked, in brief. None before format 5."""
 
     def blob_names(self) -> list[str]:
         return [*self.history_blobs(), *self.files]
