@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shlex
+import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -13,6 +14,17 @@ app = stoker.App("coding-agent")
 coder = app.model("coder")
 
 ORIGIN = Path(os.environ.get("PROJECT", ".")).resolve() / ".git"
+GIT_FOLDERS = [str(ORIGIN)]
+if ORIGIN.is_file():  # A worktree or a submodule keeps them elsewhere.
+    ask = ["git", "rev-parse", "--path-format=absolute", "--git-dir", "--git-common-dir"]
+    GIT_FOLDERS = subprocess.check_output(ask, cwd=ORIGIN.parent, text=True).splitlines()
+DIFF = """
+git add --all && git diff --cached --binary > /tmp/diff || exit
+echo '* -diff' > /tmp/binary
+iconv -f UTF-8 -t UTF-8 /tmp/diff &> /dev/null ||
+    git -c core.attributesFile=/tmp/binary diff --cached --binary > /tmp/diff
+"""
+"""A diff that is not UTF-8 becomes a binary patch, which `git apply` takes too."""
 STOP = "stop"
 STEPS_MAX, DEVELOPERS_MAX = 40, 8
 
@@ -32,10 +44,10 @@ class Plan:
 class Repo(stoker.Workspace):
     """Its commands see this checkout and its origin, and have no network."""
 
-    confinement = stoker.Confinement(readable=[ORIGIN], timeout_s=300)
+    confinement = stoker.Confinement(readable=GIT_FOLDERS, timeout_s=300)
 
     async def clone(self) -> None:
-        await self._must(f"git clone --quiet --no-local {shlex.quote(str(ORIGIN))} .")
+        await self._must(f"git clone --quiet --no-local {shlex.quote(GIT_FOLDERS[0])} .")
         await self._must("git config user.name Assistant && git config user.email none@localhost")
         await self._must("echo __pycache__ >> .git/info/exclude")
 
@@ -48,7 +60,7 @@ class Repo(stoker.Workspace):
         return await self.run(f"python -m pytest -q ./{shlex.quote(path)}")
 
     async def diff(self) -> str:
-        await self._must("git add --all && git diff --cached --binary > /tmp/diff")
+        await self._must(DIFF)
         return await self.read("/tmp/diff")  # A command's own output may be cut short.
 
     async def commit(self, message: str) -> None:

@@ -183,3 +183,21 @@ def test_it_can_be_rehearsed(rehearse):
     assert not session.questions[3]["tests_pass"] and "1 failed" in session.shown["planner"]
     session.answer(3, False)
     assert session.events[-1]["answer"].startswith("Not committed")
+
+
+async def test_a_worktrees_latin_1_change_can_be_applied(tmp_path, monkeypatch):
+    def git(*words, **more):
+        subprocess.run(["git", *words], cwd=os.environ["PROJECT"], check=True, **more)
+
+    git("worktree", "add", "../tree")
+    monkeypatch.setenv("PROJECT", str(tmp_path / "tree"))
+    (tmp_path / "files").mkdir()
+    monkeypatch.setattr("stoker.workspace.ready.directory", lambda: tmp_path / "files")
+    monkeypatch.setattr(stoker.App, "stateful", lambda app, cls: cls)
+    monkeypatch.setattr(stoker.App, "agent", lambda app, function: function)
+    repo = runpy.run_path(AGENT)["Repo"]()
+    await repo.clone()
+    await repo.run("printf 'caf\\351\\n' > old.txt")
+    git("apply", input=(await repo.diff()).encode())
+    repo._jail.close()
+    assert (tmp_path / "tree/old.txt").read_bytes() == b"caf\xe9\n"
