@@ -202,3 +202,25 @@ print((volume / "marker").read_text())
 def test_a_volume_that_is_mounted_later_cannot_be_written(workspace, tmp_path):
     command = ["unshare", "--mount", sys.executable, "-c", IN_A_JAIL + LATE_MOUNT, tmp_path]
     assert subprocess.check_output(command, text=True) == "original\n"
+
+
+@pytest.mark.parametrize("guard", ["set -u\ncd $UNSET", "cd ${UNSET:?}", "# why\n: ${UNSET?}"])
+async def test_no_line_runs_after_a_variable_is_found_missing(workspace, guard):
+    box = workspace()
+    assert (await box.shell(f"{guard}\ntouch went-on")).exit_code
+    assert await box.shell("ls") == Output(0, "")
+
+
+@pytest.mark.parametrize(
+    "lines", ["# a\n# b", "echo a\n}\necho b", "shopt -s extglob\necho !(a)", "echo a\necho b \\\n"]
+)
+async def test_several_lines_do_as_in_a_new_bash(workspace, lines):
+    box, lines = workspace(), f"exec 2>/dev/null\n{lines}"
+    assert await box.shell(lines) == await box.run(lines)
+
+
+@pytest.mark.parametrize("command", ["echo $?", "echo $?\n"])
+async def test_a_command_sees_the_last_ones_exit_code(workspace, command):
+    box = workspace()
+    await box.shell("(exit 3)")
+    assert await box.shell(command) == Output(0, "3\n")

@@ -63,13 +63,14 @@ _SET_UP = _TRAP + (
     # After an error inside `[[`, bash fails to parse another, so the prompt calls a function.
     # It passes the options on, since a command substitution turns some of them off.
     """_ended() { [[ $(_state "$@") == "$_new" ]] && builtin echo same; builtin echo $_code; }; """
-    """readonly -f _state _ended; readonly PROMPT_COMMAND='_code=$? _busy=; _ended $- "$@" >&3'; """
+    "_recall() { builtin return $_code; }; readonly -f _state _ended _recall; "
+    """readonly PROMPT_COMMAND='_code=$? _busy=; _ended $- "$@" >&3'; """
     "PS2= _code=$-; readonly _new=$(_state $_code)\n"
 )
 # The `&&` keeps `set -e` from acting on the status of `eval` itself. It still acts inside.
 _LINE = _TRAP + (
     "builtin eval '[[ 1 ]]' && builtin :; "  # If the next `[[` is to fail, let it be this one.
-    "_busy=1; builtin echo begun >&3; "
+    "_busy=1; builtin echo begun >&3; _recall && builtin :; "
     "builtin eval -- {} </dev/null >&4 2>&4 3>&- 4>&- && builtin :\n"
 )
 
@@ -205,6 +206,20 @@ def _spawn(words: Sequence[str], env: Mapping[str, str], *descriptors: int) -> i
         os.write(descriptors[-1], f"{words[0]}: {error.strerror}\n".encode())
     finally:
         os._exit(127)
+
+
+def _as_one(command: str) -> str:
+    """After an error such as an unset variable, an interactive bash goes on to the next line. In
+    braces it gives up all of them. Lines that do not parse together are left to run in turn."""
+    if "\n" not in command:
+        return command
+    heard, said = os.pipe()
+    check = _spawn(["bash", "-nc", "--", command], {"PATH": os.environ["PATH"]}, heard, said, said)
+    os.close(said)
+    with open(heard, "rb") as complaints:
+        is_sound = not complaints.read()
+    os.waitpid(check, 0)
+    return f"{{ _recall && builtin :; {command}\n\n}}" if is_sound else command
 
 
 class _Command:
@@ -346,7 +361,7 @@ class _Init:
                 begun.is_new_shell = True
             begun.pid, begun.output = self._shell, self._shell_output
             _set_number(self._shell, self._number)
-            return _feed(os.dup(self._to_shell), _LINE.format(shlex.quote(command)))
+            return _feed(os.dup(self._to_shell), _LINE.format(shlex.quote(_as_one(command))))
         (given, feed), (begun.output, output) = os.pipe(), os.pipe()
         if words:
             begun.pid = _spawn(words, {}, given, self._terminal, self._terminal, output)
