@@ -129,7 +129,8 @@ def _rehearse(module, calls):
             except stoker.CallFailed as error:
                 stoker.emit(f"{error.kind}: {error.message}")
 
-    return Rehearsal(app, drive).events
+    # These processes make no check of what the import left open, so the rehearsal makes none.
+    return Rehearsal(app, drive, may_remember=["main.DB"]).events
 
 
 def _why_parked(module, state):

@@ -170,3 +170,14 @@ def test_a_validator_that_now_makes_another_value_parks(door):
     TODAY[0] = 9
     with pytest.raises(Parked, match="now make another value"):
         replayed(d, door, Earliest, {"day": 5})
+
+
+def test_a_replay_that_raises_parks_with_the_error_and_its_line():
+    async def main():
+        await echo(words["greeting"])
+
+    words = {"greeting": "hello"}
+    (d := Driver(main)).answer(0)
+    words.clear()
+    with pytest.raises(Parked, match=r"KeyError, from .*test_saved_values\.py:\d+"):
+        replay(Driver(main, replaying=True), d.journal)

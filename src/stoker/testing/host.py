@@ -4,13 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import inspect
+import sys
+import time
 import warnings
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
+from contextvars import ContextVar
 from copy import copy
 from dataclasses import replace
 from functools import cached_property, wraps
+from math import inf
 from types import ModuleType
 from typing import Any
 
@@ -35,11 +39,14 @@ from stoker.testing.guard import (
     without_tools_globals,
 )
 from stoker.testing.isolation import Isolation
+from stoker.testing.later import much_later
 from stoker.testing.objects import Objects
 from stoker.testing.scripts import ModelRequest, ScriptedModels
+from stoker.testing.sharing import ToolsGlobals, refuse_open_connections
 from stoker.workflow.app import App
 from stoker.workflow.calls import Call, CallKind, Parked, RunEnded, RunStart
 from stoker.workflow.decisions import add_decision
+from stoker.workflow.objects.guard import stepwise
 from stoker.workflow.objects.lifecycle import forget_classes
 from stoker.workflow.replay.futures import describe_call
 from stoker.workflow.replay.run import WorkflowRun
@@ -51,6 +58,8 @@ EPOCH = 1_800_000_000.0
 ENTRIES_MAX = 100_000
 
 _CANCELLED = Result(OutcomeStatus.CANCELLED, b"null", Timing())
+_BLOCKED_S = ContextVar[list[float]]("stoker.blocked_s")
+"""For how long the running attempt has held the loop, whose clock stands still meanwhile."""
 
 
 class RehearsedAgent:
@@ -63,6 +72,7 @@ class RehearsedAgent:
         self.out: dict[int, Call] = {}
         self.children: dict[int, RehearsedAgent] = {}
         self.tasks: dict[int, asyncio.Task[None]] = {}
+        self._withdrawn: set[int] = set()
         self._journal: list[Entry] = []
         self._decided: dict[int, bytes] = {}
         self.run = host.app.begin(start)
@@ -70,7 +80,8 @@ class RehearsedAgent:
         self.label = ""
 
     def begin(self) -> None:
-        self.run.start(replaying=False)
+        with self._host.tools_globals.unchanged_by(self._start.name):
+            self.run.start(replaying=False)
         self._act()
 
     def commit(self, index: int, result: Result) -> None:
@@ -78,7 +89,7 @@ class RehearsedAgent:
             return
         self._host.count_entry()
         call = self.out.pop(index, None)
-        if index in self.tasks and self.tasks[index].cancelling():  # Its body has swallowed that.
+        if index in self.tasks and index in self._withdrawn:  # Its body has swallowed that.
             result = _CANCELLED
         mark = 0 if call is None else call.fingerprint
         if call is not None and result.state_version:
@@ -91,7 +102,8 @@ class RehearsedAgent:
             result.timing, result.state, result.state_version, result.finish_reason,
         )  # fmt: skip
         self._journal.append(entry)
-        self.run.feed(entry, replaying=False)
+        with self._host.tools_globals.unchanged_by(self._start.name):
+            self.run.feed(entry, replaying=False)
         self._act()
 
     def stop(self) -> None:
@@ -103,9 +115,13 @@ class RehearsedAgent:
         if self.run.decided is not None:
             add_decision(self._decided, *self.run.decided)
         if self._host.crash:
-            self._replay()
+            with much_later():
+                self._replay()
         self.run.calls.clear()
         self.run.cancels.clear()
+        self._withdrawn.update(cancels)
+        for index in cancels:
+            self._host.questions.pop((self, index), None)
         for index in fresh:
             self._dispatch(self.out[index])
         for index in cancels:
@@ -176,7 +192,13 @@ class RehearsedAgent:
         async with host.turns[name] if call.lent else nullcontext():
             if call.lent and call.object and (saved := host.saved.get(name)):
                 call.object.state, call.object.state_version = saved.state, saved.state_version
-            self.commit(call.index, await host.perform(call, key))
+            try:
+                result = await host.perform(call, key)
+            except asyncio.CancelledError as error:  # Perhaps the tool has cancelled its own task.
+                if call.index in self._withdrawn:
+                    raise
+                result = result_of(error)
+            self.commit(call.index, result)
 
     def waits(self) -> Iterator[CallKind]:
         """What it and its descendants wait for."""
@@ -241,6 +263,22 @@ def _off_the_loop(function: Callable[..., Any]) -> Callable[..., Any]:
     return call
 
 
+def _timed(function: Callable[..., Any]) -> Callable[..., Any]:
+    if not inspect.iscoroutinefunction(function):
+        return function
+
+    @wraps(function)
+    async def call(*args: Any, **kwargs: Any) -> Any:
+        blocked_s = _BLOCKED_S.get([])
+        return await stepwise(
+            function(*args, **kwargs),
+            lambda: blocked_s.append(-time.monotonic()),
+            lambda: blocked_s.append(time.monotonic()),
+        )
+
+    return call
+
+
 class RehearsalHost:
     """What the agents of a session share: the clock, the models, the tools and the records."""
 
@@ -271,8 +309,12 @@ class RehearsalHost:
         forget_classes()
         if unknown := sorted(tools.keys() - app.routines.keys()):
             raise KeyError(f"{app.name} has no tool or method named {unknown[0]!r}")
+        real = (each.function for name, each in app.routines.items() if name not in tools)
+        self.tools_globals = ToolsGlobals(real, may_remember)
         self._routines = {
-            name: replace(routine, function=tools.get(name) or _off_the_loop(routine.function))
+            name: replace(
+                routine, function=tools.get(name) or _timed(_off_the_loop(routine.function))
+            )
             for name, routine in app.routines.items()
         }
 
@@ -314,10 +356,12 @@ class RehearsalHost:
             return Result(OutcomeStatus.OK, b"null", Timing())
         for attempt in range(1, call.retries + 2):
             began = self._loop.time()
-            try:
-                async with asyncio.timeout(call.timeout_s):
+            _BLOCKED_S.set(blocked_s := list[float]())
+            with suppress(TimeoutError):
+                async with asyncio.timeout(call.timeout_s) as limit:
                     result = await self._attempt(call, key, attempt)
-            except TimeoutError:
+            is_debugged = sys.gettrace() is not None
+            if limit.expired() or (sum(blocked_s) > (call.timeout_s or inf) and not is_debugged):
                 result = failed("Timeout", f"it took over {call.timeout_s} s", Retry.COUNTED)
             result.timing = Timing("rehearsal", 0.0, self._loop.time() - began, attempts=attempt)
             if result.retry is Retry.NEVER:
@@ -338,6 +382,7 @@ class RehearsalHost:
             guard = RehearsedGuard(imported, is_alone, routine.seeded)  # It lists a test's patches.
             jars = () if routine.shared else [jar for jar, _ in imported.jars.values()]
             if not routine.shared:
+                refuse_open_connections(imported, self._may_remember)
                 guard.watch_private_state(self._may_remember)
             with guard, self._isolation.of_a_call(jars):
                 result = await guard.follow(self.objects.call(routine, call, step))
@@ -356,7 +401,11 @@ class RehearsalHost:
                 return result
         except Parked:
             raise
-        except Exception as error:
+        except asyncio.CancelledError as error:
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise
+            return result_of(error)
+        except (Exception, SystemExit) as error:
             return result_of(error)
         finally:
             for line in advice:

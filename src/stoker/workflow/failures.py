@@ -2,16 +2,21 @@
 
 from __future__ import annotations
 
+import re
 import traceback
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache
 from typing import Any, NoReturn
 
+import msgspec
+
 from stoker.errors import StokerError
 from stoker.protocol.outcomes import Failure
 
 _TEXT_CHARS_MAX = 16_000
+_TRACED_LINE = re.compile(r'^[ |]+File "(.+)", line (\d+)', re.MULTILINE)
+_LINES_NAMED = 3
 _SIGNALS = StokerError, StopIteration, StopAsyncIteration
 """Raised again in an agent, these would say something of the agent, and not of its call."""
 
@@ -119,6 +124,13 @@ def _storable(text: str) -> str:
     if len(text) > _TEXT_CHARS_MAX:
         text = f"{text[: _TEXT_CHARS_MAX // 2]} [...] {text[-_TEXT_CHARS_MAX // 2 :]}"
     return text.encode(errors="backslashreplace").decode()
+
+
+def located(stored: bytes) -> str:
+    """A failure's kind and its last lines. Its message is left out, as it may hold users' data."""
+    failure = msgspec.json.decode(stored, type=Failure)
+    lines = _TRACED_LINE.findall(failure.traceback)[-_LINES_NAMED:]
+    return ", from ".join([failure.kind, *(f"{path}:{line}" for path, line in reversed(lines))])
 
 
 def describe(error: BaseException) -> Raised:

@@ -156,6 +156,10 @@ class Ending:
             _log.warning("session %s fails with %s: see `stoker show`", session, failure.kind)
         self._overrule(OutcomeStatus.FAILED, msgspec.json.encode(failure))
 
+    @property
+    def failure(self) -> bytes:
+        return self._value if self.status is OutcomeStatus.FAILED else b""
+
     def outcome(self, what: str) -> tuple[OutcomeStatus, bytes]:
         """Ask only once every call has settled, and so each future in a restart's arguments."""
         assert self.status is not None
