@@ -14,6 +14,7 @@ from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import CallHandler
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.proposals import Proposals
+from stoker.host.operations.totals import Adder
 from stoker.policy.default.dispatcher import HostDispatcher
 from stoker.policy.default.planner import GlobalPlanner
 from stoker.policy.default.sandboxes import SandboxScheduler
@@ -129,3 +130,12 @@ def test_the_name_of_a_model_that_does_not_exist_is_not_billed(size):
         assert not (await c.hosts["host-0"].ask(op.ReadUsage())).rows
 
     play(test)
+
+
+@simulated(hosts=1)
+async def test_an_error_in_adding_up_usage_costs_one_round(c, monkeypatch, internal_errors):
+    plant(monkeypatch, Adder, "_add")
+    await (await c.user.open("once")).result()
+    await asyncio.sleep(120)
+    assert_shown(c, internal_errors, "Adder.add_up")
+    assert [row.steps for row in (await c.hosts["host-0"].ask(op.ReadUsage())).rows] == [1]

@@ -172,6 +172,10 @@ class Operations:
     async def _repeat(self, work: Callable[[], Awaitable[None]], due: Callable[[], bool]) -> None:
         while True:
             await asyncio.sleep(ROUND_S)
-            if due():
-                with suppress(Unavailable):
+            try:
+                if due():
                     await work()
+            except Unavailable:
+                pass
+            except Exception:  # Each round starts afresh from what the ledger holds.
+                self._ctx.errors.report(work.__qualname__, "it tries that work again")

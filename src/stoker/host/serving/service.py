@@ -7,6 +7,7 @@ commit that was made after the request came has landed.
 import asyncio
 from collections.abc import Callable, Iterable
 from itertools import chain, islice
+from typing import Literal
 
 import msgspec
 
@@ -553,7 +554,10 @@ def _same(one: bytes, other: bytes, with_notes: bool) -> bool:
     if one == other:
         return True
     try:
-        first, again = (msgspec.json.decode(it, type=dict[str, msgspec.Raw]) for it in (one, other))
+        first = msgspec.json.decode(one, type=dict[str, msgspec.Raw])
+        # This stops at the first other name. A million of them would hold the event loop.
+        names = Literal[("", *first)]  # type: ignore[valid-type]
+        again = msgspec.json.decode(other, type=dict[names, msgspec.Raw])
     except (msgspec.DecodeError, RecursionError):
         return False
     pairs = ((message_digest(bytes(first[it])), message_digest(bytes(again[it]))) for it in first)
