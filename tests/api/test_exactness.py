@@ -125,8 +125,9 @@ def test_the_scan_agrees_with_a_parser(text):
     ("header", "body", "status"),
     [
         (b"Transfer-Encoding: chunked", b"zz\r\n", b"400"),
+        (b"Connection: Upgrade\r\nUpgrade: h2c\r\nContent-Length: 1", b"1GET /health", b"200"),
     ],
-    ids=["bad chunk"],
+    ids=["bad chunk", "declined upgrade"],
 )
 async def test_a_connection_that_cannot_go_on_is_answered_and_closed(
     rig, http, header, body, status

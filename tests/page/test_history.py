@@ -225,6 +225,14 @@ def test_an_outage_is_not_put_down_to_a_sleep():
     assert "in which its host had stopped" in account.why
 
 
+def test_a_call_that_is_cancelled_in_a_queue_says_where():
+    async def story(c):
+        await (session := await c.user.open("job", {"how": "queued"})).result()
+        return (await session.timeline()).turn
+
+    assert any(it.queued_s > 10 and it.instance == "box" for it in play(story).futures)
+
+
 def test_an_approval_hides_none_of_the_work_before_it():
     async def story(c):
         session = await c.user.open("job", {"how": "approval"})

@@ -125,7 +125,7 @@ async def _handle(request: web.Request, handler: Handler) -> web.StreamResponse:
         request[ROOM].hold(0)
     request.app[_METRICS].requests[_label(request.match_info.route), response.status] += 1
     if "Upgrade" in request.headers:
-        response.force_close()  # aiohttp may have dropped the requests behind it.
+        request.protocol.close()  # aiohttp may have dropped the requests behind it.
     if not request.content.is_eof():
         await discard_body(request, response)
     return response

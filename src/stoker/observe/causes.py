@@ -50,19 +50,8 @@ class _Walk:
             if span.cancelled_by is not None and span.kind != "sleep"
         }
 
-    def back(self, under_way: bool) -> list[tuple[Span, float]]:
-        """An agent that returned with calls open has two ends. Only its events outlast the first,
-        unless it waited for nothing until then."""
-        ends = [span for span in self._calls.values() if span.kind == END]
-        if not ends:
-            return list(self._back_from(self._last(under_way)))
-        last = list(self._back_from(ends[-1]))
-        if len(ends) == 1 or (last and last[0][0].kind == "emit"):
-            return last
-        return list(self._back_from(ends[0])) or last
-
-    def _back_from(self, link: Span | None) -> Iterator[tuple[Span, float]]:
-        until, seen, has_calls = inf, set[int](), False
+    def back(self, under_way: bool) -> Iterator[tuple[Span, float]]:
+        link, until, seen, has_calls = self._last(under_way), inf, set[int](), False
         while link is not None and link.index not in seen:
             seen.add(link.index)
             if link.kind == CANCEL:

@@ -13,7 +13,7 @@ const CARD_MARGINS_PX = 84;
 export function sessionView(id, options, redraw) {
   const timeline = new Timeline(redraw);
   const chosen = new URLSearchParams({ turn: options.get("turn") ?? 0 });
-  let status, turn, more, latest, chats;
+  let status, turn, more, latest, chats, questions;
   return {
     async load(get) {
       const shown = status?.generation;
@@ -24,6 +24,8 @@ export function sessionView(id, options, redraw) {
         chats ??= (await get(`sessions/${id}/chats?${after}`)).events; // Each read may be a replay.
       }
       if (status.generation !== shown) latest = undefined;
+      const asked = `sessions/${id}/questions?generation=${status.generation}`;
+      questions = status.questions?.length ? (await get(asked, parseSparingValues)).events : [];
       timeline.show(turn);
       if (status.events > Math.max(latest?.seq ?? 0, status.events_dropped ?? 0)) {
         const path = `sessions/${id}/events?after=${status.events - 1}`;
@@ -46,7 +48,11 @@ export function sessionView(id, options, redraw) {
         card("Timeline", timeline.controls(), timeline.render(width - CARD_MARGINS_PX), legend()),
         card("Longest steps on the critical path", "", longest(turn.futures)),
       ],
-      more.args !== "{}" && card("Arguments", "", h("pre.arguments", more.args)),
+      more.args !== "{}" &&
+        card("Arguments", more.restarts ? "of its first run" : "", h("pre.arguments", more.args)),
+      (questions ?? [])
+        .filter(({ seq }) => seq !== latest?.seq)
+        .map(({ seq, value }) => card("Open question", `number ${count(seq)}`, excerpt(value))),
       latest && card("Latest event", `number ${count(latest.seq)}`, excerpt(latest.value)),
       status.state === "done" &&
         status.result !== "null" &&

@@ -1,0 +1,78 @@
+"""Bugs of tokens, repeats and timelines that are still open."""
+
+import asyncio
+from contextlib import suppress
+from random import Random
+
+import stoker
+from stoker.errors import StokerError, Unavailable
+from stoker.host.storage import history
+from stoker.protocol import operations as op
+from tests.cells import test_tokens as tokens
+from tests.cells.test_one_cluster import cell_of, chat, losing
+from tests.host import test_closing
+from tests.host.rig import crash_hosts, simulated, turn
+from tests.known.test_sessions import known
+from tests.page import test_history as timelines
+
+endless_replays = test_closing.endless_replays
+
+
+@known("a host with no ledger cannot learn of a revocation, and must serve unstored calls")
+@tokens.two_cells
+async def test_a_cut_off_cell_refuses_a_revoked_token(c):
+    served = False
+    with losing(c, "ledger", 1):
+        with suppress(Unavailable):
+            await c.hosts["host-0"].ask(op.SetTenant("ended", op.TenantChange(token_sha256="")))
+        with suppress(StokerError):
+            await tokens.send(c.hosts["host-0.1"], "ended", chat("s", "hello", 0))
+            served = True
+    assert not served
+
+
+@known("a cell that is down has the only record of what was spent in it")
+@simulated(cells=2, shards=8)
+async def test_a_budget_that_was_spent_in_a_lost_cell_holds(c):
+    ids = {cell_of(c, id): id for id in map(str, range(99))}
+    user, opened = stoker.AsyncClient(c.sessions()[0], rng=Random(0)), None
+    await turn(await user.open("talker", id=ids[1], tenant="a"), "hi")
+    await asyncio.sleep(10)
+    await user.set_tenant("a", tokens_per_month=1)
+    with (
+        c.faulty("kill", "node", [it.name for it in c.config.of_cell(1).nodes]),
+        suppress(StokerError),
+    ):
+        opened = await user.open("talker", id=ids[0], tenant="a")
+    assert opened is None
+
+
+@known("a session that drops events keeps a bounded number of message ids")
+@simulated(hosts=1)
+async def test_a_very_late_repeat_is_not_delivered_again(c, monkeypatch):
+    monkeypatch.setattr(history, "MESSAGE_IDS_KEPT", 1)
+    session = await c.user.open("mirror")
+    for id in "ab":
+        await session.send(1, id=id)
+        await session.next_event()
+    turns = (await session.drop_events()).turns
+    assert (await session.send(1, id="a")).turns == turns
+
+
+@known("a close does not wait for a replay that seems stuck, and then estimates the counts")
+@simulated(shards=1)
+async def test_a_close_during_a_stalled_replay_keeps_the_true_count(c, endless_replays):
+    session = await c.user.open("mirror")
+    await turn(session, 1)
+    endless_replays.append(True)
+    await crash_hosts(c)
+    assert (await session.close()).unread == 0
+
+
+@known("an agent's loop does not report what its tasks await, or when its function returns")
+def test_the_winner_of_a_race_is_on_the_path_when_the_loser_outlasts_the_return():
+    async def story(c):
+        await (session := await c.user.open("job", {"how": "winner returns"})).result()
+        return await session.timeline()
+
+    assert timelines.path(timelines.play(story)) == ["work"]
