@@ -6,7 +6,7 @@
 
 **Cause.** A slice was sent only when the engine was thought to owe less than one slice. Smaller prompts never let that happen, and nothing corrected the estimate meanwhile.
 
-**Fix.** A slice waits at most 30 s for that.
+**Fix.** A slice waits at most 10 s for that.
 
 **Cost.** The slice may delay other calls' tokens.
 

@@ -35,7 +35,7 @@ FEW = 2
 """With more cold jobs than this, one that went whole would make more steps late than it saved."""
 LATE_S, SETBACK_MAX_S = 1.0, 120.0
 """A step that has queued so long is likely to be late, and is set back by half its turn's time."""
-LULL_WAIT_S = 30.0
+LULL_WAIT_S = 10.0
 """A slice waits no longer for the engine to catch up, since smaller prompts may never let it."""
 REPLY_TOKENS = 200
 """A shorter reply counts for less in the time of a token, since more of its own is waiting."""

@@ -28,7 +28,7 @@ RETURN_S = 600.0
 """One is kept for this long after another session's short call, since its user may come back."""
 OVERRUN_S = 2 * SHORT_S
 """A call that has run this long no longer counts as short, whatever it was taken for."""
-STARVED_S = 60.0
+STARVED_S = 10.0
 """Calls that have waited this long go in order of arrival, whatever else waits. They have only one
 slot for that, for half of the time, so that a backlog cannot take the others' shares."""
 TENANTS_TRIED = 32
