@@ -33,8 +33,8 @@ EDITS = {
     "file-rollback": [
         (
             "workspace/directory.py",
-            "self._differing(set()) |",
-            "(set() if self._tree.stamps else self._differing(set())) |",
+            "self._differing() |",
+            "(set() if self._tree.stamps else self._differing()) |",
         )
     ],
     "files-under-way": [("host/shards/compaction.py", "self._files_under_way(suspects)", "set()")],
@@ -86,15 +86,16 @@ EDITS = {
     "lost-shells": [
         (
             "workspace/ready.py",
-            "self._lost_shell |= self._has_shell and",
-            "self._lost_shell |= False and",
+            "if self._has_shell and not is_there",
+            "if False",
         )
     ],
     "shell-refusals": [
         (
             "workspace/ready.py",
             "self._lost_shell = False\n",
-            "self._lost_shell = False; self._shell_changed &= self._has_shell\n",
+            "self._lost_shell = False; self._shell_changed &= self._has_shell; "
+            "self._held_back = ()\n",
         )
     ],
     "lost-cell": [
