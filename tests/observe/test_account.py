@@ -97,6 +97,7 @@ def test_a_cancelled_step_is_not_said_to_have_waited():
 
 def test_a_timeouts_timer_is_not_on_the_path():
     timer = span("0.0", 0, None, kind="sleep")
+    timer.name = "timeout"
     assert critical(account(timer, span("0.1", 1, None, instance="box-1"), now=5)) == ["0.1"]
     assert critical(account(timer, span("0.1", 1, 2, service_s=1))) == ["0.1"]
     assert critical(account(timer, now=5)) == ["0.0"]
