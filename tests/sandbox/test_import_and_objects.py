@@ -165,8 +165,12 @@ async def test_only_a_tool_may_draw_from_a_generator_that_the_import_seeded(at_i
         assert len({value(await rig.call("add"))[1] for _ in range(3)}) < 3
 
 
-async def test_randoms_own_generator_is_new_in_each_call_whatever_the_seed(tmp_path):
+async def test_a_seed_of_randoms_own_generator_is_not_thrown_away_in_silence(tmp_path):
     app = write_app(tmp_path, "import random; random.seed(0)", "return random.random()")
     async with sandboxes(app=app) as rig:
         rig.bind()
-        assert len(set(map(value, await series(rig, "Plain.add", 3)))) == 3
+        assert "the import seeded" in failure(await settled(rig, "Plain.add", {})).message
+        older = [step("Plain.add", target=on(0, object_id=name)) for name in "abc"]
+        for run in older:
+            run.work.rules = 4
+        assert len({value(await rig.start(run)) for run in older}) == 3

@@ -5,7 +5,9 @@ import os
 import platform
 import random
 import sqlite3
+import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections import defaultdict
@@ -182,6 +184,19 @@ def test_a_change_that_ends_with_a_cached_connection_is_refused(tmp_path, sql):
     with pytest.raises(BadRequest, match="the call changed it"):
         finish(lifecycle.snapshot(held))
     held.instance.db.close()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it needs GNU's stat")
+def test_a_path_that_the_call_got_from_mktemp_is_refused(tmp_path, monkeypatch):
+    if subprocess.check_output(["stat", "-c", "%W", tmp_path]).strip() == b"0":
+        pytest.skip("this file system does not record when a file was made")
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    held = finish((lifecycle := Lifecycle(Box)).open(None, dict))
+    held.instance.it = subprocess.check_output(["mktemp", "-dp", tmp_path], text=True).strip()
+    with pytest.raises(BadRequest, match="temporary"):
+        finish(lifecycle.snapshot(held))
+    time.sleep(0.02)
+    assert again(held.instance.it)  # It is older than this call, so it is not the call's own.
 
 
 class Fragile:

@@ -25,7 +25,7 @@ from stoker.protocol.outcomes import OK, Result, Retry, failed, manifest_in
 from stoker.protocol.steps import Discard
 from stoker.sandbox.jobs import LeasedRunner, Prepare, SandboxJob
 from stoker.sandbox.pool.blame import worker_lost
-from stoker.sandbox.pool.crew import TIGHT_IDLE_S
+from stoker.sandbox.pool.crew import TIGHT_IDLE_S, UNSAVED_IDLE_S
 from stoker.sandbox.pool.room import TIGHT_BYTES_MAX, TIGHT_SHARE, Headroom
 from stoker.workflow.tooling import result_of
 from stoker.workspace.directory import DurableDirectory, NoRoom, RunInThread
@@ -34,6 +34,8 @@ from stoker.workspace.folders import path_for
 T = TypeVar("T")
 
 ROOM_GAP_S, ROOM_GAP_MAX_S = 1.0, 60.0
+SAVE_GAP_MAX_S = 8.0
+"""The save of a failed call gives up after this gap, since the next call may be what frees room."""
 
 _threads = ThreadPoolExecutor(32, "stoker-files")
 
@@ -54,7 +56,8 @@ async def in_a_thread(work: Callable[..., T], /, *args: Any) -> T:
 class _Held:
     files: DurableDirectory
     eviction: Discard
-    used_s: float = 0.0
+    stays_until_s: float = 0.0
+    """It is not evicted before then."""
     job: SandboxJob | None = None
     copying: asyncio.Task[None] | None = None
     """Set while the job waits for its files to be put back or saved."""
@@ -99,6 +102,7 @@ class Directories:
         held.copying.cancel()
         held.job = held.copying = None
         job.intact |= job.prepare is Prepare.REUSE
+        _keep_for(held, UNSAVED_IDLE_S if job.keeps and job.intact else TIGHT_IDLE_S)
         asyncio.get_running_loop().call_soon(self._ended, job, worker_lost())
 
     def remove(self, object_id: str) -> None:
@@ -119,9 +123,9 @@ class Directories:
         """The idle objects that must go, since the disk or the memory is nearly full."""
         if not self._held or not (self._room.tight(0) or self._disk_is_tight()):
             return []
-        since_s = asyncio.get_running_loop().time() - TIGHT_IDLE_S
-        idle = [held for held in self._held.values() if not held.job and held.used_s < since_s]
-        idle.sort(key=lambda held: held.used_s)
+        now = asyncio.get_running_loop().time()
+        idle = [held for held in self._held.values() if not held.job and held.stays_until_s < now]
+        idle.sort(key=lambda held: held.stays_until_s)
         return [held.eviction for held in idle[: 1 + len(idle) // 10]]
 
     async def close(self) -> None:
@@ -185,6 +189,8 @@ class Directories:
             try:
                 await files.save(result, prefix, self._runner.programs(_object(job)))
             except NoRoom as lack:
+                if job.only_saves and gap_s > SAVE_GAP_MAX_S:
+                    return self._finish(held, job, failed("TooLarge", "the blob store has no room"))
                 await self._await_room(files, job, lack.least_bytes, gap_s)
                 gap_s = min(2 * gap_s, ROOM_GAP_MAX_S)
                 continue
@@ -204,7 +210,7 @@ class Directories:
         try:
             while True:
                 await asyncio.sleep(gap_s * self._ctx.rng.uniform(0.5, 1))
-                if await files.has_room(size):
+                if job.only_saves or await files.has_room(size):
                     return
         finally:
             del self._ctx.warnings[topic]
@@ -217,9 +223,13 @@ class Directories:
 
     def _finish(self, held: _Held, job: SandboxJob, result: Result) -> None:
         held.job = held.copying = None
-        held.used_s = asyncio.get_running_loop().time()
+        _keep_for(held, UNSAVED_IDLE_S if job.leaves_unsaved(result) else TIGHT_IDLE_S)
         result.timing.recompute_s += job.copied_s
         self._ended(job, result)
+
+
+def _keep_for(held: _Held, seconds: float) -> None:
+    held.stays_until_s = asyncio.get_running_loop().time() + seconds
 
 
 def _object(job: SandboxJob) -> str:

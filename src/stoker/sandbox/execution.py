@@ -20,6 +20,7 @@ from stoker.sandbox.jobs import Prepare
 from stoker.workflow import keeping
 from stoker.workflow.app import App
 from stoker.workflow.calls import LOOP_RULES, Parked
+from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.rules import current_rules, follow
 from stoker.workflow.showing import SINK, Throttled
 from stoker.workflow.tooling import Step, find_routine, result_of, run_as
@@ -67,6 +68,8 @@ async def execute(
         run_as(_step_of(run, invoke))
         if invoke.stream and shown:
             SINK.set(Throttled(shown, asyncio.get_running_loop().time))
+        elif target:
+            SINK.set(None)  # The object's context may have an earlier call's.
         returned = None if run.timeout_s is None else saving
         if target is None:
             return Result(
@@ -89,6 +92,10 @@ async def execute(
             timing.recompute_s = 0.0 if state is None else clock() - began_at
             prepared(target.object)
         instance = objects[target.object]
+        if returned and instance.instance is ABSENT:  # Loading `self` is no part of the timeout.
+            returned()
+            routine.lifecycle().load(instance)
+            prepared(target.object)
         value = await routine.call(invoke.args, instance, returned)
         holds = Holds(kept.warm_s) if kept else None
         return Result(

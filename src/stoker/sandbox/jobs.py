@@ -5,9 +5,9 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from stoker.protocol.outcomes import Result
+from stoker.protocol.outcomes import OK, Result
 from stoker.protocol.steps import Invoke, Run
-from stoker.workflow.keeping import Keeping
+from stoker.workflow.keeping import SAVE, Keeping
 from stoker.workflow.objects.leftovers import Programs
 
 
@@ -52,6 +52,16 @@ class SandboxJob(Struct, eq=False, gc=False):
     """It has ended, and its object lives on."""
     verdict: Result | Refusal | None = None
     """What the controller will hear. Once set, it stands, whatever the tool goes on to return."""
+
+    @property
+    def only_saves(self) -> bool:
+        return self.invoke.name.endswith(f".{SAVE}")
+
+    def leaves_unsaved(self, result: Result) -> bool:
+        """Whether, having ended with `result`, it leaves changes that a later call must save."""
+        if self.verdict is None and (result.status is OK or self.only_saves):
+            return False
+        return self.keeps and self.intact
 
 
 class JobRunner(Protocol):

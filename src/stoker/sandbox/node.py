@@ -14,7 +14,7 @@ from stoker.limits import LEASE_S
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
 from stoker.protocol.grace import Contact, Counted, Moment
-from stoker.protocol.outcomes import Result, Retry, failed
+from stoker.protocol.outcomes import OK, Result, Retry, failed
 from stoker.protocol.steps import Discard, Release, Run
 from stoker.sandbox.directories import Directories, in_a_thread
 from stoker.sandbox.grace import NEVER, Grace
@@ -161,6 +161,9 @@ class SandboxNode:
         (self._directories.ended if job.directory else self._report)(job, result)
 
     def _report(self, job: SandboxJob, result: Result) -> None:
+        if job.keeps and job.only_saves and job.verdict is None and result.status is not OK:
+            why, session = bytes(result.value).decode(), job.run.session
+            log.warning("a failed call of %s is undone, as it cannot be saved: %s", session, why)
         self.state.ended(job, result)
         self._flush_soon()
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from stoker.limits import LEASE_S
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, failed
+from stoker.protocol.outcomes import OK, Result, Retry, failed
 from stoker.protocol.steps import Discard, Invoke, Release, Run, Target
 from stoker.sandbox.jobs import ObjectRunner, Prepare, Refusal, SandboxJob
 
@@ -22,7 +22,10 @@ from stoker.sandbox.jobs import ObjectRunner, Prepare, Refusal, SandboxJob
 @dataclass(slots=True, eq=False)
 class _Object:
     order: float = -1
-    """The order of the latest call."""
+    """The order of the latest call, other than a save."""
+    save_order: float = -1
+    """That of the latest save, which may have gone before calls that were made earlier."""
+    saved_last: bool = False
     version: str = ""
     """The version of the copy in memory. Empty from the start of a call until it succeeds."""
     kept: SandboxJob | None = None
@@ -138,8 +141,10 @@ class SandboxState:
         if target := job.invoke.target:
             session = self._sessions[job.run.session]
             held = session.objects[target.object]
-            held.job, held.kept = None, job if job.keeps and job.intact else None
-            if job.verdict is result and result.status is OutcomeStatus.OK:
+            # What cannot be saved is undone, or it would fail every later call too.
+            refused = job.only_saves and job.verdict is result and result.status is not OK
+            held.job, held.kept = None, job if job.keeps and job.intact and not refused else None
+            if job.verdict is result and result.status is OK:
                 held.version = f"{self._incarnation}.{job.number}{result.state_version}"
                 result.state_version = held.version
             self._advance(session, target.object, held)
@@ -298,12 +303,18 @@ class SandboxState:
     def _admit(self, session: _Session, job: SandboxJob) -> None:
         target = _target(job)
         held = self._object(session, target.object)
-        if target.order < held.order:
+        latest = held.save_order if job.only_saves else held.order
+        was_followed = target.order == latest and job.only_saves != held.saved_last
+        if target.order < max(held.order, latest) or was_followed:
             return self.settle(job, _superseded())
         for earlier in (held.job, held.next):
             if earlier:
                 self.settle(earlier, _superseded())
-        held.order, held.next = target.order, job
+        if job.only_saves:
+            held.save_order = target.order
+        else:
+            held.order = target.order
+        held.saved_last, held.next = job.only_saves, job
         self._advance(session, target.object, held)
 
     def _kill_fence(self, session: _Session, fence: int, instance: str) -> None:
@@ -384,7 +395,7 @@ def _target(job: SandboxJob) -> Target:
 def _goes_on_from(kept: SandboxJob, target: Target) -> bool:
     """A call that runs again for no fault of its own must not find what it did the first time."""
     has_failed = isinstance(kept.verdict, Result) and kept.verdict.retry is Retry.COUNTED
-    is_next = target.order > _target(kept).order or has_failed
+    is_next = target.order > _target(kept).order or has_failed or kept.only_saves
     return is_next and target.state_version == _target(kept).state_version
 
 

@@ -88,6 +88,8 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     """For a question: the JSON Schema of its answer."""
     lent: tuple[str, int] | None = None
     """Once its object has been passed to a child: the object's maker, and its number there."""
+    keeps: bool = False
+    """Its object keeps what a failed call did, so a retry or a save follows a failure."""
 
 
 class RunStart(NamedTuple):

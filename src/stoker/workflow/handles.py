@@ -6,8 +6,10 @@ import asyncio
 import inspect
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from functools import update_wrapper
 from typing import Any, Generic, Literal, NamedTuple, NoReturn, TypeVar
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -23,6 +25,7 @@ from stoker.workflow.keeping import SAVE
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun, current
+from stoker.workflow.rules import EXACT_RULES
 
 R = TypeVar("R")
 
@@ -65,9 +68,10 @@ class Limits(NamedTuple):
 
 
 class _Invocation(Work):
-    __slots__ = ("hole_count", "signature", "target")
+    __slots__ = ("hole_count", "owes_a_save", "signature", "target")
     signature: Signature
     target: StatefulObject
+    owes_a_save: bool
     hole_count: int
     """How many of its futures are among its arguments."""
 
@@ -94,6 +98,22 @@ class _Invocation(Work):
         if (target := self.call.object) is not None:
             target.state, target.state_version = entry.state, entry.state_version
         return outcome
+
+    def abandon(self, entry: Entry | None) -> None:
+        if self.owes_a_save:
+            self.save()
+
+    def save(self, _: object = None) -> None:
+        """If it has run and not succeeded, its save goes before the calls that are queued. One of
+        those might have to be undone, and would take this call's work with it."""
+        target, run = self.target, self.target._run
+        if not self.owes_a_save or self.settled or not 0 <= self.started < run.pending.fed:
+            return
+        self.owes_a_save = False
+        if (target._is_lent or run.ending.status is None) and not run.pending.frozen:
+            with suppress(TooLarge):  # Then the next call that succeeds saves it.
+                target._start_save()
+                target._call_queue.insert(1, target._call_queue.pop())
 
     def cancellable(self) -> bool:
         """An object that was lent outlives this agent, and so must what its calls have left."""
@@ -159,7 +179,7 @@ class _Handle(Generic[R]):
         call = Call(-1, self._kind, signature.name, data, 0, 0.0, (), limits[0], limits[1])
         call.length = limits[2]
         work = _Invocation(call, holes, None)
-        work.signature, work.hole_count = signature, len(holes)
+        work.signature, work.hole_count, work.owes_a_save = signature, len(holes), False
         if target is not None:
             if target._run is not run:
                 raise BadRequest(f"{signature.name} was called on another agent's object")
@@ -171,8 +191,11 @@ class _Handle(Generic[R]):
             work.target = target
             if target._built is not None:
                 holes.append(target._built)
+            call.keeps = SAVE in target._methods
             if target._methods.get(SAVE, self) is not self:
-                (future := run.pending.submit(work)).add_done_callback(target._save_if_failed)
+                work.owes_a_save = run.rules >= EXACT_RULES
+                save = work.save if work.owes_a_save else target._save_if_failed
+                (future := run.pending.submit(work)).add_done_callback(save)
                 return future
         return run.pending.submit(work)
 
@@ -239,7 +262,15 @@ class StatefulObject(Owned):
     """What an agent holds in place of an object that lives on a sandbox."""
 
     __slots__ = (
-        "_built", "_call_queue", "_id", "_is_lent", "_methods", "_name", "_run", "_state",
+        "__weakref__",
+        "_built",
+        "_call_queue",
+        "_id",
+        "_is_lent",
+        "_methods",
+        "_name",
+        "_run",
+        "_state",
         "_unread",
     )  # fmt: skip
 
@@ -278,14 +309,21 @@ class StatefulObject(Owned):
         if (call.cancelled() or call._exception) and (
             self._is_lent or self._run.ending.status is None
         ):
-            saved = self._methods[SAVE]._start((), {}, Limits(), self)
-            saved.add_done_callback(lambda done: done.cancelled() or done.exception())
+            self._start_save()
+
+    def _start_save(self) -> None:
+        saved = self._methods[SAVE]._start((), {}, Limits(), self)
+        saved.add_done_callback(lambda done: done.cancelled() or done.exception())
 
     def _as_argument(self) -> NoReturn:
         raise TypeError(
             f"a {self._name} is stateful and belongs to the agent that made it, so it cannot be "
             f"returned, or passed to anything but an agent's parameter annotated `{self._name}`"
         )
+
+
+_BORROWED: WeakValueDictionary[tuple[int, str, int], StatefulObject] = WeakValueDictionary()
+"""The handles of lent objects, by the `id` of the borrower's run and the object's own id."""
 
 
 class _ObjectParameter(NamedTuple):
@@ -308,9 +346,11 @@ class _ObjectParameter(NamedTuple):
     def read_argument(self, data: msgspec.Raw, what: str, checked: bool) -> StatefulObject:
         if not checked:
             raise BadRequest(f"{what} is a stateful object, which only another agent can give")
-        id, init_args = msgspec.json.decode(data, type=tuple[tuple[str, int], str])
+        lent, init_args = msgspec.json.decode(data, type=tuple[tuple[str, int], str])
         held = StatefulObject(current(what), self.name, self.methods, init_args.encode(), [])
-        held._id, held._is_lent = id, True
+        held._id, held._is_lent = lent, True
+        if held._run.rules >= EXACT_RULES:  # An object that is given twice still has one queue.
+            return _BORROWED.setdefault((id(held._run), *lent), held)
         return held
 
 

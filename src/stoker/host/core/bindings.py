@@ -8,6 +8,7 @@ from operator import attrgetter
 from typing import Literal
 
 from stoker.config import SANDBOX_POOL
+from stoker.host.core import unsaved
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.effects import Outbox, SendToNode
 from stoker.host.core.proposals import Proposals
@@ -39,6 +40,8 @@ class Bindings:
 
     def discard(self, session: SessionState, objects: list[str]) -> None:
         """Their agent's end must have committed, since this cannot be undone."""
+        for name in objects:
+            session.lease.unsaved.pop(name, None)
         binding = session.history.binding
         if binding is not None and (server := self._state.fleet.servers.get(binding.instance)):
             message = Discard(binding.instance, binding.session, objects)
@@ -99,7 +102,8 @@ class Bindings:
         binding = history.binding
         if lease.changing or history.revoked or not session.shard.owned:
             return
-        if session.shard.leaving:
+        leaving, now = session.shard.leaving, self._state.now
+        if leaving and not (binding and unsaved.holds_its_sandbox(session, now, is_wanted=True)):
             self._state.leases_stuck[session] = None
             if binding is not None:
                 self._propose(session, binding, "revoked")
@@ -111,8 +115,14 @@ class Bindings:
         if not server or server.lost or server.node.member.incarnation != binding.incarnation:
             self._revoke(session, binding)
             return
-        if lease.releasing or server.draining:
+        if lease.releasing or server.draining or leaving:
             self._state.leases_stuck[session] = None
+            if unsaved.holds_its_sandbox(session, now, is_wanted=server.draining or leaving):
+                holds_back = leaving or self._holds_back(lease)
+                for step in list(lease.waiting):
+                    if unsaved.would_save(step) or not holds_back:
+                        self._dispatch.send(step, binding.instance)
+                return
             if self._holds_back(lease):
                 self._ask_release(session, binding, server.node.member.address)
                 return
@@ -176,3 +186,4 @@ class Bindings:
         self._proposals.propose(session, Rebound(binding, change))
         for step in list(session.lease.running):
             self._dispatch.recall(step)
+        session.lease.unsaved.clear()

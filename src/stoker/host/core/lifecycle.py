@@ -1,5 +1,6 @@
 """A step's life, in one table. Only `move` changes a phase, and it keeps the indexes by phase."""
 
+from stoker.host.core import unsaved
 from stoker.host.core.state import (
     BACKOFF,
     HELD,
@@ -63,6 +64,8 @@ def move(state: HostState, step: StepState, phase: StepPhase) -> None:
 
 def _index_by_lease(state: HostState, step: StepState, old: StepPhase, phase: StepPhase) -> None:
     lease = step.session.lease
+    if step.future.call.keeps and old is not SETTLED:
+        unsaved.note_end(step, old is SENT, phase is SETTLED, state.now)
     if old is SENT:
         del lease.running[step]
     elif old is UNBOUND:

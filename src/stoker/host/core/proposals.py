@@ -20,6 +20,7 @@ from stoker.host.core.state import (
     SessionState,
     StepState,
 )
+from stoker.host.core.unsaved import note_saved
 from stoker.host.storage.history import weight
 from stoker.host.storage.log import logged_size
 from stoker.host.storage.records import Delivered, EventEmitted, QuestionAnswered, Rebound, Record
@@ -168,6 +169,8 @@ class Proposals:
             limit = f"{SESSION_BLOBS_MAX} blobs (SESSION_BLOBS_MAX)"
             result = failed("TooLarge", f"a session's directories may take {limit}")
         step.result = result
+        if future.call.keeps and result.status is OutcomeStatus.OK:
+            note_saved(step)
         entry = _entry(future, result.status, result.value, session.wall(state.now, state.wall))
         entry.timing, entry.finish_reason = result.timing, result.finish_reason
         entry.state, entry.state_version = result.state, result.state_version

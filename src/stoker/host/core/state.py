@@ -194,6 +194,8 @@ class BindingState:
     """How often that has failed, because other calls ran on."""
     stragglers: set[StepState] = field(default_factory=set)
     """Those calls. Nothing is held back again until they have ended."""
+    unsaved: dict[str, tuple[object, float]] = field(default_factory=dict)
+    """For each object that holds what a failed attempt did: that attempt, and when it ended."""
     timer: Timer[Timed] | None = None
 
 

@@ -24,6 +24,8 @@ KEPT_IDLE_S = 600.0
 """How long a worker is kept after a stateless call that left something running in it."""
 TIGHT_IDLE_S = 10.0
 """When room is tight, kept workers that have been idle this long go, a tenth at a time."""
+UNSAVED_IDLE_S = 600.0
+"""But an object with unsaved state stays this long, since its save may be waiting for a slot."""
 
 Handed = Iterable[tuple[SandboxJob, ToolWorker]]
 """Waiting jobs that can now begin."""
@@ -107,7 +109,8 @@ class Crew(ABC):
             over = max(over, self._kept_since(now - KEPT_IDLE_S))
         if over <= 0:
             return spares
-        return spares + sorted(self._kept, key=lambda worker: not worker.quiet)[:over]
+        free = (it for it in self._kept if not it.unsaved or now - it.idle_since > UNSAVED_IDLE_S)
+        return spares + sorted(free, key=lambda worker: not worker.quiet)[:over]
 
     def _kept_since(self, then: float) -> int:
         return sum(worker.idle_since < then for worker in self._kept)

@@ -57,6 +57,8 @@ class ToolWorker:
         """Until it is ready, when it was asked for."""
         self.quiet = True
         """Its calls have left nothing that can run by itself."""
+        self.unsaved = False
+        """Its object holds what a failed call did, and that has yet to be saved."""
         self.tenant = ""
         """Whose calls it has run, if any. What they put in its globals is still there."""
         self.session = ""

@@ -158,6 +158,8 @@ class ToolWorkerPool:
         shares = traits.shared and not self._suspects.sets_apart(job)
         crew = (self._shared if shares else self._solo)[target is not None]
         tenant = EVERYONE if shares and traits.across_tenants else job.invoke.tenant
+        if shares and target and not traits.rebuilt:
+            tenant += "/live"  # These may change globals, which would end a plain class's worker.
         if worker := crew.take(job, tenant):
             self._hand(job, worker)
         if not worker or len(worker.jobs) == 1:
@@ -175,14 +177,21 @@ class ToolWorkerPool:
             queues = (self._early, self._after_death, *(crew.waiting for crew in self._crews))
             if any(queue.pop(job.number, None) for queue in queues):
                 self._soon(self._events.ended, job, worker_lost())
+        elif job.number in worker.results:
+            pass  # It has ended, and what it has left is being stopped.
         elif job.keeps and target:
             worker.send(StopCall(job.number, target.object, keeps=True))
             self._insist(worker, partial(self._interrupt, worker, job), caller_of(job))
         elif self._traits(job).isolated:
             self._dismiss(worker)
-        elif job.number not in worker.results:
-            worker.send(StopCall(job.number, target.object if target else None))
-            self._insist(worker, lambda: job.number in worker.jobs, caller_of(job))
+        else:
+            self._ask_to_stop(worker, job)
+
+    def _ask_to_stop(self, worker: ToolWorker, job: SandboxJob) -> None:
+        """Its object, if it has one, ends with it."""
+        target = job.invoke.target
+        worker.send(StopCall(job.number, target.object if target else None))
+        self._insist(worker, lambda: job.number in worker.jobs, caller_of(job))
 
     def _interrupt(self, worker: ToolWorker, job: SandboxJob) -> bool:
         """False if it has ended."""
@@ -350,6 +359,10 @@ class ToolWorkerPool:
                 log.warning("%s", line)
             worker.results[job.number] = ended.result
             return self._dismiss(worker)  # Nothing but the snapshot outlives the call.
+        if worker.stateful and ended.result.status is not OutcomeStatus.OK and not ended.intact:
+            worker.results[job.number] = ended.result  # It is reported once it has been undone.
+            self._events.saving(job, None)
+            return self._ask_to_stop(worker, job)
         if ended.left and not worker.stateful:
             if (
                 ended.result.status is not OutcomeStatus.OK
@@ -370,6 +383,7 @@ class ToolWorkerPool:
     def _finish(self, worker: ToolWorker, job: SandboxJob, result: Result) -> None:
         """The worker lives on."""
         del worker.jobs[job.number], self._placed[job.number]
+        worker.unsaved = job.leaves_unsaved(result)
         if worker.stateful and worker.tenant != EVERYONE:
             self._keep_snapshot(job, result)
         if not worker.jobs:
@@ -387,7 +401,7 @@ class ToolWorkerPool:
         if lacking := [version for version in self._routines if version not in catalog.routines]:
             self._spawner.cannot_start(f"the app has lost version {lacking[0]}: restart this node")
             return self._dismiss(worker)
-        if catalog.one_tenant and len(self._ctx.cluster.tenants) > 1:
+        if catalog.one_tenant and len(self._ctx.tenants) > 1:
             self._spawner.cannot_start(catalog.one_tenant)
             return self._dismiss(worker)
         crew = self._crew_of[worker]

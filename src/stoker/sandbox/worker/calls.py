@@ -7,12 +7,11 @@ import mmap
 import os
 import signal
 import socket
-import sys
 import tempfile
 import threading
 from collections.abc import Coroutine
 from contextlib import suppress
-from contextvars import copy_context
+from contextvars import Context, copy_context
 from functools import partial
 from math import inf
 from typing import Any, NamedTuple, NoReturn
@@ -41,15 +40,20 @@ from stoker.sandbox.pipe import (
     Unstoppable,
 )
 from stoker.sandbox.worker import children, quiet, scopes, sigterm
+from stoker.sandbox.worker.attempts import ATTEMPT
 from stoker.sandbox.worker.catalog import Import, catalog
 from stoker.sandbox.worker.cycles import CycleCollector
+from stoker.sandbox.worker.files import flush_files, flush_streams
 from stoker.sandbox.worker.offloop import OffLoop
 from stoker.sandbox.worker.pace import PacedLoop
 from stoker.sandbox.worker.scopes import UNOWNED, Scope, ScopedCoroutine
 from stoker.sandbox.worker.settings import SharedSettings
 from stoker.workflow.app import App
 from stoker.workflow.objects.commons import share_process
+from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.objects.lifecycle import advice, claim_process
+from stoker.workflow.rules import EXACT_RULES
+from stoker.workflow.tooling import find_routine
 
 TIDY_S = 0.1
 """How long a worker that is about to be killed lets an object's tasks clean up."""
@@ -76,11 +80,13 @@ class _CallServer:
         self._slot = link.slot or memoryview(bytearray(SLOT_BYTES)).cast("Q")
         self._only = None if link.slot else Scope(1)
         self._baseline = quiet.Baseline()
-        self._keeps = False
-        self._of_body: quiet.NewPrograms | None = None
+        self._keeps: str | None = None
+        """If the object outlives its failures: the package of its class."""
+        self._of_body: quiet.NewWork | None = None
         """Set once an object that outlives its failures is ready for a call."""
         self._objects: dict[str, Any] = {}
         self._of_objects: dict[str, Scope] = {}
+        self._contexts: dict[str, Context] = {}
         self._of_calls: dict[int, Scope] = {}
         self._lingering: tuple[dict[int, Scope], dict[int, Scope]] = ({}, {})
         self._failures: list[tuple[CallEnded, Scope]] = []
@@ -122,17 +128,27 @@ class _CallServer:
             scope = self._of_objects[work.target.object] = self._only or Scope(number)
         else:
             scope = kept
-        scope.number, self._keeps = number, begin.keeps
+        scope.number = number
+        context = self._context_for(work, scope)
         if begin.keeps:
+            cls = find_routine(self._app, work.name, work.version).cls
+            self._keeps = cls.__module__.partition(".")[0]
             self._off_loop.allow_interrupts()
-            self._of_body = self._of_body and quiet.NewPrograms(scope)
+            self._of_body = self._of_body and context.run(quiet.NewWork, scope, self._keeps)
         if begin.temporary:
             os.environ["TMPDIR"] = tempfile.tempdir = begin.temporary
         self._loop.calls += 1
-        context = copy_context()
-        context.run(scopes.CURRENT.set, scope)
         call: ScopedCoroutine[None] = ScopedCoroutine(self._call(begin, scope), self._slot, number)
         scope.task = asyncio.Task(call, loop=self._loop, name="call", context=context)
+
+    def _context_for(self, work: Invoke, scope: Scope) -> Context:
+        """An object that keeps its process keeps its context variables too."""
+        if work.target is None:
+            return scopes.new_context(scope)
+        held = self._objects.get(name := work.target.object)
+        if held is None or held.instance is ABSENT or 0 < work.rules < EXACT_RULES:
+            self._contexts[name] = scopes.new_context(scope)
+        return self._contexts[name]
 
     async def _call(self, begin: BeginCall, scope: Scope) -> None:
         began_at, left = self._loop.time(), ""
@@ -158,7 +174,7 @@ class _CallServer:
             scope.cancellable = False
             if self._of_body and result.status is not OK and os.getpid() == self._pid:
                 with suppress(asyncio.CancelledError):  # The tool may have cancelled its own task.
-                    await self._of_body.kill()
+                    await self._end_failed(self._of_body)
             if self._only:
                 left = await self._leftovers(scope)
                 if not (left or self._of_objects) and (setting := self._settings.changed()):
@@ -173,13 +189,14 @@ class _CallServer:
             elif scope.work or scope.spawned:
                 left = "something"
         scope.untimed = False
+        flush_files()
         self._finish(begin.number, scope)
         if scope.stopping:
             return
         ended = CallEnded(begin.number, result, left)
         if self._only and self._of_objects:
             ended.advice, ended.intact = tuple(advice()), self._of_body is not None
-            _flush_streams()
+            flush_streams()  # The worker may be killed as soon as its node has the result.
         if scope.raised:
             if not self._failures:
                 self._start_background(self._report_failures())
@@ -191,6 +208,15 @@ class _CallServer:
             self.pipe.send(ended)
             if self._only:
                 self.pipe.flush()  # No other result can join it, so it waits for no further turn.
+
+    async def _end_failed(self, started: quiet.NewWork) -> None:
+        """The call is undone if what it has started does not end in time."""
+        ATTEMPT.set(None)  # Killing takes a thread, which is not the call's.
+        try:
+            async with asyncio.timeout(GRACE_S):
+                await started.end()
+        except TimeoutError:
+            self._of_body = None
 
     async def _report_failures(self) -> None:
         """The node stops a call that has left something, as if it had timed out. Calls that fail
@@ -204,7 +230,7 @@ class _CallServer:
 
     def _prepared(self, object_id: str) -> None:
         if self._keeps:
-            self._of_body = quiet.NewPrograms(self._of_objects[object_id])
+            self._of_body = quiet.NewWork(self._of_objects[object_id], self._keeps)
         self._start_timeout(self._of_objects[object_id].number)
 
     def _show(self, number: int, text: str) -> None:
@@ -270,10 +296,10 @@ class _CallServer:
         else:
             self._start_ending(scope, number, stop.object)
 
-    async def _end_body(self, scope: Scope, number: int, programs: quiet.NewPrograms) -> None:
+    async def _end_body(self, scope: Scope, number: int, started: quiet.NewWork) -> None:
         if scope.task:
             await asyncio.wait([scope.task])
-        await programs.kill()
+        await started.end()
         scope.stopping = False
         self.pipe.send(Stopped(number, intact=True))
 
@@ -308,6 +334,7 @@ class _CallServer:
         if object_id is not None:
             self._of_objects.pop(object_id, None)
             self._objects.pop(object_id, None)
+            self._contexts.pop(object_id, None)
             if self._only:
                 gc.collect()  # Its finalizers may have files to delete.
         if grace := self._graces.pop((number, object_id), None):
@@ -317,13 +344,6 @@ class _CallServer:
 
 def _is_stateless(begin: BeginCall) -> bool:
     return isinstance(begin.run.work, Invoke) and begin.run.work.target is None
-
-
-def _flush_streams() -> None:
-    """The worker may be killed as soon as its node has the result."""
-    for stream in sys.stdout, sys.stderr:
-        with suppress(Exception):  # The app may have closed or replaced it.
-            stream.flush()
 
 
 def _die() -> NoReturn:

@@ -9,7 +9,17 @@ from functools import partial, wraps
 from typing import Any
 from weakref import WeakValueDictionary
 
-from stoker.workflow.objects.generators import copied, has_a_seed, state_of
+from stoker.workflow.objects.generators import (
+    copied,
+    from_the_system,
+    given_a_seed,
+    has_a_seed,
+    state_of,
+)
+
+_TORCH_ENTROPY_LEAST = 1 << 32
+"""PyTorch picks a larger seed for itself than people give it."""
+_urandom = os.urandom
 
 
 class RandomGenerators:
@@ -30,12 +40,30 @@ class RandomGenerators:
                 (self._unseeded if a is None else self._seeded)[id(generator)] = generator
 
         random.Random.seed = noted  # type: ignore[method-assign, assignment]
+        self._is_importing = True
+
+        @wraps(_urandom)
+        def urandom(size: int) -> bytes:
+            drawn = _urandom(size)
+            if self._is_importing:
+                from_the_system.append(drawn)
+            return drawn
+
+        os.urandom = vars(random)["_urandom"] = urandom
 
     def find(self) -> None:
-        """Find them in the forker, before its heap is frozen. Python renews `random`'s own."""
+        """Find them in the forker, before its heap is frozen."""
+        os.urandom = vars(random)["_urandom"] = _urandom
+        self._is_importing = False
         random.Random.seed = self._seed  # type: ignore[method-assign]
         self._renewals = [generator.seed for generator in self._unseeded.values()]
         copied[:] = [partial(random.Random.getstate, each) for each in self._seeded.values()]
+        if given_a_seed.get("random"):  # Python gives this one a new seed in every fork.
+            self._renewals.append(partial(vars(random)["_inst"].setstate, random.getstate()))
+            copied.append(random.getstate)
+        torchs = getattr(sys.modules.get("torch"), "default_generator", None)
+        if torchs is not None and torchs.initial_seed() >= _TORCH_ENTROPY_LEAST:
+            self._renewals.append(torchs.seed)
         if numpy := sys.modules.get("numpy.random"):
             for each in gc.get_objects():
                 if issubclass(type(each), getattr(numpy, "BitGenerator", ())):

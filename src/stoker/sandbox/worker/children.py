@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import inspect
 import os
+import shlex
 import signal
 import subprocess
 import threading
@@ -28,6 +29,7 @@ from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES, KillSwitch
 from stoker.sandbox.killing.lease import WorkerLease
 from stoker.sandbox.killing.trees import children_of, kill_tree, may_have_children, only_child_test
 from stoker.sandbox.worker import launcher
+from stoker.sandbox.worker.attempts import current_attempt
 
 _MARK = "STOKER_CALL"
 _LOOKS_MAX, _LOOK_GAP_S = 25, 0.01
@@ -50,6 +52,7 @@ _searcher = ThreadPoolExecutor(4, "stoker-killer")
 class Subprocess(NamedTuple):
     process: "subprocess.Popen[Any]"
     kill_switches: list[KillSwitch]
+    mark: int
 
 
 def spawn(
@@ -69,7 +72,7 @@ def spawn(
     _started()
     if chosen:
         return None
-    child = Subprocess(process, [KillSwitch(group) for group in (*groups, process.pid)])
+    child = Subprocess(process, [KillSwitch(group) for group in (*groups, process.pid)], call)
     _with_kill_switch.update(
         {kill_switch.group: kill_switch for kill_switch in child.kill_switches}
     )
@@ -108,7 +111,7 @@ async def kill_all(call: int, children: list[Subprocess]) -> None:
 def _kill_all(call: int, children: list[Subprocess]) -> None:
     kill_switches: list[KillSwitch] = []
     while children:
-        process, its_kill_switches = children.pop()
+        process, its_kill_switches, _ = children.pop()
         kill_switches += its_kill_switches
         if process.returncode is None:
             kill_tree(process.pid)
@@ -192,6 +195,10 @@ def watch() -> None:
     @wraps(system)
     def patrolled(command: Any) -> int:
         _started()
+        if attempt := current_attempt():
+            # A subshell shows only the environment that its shell was started with.
+            script = shlex.quote(os.fsdecode(command))
+            command = f"{_MARK}={attempt.mark} exec /bin/sh -c {script} sh"
         return system(command)
 
     os.system = patrolled

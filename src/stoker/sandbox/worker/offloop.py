@@ -17,6 +17,7 @@ from typing import Any, NoReturn
 from stoker.sandbox.pipe import INTERRUPT
 from stoker.workflow.app import App
 from stoker.workflow.objects.lifecycle import run_plain_code_with
+from stoker.workflow.rules import EXACT_RULES, current_rules
 
 
 class OffLoop:
@@ -59,15 +60,21 @@ class OffLoop:
 
     async def _call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         outcome = self._loop.create_future()
-        self._waiting.append((partial(copy_context().run, function, *args, **kwargs), outcome))
+        context = copy_context()
+        self._waiting.append((partial(context.run, function, *args, **kwargs), outcome))
         self._loop.stop()
         value, error = await outcome
+        if current_rules() >= EXACT_RULES:
+            for variable, held in context.items():  # As if the task had called it directly.
+                variable.set(held)
         if error is not None:
             raise error
         return await value if inspect.isawaitable(value) else value
 
     def _settle(self, call: Callable[[], Any], outcome: asyncio.Future[Any]) -> None:
         """Its variables end with it. The call holds its object, whose finalizers have to run."""
+        if outcome.cancelled():  # The call was stopped in the loop's last turn.
+            return
         try:
             try:
                 self._interruptible = True

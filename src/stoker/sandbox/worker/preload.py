@@ -16,8 +16,10 @@ from typing import Any, NoReturn, Protocol
 from stoker.errors import ConfigError
 from stoker.net.pipe import decoder_of
 from stoker.sandbox.pipe import ToWorker
+from stoker.sandbox.worker import files
 from stoker.sandbox.worker.hazards import Hazards
 from stoker.workflow.app import App
+from stoker.workflow.objects.settings import count_seeds
 
 START, END = "start", "end"
 """Places to fork. Any other names an import statement."""
@@ -34,13 +36,26 @@ class AppForker(Protocol):
 
 class Preloader:
     def __init__(self, place: str, forker: AppForker) -> None:
-        self._place, self._forker, self._fork = place, forker, forker.fork
+        self._place, self._forker = place, forker
         self._forked = False
         self._last_safe = START
         self._look_at = 0.0
 
     def load(self, load_app: Callable[[], App]) -> App | ConfigError:
         """Returns in each worker."""
+        files.share_rotating_logs()
+        app = self._load_and_fork(load_app)
+        if self._place != END:
+            files.find_files()
+        return app
+
+    def _fork(self) -> None:
+        files.find_files()
+        files.flush_files()
+        files.flush_streams()
+        self._forker.fork()
+
+    def _load_and_fork(self, load_app: Callable[[], App]) -> App | ConfigError:
         if self._place == START:
             self._fork()
             return _load(load_app)
@@ -58,6 +73,7 @@ class Preloader:
     def _imported(self, statement: str) -> None:
         if self._forked:
             return
+        count_seeds(())  # Before the importer can take a library's `seed` by its name.
         if statement == self._place:
             self._insist_on_safety()
             self._forked = True

@@ -15,8 +15,10 @@ import psutil
 
 from stoker.sandbox.killing.trees import children_of, kill_tree
 from stoker.sandbox.worker import children
+from stoker.sandbox.worker.attempts import ATTEMPT, OF_THREADS, Attempt
 from stoker.sandbox.worker.scopes import CURRENT, UNOWNED, Scope
 from stoker.workflow.objects.kinds import is_installed
+from stoker.workflow.objects.leftovers import own_name, task_name, threads
 
 _POLL_S, _POLL_MAX_S = 0.005, 0.1
 _WAITERS = ("waitpid-", "asyncio-waitpid-")
@@ -57,20 +59,55 @@ async def cancel(scope: Scope) -> None:
     await asyncio.gather(*tasks, return_exceptions=True)
 
 
-class NewPrograms:
-    """The programs that a worker's only object starts from now on, with their descendants."""
+class NewWork:
+    """What a worker's only object starts in this context from now on."""
 
-    def __init__(self, scope: Scope) -> None:
-        scope.mark += 1
-        self._mark, self._scope = scope.mark, scope
-        self._older, self._older_pids = scope.children[:], set(children_of(os.getpid()))
+    def __init__(self, scope: Scope, package: str) -> None:
+        """`package` is that of the object's class."""
+        self._attempt, self._scope, self._package = Attempt(), scope, package
+        self._older_pids = set(children_of(os.getpid()))
+        ATTEMPT.set(self._attempt)
 
-    async def kill(self) -> None:
+    async def end(self) -> None:
+        """Returns only when none of it is left. A library's own tasks and threads are spared, since
+        they may serve a connection that the object still holds."""
+        attempt, package = self._attempt, self._package
+        while True:
+            work = [each for each in list(self._scope.work) if self._must_end(each)]
+            for each in work:
+                if not (isinstance(each, asyncio.Task) and each.cancelling()):
+                    each.cancel()
+            timers: list[Any] = _timers(self._scope)
+            for timer in timers:
+                if timer._context.get(ATTEMPT) is attempt and own_name(timer._callback, package):
+                    timer.cancel()
+            running = [each for each in threads(package) if OF_THREADS.get(each) is attempt]
+            for thread in running:
+                if isinstance(thread, threading.Timer):
+                    thread.cancel()
+            await self._kill_programs()
+            if not (work or running):
+                return
+            await asyncio.sleep(_POLL_S)
+
+    def _must_end(self, work: Any) -> bool:
+        if work not in self._attempt.work or work.done():
+            return False
+        if not isinstance(work, asyncio.Task):
+            return True
+        coroutine = getattr(work.get_coro(), "_inner", work.get_coro())
+        while coroutine and not task_name(coroutine, self._package):
+            coroutine = getattr(coroutine, "cr_await", None)  # As from `wait_for` to the app's.
+        return bool(coroutine) or _is_only_gathered(work, self._scope)
+
+    async def _kill_programs(self) -> None:
+        mark, scope, marks = self._attempt.mark, self._scope, children.living()
         for pid in set(children_of(os.getpid())) - self._older_pids:
-            kill_tree(pid)
-        new = [child for child in self._scope.children if child not in self._older]
-        self._scope.children = [child for child in self._scope.children if child not in new]
-        await children.kill_all(self._mark, new)
+            if marks.get(pid) in (None, str(mark)):  # A fork has no mark.
+                kill_tree(pid)
+        new = [child for child in scope.children if child.mark == mark]
+        scope.children = [child for child in scope.children if child.mark != mark]
+        await children.kill_all(mark, new)
 
 
 async def cancel_orphans(scope: Scope, within_s: float) -> None:

@@ -3,13 +3,14 @@
 import _thread
 import asyncio
 import concurrent.futures.thread
+import decimal
 import os
 import subprocess
 import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
-from contextvars import Context, ContextVar
+from contextvars import Context, ContextVar, copy_context
 from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakSet, ref
@@ -18,6 +19,7 @@ from msgspec import Struct
 
 from stoker.sandbox.pipe import IN_THREADS, PROGRESS, RUNNING
 from stoker.sandbox.relay import CoroutineProxy
+from stoker.sandbox.worker.attempts import ATTEMPT, OF_THREADS, Attempt, current_attempt
 from stoker.sandbox.worker.children import Subprocess, on_start, prune, spawn
 
 THREADS_MAX = 256
@@ -60,6 +62,8 @@ class Scope(Struct, eq=False):
     def track(self, work: asyncio.Future[Any] | Future[Any], function: object = None) -> None:
         self.work[work] = function
         work.add_done_callback(self.work.pop)
+        if attempt := current_attempt():
+            attempt.work.add(work)
 
     def note_timer(self, timer: asyncio.TimerHandle, sleeper: asyncio.Task[Any] | None) -> None:
         """A sleep ends with its task. That is new to us if it was made as `Task(...)`."""
@@ -74,6 +78,15 @@ class Scope(Struct, eq=False):
 CURRENT: ContextVar[Scope | None] = ContextVar("stoker.scope", default=None)
 UNOWNED = Scope(0)
 """What was started by no known call, and the processes that finished stateless calls left."""
+
+
+def new_context(scope: Scope | None) -> Context:
+    """A copy of the current context. The decimal context can be changed in place, so that is
+    copied too."""
+    context = copy_context()
+    context.run(CURRENT.set, scope)
+    context.run(decimal.setcontext, decimal.getcontext().copy())
+    return context
 
 
 class ScopedCoroutine(CoroutineProxy[T]):
@@ -128,20 +141,19 @@ def _watch_threads(slot: memoryview) -> None:
     submit_to_process = ProcessPoolExecutor.submit
     pooled = WeakSet[Future[Any]]()
 
-    def run(scope: Scope | None, work: Callable[[], T]) -> T:
-        token = CURRENT.set(scope)
+    def run(scope: Scope | None, attempt: Attempt | None, work: Callable[[], T]) -> T:
+        (context := new_context(scope)).run(ATTEMPT.set, attempt)
         with counting:
             slot[IN_THREADS] += 1
         try:
-            return work()
+            return context.run(work)
         finally:
-            CURRENT.reset(token)
             with counting:
                 slot[IN_THREADS] -= 1
 
     def tracked(pool: ThreadPoolExecutor, function: Any, /, *args: Any, **kwargs: Any) -> Any:
-        scope = CURRENT.get()
-        return track(submit(pool, run, scope, partial(function, *args, **kwargs)), function)
+        work = partial(function, *args, **kwargs)
+        return track(submit(pool, run, CURRENT.get(), current_attempt(), work), function)
 
     def tracked_in_process(pool: ProcessPoolExecutor, /, *args: Any, **kwargs: Any) -> Any:
         return track(submit_to_process(pool, *args, **kwargs))
@@ -156,13 +168,13 @@ def _watch_threads(slot: memoryview) -> None:
         asyncio's only wakes the loop, which must not then find it unfinished."""
         if future not in pooled or getattr(fn, "__module__", None) == "asyncio.futures":
             return add_callback(future, fn)
-        scope, owed = CURRENT.get(), Future[None]()
+        scope, attempt, owed = CURRENT.get(), current_attempt(), Future[None]()
         owed.set_running_or_notify_cancel()
         (scope or UNOWNED).track(owed)
 
         def call(done: Future[T]) -> None:
             try:
-                run(scope, partial(fn, done))
+                run(scope, attempt, partial(fn, done))
             finally:
                 owed.set_result(None)
 
@@ -177,6 +189,8 @@ def _watch_threads(slot: memoryview) -> None:
         # A pool's threads are for all calls, and what each is given is tracked.
         if sys._getframe(1).f_globals is not vars(concurrent.futures.thread):
             _note_start()
+            if attempt := current_attempt():
+                OF_THREADS[thread] = attempt
         plain_start(thread)
 
     add_callback = Future.add_done_callback
@@ -200,7 +214,7 @@ def _watch_processes() -> None:
         scope = CURRENT.get() or UNOWNED
         unscoped = CURRENT.set(None)  # If `Popen` forks, that is not the tool's fork.
         try:
-            child = spawn(process, scope.mark, args, options)
+            child = spawn(process, (current_attempt() or scope).mark, args, options)
         finally:
             CURRENT.reset(unscoped)
         scope.spawned = True

@@ -26,6 +26,7 @@ from stoker.workflow.encoding.comparing import (
 )
 from stoker.workflow.encoding.digits import with_long_numbers
 from stoker.workflow.encoding.holes import Gap, defer, encode_future, is_chat, once, outcome
+from stoker.workflow.encoding.key_order import declared_orders, restore_order
 from stoker.workflow.encoding.lenient import as_accepted
 from stoker.workflow.encoding.matching import may_move_items
 from stoker.workflow.encoding.note_paths import aliases_within, find
@@ -130,6 +131,7 @@ class CheckedCodec:
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, JsonReader(kind)
         self._simple = simple_type(kind)
+        self._key_orders = declared_orders(kind) if self._reader.has_pydantic else []
         self._has_sets = has_noted_sets(kind)
         self._may_move = self._reader.may_rearrange and may_move_items(kind)
         self._terms = terms_of_rules(kind) if self._reader.has_rules else Terms.NONE
@@ -356,6 +358,8 @@ class CheckedCodec:
                 value = self._reader.read(data, ReadMode(sealed, literal))
             if is_new and self._reader.may_rearrange:  # Before notes are applied, which reads them.
                 refuse_iterators(value, "it")
+            if self._key_orders:
+                restore_order(value, data, self._key_orders)
             if not notes:
                 return value
             if self._reader.may_rearrange:

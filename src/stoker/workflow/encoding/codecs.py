@@ -51,7 +51,7 @@ def is_checked() -> bool:
 
 
 def codec_for(kind: Any) -> Codec:
-    return checked_codec(kind) if is_checked() else _earlier(kind)
+    return checked_codec(kind) if is_checked() else _earlier(kind, repr(kind))
 
 
 def reader_for(kind: Any, what: str) -> Codec:
@@ -63,7 +63,10 @@ def reader_for(kind: Any, what: str) -> Codec:
     return codec
 
 
-_earlier = lru_cache(maxsize=4096)(EarlierCodec)
+@lru_cache(maxsize=4096)
+def _earlier(kind: Any, spelling: str) -> EarlierCodec:
+    """`A | B` equals `B | A`, but their schemas differ, and a journal holds the schema's digest."""
+    return EarlierCodec(kind)
 
 
 def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:

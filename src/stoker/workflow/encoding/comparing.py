@@ -19,13 +19,14 @@ from zoneinfo import ZoneInfo
 
 from msgspec import Raw
 
-from stoker.workflow.encoding import records, shapes
+from stoker.workflow.encoding import losses, records, shapes
 from stoker.workflow.encoding.matching import as_json, origins
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.notes import label_of, parts_of
 from stoker.workflow.encoding.records import BYTES, SEQUENCES, SETS
 from stoker.workflow.encoding.values import MERGED_KEYS, Owned
 from stoker.workflow.encoding.writing import SIMPLE, JsonWriter, is_mere_text, is_same_data, parse
+from stoker.workflow.rules import EXACT_RULES, current_rules
 
 _CONTAINERS = (dict, *SEQUENCES, *SETS)
 _JSON = SIMPLE | {float}
@@ -169,6 +170,8 @@ class Comparison:
                 raise ValueChanged(f"a float would round {sent}, so it would come back as {back}")
         if type(sent) is str and isinstance(back, BYTES):
             self._note_bytes(sent, back, terms, place)
+        elif type(sent) is str:
+            _refuse_loss(losses.lost_from_text(sent, back))
         self.decimals |= type(sent) is float and isinstance(back, Decimal)
         self._become(sent, back, terms, place)
         if terms & _EXACT and not _may_mean(sent, back):
@@ -308,6 +311,7 @@ class Comparison:
                 self._walk(one, other, terms, (place, back, position))
 
     def _dict(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
+        _refuse_loss(losses.lost_from_dict(sent, back))
         by_name = all(type(key) is str for key in (*sent, *back))
         if by_name and (len(sent) != len(back) or sent.keys() == back.keys()):
             if isinstance(sent, OrderedDict) and [*sent] != [*back] and len(sent) == len(back):
@@ -352,6 +356,11 @@ class Comparison:
                     raise ValueChanged(f"a {kind.__name__} has no field {str(key)[:80]!r}")
             elif (name := names.get(key, key)) in has and not _is_same_scalar(item, has[name]):
                 self._walk(item, has[name], inner, (place, back, name))
+
+
+def _refuse_loss(lost: str) -> None:
+    if lost and current_rules() >= EXACT_RULES:
+        raise ValueChanged(lost)
 
 
 def _is_in_model(place: _Place) -> bool:

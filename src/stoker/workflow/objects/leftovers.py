@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import os
+import re
+import subprocess
 import sys
 import tempfile
 import threading
@@ -22,6 +24,8 @@ Programs = Callable[[], Collection[int]]
 Running = dict[Any, str]
 """Each piece of work, and how a message names it."""
 
+_FILE_CLOCK_S = 0.01
+"""How far the times of files may be behind the clock."""
 _TEMPORARY: ContextVar[list[Any]] = ContextVar("stoker.temporary")
 
 
@@ -103,6 +107,18 @@ def _listen() -> None:
             _TEMPORARY.get([]).append(arguments[0])
 
     sys.addaudithook(note)
+
+
+def names_a_new_mktemp(state: bytes, earlier: bytes, since: float) -> bool:
+    """Whether a snapshot has gained a path that the program `mktemp` has made since that time."""
+    if b"/tmp." not in state:
+        return False
+    pattern = re.escape(os.fsencode(tempfile.gettempdir())) + rb"/tmp\.[0-9A-Za-z]{10}"
+    if not (paths := [path for path in set(re.findall(pattern, state)) if path not in earlier]):
+        return False
+    # Python cannot read when a file was made on Linux.
+    births = subprocess.run([b"stat", b"-c", b"%.3W", *paths], capture_output=True).stdout
+    return any(float(each.replace(b",", b".")) > since - _FILE_CLOCK_S for each in births.split())
 
 
 def temporary_files(made: list[Any]) -> list[str]:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import inspect
 import os
+import time
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from contextvars import ContextVar
@@ -26,14 +27,14 @@ from stoker.workflow.objects.format2 import reader as format2
 from stoker.workflow.objects.graph import stored
 from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.objects.graph.stored import OWN_BYTES, OWN_DATA
-from stoker.workflow.objects.graph.writer import Unsavable
+from stoker.workflow.objects.graph.writer import TEMPORARY, Unsavable
 from stoker.workflow.objects.guard import AppGuard
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.leftovers import Programs
 from stoker.workflow.objects.older import Older
 from stoker.workflow.objects.resources import Resources
 from stoker.workflow.objects.settings import ProcessSettings
-from stoker.workflow.rules import current_rules, refuse
+from stoker.workflow.rules import EXACT_RULES, current_rules, refuse
 
 Adopt = Callable[[Any, dict[str, Any]], object]
 Arguments = Callable[[], dict[str, Any]]
@@ -86,6 +87,7 @@ class LiveObject:
     temporary: list[Any] = field(default_factory=list)
     """The temporary files that this call has made."""
     resources: Resources = field(default_factory=Resources)
+    opened_at: float = field(default_factory=time.time)
 
 
 class Lifecycle:
@@ -130,10 +132,13 @@ class Lifecycle:
     async def call(
         self, held: LiveObject, method: Callable[..., Any], given: dict[str, Any]
     ) -> Any:
+        self.load(held)
+        return await self._run(held, method, held.instance, **given)
+
+    def load(self, held: LiveObject) -> None:
         if held.instance is ABSENT:
             found = self._read(held.state)
             held.instance, held.digests = found.instance, found.digests
-        return await self._run(held, method, held.instance, **given)
 
     async def snapshot(self, held: LiveObject) -> bytes:
         cls, instance = self._cls, held.instance
@@ -146,9 +151,11 @@ class Lifecycle:
             if type(instance) is not cls:
                 raise Unsavable(cls.__name__, "it has changed its class")
             temporary = leftovers.temporary_files(held.temporary)
-            held.state = snapshots.save(
-                instance, self.imported, held.digests, temporary, held.resources
-            )
+            state = snapshots.save(instance, self.imported, held.digests, temporary, held.resources)
+            is_exact = current_rules() >= EXACT_RULES
+            if is_exact and leftovers.names_a_new_mktemp(state, held.state, held.opened_at):
+                raise Unsavable(cls.__name__, TEMPORARY)
+            held.state = state
         except Unsavable as error:
             refusal = BadRequest(str(error))
         else:

@@ -18,7 +18,7 @@ from operator import call
 from types import ModuleType
 from typing import Any
 
-from stoker.workflow.objects.generators import Reader
+from stoker.workflow.objects.generators import Reader, given_a_seed
 
 _LIMITS = [each for name, each in vars(resource).items() if name.startswith("RLIMIT_")]
 _SEEDERS = {"random": ("seed", "setstate"), "numpy.random": ("seed", "set_state")}
@@ -84,18 +84,23 @@ def count_seeds(modules: Iterable[ModuleType]) -> None:
         space = getattr(sys.modules.get(library), "__dict__", {})
         for name in space.keys() & names:
             if space[name] not in _counters.values():
-                space[name] = _counters.setdefault(id(space[name]), _counting(space[name]))
+                space[name] = _counters.setdefault(id(space[name]), _counting(library, name))
     for space in map(vars, modules):
         space.update({k: _counters[id(v)] for k, v in space.items() if id(v) in _counters})
 
 
-def _counting(seed: Callable[..., Any]) -> Callable[..., Any]:
+def _counting(library: str, name: str) -> Callable[..., Any]:
+    seed = getattr(sys.modules[library], name)
+
     @wraps(seed)
     def counted(*args: Any, **kwargs: Any) -> Any:
         global _seeds
-        _seeds += any(each is not None for each in (*args, *kwargs.values()))
+        _seeds += (is_given := any(each is not None for each in (*args, *kwargs.values())))
+        if name == "seed":
+            given_a_seed[library] = is_given
         return seed(*args, **kwargs)
 
+    counted.__module__, counted.__qualname__ = library, name  # So that it can be pickled.
     return counted
 
 

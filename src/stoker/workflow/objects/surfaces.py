@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 import gc
 import io
+import logging
 import random
 import sys
 from collections import deque
@@ -24,6 +25,7 @@ Surface = Callable[[], list[Any]]
 
 _NO_STATE = ("stoker", "typing", "typing_extensions", "types", "os", "unittest")
 """The environment is a setting, and a mock is the test's."""
+_OF_A_LOG_FILE = ("stream", "rolloverAt", "dev", "ino")
 _THE_LIBRARYS = ("cookies", "parent")
 """Public attributes that clients and loggers change by themselves."""
 
@@ -53,6 +55,8 @@ def surface_of(value: Any, named: Collection[str]) -> Surface | None:
                 names.append("total_changes")
     else:
         names = _attributes(value, named)
+    if issubclass(cls, logging.FileHandler):  # It opens and rotates its file by itself.
+        names = [name for name in names if name not in _OF_A_LOG_FILE]
     return partial(_read, value, names) if names else None
 
 

@@ -1,0 +1,129 @@
+"""What a failed call did to an object with on_failure="keep" lasts until it has been saved."""
+
+import asyncio
+import tempfile
+from contextlib import suppress
+
+import pytest
+
+import stoker
+from stoker.sandbox.directories import Directories
+from stoker.workflow.calls import Parked
+from stoker.workspace.directory import DurableDirectory, NoRoom
+from tests.host.rig import reach, reach_state, simulated, turn
+from tests.host.test_directories import crash_sandboxes
+
+
+async def begin(c):
+    @c.app.stateful(on_failure="keep", directory=True)
+    class Log:
+        def __init__(self) -> None:
+            self.lines = []
+
+        async def add(self, line: str) -> list[str]:
+            self.lines.append(line)
+            c.box, c.path = stoker.step().instance, stoker.directory()
+            await asyncio.sleep(100 if line == "cancel" else 4)
+            if line == "unsavable":
+                self.lines.append(iter(()))
+                return []
+            if line in ("raise", "retry", "park"):
+                raise ValueError(line)
+            return self.lines
+
+        def snapshot(self) -> list[str]:
+            return self.lines
+
+        def restore(self, saved: list[str]) -> None:
+            self.lines = saved
+
+    @c.app.agent
+    async def both(one: Log, other: Log) -> list[str]:
+        return (await asyncio.gather(one.add("a"), one.add("b"), other.add("c")))[-1]
+
+    @c.app.agent
+    async def keeper() -> None:
+        log = Log()
+        while (text := await stoker.receive(str)) != "restart":
+            if text == "lend":
+                stoker.emit(await both(log, log))
+                continue
+            answer = None
+            for call in [log.add.options(retries=9 * (it == "retry"))(it) for it in text.split()]:
+                with suppress(stoker.CallFailed, TimeoutError):
+                    answer = await asyncio.wait_for(call, 5 if text == "cancel" else None)
+            if text == "park" and not c.runs["mended"]:
+                asyncio.get_running_loop().abandon_step(Parked("for the test"))
+            stoker.emit(answer)
+        stoker.restart()
+
+    c.folder = tempfile.TemporaryDirectory()
+    c.config.directories = c.folder.name
+    await crash_sandboxes(c)
+    return await c.user.open("keeper")
+
+
+@pytest.mark.parametrize(("line", "times"), [("cancel", 1), ("raise", 1), ("retry", 10)])
+@simulated(shards=1)
+async def test_a_drain_waits_for_the_save(c, line, times):
+    session = await begin(c)
+    await session.send(line)
+    await asyncio.sleep(2)
+    await c.user.drain(first := c.box)
+    await session.next_event()
+    await asyncio.sleep(5)
+    assert await turn(session, "last") == [line] * times + ["last"] and c.box != first
+
+
+@simulated(shards=1)
+async def test_a_parked_session_saves_when_it_is_resumed(c):
+    session = await begin(c)
+    await session.send("park")
+    await reach_state(session, "parked")
+    await asyncio.sleep(100)
+    c.runs["mended"] = 1
+    await session.resume()
+    await session.next_event()
+    assert await turn(session, "last") == ["park", "last"]
+
+
+@simulated(shards=1)
+async def test_a_full_disk_evicts_only_what_is_saved(c, monkeypatch):
+    session = await begin(c)
+    monkeypatch.setattr(Directories, "_disk_is_tight", lambda _: True)
+    monkeypatch.setattr("stoker.sandbox.directories.TIGHT_IDLE_S", 1)
+    await turn(session, "retry")
+    await reach(lambda: c.counters()["sandbox_objects_evicted"])
+    assert await turn(session, "last") == ["retry"] * 10 + ["last"]
+
+
+@simulated(shards=1)
+async def test_a_call_that_is_undone_takes_no_other_with_it(c):
+    session = await begin(c)
+    assert await turn(session, "raise unsavable last") == ["raise", "last"]
+
+
+@simulated(shards=1)
+async def test_a_save_that_finds_no_room_lets_the_next_call_run(c, monkeypatch):
+    session, save = await begin(c), DurableDirectory.save
+
+    async def cramped(files, *args):
+        if (c.path / "large").exists():
+            raise NoRoom(1)
+        await save(files, *args)
+
+    monkeypatch.setattr(DurableDirectory, "save", cramped)
+    monkeypatch.setattr(DurableDirectory, "has_room", lambda *_: asyncio.sleep(0, False))
+    await session.send("cancel")
+    await asyncio.sleep(2)
+    (c.path / "large").touch()
+    await session.next_event()
+    async with asyncio.timeout(60):
+        assert await turn(session, "last") == ["last"]
+
+
+@simulated(shards=1)
+async def test_an_object_that_is_lent_twice_has_one_queue(c):
+    session = await begin(c)
+    async with asyncio.timeout(60):
+        assert await turn(session, "lend") == ["a", "b", "c"]
