@@ -171,7 +171,8 @@ async def test_children_ask_beside_an_open_receive_through_takeovers(c, age_s):
     assert (await session.drop_events(2)).events_dropped == 0
     await session.answer(push.id, {"allow": True})
     events = [each async for each in session.events(after=0)]
-    assert {type(each) for each in events} == {stoker.Event}
+    assert [type(each) for each in events] == [stoker.Question] * 2 + [stoker.Event] * 2
+    assert events[0].closed and events[1].closed
     verdicts = [{"allow": True, "why": ""}, {"allow": False, "why": why}]
     assert [each.value for each in events[2:]] == [verdicts, "a message"]
     await session.answer(push.id, {"allow": True})

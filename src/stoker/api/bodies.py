@@ -67,14 +67,15 @@ class Status(Struct, gc=False):
 
 class Emitted(Struct, gc=False):
     """A value that the session emitted. Sequence numbers start at 1 and have no gaps.
-    `notes` say what its JSON cannot, such as a time's zone. While it is an open question, `schema`
-    is the JSON Schema of the answer."""
+    `notes` say what its JSON cannot, such as a time's zone. If it is a question, `schema` is
+    the JSON Schema of the answer, and `closed` is true once it is answered or withdrawn."""
 
     seq: int
     at: float
     value: Raw
     notes: Raw | UnsetType = UNSET
     schema: Raw | UnsetType = UNSET
+    closed: bool | UnsetType = UNSET
 
 
 class EventPage(Struct, gc=False):
@@ -202,7 +203,13 @@ def present_status(status: requests.SessionStatus) -> Status:
 
 def present_events(reply: requests.Events) -> list[Emitted]:
     return [
-        Emitted(it.seq, it.at, *_present_output(it.value), Raw(it.schema) if it.schema else UNSET)
+        Emitted(
+            it.seq,
+            it.at,
+            *_present_output(it.value),
+            Raw(it.schema) if it.schema else UNSET,
+            it.closed or UNSET,
+        )
         for it in reply.events
     ]
 

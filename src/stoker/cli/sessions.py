@@ -157,7 +157,7 @@ def _follow(session: Session, after: int, tokens: bool, as_json: bool) -> None:
             else:
                 echo(interleaver.clear(), err=True, nl=False)
                 echo_value(item.value)
-                if isinstance(item, Question):
+                if isinstance(item, Question) and not item.closed:
                     echo(_how_to_answer(session, item), err=True)
     finally:
         echo(interleaver.clear(), err=True, nl=False)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import aclosing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 from random import Random, SystemRandom
 from ssl import SSLContext
@@ -70,9 +70,11 @@ class Event(Generic[T]):
 
 @dataclass(frozen=True, slots=True)
 class Question(Event[T]):
-    """An event that was waiting for an answer when it was read. `schema` describes that answer."""
+    """An event that asks for an answer, which `schema` describes."""
 
     schema: dict[str, Any]
+    closed: bool = field(default=False, compare=False)
+    """It had been answered or withdrawn when it was read."""
 
     @property
     def id(self) -> str:
@@ -508,7 +510,9 @@ class AsyncSession:
 def _read_event(emitted: Emitted, returns: type[T]) -> Event[T]:
     value = _decode(f"event {emitted.seq}", emitted.value, emitted.notes, returns)
     if isinstance(emitted.schema, Raw):
-        return Question(emitted.seq, emitted.at, value, json.decode(emitted.schema))
+        return Question(
+            emitted.seq, emitted.at, value, json.decode(emitted.schema), emitted.closed is True
+        )
     return Event(emitted.seq, emitted.at, value)
 
 

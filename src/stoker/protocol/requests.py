@@ -237,7 +237,9 @@ class SessionEvent(Struct):
     at: float
     value: bytes
     schema: bytes = b""
-    """While it is an open question: the JSON Schema of its answer."""
+    """If it is a question: the JSON Schema of its answer."""
+    closed: bool = False
+    """It is a question that has been answered or withdrawn."""
 
 
 class Provisional(Struct, omit_defaults=True):

@@ -82,7 +82,8 @@ class Agents:
         """Siblings are added together, so the policy knows of them all before their first step."""
         history = session.history
         start = history.current_start(start)
-        if (tree.first or not tree.waking) and start.agent not in history.journals:
+        is_new = (tree.first or not tree.waking) and not (caller and caller.replayed)
+        if is_new and start.agent not in history.journals:
             tree.unrun[start.agent] = 0
         agent = AgentState(
             start, history.opened.version, session, f"{start.uid}/{start.agent}", caller
@@ -138,6 +139,7 @@ class Agents:
             tree.starting += 1
             tree.unfed += agent.unfed
             replaying = bool(journal) or (tree.waking and not tree.first)
+            replaying |= agent.caller is not None and agent.caller.replayed
             self._outbox.append(StartAgent(agent, journal, replaying))
 
     def _start_clock(self, child: AgentState) -> None:
@@ -150,6 +152,8 @@ class Agents:
     def restart(self, tree: AgentTree, record: Restarted) -> None:
         agent = tree.live[record.agent]
         self._retire(tree, agent, finished=True)
+        if agent.caller is not None:
+            agent.caller.replayed = False  # No earlier run can have begun this one.
         again = self.add(agent.session, tree, agent.start, agent.caller)
         again.cancels, again.uncommitted = agent.cancels - record.cancels_spent, agent.uncommitted
         if agent.cancelled and not again.cancelled and agent.caller is None:
@@ -303,7 +307,7 @@ class Agents:
         agent.replayed_spans = None
         self._store_decisions(agent)
         tree.starting -= 1
-        tree.unrun.pop(agent.start.agent, None)
+        replayed = tree.unrun.pop(agent.start.agent, None) != 0
         spans += map(attrgetter("span"), futures)
         spans.sort(key=attrgetter("index"))
         del spans[max(TURN_SPANS_MAX - len(session.spans), 0) :]
@@ -312,6 +316,7 @@ class Agents:
         resumed_at = self._proposals.wall(session) if tree.waking and not tree.first else 0.0
         for future in futures:
             future.ready_s, future.span.resumed_at = self._state.now, resumed_at
+            future.replayed = replayed
         tree.todo.extend(futures)
         if agent.caller is None:
             tree.unread = 0

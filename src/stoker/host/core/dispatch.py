@@ -314,11 +314,16 @@ class Dispatch:
 
     def store_suspicion(self, step: StepState, new: Suspicion) -> None:
         """The time that it has lasted grows at each tick, so only its doubling is stored."""
-        old, session, call = step.stored or Suspicion(), step.session, step.future.call
+        old = step.stored or Suspicion()
         changed = (new.crashes, new.strikes) != (old.crashes, old.strikes)
         if changed or new.longest_s > 2 * old.longest_s + 1:
-            step.stored, agent = new, step.future.owner.start.agent
-            self._proposals.propose(session, Suspected(agent, call.index, call.fingerprint, new))
+            step.stored = new
+            self.store_attempts(step, new)
+
+    def store_attempts(self, step: StepState, suspicion: Suspicion) -> None:
+        agent, call = step.future.owner.start.agent, step.future.call
+        record = Suspected(agent, call.index, call.fingerprint, suspicion, step.failures)
+        self._proposals.propose(step.session, record)
 
     # Time
 

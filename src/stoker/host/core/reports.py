@@ -179,6 +179,7 @@ class StepReports:
             self._counters["retries"] += 1
             delay_s = min(BACKOFF_S * 2 ** min(step.failures, 10), BACKOFF_MAX_S)
             step.failures += 1
+            self._dispatch.store_attempts(step, step.stored or _stored_suspicion(step))
             self._dispatch.again(step, delay_s * self._state.rng.uniform(0.5, 1))
         elif result.retry is Retry.PARK or _needs_operator(step, result):
             self._dispatch.drop(done.instance, done.key, done.shard)
@@ -328,9 +329,8 @@ def _is_lost(server: InstanceState, step: StepState) -> bool:
 
 
 def _stored_suspicion(step: StepState) -> Suspicion:
-    call, suspects = step.future.call, step.session.history.suspects
-    found = suspects.get(step.future.owner.start.agent, {}).get(call.index)
-    return found.suspicion if found and found.fingerprint == call.fingerprint else Suspicion()
+    found = step.earlier_attempts()
+    return found.suspicion if found else Suspicion()
 
 
 def _note_holder(step: StepState, instance: str) -> None:

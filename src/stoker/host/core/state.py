@@ -29,6 +29,7 @@ from stoker.host.storage.records import (
     QuestionAnswered,
     Record,
     Row,
+    Suspected,
     Traced,
 )
 from stoker.host.storage.stored import Stored
@@ -420,6 +421,8 @@ class FutureState(Struct, eq=False):
     settled: bool = False
     """An outcome is on the way to the ledger, or has committed. The first one wins."""
     unwanted: bool = False
+    replayed: bool = False
+    """A replay has made it again, so an earlier run may have acted on it."""
     step: StepState | None = None
     timer: Timer[Timed] | None = None
     due_s: float = 0.0
@@ -496,6 +499,13 @@ class StepState(StepInfo):
         self.tried: Tried | None = None
         self.result: Result | None = None
         self.timer: Timer[Timed] | None = None
+        if future.replayed and (earlier := self.earlier_attempts()):
+            self.failures = earlier.failures
+
+    def earlier_attempts(self) -> Suspected | None:
+        call, suspects = self.future.call, self.session.history.suspects
+        found = suspects.get(self.future.owner.start.agent, {}).get(call.index)
+        return found if found and found.fingerprint == call.fingerprint else None
 
     @property
     def attempts(self) -> int:

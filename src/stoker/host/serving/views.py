@@ -90,7 +90,8 @@ def messages_after(session: SessionState, after: int) -> Iterator[SessionEvent]:
 def event_of(history: History, seq: int) -> SessionEvent:
     asked = history.questions.get(seq)
     at, value = history.events[seq - history.events_dropped - 1]
-    return SessionEvent(seq, at, value, asked.schema if asked else b"")
+    schema = asked.schema if asked else history.asked.get(seq, b"")
+    return SessionEvent(seq, at, value, schema, closed=bool(schema) and asked is None)
 
 
 def as_output(message: bytes) -> bytes:

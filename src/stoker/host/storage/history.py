@@ -196,6 +196,8 @@ class History(Struct):
     """How often its first agent has restarted."""
     decided: dict[str, dict[int, bytes]] = {}
     """The decisions that go with each journal, by step."""
+    asked: dict[int, bytes] = {}
+    """The schema of each event that is a question, open or not, by the event's number."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -244,6 +246,8 @@ class History(Struct):
                     return self._journal(
                         Entry(agent, index, fingerprint, OutcomeStatus.OK, b"null", at)
                     )
+                self.asked[self.event_count] = schema
+                self.size += len(schema)
                 self._close_questions(agent, index)  # Changed code may have asked another here.
                 self.questions[self.event_count], self.updated_at = replace(record, value=b""), at
             case QuestionAnswered(question, value, digest, at):
@@ -271,7 +275,7 @@ class History(Struct):
                 if record.version:
                     self.opened = replace(self.opened, version=record.version)
                 self.size += weight(record)
-                for entry in cancels:
+                for entry in cancels[record.cancels_spent :]:
                     self._journal(entry)
             case Finished():
                 for agent in [
@@ -365,6 +369,8 @@ class History(Struct):
         self.size -= sum(RECORD_BYTES + len(value) for _, value in self.events[:count])
         del self.events[:count]
         self.events_dropped += count
+        for number in [number for number in self.asked if number <= self.events_dropped]:
+            self.size -= len(self.asked.pop(number))
         if len(self.message_ids) > MESSAGE_IDS_KEPT:
             answers = [id for id in self.message_ids if id.startswith(_ANSWER_MARK)]
             messages = [id for id in self.message_ids if not id.startswith(_ANSWER_MARK)]

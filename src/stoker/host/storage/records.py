@@ -130,12 +130,14 @@ class Purged(_Record, tag=9):
 
 
 class Suspected(_Record, tag=10):
-    """What the next owner should hold against a model call, if its server ends with this host."""
+    """What the next owner should hold against a call: the failed attempts that count against its
+    retries, and its `suspicion` if its model server ends with this host."""
 
     agent: str
     index: int
     fingerprint: int
     suspicion: Suspicion
+    failures: int = 0
 
 
 class Ticked(_Record, tag=11):

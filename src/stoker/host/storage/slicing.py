@@ -115,7 +115,7 @@ def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
         yield from _members(dict(run), run_size)
     ends_size = sum(weight(record) for record in (fields["opened"], fields["finished"]) if record)
     ends_size += sum(loan.size for loans in fields["loans"].values() for loan in loans.values())
-    ends_size += fields["traces_bytes"]
+    ends_size += fields["traces_bytes"] + sum(map(len, fields["asked"].values()))
     ends_size += sum(len(each) for steps in fields["decided"].values() for each in steps.values())
     yield from _members(fields | {"size": size + ends_size}, ends_size)
 

@@ -1,0 +1,133 @@
+"""Open bugs of agents and their replay."""
+
+import asyncio
+import gc
+from contextlib import suppress
+from typing import Annotated
+
+import pydantic
+import pytest
+
+import stoker
+from tests.host.rig import crash_hosts, reach_state, simulated
+from tests.workflow.driver import Driver, echo
+from tests.workflow.hosting import finish, handed_on, out, replay, send
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@open_bug("Stoker cannot follow a message that the agent's code has read")
+def test_a_restart_keeps_the_messages_in_an_agents_own_queue():
+    async def main():
+        asyncio.Queue().put_nowait(await stoker.receive())
+        stoker.restart()
+
+    send(d := Driver(main), "hello")
+    assert handed_on(d) == ["hello"]
+
+
+@open_bug("earlier releases recorded no verdicts")
+def test_an_earlier_sessions_message_stays_accepted():
+    def check(day):
+        if day <= today:
+            raise ValueError("it has passed")
+        return day
+
+    async def main():
+        with suppress(stoker.CallFailed):
+            await echo(await stoker.receive(Annotated[int, pydantic.AfterValidator(check)]))
+
+    today = 0
+    send(d := Driver(main, rules=4), 5)
+    today = 9
+    assert out(replay(Driver(main, rules=4, replaying=True), d.journal)) == out(d)
+
+
+@open_bug("timers that were set before a park go on counting")
+@simulated(hosts=1)
+async def test_a_timeout_does_not_count_the_time_spent_parked(c):
+    @c.app.agent
+    async def asks() -> None:
+        await asyncio.sleep(1 + c.runs["bad deploy"])
+        await asyncio.wait_for(stoker.ask_user("Refund?"), 100)
+
+    await crash_hosts(c)
+    session = await c.user.open("asks", {})
+    await session.next_event()
+    c.runs["bad deploy"] = 1
+    await crash_hosts(c)
+    await session.send("wake up")
+    await reach_state(session, "parked")
+    await asyncio.sleep(200)
+    c.runs["bad deploy"] = 0
+    await session.resume()
+    await asyncio.sleep(5)
+    assert (await session.status()).state == "waiting"
+
+
+@open_bug("leftover tasks are not cancelled while a clean-up runs")
+def test_a_clean_up_that_waits_for_an_endless_task_ends():
+    async def main():
+        async def tidy():
+            try:
+                await asyncio.Event().wait()
+            finally:
+                await endless
+
+        endless, task = asyncio.create_task(echo("endless")), asyncio.create_task(tidy())
+        await asyncio.sleep(0)
+        task.cancel()
+        raise ValueError
+
+    (d := Driver(main)).confirm_cancels()
+    assert d.run.ended is not None
+
+
+@open_bug("the loop holds the generator, and so the cycle through its frame")
+def test_a_dropped_generator_that_refers_to_itself_is_closed():
+    async def pages(owner):
+        try:
+            yield
+        finally:
+            echo("closed")
+
+    async def main():
+        (owner := []).append(pages(owner))
+        await anext(owner[0])
+        del owner
+        gc.collect()
+        await echo("next")
+
+    assert "closed" in out(Driver(main))
+
+
+@open_bug("leftover tasks are cancelled together")
+def test_a_leftover_tasks_clean_up_can_wait_for_another():
+    async def main():
+        async def flush():
+            await echo("flush")
+
+        async def tidy():
+            try:
+                await asyncio.Event().wait()
+            finally:
+                await tasks[0]
+                await echo("tidied")
+
+        tasks = [asyncio.create_task(flush()), asyncio.create_task(tidy())]
+        await asyncio.sleep(0)
+
+    assert "tidied" in finish(Driver(main))
+
+
+@open_bug("an agent may handle a failure as late as it likes")
+def test_a_failure_that_an_endless_agent_has_dropped_fails_it():
+    async def main():
+        echo("bad")
+        await stoker.receive()
+
+    (d := Driver(main)).fail(0)
+    d.confirm_cancels()
+    assert d.run.ended is not None
