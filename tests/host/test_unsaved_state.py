@@ -10,7 +10,7 @@ import stoker
 from stoker.sandbox.directories import Directories
 from stoker.workflow.calls import Parked
 from stoker.workspace.directory import DurableDirectory, NoRoom
-from tests.host.rig import reach, reach_state, simulated, turn
+from tests.host.rig import crash_hosts, reach, reach_state, simulated, turn
 from tests.host.test_directories import crash_sandboxes
 
 
@@ -127,3 +127,13 @@ async def test_an_object_that_is_lent_twice_has_one_queue(c):
     session = await begin(c)
     async with asyncio.timeout(60):
         assert await turn(session, "lend") == ["a", "b", "c"]
+
+
+@simulated(shards=1)
+async def test_a_lent_object_ends_with_its_maker(c):
+    await turn(session := await begin(c), "lend")
+    await crash_hosts(c)
+    await session.send("restart")
+    first = c.path
+    await turn(session, "lend")
+    assert not first.exists()

@@ -8,8 +8,6 @@ import pytest
 
 from stoker.errors import BadRequest
 from stoker.workflow.objects.lifecycle import Lifecycle
-from tests.host.rig import crash_hosts, simulated, turn
-from tests.host.test_unsaved_state import begin
 from tests.sandbox.rig import on, sandboxes, value
 from tests.workflow.objects import finish
 from tests.workflow.test_exact_snapshots import Box
@@ -45,14 +43,3 @@ def test_a_temporary_path_with_a_name_of_its_own_is_refused(tmp_path, monkeypatc
     held.instance.it = subprocess.check_output(["mktemp", tmp_path / "job.XXXXXX"], text=True)
     with suppress(BadRequest):
         assert not finish(lifecycle.snapshot(held))
-
-
-@open_bug("no replay shows an object that only ended children have called")
-@simulated(shards=1)
-async def test_a_lent_object_ends_with_its_maker(c):
-    await turn(session := await begin(c), "lend")
-    await crash_hosts(c)
-    await session.send("restart")
-    first = c.path
-    await turn(session, "lend")
-    assert not first.exists()

@@ -95,6 +95,8 @@ class Agents:
                 agent.cancels += 1
                 if caller is None and agent.cancels == 1:
                     session.cancelled_at = entry.at
+        # No replay shows the objects that only children which have ended called.
+        agent.states = dict.fromkeys(history.loans.get(start.agent, ()))
         tree.live[start.agent] = agent
         agent.cause, agent.cause_at = _end_index(start.first_index), start.at
         if _can_wait(tree, agent):
