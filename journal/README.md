@@ -159,6 +159,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [A server must serve its pool's model](the-pool-s-model.md)
 - [Servers that do not say what they are](unknown-servers.md)
 - [Model servers that fail in part](unsound-servers.md)
+- [One server fails no call](one-server-fails-no-call.md)
 - [Servers and requests that hang](hung-requests.md)
 - [A request that crashes every model server](crashing-requests.md)
 - [Pools that are gone, or out of one host's reach](absent-pools.md)

@@ -39,7 +39,7 @@ class Server:
         self.refuses, self.one_thread, self.unresponsive = None, False, False
         self.answering, self.says = False, fleet.says
         self.signs = self.running = self.canaries = self.context = 0
-        self.ready = True
+        self.ready, self.cache = True, ()
         self.lost = None
         """How many of its requests its scheduler lacks. None: it has no count."""
 
@@ -49,7 +49,8 @@ class Server:
         self.unresponsive = self.one_thread and self.running > 0
         if self.unresponsive:
             return await asyncio.sleep(5)
-        return Instance(self.config.name, "model", self.config.slots, context_tokens=self.context)
+        name, slots = self.config.name, self.config.slots
+        return Instance(name, "model", slots, *self.cache, context_tokens=self.context)
 
     async def complete(self, completion):
         if self.backoff.holds(completion.chat, now()):
@@ -420,3 +421,26 @@ def test_an_attempts_text_is_withdrawn_though_the_one_that_wins_streams_none(fir
         assert (pieces[-1], await session.result()) == ((0, ""), "ok")
 
     on_fleet(size, main)
+
+
+@pytest.mark.parametrize("sign_s", [inf, 0.0], ids=["the server", "the slice"])
+def test_a_slice_that_hangs_delays_its_call_no_longer_than_a_request_would(sign_s, monkeypatch):
+    async def complete(self, completion, complete=Server.complete):
+        if completion.warming and not hung:
+            hung.append(self)
+            if sign_s:
+                self.hang()
+            await asyncio.sleep(completion.timeout_s)
+            return failed("Timeout", "")
+        return await complete(self, completion)
+
+    async def main(fleet):
+        for server in fleet:
+            server.cache, server.takes = (1_000_000, 16), lambda _: 0.3
+        await asyncio.sleep(10)
+        result, took = await fleet.ask("word " * 40_000)
+        assert hung and result == "ok" and took < (18 if sign_s else 25)
+
+    hung = []
+    monkeypatch.setattr(Server, "complete", complete)
+    on_fleet(2, main)

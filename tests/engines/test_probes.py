@@ -295,3 +295,10 @@ async def test_another_ranks_work_is_no_sign_of_progress(rank, held, monkeypatch
     monkeypatch.setattr("stoker.engines.probing.PROGRESS_S", 0)
     async with engine_on(kind="vllm", pages={"/metrics": metrics}, rank=rank) as (engine, _):
         assert await engine.active_requests() == held
+
+
+async def test_a_503_after_which_the_server_is_down_counts_as_a_crash():
+    async with engine_on((503, "upstream connect error"), kind="vllm") as (engine, mock):
+        assert (await ask(engine)).suspicion is None
+        lose_server(mock, 503)
+        assert (await ask(engine)).suspicion.crashes == 1

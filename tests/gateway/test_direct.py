@@ -20,6 +20,7 @@ from stoker.host.core.events import TenantsPaused
 from stoker.host.serving import homes
 from stoker.protocol import requests as rq
 from stoker.protocol.direct import DirectCall
+from stoker.protocol.outcomes import Retry, failed
 from tests.engines.mock import mocked
 from tests.gateway.rig import asker
 from tests.gateway.test_gateway import user
@@ -38,6 +39,8 @@ def run(scenario, seed=0):
             try:
                 await asyncio.sleep({"hang": 1e6, "slow": 20}.get(words[-1], 0))
                 result = await super().complete(completion)
+                if result.unsound:
+                    return result
             finally:
                 c.busy[words[-1]] -= 1
             result.value = json.dumps({"role": "assistant", "content": " ".join(words)}).encode()
@@ -199,6 +202,22 @@ def test_a_host_that_reaches_no_server_says_so():
             result = await asyncio.wait_for(c.ask("a"), UNSERVED_S + 30)
         assert json.loads(result.value)["kind"] == "Unavailable"
 
+    run(scenario)
+
+
+def test_a_request_waits_a_minute_for_a_sound_server(monkeypatch):
+    async def unsound(self, completion):
+        result = failed("EngineError", "no engine", Retry.COUNTED)
+        result.unsound = True
+        return result
+
+    async def scenario(c):
+        asking = asyncio.ensure_future(c.ask("a"))
+        await asyncio.sleep(UNSERVED_S - 1)
+        assert not asking.done()
+        assert json.loads((await asyncio.wait_for(asking, 5)).value)["kind"] == "Unavailable"
+
+    monkeypatch.setattr(Parrot, "complete", unsound)
     run(scenario)
 
 

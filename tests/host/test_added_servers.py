@@ -7,9 +7,11 @@ from random import Random
 import pytest
 
 import stoker
+from stoker.config import InstanceConfig
 from stoker.control.added import AddedEngines
 from stoker.host.operations import servers
 from stoker.protocol.operations import RemoveServer
+from stoker.settings import SERVER, AddedServer
 from tests.host.rig import Parrot, crash_hosts, reach, simulated, turn
 
 
@@ -276,3 +278,15 @@ async def test_a_placement_that_its_node_does_not_take_up_moves(c, monkeypatch):
     await asyncio.sleep(5)
     assert (await c.user.servers())[0].instances[0].node == "instances-0"
     assert await settled(c) == {"gpu": "instances-1"}
+
+
+@simulated()
+async def test_calls_wait_for_a_pool_that_only_another_cell_has(c):
+    theirs = AddedServer(1, InstanceConfig(name="far", pool="nowhere", url="http://one"))
+    await c.hosts["host-0"]._operations._servers._set({SERVER + "far": theirs})
+    await asyncio.sleep(5)
+    session = await c.user.open("lost")
+    await asyncio.sleep(10)
+    assert "Cell 0 has no server of nowhere" in " ".join((await c.user.overview()).warnings)
+    await c.user.add_server("near", "nowhere", "http://one")
+    assert await session.result() == "1:hello" and list(await settled(c)) == ["near"]

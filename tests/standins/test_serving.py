@@ -5,7 +5,10 @@ import re
 import time
 import zlib
 from contextlib import asynccontextmanager
+from datetime import date, timedelta
+from decimal import Decimal
 from random import Random
+from uuid import UUID
 
 import aiohttp
 import msgspec
@@ -336,7 +339,7 @@ class Node(msgspec.Struct):
     next: "Node | None"
 
 
-@pytest.mark.parametrize("kind", [list[str], int, Node])
+@pytest.mark.parametrize("kind", [list[str], int, Node, date, timedelta, UUID, Decimal])
 def test_a_sample_fits_its_schema(kind):
     wanted = {"type": "json_schema", "json_schema": {"schema": msgspec.json.schema(kind)}}
     assert msgspec.json.decode(sample_json(wanted), type=kind)

@@ -17,8 +17,7 @@ from stoker.config import SANDBOX_POOL, InstanceConfig
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, Conflict, NotFound
 from stoker.host.core.fleet import FleetHealth
-from stoker.ledger.interface import Guard
-from stoker.membership import VERSION, EnrolledNode, Membership
+from stoker.membership import EnrolledNode, Membership
 from stoker.net.names import begin_look_up
 from stoker.protocol import stored
 from stoker.protocol.operations import (
@@ -71,7 +70,17 @@ class ServerAdmin:
         self._now = asyncio.get_running_loop().time
 
     def on_membership(self) -> None:
-        self._fleet.expect_pools({it.config.pool for it in self._own().values()}, self._now())
+        """A session may live in any cell, so its calls wait for a pool that only another has."""
+        pools = {it.config.pool for it in self._membership.servers.values()}
+        self._fleet.expect_pools(pools, self._now())
+        here = {it.config.pool for it in self._own().values()}
+        here |= {it.pool for member in self._membership.members.values() for it in member.instances}
+        self._ctx.warnings.pop("pools", None)
+        if lacking := ", ".join(sorted(pools - here)):
+            self._ctx.warnings["pools"] = (
+                f"Cell {self._ctx.node.cell} has no server of {lacking}, so those calls wait. "
+                "Run `stoker server add` at one of its hosts."
+            )
 
     # Requests
 
@@ -80,7 +89,7 @@ class ServerAdmin:
         if isinstance(request, ReadServers):
             return ServerList([*map(self._view, self._own().values())])
         while True:  # Another host may change what the checks have read.
-            unchanged = Guard(VERSION, self._membership.version)
+            unchanged = self._membership.settings_guard()
             server = await self._checked(request)
             value = {SERVER + server.config.name: stored.encode(server)}
             if await self._membership.change_settings(value, self._ctx.wall(), unchanged):
@@ -112,7 +121,7 @@ class ServerAdmin:
             raise BadRequest("instances that DNS finds are called by address, so use dns+http://")
         if config.name not in self._own():
             self._require_unused(config.name)
-        staying = (it.config for it in self._membership.servers.values() if not it.removing)
+        staying = (it.config for it in self._own().values() if not it.removing)
         for other in (*self._ctx.cluster.instances, *staying):
             if other.name != config.name and _target(other) == _target(config):
                 raise Conflict(
