@@ -79,10 +79,14 @@ class Mock:
         self.answers = list(answers)
         self.pages = {"/v1/models": {"data": []}, "/health": {}} | pages
         self.chats, self.posts, self.headers, self.aborted = [], [], [], 0
+        self.is_sound = False
+        """It answers canaries, and they use none of `answers`."""
 
     async def handle(self, request):
         self.headers.append(request.headers)
         if request.path == "/v1/chat/completions":
+            if self.is_sound and (await request.json()).get("max_tokens") == 1:
+                return web.json_response(said())
             self.chats.append(await request.json())
             answer = self.answers.pop(0) if len(self.answers) > 1 else self.answers[0]
         else:

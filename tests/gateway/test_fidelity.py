@@ -208,6 +208,7 @@ async def test_a_stream_that_is_always_cut_never_gets_a_finish_reason(gateway):
         mocked(streamed(delta(content="Hel"), heard, DONE)) as mock,
         gateway(mock.url) as cluster,
     ):
+        mock.is_sound = True
         stream = await create(cluster.client("s"), stream=True)
         assert (await anext(stream)).choices[0].finish_reason is None
         heard.set()

@@ -134,6 +134,7 @@ async def test_a_key_makes_one_call_and_one_reply(gateway, until, session):
         return await streamed()(request)
 
     async with mocked(slowly, said("one"), said("two")) as mock, gateway(mock.url) as cluster:
+        mock.is_sound = True
         clients = [cluster.client(session, host) for host in (0, 1)]
         lost = asyncio.create_task(create(clients[0], key="k"))
         await until(lambda: mock.chats)

@@ -290,3 +290,14 @@ async def test_calls_wait_for_a_pool_that_only_another_cell_has(c):
     assert "Cell 0 has no server of nowhere" in " ".join((await c.user.overview()).warnings)
     await c.user.add_server("near", "nowhere", "http://one")
     assert await session.result() == "1:hello" and list(await settled(c)) == ["near"]
+
+
+@simulated()
+async def test_the_end_of_a_removal_does_not_erase_the_server_once_it_is_added_again(c):
+    config = InstanceConfig(name="gpu", pool="model", url="http://one")
+    late, other, *_ = (host._operations._servers for host in c.hosts.values())
+    await late._set({SERVER + "gpu": AddedServer(0, config, removing=True)})
+    await other._membership.refresh()
+    await other._set({SERVER + "gpu": AddedServer(0, config)})
+    await late.place()
+    assert "gpu" in await settled(c, "model")

@@ -254,8 +254,11 @@ class ServerAdmin:
             changes[PLACEMENT + name] = InstancePlacement(cell, node, wanted[name])
             counts[node] += 1
         in_use = set(map(server_of, (*placed, *carried)))
-        changes |= {SERVER + n: None for n, it in own.items() if it.removing and n not in in_use}
         await self._set(changes)
+        for name in sorted(own.keys() - in_use):
+            if (server := membership.servers.get(name)) and server.removing:
+                unchanged = membership.settings_guard()  # It may have been added again just now.
+                await membership.change_settings({SERVER + name: None}, self._ctx.wall(), unchanged)
         gone = (placed.keys() - wanted.keys()) | {n for n, it in own.items() if it.removing}
         for name in sorted(gone & membership.drained_by_hand):
             await membership.set_draining(name, False)  # or the name would come back drained
