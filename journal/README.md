@@ -123,6 +123,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Agents: fair slices of the loop, and workers for the heavy ones](agent-workers.md)
 - [Cancellation as in asyncio](cancellation-like-asyncio.md)
 - [One open receive](one-open-receive.md)
+- [A step records what it decides](recorded-decisions.md)
 - [Failures that nobody handles](unhandled-failures.md)
 - [Counting unread messages when an agent stops](unread-at-a-stop.md)
 - [Unread messages and unhandled failures in the status](loose-ends.md)

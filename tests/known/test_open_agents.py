@@ -9,7 +9,7 @@ import pydantic
 import pytest
 
 import stoker
-from tests.host.rig import crash_hosts, reach_state, simulated
+from tests.host.rig import crash_hosts, reach_state, simulated, turn
 from tests.workflow.driver import Driver, echo
 from tests.workflow.hosting import finish, handed_on, out, replay, send
 
@@ -131,3 +131,35 @@ def test_a_failure_that_an_endless_agent_has_dropped_fails_it():
     (d := Driver(main)).fail(0)
     d.confirm_cancels()
     assert d.run.ended is not None
+
+
+@open_bug("0.4.0 did not record that it had cancelled a call whose result was on its way")
+def test_a_call_that_an_earlier_release_was_cancelling_stays_cancelled():
+    async def main():
+        background = echo("background")
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await asyncio.wait([background])
+            await echo(background.cancelled())
+
+    (d := Driver(main, rules=3, confirmed=True)).stop()
+    d.answer(0)
+    assert [*out(d)] == [True]
+
+
+@open_bug("a replay that parks early cannot tell whether a later message was read")
+@simulated(hosts=1)
+async def test_a_parked_session_counts_no_message_that_it_has_read(c):
+    @c.app.agent
+    async def echoes() -> None:
+        await asyncio.sleep(1 + c.runs["bad deploy"])
+        while True:
+            stoker.emit(await stoker.receive())
+
+    await crash_hosts(c)
+    await turn(session := await c.user.open("echoes", {}), "hello")
+    c.runs["bad deploy"] = 1
+    await crash_hosts(c)
+    await reach_state(session, "parked")
+    assert (await session.status()).unread == 0
