@@ -219,6 +219,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Open bugs in the state of objects](open-objects.md)
 - [Open bugs of tools and deploys](open-sandboxes.md)
 - [Open: scheduling](open-scheduling.md)
+- [Checking a token where it is used](tokens-at-use.md)
 - [Open bugs with sessions](open-sessions.md)
 - [The audit can miss a removed lease](open-the-audit-can-miss-a-removed-lease.md)
 - [Open bugs in values](open-values.md)
