@@ -217,6 +217,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Open bugs with messages and held failures](open-messages.md)
 - [Open bugs with model servers](open-model-servers.md)
 - [Open bugs in the state of objects](open-objects.md)
+- [Which of a library's private state can be refused](private-state-of-libraries.md)
 - [Open bugs of tools and deploys](open-sandboxes.md)
 - [Open: scheduling](open-scheduling.md)
 - [Checking a token where it is used](tokens-at-use.md)
