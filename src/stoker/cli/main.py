@@ -1,5 +1,8 @@
 """The entry point: gathers the commands, and turns Stoker's errors into short messages."""
 
+import io
+import sys
+from collections import Counter
 from typing import Any
 
 import click
@@ -16,12 +19,33 @@ _SECTIONS = {
 }
 
 
+def _refuse_repeats(command: click.Command, parent: click.Context, args: list[str]) -> None:
+    """Click would silently keep the last value of an option that is given twice."""
+    ctx = click.Context(command, parent, resilient_parsing=True, **command.context_settings)
+    _, rest, given = command.make_parser(ctx).parse_args(list(args))
+    for it, times in Counter(given).items():
+        if times > 1 and isinstance(it, click.Option) and not (it.multiple or it.is_flag):
+            raise click.UsageError(
+                f"{it.opts[-1]} is given {times} times, and takes one value for the whole command."
+            )
+    if isinstance(command, click.Group) and rest and (inner := command.get_command(ctx, rest[0])):
+        _refuse_repeats(inner, ctx, rest[1:])
+
+
 class _Stoker(click.Group):
+    def resolve_command(self, ctx: click.Context, args: list[str]) -> Any:
+        name, command, rest = super().resolve_command(ctx, args)
+        if command and not ctx.resilient_parsing:
+            _refuse_repeats(command, ctx, rest)
+        return name, command, rest
+
     def invoke(self, ctx: click.Context) -> Any:
         try:
             return super().invoke(ctx)
-        except StokerError as error:
-            raise click.ClickException(printable(str(error))) from error
+        except BrokenPipeError:
+            raise  # Click ends quietly when the output's reader has left.
+        except (StokerError, OSError) as error:
+            raise click.ClickException(printable(str(error) or repr(error))) from error
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
         width = max(map(len, self.commands))
@@ -43,3 +67,5 @@ def main() -> None:
 
     To begin, run `stoker dev APP.py`, and beside it `stoker start AGENT NAME=TEXT --follow`.
     """
+    if isinstance(sys.stdout, io.TextIOWrapper):  # The terminal may lack some characters.
+        sys.stdout.reconfigure(errors="backslashreplace")

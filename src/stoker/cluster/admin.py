@@ -71,6 +71,7 @@ def initialise(
 ) -> str:
     if path.exists():
         raise ConfigError(f"{path} exists already: move it away, or pass another --out")
+    credentials.require_unused(credentials.tls_files(path.parent / "tls"))
     if absolute_app(app, Path.cwd()) != app:
         app = os.path.relpath(app, path.parent)
     config = spread(app, machines, models, cells)
@@ -102,8 +103,9 @@ def initialise_cell(path: Path, machines: Sequence[str], models: Sequence[Instan
     validate(grown)
     asyncio.run(check_engines(grown.of_cell(cell)))
     _append(path, {"ledgers": [ledger], "nodes": nodes})
+    copying = certify(path) if config.tls else f"Copy {path.name} to every machine."
     return (
-        f"Added cell {cell} to {path}.\n{certify(path)}\n\n"
+        f"Added cell {cell} to {path}.\n{copying}\n\n"
         f"On each new machine, run `stoker node {path} NAME` for each of its names:\n"
         f"{_describe(grown.of_cell(cell))}\n\nThen run `stoker cell add {path} {cell}`."
     )
@@ -166,6 +168,8 @@ def certify(path: Path) -> str:
     config = parse_config(path)
     hosts = [listener.host for listener in listeners(config)]
     tls = config.tls or credentials.tls_files(path.parent / "tls")
+    if config.tls is None:
+        credentials.require_unused(tls)
     credentials.issue_certificates(tls, hosts)
     if config.tls is None:
         _append(path, {"tls": _TLS})

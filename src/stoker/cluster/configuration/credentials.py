@@ -1,5 +1,6 @@
 """Makes certificates for mutual TLS, and bearer tokens."""
 
+import os
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from ipaddress import ip_address
@@ -38,6 +39,15 @@ def authority_key_path(tls: TlsConfig) -> Path:
     return Path(tls.ca).with_suffix(".key")
 
 
+def require_unused(tls: TlsConfig) -> None:
+    """A cluster's first certificate must not take the place of another cluster's."""
+    for path in filter(os.path.lexists, (tls.cert, tls.key)):
+        raise ConfigError(
+            f"{path} exists already, and may be another cluster's. Give each cluster's file a "
+            f"folder of its own, or move {Path(path).parent} away"
+        )
+
+
 def issue_certificates(tls: TlsConfig, hosts: Iterable[str]) -> None:
     """Write one certificate that is good on all these hosts, as a server and as a client.
 
@@ -61,7 +71,7 @@ def issue_certificates(tls: TlsConfig, hosts: Iterable[str]) -> None:
 
 def _authority(tls: TlsConfig) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
     path, key_path = Path(tls.ca), authority_key_path(tls)
-    if not path.exists():
+    if not (os.path.lexists(path) or os.path.lexists(key_path)):
         fresh = ec.generate_private_key(ec.SECP256R1())
         draft = _draft("Stoker authority", fresh, _AUTHORITY_DAYS, is_authority=True)
         signed = draft.issuer_name(_name("Stoker authority")).sign(fresh, hashes.SHA256())
@@ -70,7 +80,10 @@ def _authority(tls: TlsConfig) -> tuple[x509.Certificate, ec.EllipticCurvePrivat
         key = serialization.load_pem_private_key(key_path.read_bytes(), None)
         if not isinstance(key, ec.EllipticCurvePrivateKey):
             raise TypeError("it was not made by `stoker certs`")
-        return x509.load_pem_x509_certificate(path.read_bytes()), key
+        authority = x509.load_pem_x509_certificate(path.read_bytes())
+        if authority.public_key() != key.public_key():
+            raise ValueError("the key is another authority's")
+        return authority, key
     except (OSError, TypeError, ValueError) as error:
         raise ConfigError(f"cannot sign with {path} and its key {key_path}: {error}") from None
 

@@ -74,6 +74,7 @@ def listeners(config: ClusterConfig) -> Iterator[Listener]:
             key == "http" or host not in _WILDCARDS,
             f"{owner}: other machines connect to `{key}`, so it cannot be {host}",
         )
+        _require(host.isascii(), f"{owner}: write the name {host} in its ASCII form, with xn--")
         yield Listener(owner, key, host, port)
 
 
@@ -174,6 +175,8 @@ def _check_node(node: NodeConfig) -> None:
 
 
 def _check_security(config: ClusterConfig) -> None:
+    for name in config.tenants:  # A slash ends a tenant's name in the ledger's keys.
+        _require(name and "/" not in name, f"the tenant's name {name!r} is empty or has a slash")
     digests = {name: each.token_sha256 for name, each in config.token_holders.items()}
     for name, digest in digests.items():
         _require(

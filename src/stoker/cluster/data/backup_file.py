@@ -5,6 +5,7 @@ since their names give their sizes and checksums, so one can be read without the
 """
 
 import contextlib
+import os
 from collections.abc import Callable, Iterator, Mapping
 from itertools import accumulate, islice
 from pathlib import Path
@@ -64,7 +65,9 @@ _RECORD: Any = Header | Page | End
 @contextlib.contextmanager
 def creating(path: Path) -> Iterator[BinaryIO]:
     try:
-        with durable_file(path) as file:
+        if path.exists() and not path.is_file():
+            raise ConfigError(f"cannot write {path}: a backup needs a regular file")
+        with durable_file(Path(os.path.realpath(path))) as file:
             file.write(_MAGIC)
             yield file
     except OSError as error:

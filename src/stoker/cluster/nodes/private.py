@@ -46,6 +46,7 @@ def check_apart_from_app(config: ClusterConfig, file: Path | None) -> None:
     folders, source = _folders(config, file), config.app.partition(":")[0]
     if source.endswith(".py"):
         _check_outside(folders, "the app", source)
+    _check_outside(folders, "the durable directories in", config.directories)
     for folder in folders:
         for module in folder.glob("*.py"):
             _check_outside(folders, "the module", str(module))
