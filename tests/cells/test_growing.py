@@ -18,7 +18,8 @@ from stoker.cli.main import main
 from stoker.cluster.configuration.configfile import read_config
 from stoker.cluster.data import backup
 from stoker.cluster.data.joining import start_afresh
-from stoker.cluster.growth import CellAdmin, _hand_over_usage
+from stoker.cluster.data.retirement import hand_over_usage
+from stoker.cluster.growth import CellAdmin
 from stoker.config import InstanceConfig, TenantConfig
 from stoker.errors import ConfigError, NotFound, Unavailable
 from stoker.gateway import orders
@@ -212,7 +213,7 @@ async def race_for_bills(seed):
     bill = pack([(("acme", "coder"), [1, 100, 0, 0, 0])])
     await old.txn([], [Put(bill_key(shard, 1), bill) for shard in range(3)])
     by_its_host = Adder(old, 0, lambda: day).add_up()
-    await asyncio.gather(by_its_host, with_retries(partial(_hand_over_usage, old, 0, heir)))
+    await asyncio.gather(by_its_host, with_retries(partial(hand_over_usage, old, 0, heir, None)))
     rows = await read_totals(heir, None, day, day + timedelta(1), False)
     assert sum(row.steps for row in rows) == 3
 

@@ -26,7 +26,8 @@ def init(path, *more):
 
 @pytest.fixture
 def file(tmp_path):
-    assert init(path := tmp_path / "cluster" / "cluster.toml").exit_code == 0
+    path = tmp_path / "cluster" / "cluster.toml"
+    assert init(path).exit_code == 0
     return path
 
 
@@ -46,7 +47,8 @@ def test_the_key_of_the_authority_is_never_replaced(file):
 
 def test_another_clusters_certificate_is_never_replaced(file):
     key = (file.parent / "tls/node.key").read_bytes()
-    assert "another cluster's" in init(other := file.with_name("staging.toml")).output
+    other = file.with_name("staging.toml")
+    assert "another cluster's" in init(other).output
     assert (file.parent / "tls/node.key").read_bytes() == key and not other.exists()
 
 

@@ -7,31 +7,33 @@ import asyncio
 import secrets
 from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
-from datetime import UTC, datetime
 from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
-from stoker.cluster.data.admission import admit, dismiss
+from stoker.cluster.data.admission import admit, mixed
 from stoker.cluster.data.ledgers import open_ledgers
+from stoker.cluster.data.retirement import close_cell, dismiss, hand_over_usage
 from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.config import SANDBOX_POOL, ClusterConfig
 from stoker.errors import ConfigError, Conflict, Unavailable
-from stoker.host.cluster.atlas import Atlas
+from stoker.host.cluster.atlas import Atlas, retired_in
+from stoker.host.cluster.standing import RETIREMENT_KEY, id_of, id_setting
 from stoker.host.moving.intents import INTENTS, live_intents
-from stoker.host.moving.plan import PLAN_SETTING, CellPlan, rebalance
+from stoker.host.moving.plan import PLAN_KEY, PLAN_SETTING, CellPlan, rebalance
 from stoker.host.moving.target import TROUBLES
-from stoker.host.operations.totals import USED, Adder
-from stoker.host.storage.bills import BILLS
 from stoker.host.storage.records import HEADS, Head
-from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range
+from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Range, read_key
 from stoker.ledger.retry import with_retries
+from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.membership import Membership
 from stoker.protocol import stored
 from stoker.protocol.cells import TableEntry
 from stoker.protocol.sharding import born_in
 
 POLL_S, ANSWER_S = 1.0, 5.0
-_PARTING = b"parting/"
+_UNSET = TableEntry(0, b"")
+HAND_OVER_S = 30.0
 SETTLE_S = 3.0
 """For the hosts of an emptied cell to write their last bills."""
 
@@ -43,8 +45,14 @@ class Cell(NamedTuple):
     leaving: dict[int, int]
     """The cell that each of its shards is going to, if it is sealed or about to be."""
     plan: TableEntry
-    retired: set[int]
+    atlas: dict[str, TableEntry]
     troubles: set[str]
+    closed: bool
+    """Its retirement has begun, so it takes no shards unless it is added again."""
+    cluster: bytes | None
+    id: bytes
+    admitted: dict[int, TableEntry]
+    """What it knows of the id of each cell."""
 
 
 class Survey(NamedTuple):
@@ -63,20 +71,27 @@ class Survey(NamedTuple):
         return len(away.union(*(cell.leaving for cell in self.cells.values())))
 
 
-async def _hand_over_usage(ledger: Ledger, cell: int, heir: Ledger) -> None:
-    """Move a cell's totals. Each first gets a unique name, so a repeat cannot count it twice."""
-    await Adder(ledger, cell, datetime.now(UTC).date).add_up()
-    for key, value in (await ledger.read([Range.prefix(USED)]))[0]:
-        parting = Put(b"%b%b.%b" % (_PARTING, key, secrets.token_hex(4).encode()), value)
-        if not (await ledger.txn([Guard(key, value)], [Range.key(key), parting])).ok:
-            break
-    for key, value in (await ledger.read([Range.prefix(_PARTING)]))[0]:
-        await heir.txn([], [Put(key.removeprefix(_PARTING), value)])
-        await ledger.txn([], [Range.key(key)])
-    # In this order, since one of its hosts may be turning bills into totals.
-    for prefix in BILLS, USED:
-        if (await ledger.read([Range.prefix(prefix)]))[0]:
-            raise Unavailable("the cell is still counting usage: send its clients to other hosts")
+async def _store_plan(ledger: Ledger, cell: int, entry: TableEntry) -> None:
+    """Of a plan that gives a cell shards and that cell's retirement, only the first lands."""
+    while True:
+        found = dict(chain(*await ledger.read([Range.key(PLAN_KEY), Range.key(RETIREMENT_KEY)])))
+        if RETIREMENT_KEY in found and cell in stored.decode(entry.value, CellPlan).cells:
+            raise Conflict(f"cell {cell} is being retired. `stoker cell add` takes it back")
+        if PLAN_KEY in found and stored.decode(found[PLAN_KEY], TableEntry) >= entry:
+            return
+        plan, retirement = (Guard(key, found.get(key)) for key in (PLAN_KEY, RETIREMENT_KEY))
+        settings = Membership(ledger, secrets.token_hex(6)).settings
+        await settings.put_if(plan, {PLAN_SETTING: entry}, retirement)
+
+
+def _require_one_cluster(cells: Mapping[int, Cell]) -> None:
+    first = next((cell.cluster for cell in cells.values() if cell.cluster), None)
+    for number, cell in cells.items():
+        if cell.cluster not in (None, first):
+            raise mixed(number, "belongs to another cluster than the cells before it")
+    for number, cell in cells.items():
+        if max(it.admitted[number] for it in cells.values()).value not in (b"", cell.id):
+            raise mixed(number, "is that of a retired cell, whose number another cell now has")
 
 
 class CellAdmin:
@@ -106,6 +121,10 @@ class CellAdmin:
         merged = {**(survey.plan.capacities if survey.plan else {}), **changes}
         given = {cell: it for cell, it in merged.items() if it is not None and cell in survey.cells}
         capacities = {cell: given.get(cell, self.capacity(cell)) for cell in survey.cells}
+        for cell in (number for number, it in survey.cells.items() if it.closed):
+            if changes.get(cell, 0) != 0:
+                raise Conflict(f"cell {cell} is being retired. `stoker cell add` takes it back")
+            capacities[cell] = 0
         if not any(capacities.values()):
             raise ConfigError("that would leave no cell to hold the sessions")
         places = {n: number for number, cell in survey.cells.items() for n in cell.shards}
@@ -113,9 +132,9 @@ class CellAdmin:
         now = [places[n] if n in places else before[n] for n in range(self._config.shards)]
         plan = stored.encode(CellPlan(rebalance(now, capacities), given))
         entry = TableEntry(1 + max(cell.plan.at_us for cell in survey.cells.values()), plan)
-        for cell in survey.cells:
-            settings = Membership(self._ledgers[cell], secrets.token_hex(6)).settings
-            await with_retries(partial(settings.merge, {PLAN_SETTING: entry}))
+        # Those that had no share come first, since their retirement may yet refuse this plan.
+        for cell in sorted(survey.cells, key=before.__contains__):
+            await with_retries(partial(_store_plan, self._ledgers[cell], cell, entry))
 
     def capacity(self, cell: int) -> int:
         """Count the cell's model servers, or all its instances if some cell has no model server."""
@@ -138,25 +157,36 @@ class CellAdmin:
 
     async def retire(self, cell: int, say: Callable[[str], None]) -> None:
         if cell in (await self.survey()).retired:
+            if (
+                isinstance(found := cell in self._ledgers and await self._look(cell), Cell)
+                and found.shards
+            ):
+                raise Conflict(f"cell {cell} still has shards: add it, and then retire it again")
             return
         await self.replan({cell: 0})
         await self.wait(say)
         await asyncio.sleep(SETTLE_S)
         survey = await self.wait(say)
+        if cell in survey.retired:  # Another command has finished the work.
+            return
         if survey.plan is None or cell in survey.plan.cells:
             raise Conflict(f"another command has given cell {cell} shards again, so it stays")
         ledger, heir = self._ledgers[cell], self._ledgers[min(survey.plan.cells)]
-        await with_retries(partial(_hand_over_usage, ledger, cell, heir))
-        await dismiss({each: self._ledgers[each] for each in survey.cells}, cell)
+        live = {each: self._ledgers[each] for each in survey.cells}
+        retirement = await with_retries(partial(close_cell, live, cell, survey.cells[cell].plan))
+        await with_retries(partial(hand_over_usage, ledger, cell, heir, retirement), HAND_OVER_S)
+        others = [each for each in live.values() if each is not ledger]
+        await with_retries(partial(dismiss, ledger, cell, others, retirement))
 
     async def survey(self) -> Survey:
         looks = await asyncio.gather(*map(self._look, self._ledgers))
         found = dict(zip(self._ledgers, looks, strict=True))
         cells = {number: cell for number, cell in found.items() if isinstance(cell, Cell)}
-        retired = set[int]().union(*(cell.retired - {n} for n, cell in cells.items()))
+        retired = retired_in(cell.atlas for cell in cells.values())
         cells = {number: cell for number, cell in cells.items() if number not in retired}
+        _require_one_cluster(cells)
         silent = [n for n, it in found.items() if isinstance(it, Unavailable) and n not in retired]
-        newest = max((cell.plan for cell in cells.values()), default=TableEntry(0, b"")).value
+        newest = max((cell.plan for cell in cells.values()), default=_UNSET).value
         return Survey(cells, silent, retired, stored.decode(newest, CellPlan) if newest else None)
 
     async def _look(self, cell: int) -> Cell | Unavailable | None:
@@ -182,9 +212,13 @@ class CellAdmin:
             {shard for shard, head in heads.items() if head.state == "open"},
             {shard: head.cell or 0 for shard, head in heads.items() if head.state == "sealed"}
             | dict(live_intents(intents, heads)),
-            membership.settings.entries.get(PLAN_SETTING, TableEntry(0, b"")),
-            atlas.removed,
+            membership.settings.entries.get(PLAN_SETTING, _UNSET),
+            atlas.table.entries,
             {said[head.owner] for head in heads.values() if said.get(head.owner)},
+            await read_key(ledger, RETIREMENT_KEY) is not None,
+            await read_key(ledger, IDENTITY_KEY),
+            await id_of(ledger),
+            {n: membership.settings.entries.get(id_setting(n), _UNSET) for n in self._ledgers},
         )
 
     async def _whole_survey(self) -> Survey:

@@ -15,6 +15,7 @@ from stoker.host.cluster.cells import Cells
 from stoker.host.cluster.heartbeat import HEARTBEAT_S
 from stoker.host.cluster.peers import Peers
 from stoker.host.cluster.presence import Presence
+from stoker.host.cluster.standing import objection_to
 from stoker.host.core import events
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.moving.cleanup import Cleanup
@@ -233,6 +234,8 @@ class Host:
             raise Unavailable("none of its hosts has been heard from")
         ledger = self._ctx.open_ledger(card.ledger)
         try:
+            if objection := await objection_to(ledger, cell, self._ctx.ledger):
+                raise Unavailable(objection)
             yield ledger
         finally:
             await ledger.close()

@@ -61,9 +61,9 @@ class Replica:
             if (await self._ledger.txn([Guard(key, before)], [put, *self._versions()])).ok:
                 return
 
-    async def put_if(self, guard: Guard, entries: Mapping[str, TableEntry]) -> bool:
+    async def put_if(self, guard: Guard, entries: Mapping[str, TableEntry], *more: Guard) -> bool:
         puts = [Put(self._key(name), stored.encode(entry)) for name, entry in entries.items()]
-        return (await self._ledger.txn([guard], [*puts, *self._versions()])).ok
+        return (await self._ledger.txn([guard, *more], [*puts, *self._versions()])).ok
 
     async def merge(self, theirs: Mapping[str, TableEntry]) -> None:
         wanted = [(self._key(name), entry) for name, entry in newer(theirs, self.entries).items()]

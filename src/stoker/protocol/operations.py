@@ -30,6 +30,8 @@ class Used(Struct, omit_defaults=True):
     seconds: float
     """How long its steps were in service. In the pool `sandbox`, this is sandbox time."""
     day: date | None = None
+    parcel: str = ""
+    """Only between hosts: it names a total that two cells may hold, while one is being retired."""
 
 
 class UsageReport(Struct, tag=True, tag_field="type"):

@@ -7,7 +7,7 @@ See journal/cluster-identity.md.
 
 import logging
 import secrets
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from msgspec import Struct
@@ -46,8 +46,15 @@ class ClusterIdentity(Struct, frozen=True):
         }
         return cls(secrets.token_hex(8), nodes, predecessor)
 
-    def admit(self, config: ClusterConfig, mark: "Mark", enrolled: Iterable[EnrolledNode]) -> None:
-        """Raise unless a node with this file and this past belongs to the cluster."""
+    def admit(
+        self,
+        config: ClusterConfig,
+        mark: "Mark",
+        enrolled: Iterable[EnrolledNode],
+        hosts: Collection[str] = (),
+    ) -> None:
+        """Raise unless a node with this file and this past belongs to the cluster. `hosts` are
+        the addresses of all cells' hosts, which count since the founders may have been retired."""
         if mark.cluster == self.id:
             return
         if mark.cluster and self.predecessor not in (None, mark.cluster):
@@ -55,6 +62,8 @@ class ClusterIdentity(Struct, frozen=True):
                 "the ledger in this file holds another cluster than the one that this node belongs "
                 f"to. Correct [[ledgers]], or to move the node to that cluster, delete {mark.path}"
             )
+        if any(node.address in hosts for node in config.nodes):
+            return
         known = [(member.name, member.address) for member in enrolled] + [*self.nodes.items()]
         if known and set(known).isdisjoint((node.name, node.address) for node in config.nodes):
             name, address = known[0]

@@ -19,6 +19,7 @@ from stoker.cluster.data.shape import (
 )
 from stoker.config import ClusterConfig, NodeConfig
 from stoker.errors import ConfigError
+from stoker.host.cluster.atlas import Atlas
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Ledger, Put, Range, read_key
 from stoker.ledger.vetting import IDENTITY_KEY
@@ -60,8 +61,10 @@ async def join(
     identity = stored.decode(stamp, ClusterIdentity)
     shape = await until_answered(partial(read_shape, ledger))
     shape.require(config.shards, cell)
+    await until_answered((atlas := Atlas(ledger)).refresh)
+    hosts = {address for card in atlas.cards.values() for address in card.hosts}
     for mark in marks:
-        identity.admit(config, mark, enrolled)
+        identity.admit(config, mark, enrolled, hosts)
     if isinstance(ledger, EtcdLedger):
         ledger.insist_on(stamp, partial(_note_verdict, warnings))
     for node in nodes:

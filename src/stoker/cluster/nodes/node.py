@@ -12,10 +12,11 @@ from pathlib import Path
 from stoker.api.server import serve
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
+from stoker.cluster.data.shape import until_answered
 from stoker.cluster.nodes.mounts import Mounts
 from stoker.cluster.nodes.private import fail_if_replaced, private_folders
 from stoker.cluster.nodes.vetting import NodeVetting
-from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
+from stoker.config import SANDBOX_POOL, ClusterConfig, LedgerConfig, NodeConfig
 from stoker.context import NodeContext
 from stoker.control.executors import NodeSandboxes
 from stoker.control.global_controller import GlobalNode
@@ -26,8 +27,10 @@ from stoker.gateway.routes import mount
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.node import Host
 from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.interface import read_key
 from stoker.ledger.retry import with_retries
 from stoker.ledger.sealing import seal_old_values
+from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.membership import Membership
 from stoker.net.tcp import TcpEndpoint
 from stoker.observe.garbage import collect_garbage
@@ -67,6 +70,7 @@ async def run_nodes(
         search_beside(config.app)  # A policy may lie there, and not every node loads the app.
         warnings: dict[str, str] = {}
         cluster, founders = await join(config, nodes, ledgers, warnings)
+        identity = await until_answered(partial(read_key, ledger, IDENTITY_KEY)) or b""
         for other in (each for each in ledgers if each is not ledger):
             await other.close()
         membership = Membership(ledger, "")
@@ -94,7 +98,7 @@ async def run_nodes(
                 founders=founders,
                 vetting=NodeVetting(config, ledger),
                 other_hosts=config.hosts_beyond(cell),
-                open_ledger=partial(EtcdLedger, tls=config.tls),
+                open_ledger=partial(_open_other_cell, config, identity),
             )
             ctx.tenants.follow(membership.settings)
             if part := _start(ctx, tasks, stack):
@@ -108,6 +112,12 @@ async def run_nodes(
         on_ready()
         if hosts:
             tasks.create_task(seal_old_values(ledger))
+
+
+def _open_other_cell(config: ClusterConfig, identity: bytes, other: LedgerConfig) -> EtcdLedger:
+    ledger = EtcdLedger(other, config.tls)
+    ledger.insist_on(identity, lambda _address, _objection: None)
+    return ledger
 
 
 def _has_workers(node: NodeConfig) -> bool:

@@ -6,6 +6,7 @@ ledger has a copy of them all, so a cell needs no other to find the rest.
 
 import secrets
 from collections import Counter
+from collections.abc import Iterable, Mapping
 
 from stoker.ledger.interface import Ledger, Put, Range
 from stoker.ledger.replica import Replica
@@ -16,6 +17,19 @@ from stoker.protocol.sharding import decode_owned
 ATLAS = Range.prefix(b"atlas/")
 _CARDS, _VERSION = b"atlas/cell/", b"atlas/version"
 _RETIRED = "retired/"
+
+
+def retired_entry(cell: int) -> str:
+    """It is an entry of its own, so that no card which the cell has yet to write undoes it."""
+    return f"{_RETIRED}{cell}"
+
+
+def retired_in(tables: Iterable[Mapping[str, TableEntry]]) -> set[int]:
+    """Return the cells that are retired, by the latest entries of several atlases."""
+    latest = dict(sorted(it for table in tables for it in table.items()))
+    return {
+        int(n[len(_RETIRED) :]) for n, it in latest.items() if n.startswith(_RETIRED) and it.value
+    }
 
 
 def _new_version() -> Put:
@@ -43,7 +57,7 @@ class Atlas:
             return
         await self.table.read()
         entries = self.table.entries
-        self.removed = set(map(int, self.table.under(_RETIRED)))
+        self.removed = retired_in([entries])
         for cell in self.removed:
             self.cards.pop(cell, None)
         named = {n: it for n, it in entries.items() if n.isdigit() and int(n) not in self.removed}
@@ -54,11 +68,6 @@ class Atlas:
 
     async def set_card(self, cell: int, card: Card, at: float | None = None) -> None:
         await self.table.change(str(cell), stored.encode(card), at)
-        await self.refresh()
-
-    async def set_retired(self, cell: int, retired: bool) -> None:
-        """It is an entry of its own, so that no card which the cell has yet to write undoes it."""
-        await self.table.change(f"{_RETIRED}{cell}", b"yes" if retired else None)
         await self.refresh()
 
     def _note(self, cell: int, card: Card) -> None:

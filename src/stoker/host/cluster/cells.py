@@ -14,9 +14,11 @@ from stoker.context import NodeContext
 from stoker.errors import StokerError, Unauthorized, Unavailable
 from stoker.host.cluster.atlas import Atlas
 from stoker.host.cluster.peers import Peers
+from stoker.host.cluster.standing import RETIREMENT_KEY, is_replaced
 from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.service import ShardMoved
 from stoker.host.shards.ownership import Ownership
+from stoker.ledger.interface import read_key
 from stoker.ledger.replica import newer
 from stoker.membership import Membership
 from stoker.protocol.cells import Card, Compare, Compared
@@ -135,7 +137,9 @@ class Cells:
         card = Card(ctx.cluster.ledgers[0], self._own_hosts(), shards)
         retired = cell in self.atlas.removed
         if card != self.atlas.cards.get(cell) and self._ownership.all_owned and not retired:
-            await self.atlas.set_card(cell, card, self._peers.wall())
+            closed = await read_key(ctx.ledger, RETIREMENT_KEY)
+            if not (closed or await is_replaced(ctx.ledger, cell, ctx.ledger)):
+                await self.atlas.set_card(cell, card, self._peers.wall())
 
     async def _pass_on(
         self, group: asyncio.TaskGroup, tasks: dict[int, asyncio.Task[bool]]

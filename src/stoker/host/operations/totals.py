@@ -1,6 +1,8 @@
 """Adding a ledger's bills to its totals, and reading those. See journal/usage.md.
 
 used/MONTH/TENANT/CELL    a tenant's counts by day and pool
+used/MONTH/TENANT/CELL.X  a parcel: such a total from a retired cell, which never changes again
+parting/used/...          a parcel that this cell is handing to another
 bill/direct/HOST/N        a batch of a host's direct calls
 bill/merged/N             several bills as one
 billed/HOST               the last such batch that has landed
@@ -29,7 +31,7 @@ from stoker.ledger.interface import (
 from stoker.protocol import stored
 from stoker.protocol.operations import Used
 
-USED = b"used/"
+USED, PARTING = b"used/", b"parting/"
 PROGRESS = b"billed"
 GAP_S = 0.1
 """After each full transaction, so that totals take at most 1,000 of a ledger's writes a second."""
@@ -56,6 +58,11 @@ class _Overtaken(Exception):
 
 def _prefix(month: str, tenant: str | None) -> bytes:
     return USED + (f"{month}/" if tenant is None else f"{month}/{tenant}/").encode()
+
+
+def parcel_of(key: bytes) -> str:
+    """Return the name of the parcel at a total's key, or nothing if the total may still grow."""
+    return key.removeprefix(PARTING).decode() if b"." in key.rpartition(b"/")[2] else ""
 
 
 class Adder:
@@ -172,13 +179,17 @@ async def read_totals(
     rows, work, first, last = list[Used](), 0, since.isoformat(), until.isoformat()
     for month in months:
         prefix = _prefix(f"{month // 12:04d}-{month % 12 + 1:02d}", tenant)
-        for key, value in (await ledger.read([Range.prefix(prefix)]))[0]:
-            name, lines, tally = key.split(b"/")[2].decode(), unpack(value), UsageCounts()
+        own, parting = await ledger.read([Range.prefix(prefix), Range.prefix(PARTING + prefix)])
+        for key, value in (*own, *parting):
+            name, parcel = key.removeprefix(PARTING).split(b"/")[2].decode(), parcel_of(key)
+            lines, tally = unpack(value), UsageCounts()
             tally.merge(((d * by_day, pool), it) for (d, pool), it in lines if first <= d <= last)
             for (day, pool), (steps, prompt, cached, output, microseconds) in tally.items():
                 dated = date.fromisoformat(day) if by_day else None
                 rows.append(
-                    Used(name, pool, steps, prompt, cached, output, microseconds / 1e6, dated)
+                    Used(
+                        name, pool, steps, prompt, cached, output, microseconds / 1e6, dated, parcel
+                    )
                 )
             if by_day and len(rows) > ROWS_MAX:
                 raise TooLarge(f"that is over {ROWS_MAX:,} rows: name a tenant, or fewer days")
@@ -191,7 +202,9 @@ async def read_totals(
 def summed(rows: list[Used]) -> list[Used]:
     """One row for each day, tenant and pool, in that order."""
     sums: dict[tuple[date, str, str], Used] = {}
-    for row in rows:
+    parcels = {(row.parcel, row.day, row.pool): row for row in rows if row.parcel}
+    for row in [*(row for row in rows if not row.parcel), *parcels.values()]:
+        row.parcel = ""
         if (total := sums.setdefault((row.day or date.min, row.tenant, row.pool), row)) is not row:
             total.steps += row.steps
             total.prompt_tokens += row.prompt_tokens
