@@ -68,6 +68,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 
 - [Cells](cells.md)
 - [Moving shards between cells](moving-shards.md)
+- [A cell is its ledger, and not its number](cell-identity.md)
 - [Many cheap shards](many-cheap-shards.md)
 - [Scaling out, and the whole of `all-busy`](scaling-out.md)
 - [Ten cells on many machines: 400,000 sessions](ten-cells.md)
