@@ -1,5 +1,7 @@
 """A deploy changes nothing that an object holds, and runs no part of `__init__`."""
 
+import random
+
 import pytest
 
 from tests.workflow.processes import nodes, source, write
@@ -159,7 +161,7 @@ class It:
     assert deploy(main, "onoon")[-1] == [[1, 4], True]
 
 
-def test_a_value_whose_class_is_gone_fails_only_the_call_that_uses_it(deploy):
+def test_a_value_whose_class_is_gone_parks_only_the_call_that_uses_it(deploy):
     main = """
 class Doc: pass  # old
 class It:
@@ -168,7 +170,7 @@ class It:
         return x == 2 and self.doc.title
 """
     _, unused, used = deploy(main, "onn")
-    assert unused is False and used.startswith("BadRequest: the object holds a saved Doc")
+    assert unused is False and used.startswith("Parked: the object holds a saved Doc")
 
 
 def test_a_class_that_moves_to_another_module_is_found_there(deploy):
@@ -199,3 +201,71 @@ class It:
 def test_a_class_can_be_given_its_own_snapshots_but_cannot_lose_them(deploy):
     *answers, refusal = deploy(HOOKS, "onno")
     assert answers == ["0", "01", "012"] and "still needs `restore`" in refusal
+    assert refusal.startswith("Parked")
+
+
+RECORDS = [
+    "@dataclasses.dataclass\nclass Doc:",
+    "@dataclasses.dataclass(slots=True)\nclass Doc:",
+    "import pydantic\nclass Doc(pydantic.BaseModel):",
+    "import msgspec\nclass Doc(msgspec.Struct):",
+    "import typing\nclass Doc(typing.NamedTuple):",
+]
+EDITED = """import enum
+Right = enum.Flag("Right", {rights})
+{head}
+    {fields}
+class It:
+    def __init__(self): self.docs = []
+    {hooks}
+    def use(self, x):
+        self.docs.append((Doc(**x["fields"]), Right[x["right"]]))
+        return [[{{n: getattr(doc, n) for n in x["fields"]}}, r.name] for doc, r in self.docs]
+"""
+OWN = "def snapshot(self): return self.docs\n    def restore(self, docs): self.docs = docs"
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_random_edits_and_rollbacks_change_no_saved_value(node, tmp_path, seed):
+    """Three releases order, add and remove fields and members, and take turns at one object."""
+    rng, head, hooks = random.Random(seed), RECORDS[seed % 5], OWN * (seed >= 5)
+    releases = [(rng.sample("abcde", 3), rng.sample("RWX", 3)) for _ in range(3)]
+    saved, state = [], None
+    for names, rights in releases + releases[1::-1]:
+        fields = "; ".join(f"{name}: int = 0" for name in names)
+        write(tmp_path, main=EDITED.format(rights=rights, head=head, fields=fields, hooks=hooks))
+        saved.append({"fields": {name: rng.randint(1, 999) for name in names}, "right": rights[0]})
+        [answer], state = node.run(tmp_path, saved[-1:], state)
+        assert answer == [[{n: it["fields"].get(n, 0) for n in names}, it["right"]] for it in saved]
+
+
+def test_a_field_that_a_rollback_carried_still_counts_as_set(deploy):
+    top = "import pydantic\nclass Doc(pydantic.BaseModel):\n    a: int = 0\n    b: int = 0  # new"
+    use = "if not x: self.doc = Doc(b=7)\nreturn self.doc.model_dump(exclude_unset=True)"
+    assert deploy(source(top, "", use), "noon") == [{"b": 7}, {}, {}, {"b": 7}]
+
+
+def test_a_method_cannot_catch_the_loss_of_a_class(deploy):
+    use = "self.doc = Doc()  # old\ntry: return self.doc.n\nexcept Exception: self.doc = None"
+    _, caught = deploy(source("class Doc: n = 1  # old", "", use))
+    assert caught.startswith("Parked: the object holds a saved Doc")
+
+
+def test_a_name_from_a_user_is_an_ordinary_error_after_a_deploy(deploy):
+    main = adding(init="self.fee = 5", use="getattr(self, f'do_{x}')")
+    assert deploy(main)[1].startswith("AttributeError")
+
+
+def test_a_deleted_field_stays_deleted_after_a_deploy(deploy):
+    body = "seen: list = dataclasses.field(default_factory=list)\nn: int = 0  # new"
+    use = "if x == 1: del self.seen\nreturn hasattr(self, 'seen')"
+    assert deploy(source("@dataclasses.dataclass", body, use), "onn") == [True, False, False]
+
+
+@pytest.mark.parametrize(
+    "maker", ["collections.namedtuple", "dataclasses.make_dataclass", "enum.Enum"]
+)
+def test_a_class_whose_variable_has_another_name_is_saved(deploy, maker):
+    top = f"import collections, enum\n_Row = {maker}('Row', ['a'])"
+    use = "return vars(self).setdefault('row', _Row(1)) == _Row(1)"
+    assert deploy(source(top, "", use)) == [True, True]

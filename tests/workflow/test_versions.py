@@ -1,8 +1,10 @@
 """Which newer versions of an app may take a session at its restart."""
 
+from collections import namedtuple
 from dataclasses import dataclass, make_dataclass
-from enum import StrEnum
+from enum import Enum, Flag, StrEnum
 
+import pydantic
 import pytest
 
 import stoker
@@ -21,6 +23,12 @@ class Note:
 
 LongerNote = make_dataclass("Note", [("body", bytes), ("author", str, "")])
 TextNote = make_dataclass("Note", [("body", str)])
+State, LongerState = Enum("State", "NEW PAID"), Enum("State", "NEW PAID REFUNDED")
+ShiftedState = Enum("State", "NEW REFUNDED PAID")
+Right, ShiftedRight = Flag("Right", "READ WRITE"), Flag("Right", "ADMIN READ WRITE")
+Debt, SwappedDebt = namedtuple("Debt", "payer payee"), namedtuple("Debt", "payee payer")
+Pad = pydantic.create_model("Pad", notes=(str, ""))
+RenamedPad = pydantic.create_model("Pad", __config__={"extra": "ignore"}, memos=(str, ""))
 
 
 async def version_after_a_restart(c, old, new):
@@ -41,6 +49,12 @@ async def version_after_a_restart(c, old, new):
         (list[int], set[int], [1, 1, 2], "1"),
         (dict[int, str], dict[str, str], {1: "a"}, "1"),
         (list[Note], list[TextNote], [Note(b"abc")], "1"),
+        (State, ShiftedState, State.PAID, "1"),
+        (State, LongerState, State.PAID, "2"),
+        (Right, ShiftedRight, Right.READ | Right.WRITE, "1"),
+        (Debt, SwappedDebt, Debt("a", "b"), "1"),
+        (Debt, Debt, Debt("a", "b"), "2"),
+        (Pad, RenamedPad, Pad(notes="kept"), "1"),
         (list[Note], tuple[LongerNote, ...], [Note(b"abc")], "2"),
         (set[str], frozenset[Plan], {"pro"}, "2"),
         (dict[str, int], dict[str, float], {"a": 1}, "2"),
@@ -81,3 +95,19 @@ async def test_a_session_moves_only_to_a_version_with_its_chats_prompts(c, name,
 
     releases = lambda: release("1", "system", "Hi {who}."), lambda it: release("2", name, words, it)
     assert await version_after_a_restart(c, *releases) == version
+
+
+@simulated()
+async def test_a_session_stays_if_the_new_version_lacks_its_chats_pool(c):
+    def release(version, pool, previous=()):
+        model = (app := stoker.App("rig", version, previous)).model(pool)
+
+        @app.agent
+        async def main(chat: stoker.Chat | None = None) -> None:
+            stoker.emit(await stoker.receive(str))
+            stoker.restart(chat or model.chat())
+
+        return app
+
+    releases = lambda: release("1", "model"), lambda it: release("2", "next", it)
+    assert await version_after_a_restart(c, *releases) == "1"

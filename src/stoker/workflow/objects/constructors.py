@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import inspect
+import traceback
 from collections.abc import Iterator, Mapping
 from types import CodeType
 from typing import Any
@@ -55,12 +56,24 @@ def park_if_added(error: BaseException, digests: Mapping[str, int], package: str
     for each in _causes(error):
         if isinstance(each, AttributeError):
             cls: Any = type(each.obj)
-            if is_the_apps(cls.__module__, package) and is_older(cls, digests):
+            if (
+                is_the_apps(cls.__module__, package)
+                and is_older(cls, digests)
+                and _is_in_code(each)
+            ):
                 raise Parked(
                     f"a {cls.__name__} that earlier code constructed has no `{each.name}`, and "
                     "`__init__` runs only once. Give that attribute a default in the class, or "
                     "make it a `functools.cached_property`"
                 ) from error
+
+
+def _is_in_code(error: AttributeError) -> bool:
+    """False for a name that came as data, such as a user's command. No default could mend that."""
+    codes = (frame.f_code for frame, _ in traceback.walk_tb(error.__traceback__))
+    askers = [code for code in codes if code.co_name not in ("__getattr__", "__getattribute__")]
+    spelt = (name for code in askers[-1:] for name in (*code.co_names, *code.co_consts))
+    return error.name in (*spelt, *constructor_names(type(error.obj)))
 
 
 def _causes(error: BaseException) -> Iterator[BaseException]:

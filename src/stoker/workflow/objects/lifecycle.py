@@ -24,9 +24,10 @@ from stoker.workflow.objects import constructors, leftovers, older, snapshots
 from stoker.workflow.objects.commons import Commons
 from stoker.workflow.objects.constructors import UNRECORDED
 from stoker.workflow.objects.format2 import reader as format2
-from stoker.workflow.objects.graph import stored
+from stoker.workflow.objects.graph import fitting, stored
 from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.objects.graph.stored import OWN_BYTES, OWN_DATA
+from stoker.workflow.objects.graph.unknown import UnknownParts
 from stoker.workflow.objects.graph.writer import TEMPORARY, Unsavable
 from stoker.workflow.objects.guard import AppGuard
 from stoker.workflow.objects.imported import Imported
@@ -88,6 +89,7 @@ class LiveObject:
     """The temporary files that this call has made."""
     resources: Resources = field(default_factory=Resources)
     opened_at: float = field(default_factory=time.time)
+    unknown: UnknownParts = field(default_factory=UnknownParts)
 
 
 class Lifecycle:
@@ -111,19 +113,20 @@ class Lifecycle:
     ) -> LiveObject:
         """The object as of `state`, or a new one for None. If it `has_files`, they hold what its
         `__init__` did, so that must not run again."""
-        guard = self._guard()
+        guard, unknown = self._guard(), UnknownParts()
         if state is None:
             held = await self._construct(arguments)
-        elif isinstance(found := self._read(state), LiveObject):
+        elif isinstance(found := self._read(state, unknown), LiveObject):
             return found
         elif isinstance(found, Older):
-            held = await self._take_over(found, arguments)
+            held = await self._take_over(found, arguments, unknown)
         else:
             held = (
                 LiveObject(object.__new__(self._cls))
                 if has_files
                 else await self._construct(arguments)
             )
+            held.unknown = unknown
             await self._run(held, self._hook(held.instance.restore), found)
         if guard:
             guard.check(self._cls, held.instance)
@@ -137,7 +140,8 @@ class Lifecycle:
 
     def load(self, held: LiveObject) -> None:
         if held.instance is ABSENT:
-            found = self._read(held.state)
+            held.unknown = UnknownParts()
+            found = self._read(held.state, held.unknown)
             held.instance, held.digests = found.instance, found.digests
 
     async def snapshot(self, held: LiveObject) -> bytes:
@@ -145,13 +149,20 @@ class Lifecycle:
         try:
             if self._saves_itself:
                 value = await self._run(held, self._hook(instance.snapshot))
-                return snapshots.save_own(value, cls, self.imported)
+                return snapshots.save_own(value, cls, self.imported, held.unknown)
             if guard := self._guard():
                 guard.check(cls, instance)
             if type(instance) is not cls:
                 raise Unsavable(cls.__name__, "it has changed its class")
             temporary = leftovers.temporary_files(held.temporary)
-            state = snapshots.save(instance, self.imported, held.digests, temporary, held.resources)
+            state = snapshots.save(
+                instance,
+                self.imported,
+                held.digests,
+                temporary,
+                held.resources,
+                unknown=held.unknown,
+            )
             is_exact = current_rules() >= EXACT_RULES
             if is_exact and leftovers.names_a_new_mktemp(state, held.state, held.opened_at):
                 raise Unsavable(cls.__name__, TEMPORARY)
@@ -166,9 +177,14 @@ class Lifecycle:
 
     def why_parked(self, state: bytes) -> str:
         """Say why a snapshot does not open, if so. It runs no constructor, method or `adopt`."""
+        unknown = UnknownParts()
         try:
-            if isinstance(found := self._read(state), Older) and not self._adopt:
-                self._convert(found)
+            if isinstance(found := self._read(state, unknown), Older):
+                if self._adopt:
+                    return ""
+                self._convert(found, unknown)
+            for each in unknown.lost:
+                each._refuse()
         except Exception as error:
             return str(error) or repr(error)
         return ""
@@ -195,13 +211,16 @@ class Lifecycle:
             leftovers.note_temporary_files(held.temporary)
             call = guard.watch(call)
         try:
-            return await call
+            value = await call
         except Exception as error:
+            held.unknown.park_if_used()
             constructors.park_if_added(error, held.digests, self.imported.package)
             raise
         finally:
             for member in self._caches:
                 member.cache_clear()  # Or a shared worker would keep every call's `self`.
+        held.unknown.park_if_used()
+        return value
 
     async def _call(self, function: Any, args: Any, kwargs: Any) -> Any:
         value = function(*args, **kwargs)
@@ -234,15 +253,24 @@ class Lifecycle:
 
     # Reading snapshots
 
-    def _read(self, state: bytes) -> Any:
-        """A `LiveObject`, an `Older`, or else what to give to the class's `restore`."""
+    def _read(self, state: bytes, unknown: UnknownParts) -> Any:
+        """A `LiveObject`, an `Older`, or else what to give to the class's `restore`. If this code
+        cannot read the snapshot, the session parks until code that can is deployed."""
+        try:
+            return self._decode(state, unknown)
+        except (Parked, MemoryError):
+            raise
+        except Exception as error:
+            why = error if isinstance(error, BadRequest) else repr(error)
+            raise Parked(f"a saved {self._cls.__name__} cannot be loaded: {why}") from error
+
+    def _decode(self, state: bytes, unknown: UnknownParts) -> Any:
         cls, snapshot = self._cls, stored.decode(state)
         if snapshot and snapshot.construction:
-            return older.from_format_3(snapshot, cls, self.imported)
+            return older.from_format_3(snapshot, cls, self.imported, unknown)
         if snapshot and OWN_DATA not in snapshot.state.values:
-            return LiveObject(
-                snapshots.load(snapshot, cls, self.imported), state, snapshot.constructors
-            )
+            instance = snapshots.load(snapshot, cls, self.imported, unknown)
+            return LiveObject(instance, state, snapshot.constructors, unknown=unknown)
         if old := format2.parse(state):
             if old.is_marked or not self._saves_itself:
                 return older.from_format_2(old, cls)
@@ -255,10 +283,12 @@ class Lifecycle:
                 "needs `restore`"
             )
         if snapshot:
-            return snapshots.load(snapshot, cls, self.imported)
+            return snapshots.load(snapshot, cls, self.imported, unknown)
         return state.removeprefix(OWN_BYTES)
 
-    async def _take_over(self, found: Older, arguments: Arguments) -> LiveObject:
+    async def _take_over(
+        self, found: Older, arguments: Arguments, unknown: UnknownParts
+    ) -> LiveObject:
         name = self._cls.__name__
         if self._adopt:
             for secret in set(found.secrets).difference(os.environ):
@@ -269,14 +299,16 @@ class Lifecycle:
                 await self._run(held, self._hook(self._adopt), held.instance, found.outside)
             except Exception as error:
                 raise Parked(f"the `adopt` of {name} raised {error!r}") from error
-            return self._convert(Older(held.instance, {}, ()), held.resources)
-        held = self._convert(found)
+            return self._convert(Older(held.instance, {}, ()), unknown, held.resources)
+        held = self._convert(found, unknown)
         for module in found.imports:  # The object may count on what these did, so it is checked.
             with suppress(ModuleNotFoundError):
                 await self._run(held, import_module, module)
         return held
 
-    def _convert(self, found: Older, resources: Resources | None = None) -> LiveObject:
+    def _convert(
+        self, found: Older, unknown: UnknownParts, resources: Resources | None = None
+    ) -> LiveObject:
         saved = f"a {self._cls.__name__} that an earlier release saved"
         fix = "`@app.stateful(adopt=...)`"
         if found.outside:
@@ -284,11 +316,23 @@ class Lifecycle:
                 f"{saved} has state outside `self`: {', '.join(found.outside)}. Move that to "
                 f"`self` with {fix}"
             )
+        if found.copied:
+            raise Parked(
+                f"{saved} holds `{found.copied[0]}`, which the import made, and can now keep only "
+                f"a copy of it. Keep its key instead, or accept the copy, with {fix}"
+            )
         if self._saves_itself:
-            return LiveObject(found.instance, b"", UNRECORDED)
+            return LiveObject(found.instance, b"", UNRECORDED, unknown=unknown)
+        fitting.add_defaults(found.instance)
         try:
             state = snapshots.save(
-                found.instance, self.imported, UNRECORDED, (), resources, copies=True
+                found.instance,
+                self.imported,
+                UNRECORDED,
+                (),
+                resources,
+                copies=True,
+                unknown=unknown,
             )
         except Unsavable as error:
             raise Parked(f"{saved} must be fixed with {fix}, since {error}") from None

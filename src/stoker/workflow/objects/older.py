@@ -6,7 +6,7 @@ Those are never put back. They are handed over by name, for the class's `adopt` 
 from __future__ import annotations
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 from stoker.workflow.objects.format2 import reader as format2
@@ -25,6 +25,7 @@ from stoker.workflow.objects.graph.stored import (
     Snapshot,
     pairs,
 )
+from stoker.workflow.objects.graph.unknown import UnknownParts
 from stoker.workflow.objects.imported import Imported
 
 
@@ -35,6 +36,8 @@ class Older(NamedTuple):
     """The variables of the environment from which parts of it were filled in."""
     imports: Sequence[str] = ()
     """The app's modules that its methods were the first to import."""
+    copied: Sequence[str] = ()
+    """Where the import made the values of which it now holds copies that do not equal them."""
 
 
 def from_format_2(old: format2.Old, cls: type) -> Older:
@@ -47,28 +50,73 @@ def from_format_2(old: format2.Old, cls: type) -> Older:
     return Older(instance, outside, old.secrets, old.imports)
 
 
-def from_format_3(snapshot: Snapshot, cls: type, imported: Imported) -> Older:
+def from_format_3(
+    snapshot: Snapshot, cls: type, imported: Imported, unknown: UnknownParts
+) -> Older:
     assert snapshot.construction
     secrets: list[str] = []
-    reader = _Reader(cls, imported, snapshot.state, secrets)
+    reader = _Reader(cls, imported, snapshot.state, secrets, unknown)
     settings = reader.read()
+    if reader.find_constants():
+        settings = reader.read()
     instance = settings.pop(SELF)
     if snapshot.settings:
-        settings |= _Reader(cls, imported, snapshot.settings, secrets).read()["settings"]
+        settings |= _Reader(cls, imported, snapshot.settings, secrets, unknown).read()["settings"]
     if snapshot.construction.runs_again or snapshot.construction.environment:
         settings[format2.BY_INIT] = snapshot.construction.environment
     outside = reader.outside() | {f"<{name}>": value for name, value in settings.items()}
-    return Older(instance, outside, secrets, [module for module, *_ in snapshot.imports])
+    imports = [module for module, *_ in snapshot.imports]
+    return Older(instance, outside, secrets, imports, reader.unequal_copies())
 
 
 class _Reader(GraphReader):
     """A value that the import made has an origin: the paths at which it was."""
 
-    def __init__(self, cls: type, imported: Imported, graph: Graph, secrets: list[str]) -> None:
-        super().__init__(cls, imported, graph)
-        self._imported, self._secrets = imported, secrets
+    def __init__(
+        self, cls: type, imported: Imported, graph: Graph, secrets: list[str], unknown: UnknownParts
+    ) -> None:
+        super().__init__(cls, imported, graph, unknown)
+        self._secrets = secrets
+        self._constants: dict[int, Any] = {}
+
+    def _copies(self) -> Iterator[tuple[int, GraphNode, Any]]:
+        """Yield the values that were the import's own, unchanged, and have been read as copies."""
+        for number, (node, value) in enumerate(zip(self._graph.nodes, self.made, strict=True)):
+            is_unchanged = node.origin and node.kind in layouts.BY_NAME and not node.origin.changed
+            if is_unchanged and type(value) is not Lost and id(value) not in self._imported.names:
+                yield number, node, value
+
+    def find_constants(self) -> bool:
+        """Note the frozen globals that equal their copies, for the next read to use instead."""
+        for number, node, value in self._copies():
+            cls: Any = type(found := self._find(node))
+            is_a_constant = id(found) in self._imported.names and cls.__hash__
+            if is_a_constant and cls is type(value) and (found == value) is True:
+                self._constants[number] = found
+        return bool(self._constants)
+
+    def unequal_copies(self) -> list[str]:
+        """Name the copies on `self` whose classes compare by identity."""
+        nodes, held = self._graph.nodes, {self._graph.values[SELF][0]}
+        waiting = list(held)
+        for number in waiting:
+            if id(self.made[number]) not in self._imported.names:
+                parts = [*nodes[number].items, *nodes[number].attributes]
+                waiting += (new := {each[0] for each in parts if type(each) is list} - held)
+                held |= new
+        return [
+            self._title(node.origin.paths[0])
+            for number, node, value in self._copies()
+            if node.origin and number in held and self._goes_by_identity(type(value))
+        ]
+
+    def _goes_by_identity(self, cls: Any) -> bool:
+        return cls.__eq__ is object.__eq__ and self._imported.is_the_apps(cls.__module__)
 
     def _begin(self, number: int) -> bool:
+        if number in self._constants:
+            self.made[number] = self._constants[number]
+            return False
         node = self._graph.nodes[number]
         is_a_copy = node.origin and node.kind != stored.IMPORTED and not node.origin.changed
         if is_a_copy and goes_by_name(found := self._find(node), self._imported):

@@ -16,6 +16,7 @@ from stoker.workflow.objects.format2 import settling
 from stoker.workflow.objects.graph import fitting, layouts, stored
 from stoker.workflow.objects.graph.reader import GraphReader
 from stoker.workflow.objects.graph.stored import OWN_BYTES, OWN_DATA, SELF, Graph, Snapshot
+from stoker.workflow.objects.graph.unknown import UnknownParts
 from stoker.workflow.objects.graph.writer import TEMPORARY, GraphWriter, Unsavable
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.resources import Resources
@@ -29,38 +30,40 @@ def save(
     temporary: Sequence[str] = (),
     resources: Resources | None = None,
     copies: bool = False,
+    unknown: UnknownParts | None = None,
 ) -> bytes:
     """`digests` are those of its last snapshot, and `temporary` the paths that it may not name.
     With `copies`, data that the import made is copied and not refused."""
     cls = type(instance)
-    (writer := GraphWriter(imported, copies, resources)).add_object(instance)
+    (writer := GraphWriter(imported, copies, resources, unknown=unknown)).add_object(instance)
     if current_rules() < 3 and any(map(settling.may_settle, writer.met)):
         for name, value in settling.settled(cls, layouts.attributes(instance)).items():
             layouts.set_attribute(instance, name, value)
-        (writer := GraphWriter(imported, copies, resources)).add_object(instance)
+        (writer := GraphWriter(imported, copies, resources, unknown=unknown)).add_object(instance)
     graph = writer.finish()
     whole = msgspec.msgpack.encode(graph) if temporary else b""
     if any(os.fsencode(os.path.basename(path)) in whole for path in temporary):
         raise Unsavable(cls.__name__, TEMPORARY)
     own = (each for each in (cls, *writer.classes) if imported.is_the_apps(each.__module__))
     now = {each.__qualname__: constructors.digest_of(each) for each in own}
-    return _encode(Snapshot(graph, constructors={**now, **digests}), writer, cls)
+    deleted = fitting.unused_defaults(instance)
+    return _encode(Snapshot(graph, constructors={**now, **digests}, deleted=deleted), writer, cls)
 
 
-def save_own(value: Any, cls: type, imported: Imported) -> bytes:
+def save_own(value: Any, cls: type, imported: Imported, unknown: UnknownParts) -> bytes:
     if isinstance(value, bytes):
         return OWN_BYTES + check_size(value, f"the snapshot of {cls.__name__}")
-    writer = GraphWriter(imported, copies=True, unguarded=True)
+    writer = GraphWriter(imported, copies=True, unguarded=True, unknown=unknown)
     writer.add(OWN_DATA, value, f"what {cls.__name__}.snapshot returned")
     return _encode(Snapshot(writer.finish()), writer, cls)
 
 
-def load(snapshot: Snapshot, cls: type, imported: Imported) -> Any:
-    values = GraphReader(cls, imported, snapshot.state).read()
+def load(snapshot: Snapshot, cls: type, imported: Imported, unknown: UnknownParts) -> Any:
+    values = GraphReader(cls, imported, snapshot.state, unknown).read()
     if OWN_DATA in values:
         return values[OWN_DATA]
     if constructors.is_older(cls, snapshot.constructors):
-        fitting.add_defaults(values[SELF])
+        fitting.add_defaults(values[SELF], snapshot.deleted)
     return values[SELF]
 
 

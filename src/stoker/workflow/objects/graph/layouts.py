@@ -356,8 +356,8 @@ def attributes(value: Any) -> dict[Any, Any]:
     return found
 
 
-def set_attribute(value: Any, name: Any, part: Any) -> None:
-    """One whose slot a deploy has removed is dropped."""
+def set_attribute(value: Any, name: Any, part: Any) -> bool:
+    """False if there is no place for it, since a deploy has removed its slot."""
     if slot := slots_of(type(value)).get(name):
         if part is not ABSENT:
             slot.__set__(value, part)
@@ -370,3 +370,6 @@ def set_attribute(value: Any, name: Any, part: Any) -> None:
             dict.pop(space, name, None)
         else:
             dict.__setitem__(space, name, part)
+    else:
+        return False
+    return True

@@ -16,6 +16,7 @@ from stoker.workflow.objects.graph.layouts import ABSENT, BY_NAME
 from stoker.workflow.objects.graph.lost import Lost
 from stoker.workflow.objects.graph.names import Finder
 from stoker.workflow.objects.graph.stored import Graph, GraphNode, pairs
+from stoker.workflow.objects.graph.unknown import Carried, UnknownParts
 from stoker.workflow.objects.graph.writer import digest_of
 from stoker.workflow.objects.imported import Imported
 
@@ -30,9 +31,9 @@ def spare_from_finalizers(values: Iterable[Any]) -> None:
 
 
 class GraphReader:
-    def __init__(self, cls: type, imported: Imported, graph: Graph) -> None:
+    def __init__(self, cls: type, imported: Imported, graph: Graph, unknown: UnknownParts) -> None:
         self._cls, self._graph, self._finder = cls, graph, Finder(imported, graph)
-        self._imported = imported
+        self._imported, self._unknown = imported, unknown
         self.made: list[Any] = [ABSENT] * len(graph.nodes)
 
     def read(self) -> dict[str, Any]:
@@ -42,6 +43,7 @@ class GraphReader:
         finally:
             made = zip(self._graph.nodes, self.made, strict=True)
             spare_from_finalizers(value for node, value in made if node.kind in BY_NAME)
+        self._unknown.lost += (value for value in self.made if type(value) is Lost)
         return {name: self._value(value) for name, value in self._graph.values.items()}
 
     def _make_all(self) -> None:
@@ -109,7 +111,7 @@ class GraphReader:
             case stored.NAMED:
                 return self._finder.named(*items[:2])
             case stored.MEMBER if issubclass(items[0], Flag):
-                return items[0](items[1])
+                return _flag(items[0], *(items[2:] or items[1:]))
             case stored.MEMBER:
                 members, marks = items[0].__members__, [*filter(None, items[2:])]
                 renamed = (each for each in members.values() if stored.mark_of(each) in marks)
@@ -212,11 +214,25 @@ class GraphReader:
         layout = BY_NAME[node.kind]
         assert layout.build
         cls = layout.base if node.cls is None else self._value(node.cls)
-        if (names := layouts.tuple_fields(cls)) and len(names) != len(items):
-            items += (cls._field_defaults.get(name, ABSENT) for name in names[len(items) :])
-            if len(items) != len(names) or any(item is ABSENT for item in items):
-                raise BadRequest(f"a saved {cls.__qualname__} no longer fits its class's fields")
-        return layout.build(cls, items)
+        if not (names := layouts.tuple_fields(cls)):
+            return layout.build(cls, items)
+        # Before format 5, a named tuple's fields were not saved.
+        then = [*self._saved_fields(node), *(node.carried or ())] or names[: len(items)]
+        if len(then) != len(items):
+            raise BadRequest(f"a saved {cls.__qualname__} no longer fits its class's fields")
+        saved = dict(zip(then, items, strict=True))
+        value = layout.build(cls, fitting.tuple_items(cls, names, saved))
+        for name, item in saved.items():
+            if name not in names:
+                self._unknown.carry(value, name, Carried(item))
+        return value
+
+    def _saved_fields(self, node: GraphNode) -> list[str]:
+        """The fields that its class had when it was saved."""
+        saved = self._graph.nodes[node.cls[0]]
+        while saved.kind == stored.GENERIC:
+            saved = self._graph.nodes[saved.items[0][0]]
+        return saved.items[2:] if saved.kind == stored.NAMED else []
 
     def _fill(self, number: int) -> None:
         node, value = self._graph.nodes[number], self.made[number]
@@ -243,16 +259,25 @@ class GraphReader:
         elif node.attributes and (space := layouts.space_of(value)):
             space.clear()
         for name, part in pairs(self._values(node.attributes)):
-            if part is not ABSENT:
-                layouts.set_attribute(value, name, part)
+            if part is not ABSENT and not layouts.set_attribute(value, name, part):
+                self._unknown.carry(value, name, Carried(part))
 
     def _adapt(self) -> None:
         nodes = self._graph.nodes
         for node, value in zip(nodes, self.made, strict=True):
             if node.cls is not None and type(value) is not Lost and not BY_NAME[node.kind].whole:
-                saved = nodes[node.cls[0]]
-                if saved.kind == stored.NAMED:
-                    fitting.fit(value, saved.items[2:])
+                kind, carried = nodes[node.cls[0]].kind, node.carried or {}
+                if kind in (stored.NAMED, stored.GENERIC):
+                    fitting.fit(value, self._saved_fields(node), carried, self._unknown)
+
+
+def _flag(cls: type[Flag], bits: int, *names: str) -> Any:
+    """The flag with these bits and these members, whatever numbers the members have now."""
+    for name in names:
+        if name not in cls.__members__:
+            return ABSENT
+        bits |= cls[name]._value_
+    return cls(bits)
 
 
 def _reads_its_parts(node: GraphNode) -> bool:

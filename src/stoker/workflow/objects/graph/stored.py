@@ -60,6 +60,9 @@ class GraphNode(Struct, array_like=True, omit_defaults=True):
     constant: tuple[str, str, int] | None = None
     """The module and name of a variable that held this very value, and a digest of its contents.
     While that variable has the same contents, it is used in place of a copy."""
+    carried: dict[str, bool] | None = None
+    """The fields that its class lacked, each with `Carried.was_set`. Their values are among its
+    attributes, or are the last items of a named tuple."""
 
 
 NAMED = "named"
@@ -67,7 +70,8 @@ NAMED = "named"
 IMPORTED = "imported"
 """It has only an origin."""
 MEMBER = "member"
-"""Items: an enum, and the member's name or a flag's value."""
+"""Items: an enum, and the member's name or a flag's value. From format 5, a flag's value is
+followed by its bits that have no name, and then by the names of the others."""
 MADE_MEMBER = "made member"
 """Items: an enum, and a value for which its `_missing_` makes a member."""
 GENERIC = "generic"
@@ -118,6 +122,8 @@ class Snapshot(Struct, omit_defaults=True):
     """Each module that a method was the first to import, with the settings and variables then."""
     constructors: dict[str, int] = {}
     """For each class of the app: a digest of its constructor when the object first held one."""
+    deleted: list[str] = []
+    """The object's fields that a method has deleted, which must not get their defaults again."""
 
 
 _decode = msgspec.msgpack.Decoder(Snapshot).decode

@@ -28,6 +28,7 @@ from stoker.workflow.objects.graph.lost import Lost
 from stoker.workflow.objects.graph.names import goes_by_name, look_up
 from stoker.workflow.objects.graph.records import fields_of
 from stoker.workflow.objects.graph.stored import Graph, GraphNode
+from stoker.workflow.objects.graph.unknown import UnknownParts
 from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.kinds import can_be_copied, is_a_handle, is_standard, is_transparent
 from stoker.workflow.objects.resources import Resources
@@ -70,11 +71,12 @@ class GraphWriter:
         resources: Resources | None = None,
         known: Container[int] | None = None,
         unguarded: bool = False,
+        unknown: UnknownParts | None = None,
     ) -> None:
         """With `copies`, data that the import made is copied and not refused. With `known`, it
         only tries whether a value can be written, if those with these ids can. With
         `unguarded`, calls may have changed the globals, so a global's name does not save it."""
-        self._unguarded = unguarded
+        self._unguarded, self._unknown = unguarded, unknown or UnknownParts()
         self._rebuilt: set[type] = set()
         """The immutable classes of which a copy has been made, as a trial."""
         self._imported, self._copies, self._known = imported, copies, known
@@ -112,7 +114,8 @@ class GraphWriter:
         node.kind = layout.name
         node.items = [self._write(item, cls.__name__) for item in layout.items(instance)]
         self._note_space(node, instance)
-        for name, value in self._kept(instance, layouts.attributes(instance)):
+        held = layouts.attributes(instance)
+        for name, value in self._kept(instance, held | self._carried(node, instance)):
             node.attributes += (self._write(v, f"{cls.__name__}.{name}") for v in (name, value))
 
     def finish(self) -> Graph:
@@ -193,7 +196,7 @@ class GraphWriter:
             )
         if issubclass(cls, Enum):
             if issubclass(cls, Flag):
-                return GraphNode(stored.MEMBER, self._values([cls, value._value_]))
+                return GraphNode(stored.MEMBER, self._values([cls, *_flag_items(value)]))
             if id(cls.__members__.get(getattr(value, "_name_", ""))) != key:
                 return self._made_member(value)
             return GraphNode(
@@ -304,7 +307,9 @@ class GraphWriter:
         else:
             return None
         if look_up(sys.modules.get(module, ABSENT), name) is not value:
-            return None
+            if not (issubclass(cls, type) and id(value) in self._imported.names):
+                return None
+            module, name = self._imported.names[id(value)]  # As in `_Row = namedtuple("Row", ...)`.
         package = module.partition(".")[0]
         exported = getattr(sys.modules.get(package), "__dict__", {}).get(name)
         if exported is value and not self._imported.is_the_apps(module):
@@ -312,7 +317,7 @@ class GraphWriter:
         if not issubclass(cls, type):
             return self._named(module, name)
         self.classes.append(value)
-        return self._named(module, name, fields_of(value))
+        return self._named(module, name, layouts.tuple_fields(value) or fields_of(value))
 
     def _named(self, module: str, name: str, fields: Iterable[str] = ()) -> GraphNode:
         if module == self._imported.home:
@@ -369,11 +374,22 @@ class GraphWriter:
                 why = f"a {cls.__name__} that stores its hash, which differs between processes"
                 raise TypeError(f"{why}. {_FOR_A_HASH}")
             node.attributes = self._values(chain(*self._kept(value, held)))
+        if carried := self._carried(node, value):
+            if layouts.tuple_fields(cls):
+                node.items += self._values(carried.values())
+            else:
+                node.attributes += self._values(chain(*carried.items()))
         if issubclass(cls, BaseException):
             node.attributes += self._values(chain(*self._of_an_exception(value).items()))
         if not layout.whole:
             self._note_space(node, value)
         return node
+
+    def _carried(self, node: GraphNode, record: Any) -> dict[str, Any]:
+        """Name in the node the saved fields that the record's class lacks, and return them."""
+        fields = self._unknown.fields_of(record)
+        node.carried = {name: each.was_set for name, each in fields.items()} or None
+        return {name: each.value for name, each in fields.items()}
 
     def _formatted(self, record: logging.LogRecord) -> dict[str, Any]:
         """Text takes the place of what cannot be saved, as when `logging` sends a record away."""
@@ -416,6 +432,12 @@ class GraphWriter:
         except Unsavable:
             return False
         return True
+
+
+def _flag_items(flag: Flag) -> list[Any]:
+    members = [each for each in type(flag) if each._value_ & flag._value_]
+    unnamed = flag._value_ - sum(each._value_ for each in members)
+    return [flag._value_, unnamed, *(each._name_ for each in members)]
 
 
 def digest_of(constant: Any, imported: Imported) -> int | None:
