@@ -20,6 +20,9 @@ class Plain:
         self.sh("echo made >> log")
 
     def sh(self, script: str) -> str:
+        if script == "leave a file open":
+            (cycle := [(stoker.directory() / "open").open("w")]).append(cycle)
+            return str(cycle[0].write("text"))
         return _sh(script, stoker.directory())
 
 

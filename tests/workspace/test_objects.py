@@ -14,6 +14,7 @@ from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
 from stoker.testing import Rehearsal
+from stoker.workspace.folders import OwnedFolder, path_for
 from tests.sandbox.rig import doomed, pids_in, until
 from tests.workspace import boxes_app
 
@@ -136,3 +137,19 @@ async def test_real_workers_undo_keep_and_survive_the_loss_of_everything(tmp_pat
 def test_options_that_cannot_work_are_refused_at_import(options, complaint):
     with pytest.raises(stoker.ConfigError, match=complaint):
         stoker.App("a").stateful(**options())(type("Box", (), {}))
+
+
+def test_a_restored_copy_waits_for_the_folder_that_its_original_holds(tmp_path):
+    original = OwnedFolder(path := path_for(str(tmp_path), "object"))
+    with pytest.raises(OSError, match="Another copy"):
+        OwnedFolder(path, "restored")
+    assert original.is_in_place
+    os.close(original.descriptor)  # As when its sandbox is killed.
+    OwnedFolder(path, "restored").remove()
+
+
+async def test_a_file_that_is_left_open_is_saved(tmp_path):
+    async with local_cluster(tmp_path) as cluster, stoker.AsyncClient(cluster.urls) as client:
+        sh = Served(await client.open("driver", {"kind": "Plain"}))
+        await sh("leave a file open")
+        assert await sh("cat open") == "text"

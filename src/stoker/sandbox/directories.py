@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from errno import EDQUOT, EMFILE, ENFILE, ENOSPC
+from errno import EBUSY, EDQUOT, EMFILE, ENFILE, ENOSPC
 from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
@@ -27,6 +27,7 @@ from stoker.sandbox.jobs import LeasedRunner, Prepare, SandboxJob
 from stoker.sandbox.pool.blame import worker_lost
 from stoker.sandbox.pool.crew import TIGHT_IDLE_S, UNSAVED_IDLE_S
 from stoker.sandbox.pool.room import TIGHT_BYTES_MAX, TIGHT_SHARE, Headroom
+from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.tooling import result_of
 from stoker.workspace.directory import DurableDirectory, NoRoom, RunInThread
 from stoker.workspace.folders import path_for
@@ -36,6 +37,7 @@ T = TypeVar("T")
 ROOM_GAP_S, ROOM_GAP_MAX_S = 1.0, 60.0
 SAVE_GAP_MAX_S = 8.0
 """The save of a failed call gives up after this gap, since the next call may be what frees room."""
+_PASSING = ENOSPC, EDQUOT, EMFILE, ENFILE, EBUSY
 
 _threads = ThreadPoolExecutor(32, "stoker-files")
 
@@ -89,8 +91,16 @@ class Directories:
             return self._runner.begin(job)
         if (held := self._held.get(target.object)) is None:
             path, run = path_for(self._ctx.cluster.directories, target.object), job.run
-            blobs = self._ctx.ledger.blobs
-            files = DurableDirectory(path, keeping.directory, blobs, run.shard, self._offload)
+            blobs, rules, lineage = self._ctx.ledger.blobs, job.invoke.rules, job.invoke.lineage
+            files = DurableDirectory(
+                path,
+                keeping.directory,
+                blobs,
+                run.shard,
+                self._offload,
+                rules or LOOP_RULES,
+                lineage,
+            )
             eviction = Discard(run.instance, run.session, [target.object])
             held = self._held[target.object] = _Held(files, eviction)
         held.job, job.directory = job, held.files.path
@@ -179,7 +189,7 @@ class Directories:
             self._ctx.warnings["directories"] = f"Calls wait or are parked, because {why}."
         elif not isinstance(error, BlobMissing):
             log.error("%s", why, exc_info=error)
-        may_pass = isinstance(error, OSError) and error.errno in (ENOSPC, EDQUOT, EMFILE, ENFILE)
+        may_pass = isinstance(error, OSError) and error.errno in _PASSING
         return failed("Unavailable", why, Retry.FREE if may_pass else Retry.PARK)
 
     async def _save(self, held: _Held, job: SandboxJob, result: Result) -> None:

@@ -63,12 +63,13 @@ class DurableDirectory:
         shard: int,
         offload: RunInThread,
         rules: int = LOOP_RULES,
+        lineage: str = "",
     ) -> None:
         self.path = os.path.join(path, TOP.decode())
         self._shard = shard
         """No name that is stored has it, since a restore of the cluster may change it."""
         self._options, self._blobs, self._offload = options, blobs, offload
-        self._exclusion = Exclusion(options.exclude, rules)
+        self._exclusion, self._lineage = Exclusion(options.exclude, rules), lineage
         self._folder: OwnedFolder | None = None
         self._sound = False
         """The disk is as `_stack` has it, but for `_dirty` and for what a scan would find."""
@@ -193,7 +194,7 @@ class DurableDirectory:
     # The disk. These block.
 
     def _make_folder(self) -> None:
-        self._folder = OwnedFolder(os.path.dirname(self.path))
+        self._folder = OwnedFolder(os.path.dirname(self.path), self._lineage)
         self._top = self._folder.descriptor
         self._dirty = {path for layer in self._stack for path in layer.manifest.items}
         self._tree = ScannedTree(self._top, self._exclusion, len(self._dirty))

@@ -15,6 +15,8 @@ from hashlib import sha256
 from stoker.workspace.disk import FOLDER, Cursor, names_in
 
 _NAME = re.compile(r"stoker-[0-9a-f]{20}")
+_LINEAGE = "lineage"
+"""A link in each folder, which holds text because it is made in one step."""
 
 
 def path_for(base: str, key: str = "") -> str:
@@ -24,18 +26,22 @@ def path_for(base: str, key: str = "") -> str:
 
 
 class OwnedFolder:
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, lineage: str = "") -> None:
         """Makes it, empty. What was there is set aside for a sweep: that may be the folder of a
-        paused sandbox on this machine, whose programs have died with its lease."""
+        paused sandbox on this machine, whose programs have died with its lease. But a cluster of
+        another lineage, such as a restored copy, holds its own lease, and must be waited for."""
         self.path, base = path, os.path.dirname(path)
         os.makedirs(base, exist_ok=True)
         while True:
+            if _lineage_using(path) not in (None, lineage):
+                raise OSError(errno.EBUSY, "Another copy of this cluster is using it", path)
             with suppress(FileNotFoundError):
                 os.rename(path, path_for(base))
             with suppress(FileExistsError, FileNotFoundError, BlockingIOError):
                 os.mkdir(path, 0o700)
                 with _locked(path) as self.descriptor:  # A sweep may have been first.
                     if self.is_in_place:
+                        os.symlink(f"={lineage}", _LINEAGE, dir_fd=self.descriptor)
                         self.descriptor = os.dup(self.descriptor)
                         return
 
@@ -64,6 +70,17 @@ def sweep(base: str) -> None:
                 _empty(folder)
                 if os.path.samestat(os.lstat(path), os.fstat(folder)):
                     os.rmdir(path)
+
+
+def _lineage_using(path: str) -> str | None:
+    """None if no living process holds this folder."""
+    try:
+        with _locked(path):
+            return None
+    except OSError:
+        with suppress(OSError):
+            return os.readlink(os.path.join(path, _LINEAGE)).removeprefix("=")
+    return None
 
 
 @contextmanager

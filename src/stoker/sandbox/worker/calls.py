@@ -43,7 +43,7 @@ from stoker.sandbox.worker import children, quiet, scopes, sigterm
 from stoker.sandbox.worker.attempts import ATTEMPT
 from stoker.sandbox.worker.catalog import Import, catalog
 from stoker.sandbox.worker.cycles import CycleCollector
-from stoker.sandbox.worker.files import flush_files, flush_streams
+from stoker.sandbox.worker.files import flush_files, flush_streams, flush_unclosed
 from stoker.sandbox.worker.offloop import OffLoop
 from stoker.sandbox.worker.pace import PacedLoop
 from stoker.sandbox.worker.scopes import UNOWNED, Scope, ScopedCoroutine
@@ -189,6 +189,8 @@ class _CallServer:
             elif scope.work or scope.spawned:
                 left = "something"
         scope.untimed = False
+        if begin.directory and not begin.keeps:
+            flush_unclosed()
         flush_files()
         self._finish(begin.number, scope)
         if scope.stopping:

@@ -6,7 +6,7 @@ import io
 import logging
 import os
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from contextvars import ContextVar
 from logging.handlers import BaseRotatingHandler, TimedRotatingFileHandler
@@ -21,11 +21,20 @@ _emit = BaseRotatingHandler.emit
 
 def find_files() -> None:
     """Call this before the heap is frozen, and again once the rest of the import has run."""
+    _files.update(_open_for_writing())
+
+
+def flush_unclosed() -> None:
+    """A method may have left a file for Python to close, and its directory is about to be saved."""
+    _flush(each for each in _open_for_writing() if each.seekable())
+
+
+def _open_for_writing() -> Iterator[Any]:
     for each in gc.get_objects():
         if issubclass(type(each), _BUFFERED):
             with suppress(OSError, ValueError):
                 if each.writable() and each.fileno() > 2:
-                    _files.add(each)
+                    yield each
 
 
 def flush_files() -> None:
