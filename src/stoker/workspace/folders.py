@@ -16,7 +16,7 @@ from stoker.workspace.disk import FOLDER, Cursor, names_in
 
 _NAME = re.compile(r"stoker-[0-9a-f]{20}")
 _LINEAGE = "lineage"
-"""A link in each folder, which holds text because it is made in one step."""
+"""A link in each folder of a restored cluster. It holds text because it is made in one step."""
 
 
 def path_for(base: str, key: str = "") -> str:
@@ -41,7 +41,8 @@ class OwnedFolder:
                 os.mkdir(path, 0o700)
                 with _locked(path) as self.descriptor:  # A sweep may have been first.
                     if self.is_in_place:
-                        os.symlink(f"={lineage}", _LINEAGE, dir_fd=self.descriptor)
+                        if lineage:
+                            os.symlink(lineage, _LINEAGE, dir_fd=self.descriptor)
                         self.descriptor = os.dup(self.descriptor)
                         return
 
@@ -77,10 +78,12 @@ def _lineage_using(path: str) -> str | None:
     try:
         with _locked(path):
             return None
-    except OSError:
+    except BlockingIOError:
         with suppress(OSError):
-            return os.readlink(os.path.join(path, _LINEAGE)).removeprefix("=")
-    return None
+            return os.readlink(os.path.join(path, _LINEAGE))
+        return ""
+    except OSError:
+        return None
 
 
 @contextmanager
