@@ -56,8 +56,7 @@ def check_sessions(sessions: Iterable[LiveSession | Damage], app: App) -> Upgrad
             findings.would_park.append(Finding(session.key, "", "", session.reason))
             continue
         key, history, was_at_rest = session
-        halted = history.halted and f"it is parked already: {history.halted}"
-        if reason := halted or why_parks(key, history, was_at_rest, apps):
+        if reason := why_parks(key, history, was_at_rest, apps, app.code):
             opened = history.opened
             findings.would_park.append(Finding(key, opened.tenant, opened.agent, reason))
     findings.would_park.sort(key=lambda finding: finding.session)

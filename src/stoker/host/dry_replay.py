@@ -37,7 +37,6 @@ class DryReplay:
                 {call.index: call for call in event.calls if call.kind is CallKind.AGENT}
             )
             self.chats |= {(start.agent, call.chat): None for call in event.calls if call.chat}
-            self.trouble = self.trouble or upgrades.why_ends(start, event.ended)
             if not (events_left := events_left - (not event.more)):
                 over.set()
 
@@ -50,8 +49,11 @@ class DryReplay:
         return [*children.values()]
 
 
-async def replay_dry(runtime: Runtime, key: str, history: History) -> DryReplay:
-    replay, starts = DryReplay(), [history.first_start(id_in(key))]
+async def replay_dry(
+    runtime: Runtime, key: str, history: History, is_waiting: bool = False
+) -> DryReplay:
+    trial = upgrades.trial_of(history, runtime.state.code, True) if is_waiting else None
+    replay, starts = DryReplay(), [history.first_start(id_in(key))._replace(trial=trial)]
     replay.trouble = upgrades.why_unknown(history, runtime.state.versions)
     while starts and not replay.trouble:
         start = history.current_start(starts.pop(0))

@@ -89,6 +89,7 @@ class Host:
 
         ours = builtin.versions() if builtin else {}
         self._rt = rt = Runtime(ctx, program.versions() | ours, workers)
+        rt.state.code = program.code
         rt.state.previous = frozenset(program.versions()) - {program.version}
         self._space = SpaceMonitor(ctx, lambda *pauses: rt.handle(events.TenantsPaused(*pauses)))
         rt.judge_space = self._space.review_growth

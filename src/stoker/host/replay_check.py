@@ -6,17 +6,23 @@ from stoker.host.core import upgrades
 from stoker.host.storage.history import History, child_start
 from stoker.protocol.sharding import id_in
 from stoker.workflow.app import App
-from stoker.workflow.calls import AgentRun, Call, CallKind, Parked, RunStart
+from stoker.workflow.calls import Call, CallKind, Parked, RunStart
+from stoker.workflow.replay.run import WorkflowRun
 from stoker.workflow.rules import following
 
 
-def why_parks(key: str, history: History, was_at_rest: bool, apps: Mapping[str, App]) -> str:
-    """Empty if the session would go on. `apps` is by version.
+def why_parks(
+    key: str, history: History, was_at_rest: bool, apps: Mapping[str, App], code: str
+) -> str:
+    """Empty if the session would go on. `apps` is by version, and `code` is their digest.
 
     Agents' code runs in this process. No tool, method or model is called."""
+    if history.halted and not upgrades.halt_has_lapsed(history, code):
+        return f"it is parked already: {history.halted}"
     if reason := upgrades.why_unknown(history, apps):
         return reason
-    app, starts = apps[history.opened.version], [history.first_start(id_in(key))]
+    app, trial = apps[history.opened.version], upgrades.trial_of(history, code, was_at_rest)
+    starts = [history.first_start(id_in(key))._replace(trial=trial)]
     in_doubt, doubt = upgrades.needs_adoption(history) and not was_at_rest, ""
     try:
         while starts:
@@ -24,11 +30,11 @@ def why_parks(key: str, history: History, was_at_rest: bool, apps: Mapping[str, 
             run = app.begin(start)
             try:
                 replay = _Replay(run, start, history)
-                if was_at_rest and (reason := upgrades.why_ends(start, run.ended)):
-                    return reason
+                if start.trial is not None:
+                    app.judge(run, start.trial)
                 if in_doubt and not run.is_plain():
                     doubt = doubt or upgrades.why_in_doubt(start)
-                replay.open_snapshots(app)
+                replay.open_snapshots(app, history)
                 starts += replay.children()
             finally:
                 run.close()
@@ -40,11 +46,9 @@ def why_parks(key: str, history: History, was_at_rest: bool, apps: Mapping[str, 
 class _Replay:
     """One agent, taken to the end of its journal."""
 
-    def __init__(self, run: AgentRun, start: RunStart, history: History) -> None:
+    def __init__(self, run: WorkflowRun, start: RunStart, history: History) -> None:
         self._run, self._start = run, start
         self._open: dict[int, Call] = {}
-        self._methods: dict[int, Call] = {}
-        """The last call of each object."""
         run.start(True)
         self._take_calls()
         for entry in history.journals.get(start.agent, ()):
@@ -55,8 +59,6 @@ class _Replay:
     def _take_calls(self) -> None:
         for call in self._run.calls:
             self._open[call.index] = call
-            if call.object is not None:
-                self._methods[call.object.number] = call
         self._run.calls = []
         self._run.cancels.clear()
 
@@ -64,10 +66,11 @@ class _Replay:
         calls = (call for call in self._open.values() if call.kind is CallKind.AGENT)
         return (child_start(self._start, call) for call in calls)
 
-    def open_snapshots(self, app: App) -> None:
+    def open_snapshots(self, app: App, history: History) -> None:
         """Raises `Parked` if the next call of one of its objects would."""
-        for call in self._methods.values() if self._run.ended is None else ():
-            if call.object is not None and call.object.state is not None:
+        for held in self._run.objects if self._run.ended is None else ():
+            lent = history.loan((self._start.agent, held.number)).saved
+            if (state := (lent or held).state) is not None:
                 with following(self._start.loop_rules):
-                    if reason := app.routines[call.name].why_parked(call.object.state):
+                    if reason := app.routines[held.method].why_parked(state):
                         raise Parked(reason)

@@ -6,6 +6,7 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
+from stoker.errors import NotFound
 from stoker.protocol.outcomes import (
     Holds,
     OutcomeStatus,
@@ -61,10 +62,11 @@ async def execute(
     assert isinstance(invoke, Invoke)
     target = invoke.target
     follow(invoke.rules or LOOP_RULES)
-    if invoke.version != app.version and invoke.version not in app.versions():
-        return failed("NotFound", f"this sandbox lacks version {invoke.version!r}", Retry.FREE)
     try:
         routine = find_routine(app, invoke.name, invoke.version)
+    except NotFound as missing:  # Its host has the code, so a deploy is under way.
+        return failed("NotFound", str(missing), Retry.FREE)
+    try:
         run_as(_step_of(run, invoke))
         if invoke.stream and shown:
             SINK.set(Throttled(shown, asyncio.get_running_loop().time))

@@ -60,6 +60,8 @@ class ObjectState:
     state_version: str = ""
     fence: int = 0
     """The host's to write: the binding under which `state` was made."""
+    method: str = ""
+    """The full name of any one of its methods, by which to find its class."""
 
 
 class Call(Struct, array_like=True, eq=False, gc=False):
@@ -92,6 +94,16 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     """Its object keeps what a failed call did, so a retry or a save follows a failure."""
 
 
+class Trial(NamedTuple):
+    """What is known of the run that a replay repeats. See `trials`."""
+
+    is_new_code: bool
+    at_rest: bool
+    """Its session was waiting, with no call in flight."""
+    entries: int = 0
+    """The length of its journal."""
+
+
 class RunStart(NamedTuple):
     """All that an agent's run depends on, besides its journal."""
 
@@ -113,6 +125,7 @@ class RunStart(NamedTuple):
     """Its session was resumed after it had parked with `Unconfirmed`."""
     decided: tuple[tuple[int, bytes], ...] = ()
     """Its stored decisions, each with the number of its step. See `decisions`."""
+    trial: Trial | None = None
 
 
 class RunEnded(NamedTuple):
@@ -134,6 +147,10 @@ class Blocking(Parked):
 
 class Unconfirmed(Parked):
     """The agent is about to make a call that its session's first release would have held back."""
+
+
+class OutcomeChanged(Parked):
+    """The replay has failed its `Trial`. A resume accepts what it does."""
 
 
 class MessagesDropped(Parked):
@@ -193,6 +210,10 @@ class Program(Protocol):
     name: str
     version: str
 
+    @property
+    def code(self) -> str:
+        """A digest that tells one deploy from another."""
+
     def agent_names(self) -> list[str]: ...
 
     def is_heavy(self, agent: str) -> bool:
@@ -203,6 +224,9 @@ class Program(Protocol):
 
     def check_message(self, run: AgentRun, index: int, value: bytes) -> None:
         """Raises `BadRequest` if the receive or question `index` could not take this value."""
+
+    def judge(self, run: AgentRun, trial: Trial) -> None:
+        """The run has had the entries of its trial. Raises `OutcomeChanged`."""
 
     def begin(self, start: RunStart) -> AgentRun:
         """Raises `Parked` if there is no such agent."""

@@ -9,6 +9,8 @@ from contextlib import suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from types import ModuleType
 
+from xxhash import xxh3_64_hexdigest
+
 from stoker.workflow.filestore import FileStore
 
 CODE_SUFFIXES = (".py", *EXTENSION_SUFFIXES)
@@ -43,6 +45,19 @@ def loaded_modules() -> Iterator[tuple[str, str]]:
             path = object.__getattribute__(module, "__dict__").get("__file__")
             if isinstance(path, str) and os.path.isabs(path) and not is_standard(path):
                 yield name, path
+
+
+def code_digest(package: str) -> str:
+    """Return a digest of the app's package, and of the loaded code that is not installed. Paths
+    are left out, since a rollback may put the same code in another folder."""
+    modules = ((name.partition(".")[0], path) for name, path in sorted(loaded_modules()))
+    paths = (
+        path
+        for top, path in modules
+        if top == package
+        or not (is_installed(path) or top in ("stoker", "__main__", "__mp_main__"))
+    )
+    return xxh3_64_hexdigest(b"\0".join(read_code(path) or b"" for path in paths))
 
 
 class Copies:

@@ -284,6 +284,7 @@ class StatefulObject(Owned):
     ) -> None:
         self._run, self._name, self._methods = run, name, methods
         self._state = run.add_object(bytes(args))
+        self._state.method = f"{name}.{next(iter(methods), '')}"
         self._id, self._is_lent = (run.origin.agent, self._state.number), False
         """As in `Call.lent`."""
         self._call_queue: list[Work] = []

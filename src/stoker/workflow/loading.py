@@ -36,6 +36,7 @@ def load_app(spec: str, folder: str = "") -> App:
         named = f" named {attribute!r}" if attribute else ""
         raise ConfigError(f"{source} holds no stoker.App{named}")
     app.check()
+    app.loaded_from = module.__name__
     return app
 
 

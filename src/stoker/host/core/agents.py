@@ -82,6 +82,8 @@ class Agents:
         """Siblings are added together, so the policy knows of them all before their first step."""
         history = session.history
         start = history.current_start(start)
+        if start.trial and caller and not _came_before_waking(tree, caller):
+            start = start._replace(trial=None)
         is_new = (tree.first or not tree.waking) and not (caller and caller.replayed)
         if is_new and start.agent not in history.journals:
             tree.unrun[start.agent] = 0
@@ -156,7 +158,7 @@ class Agents:
         self._retire(tree, agent, finished=True)
         if agent.caller is not None:
             agent.caller.replayed = False  # No earlier run can have begun this one.
-        again = self.add(agent.session, tree, agent.start, agent.caller)
+        again = self.add(agent.session, tree, agent.start._replace(trial=None), agent.caller)
         again.cancels, again.uncommitted = agent.cancels - record.cancels_spent, agent.uncommitted
         if agent.cancelled and not again.cancelled and agent.caller is None:
             agent.session.clean_up_limit, agent.session.cancelled_at = 0, 0.0
@@ -446,6 +448,11 @@ def _can_wait(tree: AgentTree, agent: AgentState) -> bool:
     if tree.heard is None or agent.caller is None or agent.cancelled or not agent.steps_done:
         return False
     return tree.heard.can_wait(agent.name) and not (tree.in_doubt or tree.cancelled_unseen)
+
+
+def _came_before_waking(tree: AgentTree, call: FutureState) -> bool:
+    """A cancellation may arrive during a replay, and the calls of its clean-up are new."""
+    return call.replayed and (tree.rested_at is None or call.call.at <= tree.rested_at)
 
 
 def _may_cancel_again(agent: AgentState) -> bool:

@@ -32,6 +32,7 @@ from stoker.host.storage.records import (
     QuestionAnswered,
     Rebound,
     Record,
+    Replayed,
     Restarted,
     Row,
     Traced,
@@ -41,7 +42,7 @@ from stoker.host.storage.stored import Stored
 from stoker.protocol.outcomes import Entry, Failure
 from stoker.protocol.requests import Provisional
 from stoker.protocol.sharding import id_in
-from stoker.workflow.calls import Blocking, CallKind, Parked, Unconfirmed
+from stoker.workflow.calls import Blocking, CallKind, OutcomeChanged, Parked, Unconfirmed
 
 logger = logging.getLogger(__name__)
 
@@ -178,7 +179,14 @@ class SessionHandler:
         first: bool = False,
     ) -> None:
         """Begin to replay its agents, unless they are in memory."""
-        if session.tree is not None or session.finishing or session.parked:
+        if session.tree is not None or session.finishing:
+            return
+        if session.parked:
+            if (
+                upgrades.halt_has_lapsed(session.history, self._state.code)
+                and not session.unsettled
+            ):
+                self.unpark(session)
             return
         # An entry on its way would settle a call a second time.
         assert session.unsettled == len(session.posting)
@@ -197,7 +205,13 @@ class SessionHandler:
         if in_turn:
             self._turns.begin(session, since=history.turn_at)
         tree.spans_from = history.traced_through or history.turn_times[0]
-        if self._agents.add(session, tree, history.first_start(session.name), None).cancelled:
+        start = history.first_start(session.name)
+        if not (first or session.outcome_changed):  # Only a resume wakes the latter.
+            trial = upgrades.trial_of(history, self._state.code, session.was_at_rest)
+            tree.rested_at = history.updated_at if trial and trial.at_rest else None
+            start = start._replace(trial=trial)
+        session.was_at_rest = session.outcome_changed = False
+        if self._agents.add(session, tree, start, None).cancelled:
             self._allow_clean_up(session)
         self._state.stirred[session] = None
 
@@ -218,7 +232,7 @@ class SessionHandler:
         if tree is None or session.finishing or not session.shard.owned:
             return
         if tree.refusal:
-            self._halt(session, tree.refusal)
+            self._halt(session, tree.refusal, lapses=not tree.doubt_shown)
             if tree.doubt_shown:
                 self._adopt(session, tree)  # Only a resume lifts the halt.
             return
@@ -244,6 +258,8 @@ class SessionHandler:
             notify(self._outbox, session)
             self._review(session, tree, finished=False)
             self._adopt(session, tree)
+            if session.history.opened.code != self._state.code and not session.is_gateway:
+                self._proposals.propose(session, Replayed(self._state.code))
         elif not tree.steps:
             self._review(session, tree, finished=True)
 
@@ -310,7 +326,7 @@ class SessionHandler:
         # Any other clean-up can still be finished, once its code has been fixed.
         hopeless = blocking or (tree and tree.waking and tree.cancelled_unseen)
         if isinstance(reason, Unconfirmed):
-            self._halt(session, str(reason))
+            self._halt(session, str(reason), lapses=False)
             self._proposals.propose(session, Adopted(confirmed=True))
         elif tree and tree.live[ROOT].cancelled and hopeless:
             self.close(session, "cancelled")  # as if the cancellation had come after the parking
@@ -318,12 +334,18 @@ class SessionHandler:
             self._halt(session, str(reason))
         else:
             self._stop_running(session, str(reason))
+            session.outcome_changed, history = isinstance(reason, OutcomeChanged), session.history
+            if tree and history.updated_at == tree.rested_at != history.rested_at:
+                # Its row will no longer say that it was waiting.
+                self._proposals.propose(session, Replayed(history.opened.code, tree.rested_at))
 
-    def _halt(self, session: SessionState, reason: str) -> None:
-        """Park it so that only a resume, and no takeover, runs it again."""
+    def _halt(self, session: SessionState, reason: str, lapses: bool = True) -> None:
+        """Park it so that no takeover runs it again. A resume does, and so does a deploy if the
+        halt `lapses`."""
+        code = self._state.code if lapses else ""
         unrun = self._agents.unrun(session, session.tree) if session.tree else {}
         self._stop_running(session, reason)
-        self._proposals.propose(session, Halted(reason, unrun))
+        self._proposals.propose(session, Halted(reason, unrun, code=code))
 
     def _stop_running(self, session: SessionState, reason: str) -> None:
         logger.warning("session %s is parked: %s", session.id, reason)

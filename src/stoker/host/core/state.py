@@ -158,6 +158,8 @@ class AgentTree:
     """A replayed call belongs to the timeline if it ended after this wall time."""
     heard: Heard | None = None
     """While it wakes after a takeover: what controllers have said of its steps."""
+    rested_at: float | None = None
+    """If it woke from waiting, its `History.updated_at` then."""
     deferred: bool = False
     """A `Resume` is on its way."""
     doubt_shown: bool = False
@@ -242,7 +244,9 @@ class SessionState:
     """What the results of the steps called before then may still add, beside its clean-up."""
     parked: Failure | None = None
     was_at_rest: bool = False
-    """Its last owner had no call in flight."""
+    """Its last owner had no call in flight. False once it has woken here."""
+    outcome_changed: bool = False
+    """It is parked with `OutcomeChanged`."""
     holding: dict[str, LooseEnds] = field(default_factory=dict)
     """By the path of each agent that has any. Until a replay, the row's sum is under `ROOT`."""
     doom: bytes | None = None
@@ -523,6 +527,8 @@ class HostState:
     counters: Counter[str]
     tenants: Mapping[str, TenantConfig] = field(default_factory=dict)
     errors: InternalErrors = field(default_factory=InternalErrors)
+    code: str = ""
+    """The digest of the app's code."""
     previous: frozenset[str] = frozenset()
     """The versions that the app keeps only for their sessions."""
     new_sessions_version: Callable[[], str] = str

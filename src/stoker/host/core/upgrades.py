@@ -7,13 +7,10 @@ Such a session goes on unasked only where that is ruled out. See journal/adoptin
 
 from collections.abc import Collection
 
-import msgspec
-
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Rebound, Record, Row, Traced
-from stoker.protocol.outcomes import Failure, OutcomeStatus
 from stoker.protocol.requests import GATEWAY_AGENT
-from stoker.workflow.calls import KNOWN_LOOP_RULES, RunEnded, RunStart
+from stoker.workflow.calls import KNOWN_LOOP_RULES, RunStart, Trial
 from stoker.workflow.rules import CONTRACT_RULES
 
 
@@ -30,15 +27,18 @@ def why_unknown(history: History, versions: Collection[str]) -> str:
     )
 
 
-def why_ends(start: RunStart, ended: RunEnded | None) -> str:
-    """Say how a waiting agent's replay has taken it to an end, or return "" if it has not."""
-    if ended is None or ended.status is OutcomeStatus.RESTARTED:
-        return ""
-    how = "end"
-    if ended.status is OutcomeStatus.FAILED:
-        failure = msgspec.json.decode(ended.value, type=Failure)
-        how = f"fail with {failure.kind}: {failure.message}"
-    return f"the agent {start.name} is waiting, but as soon as it woke it would {how}"
+def trial_of(history: History, code: str, was_at_rest: bool) -> Trial | None:
+    """Return what a replay on this code is held to. A working session on its own code is held to
+    nothing, since its host may have ended just before it could store a sound failure."""
+    at_rest = was_at_rest or history.rested_at == history.updated_at
+    is_new_code = history.opened.code != code
+    is_ours = history.opened.agent == GATEWAY_AGENT
+    return Trial(is_new_code, at_rest) if (is_new_code or at_rest) and not is_ours else None
+
+
+def halt_has_lapsed(history: History, code: str) -> bool:
+    """Whether the session was halted under other code, so that this code should try it."""
+    return bool(history.halted) and history.halted_code not in ("", code)
 
 
 def needs_adoption(history: History) -> bool:

@@ -47,6 +47,8 @@ class Playback:
         if run is None or not self._handed:
             try:
                 run = self._step(entry := self.journal[self.fed] if self.events else None)
+                if (trial := self.task.start.trial) and trial.entries == self.fed:
+                    self.program.judge(run, trial)
             except Parked as reason:
                 self.halted = True
                 self.on_parked(AgentParked(self.task, reason.with_traceback(None)))

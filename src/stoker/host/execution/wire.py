@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from stoker.net.bulk import Weighers
 from stoker.protocol.outcomes import Entry, Failure, OutcomeStatus
-from stoker.workflow.calls import Blocking, Call, Parked, RunStart, Unconfirmed
+from stoker.workflow.calls import Blocking, Call, OutcomeChanged, Parked, RunStart, Unconfirmed
 
 BATCH_BYTES = 1 << 17
 """Journals and reports are cut into messages of about this size, which take little time each."""
@@ -128,7 +128,7 @@ class FetchJournal(_Wire, tag=2):
     pass
 
 
-_PARKS = {kind.__name__: kind for kind in (Blocking, Unconfirmed)}
+_PARKS = {kind.__name__: kind for kind in (Blocking, OutcomeChanged, Unconfirmed)}
 
 
 class RunHalted(_Wire, tag=3):

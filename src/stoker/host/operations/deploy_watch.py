@@ -74,7 +74,7 @@ class DeployWatch:
             history = await drive(rebuilding(shard.number, id, found), lambda _: asyncio.sleep(0))
         except Exception as error:  # If it has only been compacted meanwhile, so has its row.
             return f"it cannot be read: {error!r}"
-        return (await replay_dry(self._rt, id, history)).trouble
+        return (await replay_dry(self._rt, id, history, is_waiting=True)).trouble
 
     async def _rest(self, for_s: float) -> None:
         until_s = self._rt.now() + for_s

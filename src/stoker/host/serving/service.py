@@ -306,7 +306,7 @@ class SessionService:
             uid = uid_of(key, request.generation)
             opened = Opened(
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall(),
-                request.private,
+                request.private, rt.state.code,
             )  # fmt: skip
             self._change(events.OpenRequested(manager.shard.state, key, opened))
             session = manager.shard.sessions[key]

@@ -29,6 +29,7 @@ from stoker.host.storage.records import (
     QuestionAnswered,
     Rebound,
     Record,
+    Replayed,
     Restarted,
     Spilled,
     Suspected,
@@ -198,6 +199,10 @@ class History(Struct):
     """The decisions that go with each journal, by step."""
     asked: dict[int, bytes] = {}
     """The schema of each event that is a question, open or not, by the event's number."""
+    halted_code: str = ""
+    """As in `Halted`."""
+    rested_at: float | None = None
+    """As in `Replayed`."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -225,6 +230,9 @@ class History(Struct):
         confirmed = self.adopted is not None and self.adopted.confirmed
         start = start._replace(loop_rules=self.loop_rules, args_rules=0, confirmed=confirmed)
         start = start._replace(decided=(*self.decided.get(start.agent, {}).items(),))
+        if start.trial is not None:
+            entries = len(self.journals.get(start.agent, ()))
+            start = start._replace(trial=start.trial._replace(entries=entries))
         if again := self.restarts.get(start.agent):
             start = start._replace(
                 args=again.args, at=again.at, first_index=again.first_index,
@@ -290,10 +298,12 @@ class History(Struct):
                 self.finished, self.halted, self.suspects = record, "", {}
                 self.size += weight(record)
                 self.updated_at = record.at
-            case Halted(reason, unrun, at):
+            case Halted(reason, unrun, at, code):
                 if not reason:
                     self._postpone(at)
-                self.halted, self.unrun = reason, unrun
+                self.halted, self.unrun, self.halted_code = reason, unrun, code
+            case Replayed(code, rested_at):
+                self.opened, self.rested_at = replace(self.opened, code=code), rested_at
             case Rebound(binding, change):
                 self.binding = None if change == "over" else binding
                 self.revoked = change == "revoked"

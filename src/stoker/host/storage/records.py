@@ -54,6 +54,8 @@ class Opened(_Record, tag=1):
     at: float
     private: bool = False
     """Its tenant had `private_cache`, which holds on a host whose file lacks that tenant."""
+    code: str = ""
+    """As in `Replayed`."""
 
 
 class Posted(_Record, tag=2):
@@ -123,6 +125,8 @@ class Halted(_Record, tag=8):
     """The agents that had steps left, each with the first. Step N is the Nth entry's, from 1."""
     at: float = 0.0
     """When it was resumed, which is when those steps happen."""
+    code: str = ""
+    """If other code could lift the halt, the digest of the code that its host had."""
 
 
 class Purged(_Record, tag=9):
@@ -212,6 +216,15 @@ class Began(_Record, tag=21):
     at: float
 
 
+class Replayed(_Record, tag=22):
+    """The session has passed to other code, or has parked instead. See `workflow.trials`."""
+
+    code: str
+    """The digest of the code that last ran it. Empty before format 5."""
+    rested_at: float | None = None
+    """If it parked as it woke from waiting, its `History.updated_at` then."""
+
+
 class Spilled(_Record, tag=15):
     """Stands for a large record, in the log and in chunks. The core never applies one."""
 
@@ -247,7 +260,7 @@ class Traced(_Record, tag=19):
 Record = (
     Entry | Opened | Posted | Delivered | EventEmitted | Restarted | Finished | Rebound | Halted
     | Purged | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | QuestionAnswered
-    | Lent | Traced | Decided | Began
+    | Lent | Traced | Decided | Began | Replayed
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""

@@ -1,0 +1,39 @@
+"""Judges a replay whose outcome a deploy may have changed, before anything acts on it.
+
+A journal shows only the calls that have ended. So a replay can match all of it, and then fail
+where the earlier code went on. Hosts, `stoker status` and `stoker upgrade check` all ask here.
+"""
+
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.workflow.calls import CallKind, Trial
+from stoker.workflow.failures import located
+from stoker.workflow.replay.futures import describe_call
+from stoker.workflow.replay.run import WorkflowRun
+from stoker.workflow.rules import CONTRACT_RULES
+
+_WORK = CallKind.MODEL, CallKind.TOOL, CallKind.METHOD, CallKind.EMIT
+_ADVICE = "Deploy code that replays it as before, or resume the session to accept this outcome"
+
+
+def why_changed(run: WorkflowRun, trial: Trial) -> str:
+    """Empty if the run, which has reached the end of its journal, may go on."""
+    if not (outcome := _changed_outcome(run, trial)):
+        return ""
+    before = "is waiting" if trial.at_rest else "last ran on other code"
+    name = run.origin.name
+    return f"the agent {name} {before}, but as soon as it woke it would {outcome}. {_ADVICE}"
+
+
+def _changed_outcome(run: WorkflowRun, trial: Trial) -> str:
+    if (ended := run.ended) is not None:
+        if ended.status is OutcomeStatus.FAILED:
+            return f"fail with {located(ended.value)}"
+        return "end" if trial.at_rest and ended.status is not OutcomeStatus.RESTARTED else ""
+    if run.ending.failure and trial.is_new_code:
+        return f"fail with {located(run.ending.failure)}"
+    # A failure may be waiting behind a `finally`. Earlier rules put off some calls of their own.
+    if trial.at_rest and trial.is_new_code and run.rules >= CONTRACT_RULES:
+        for work in run.pending.open.values():
+            if work.started >= 0 and work.call.kind in _WORK:
+                return f"start {describe_call(work.call.kind, work.call.name)}"
+    return ""
