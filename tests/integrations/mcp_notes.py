@@ -2,11 +2,15 @@
 
 import os
 import sys
+import time
+from pathlib import Path
 
+import mcp
 from mcp.server.mcpserver import Image, MCPServer
 from mcp.server.mcpserver.exceptions import ToolError
 
 server, notes = MCPServer("notes"), [os.environ.get("OWNER", "")]
+files = []
 
 
 @server.tool()
@@ -14,6 +18,8 @@ def note(text: str) -> str:
     """Add a note, and get them all."""
     if not text:
         raise ToolError("it is empty")
+    if text.startswith("-"):
+        raise mcp.MCPError(int(text), "out of stock")
     notes.append(text)
     return " ".join(notes)
 
@@ -21,6 +27,11 @@ def note(text: str) -> str:
 @server.tool()
 def picture():
     return [str(os.getpid()), Image(data=b"x", format="png")]
+
+
+@server.tool()
+def save_at_the_end(path: str) -> None:
+    files.append(Path(path))
 
 
 @server.tool()
@@ -34,3 +45,6 @@ if __name__ == "__main__":
         server.run("streamable-http", host="127.0.0.1", port=int(sys.argv[1]))
     else:
         server.run()
+        for file in files:
+            time.sleep(0.5)
+            file.write_text(" ".join(notes))

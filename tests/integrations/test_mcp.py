@@ -1,3 +1,6 @@
+import sys
+from contextlib import suppress
+
 import mcp
 import pytest
 
@@ -54,3 +57,76 @@ def test_a_rehearsal_restarts_the_server_and_leaves_none_running(play):
     with play(Sdk, main) as session:
         assert session.result == ["default a", RESTARTED + "default b"]
     assert living_children() <= before
+
+
+def test_a_server_s_own_errors_are_results_and_it_keeps_its_memory(play):
+    async def main():
+        note = (await notes.connect())["note"]
+        return [await note(text=text) for text in ("a", "-32603", "-32000", "-32001", "b")]
+
+    with play(Sdk, main, crash=False) as session:
+        assert session.result[1:] == ["Error: out of stock"] * 3 + ["default a b"]
+
+
+BARE_SERVER = """
+import json, sys
+def page(*names, **rest):
+    return {"tools": [{"name": each, "inputSchema": {"type": "object"}} for each in names], **rest}
+for asked in map(json.loads, sys.stdin):
+    given = asked.get("params") or {}
+    if given.get("name") == "die":
+        sys.exit("cannot log in with " + sys.argv[1])
+    about = {"capabilities": {"tools": {}}, "serverInfo": {"name": "bare", "version": "1"}}
+    result = {
+        "initialize": {"protocolVersion": "2025-06-18", **about},
+        "tools/list": page("last") if "cursor" in given else page("die", "pay", nextCursor=""),
+        "tools/call": {"content": [{"type": "text", "text": "declined"}], "isError": True},
+    }.get(asked["method"])
+    answer = {"result": result} if result else {"error": {"code": -32601, "message": "no"}}
+    if "id" in asked:
+        print(json.dumps({"jsonrpc": "2.0", "id": asked["id"], **answer}), flush=True)
+"""
+
+
+@pytest.fixture
+def on_bare_server(rehearse):
+    app = stoker.App("a")
+
+    @mcp_server(app, tenants_share=True)
+    def bare():
+        return mcp.StdioServerParameters(command=sys.executable, args=["-c", BARE_SERVER, "s3cret"])
+
+    def run(use):
+        async def main():
+            return await use(await bare.connect())
+
+        with rehearse(app, app.agent(main), crash=False) as session:
+            return session.result
+
+    return run
+
+
+def test_an_empty_cursor_leads_to_a_page(on_bare_server):
+    async def use(tools):
+        return list(tools)
+
+    assert on_bare_server(use) == ["die", "pay", "last"]
+
+
+def test_a_restart_after_the_first_call_is_told_and_hides_no_error(on_bare_server):
+    async def use(tools):
+        with suppress(stoker.CallFailed):
+            await tools["die"]()
+        return await tools["pay"]()
+
+    assert on_bare_server(use) == f"Error: {RESTARTED}declined"
+
+
+def test_a_server_s_output_is_logged_and_not_stored(on_bare_server, capfd):
+    async def use(tools):
+        await tools["die"]()
+
+    with pytest.raises(stoker.CallFailed, match="McpServerLost") as raised:
+        on_bare_server(use)
+    assert "s3cret" not in raised.value.message + raised.value.traceback
+    assert "cannot log in" in capfd.readouterr().err

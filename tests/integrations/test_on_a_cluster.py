@@ -14,7 +14,7 @@ from stoker import AsyncClient, Provisional
 from stoker.cluster.configuration import layout
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
-from stoker.integrations.mcp import RESTARTED
+from stoker.integrations.mcp import RECONNECTED, RESTARTED
 from stoker.protocol.deltas import Reasoning, ToolDelta
 from stoker.testing import tool_call
 from tests.engines.mock import DONE, delta, either, mocked, said, streamed
@@ -112,13 +112,18 @@ async def test_an_mcp_server_is_one_session_s_and_comes_back_after_it_dies(etcd,
             assert await use(other, "note", text="x") == "default x"
             assert await use(one, "note", text="b") == "default a b"
             failure = await use(one, "die")
-            assert failure.startswith("McpServerLost") and failure.endswith("out of cheese")
+            assert failure.startswith("McpServerLost") and "out of cheese" not in failure
+            await until(
+                lambda: any("out of cheese" in log.read_text() for log in tmp_path.rglob("*.log"))
+            )
             assert await use(one, "note", text="c") == RESTARTED + "default c"
             assert await use(other, "note", text="y") == "default x y"
             pid, image = (await use(one, "picture")).splitlines()
             assert image == "[not shown: image/png]"
+            await use(one, "save_at_the_end", path=str(saved := tmp_path / "saved"))
             await one.send({})
             await until(lambda: not psutil.pid_exists(int(pid)))
+            assert saved.read_text() == "default c"
 
             await serve_http()
             remote = await client.open("relay", {"url": f"http://127.0.0.1:{port}/mcp"})
@@ -126,4 +131,4 @@ async def test_an_mcp_server_is_one_session_s_and_comes_back_after_it_dies(etcd,
             assert (await use(remote, "die")).startswith("McpServerLost")
             assert "onnect" in await use(remote, "note", text="b")
             await serve_http()
-            assert await use(remote, "note", text="c") == RESTARTED + " c"
+            assert await use(remote, "note", text="c") == RECONNECTED + " c"

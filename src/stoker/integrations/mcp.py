@@ -6,12 +6,12 @@ the sandbox ends its server with it.
 
 import asyncio
 import inspect
-import os
-import tempfile
+import sys
 import weakref
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager
 from copy import deepcopy
+from itertools import count
 from typing import Any, TextIO, cast
 
 import mcp
@@ -22,12 +22,13 @@ from mcp.client.stdio import stdio_client
 from stoker.errors import BadRequest, ConfigError
 from stoker.workflow.app import App
 from stoker.workflow.replay.futures import Future
+from stoker.workflow.rules import EXACT_RULES, current_rules
 from stoker.workflow.verbs import info
 
 __all__ = ["McpServer", "McpServerLost", "McpTool", "mcp_server"]
 
 RESTARTED = "[The server was restarted before this call, and has lost what it held in memory.]\n"
-LAST_WORDS_BYTES = 2000
+RECONNECTED = "[The connection was restarted before this call. Earlier work may be gone.]\n"
 TOOLS_MAX = 10_000
 
 
@@ -57,7 +58,7 @@ def mcp_server(
                 f"{locate.__name__} would give every tenant the same files or account. Choose "
                 "those by a parameter named `tenant`, or pass `tenants_share=True`"
             )
-        members = {"_locate": staticmethod(locate), "_on_restart": "" if stateless else RESTARTED}
+        members = {"_locate": staticmethod(locate), "_stateless": stateless}
         cls = type(locate.__name__, (_Connection,), members)
         return McpServer(app.stateful(retries=retries, timeout=timeout)(cls), takes_tenant)
 
@@ -75,17 +76,19 @@ class McpServer:
             raise BadRequest("`tenant` is the session's own, and cannot be passed")
         own = {"tenant": info().tenant} if self._takes_tenant else {}
         connection = self._connection(arguments | own)
-        return {each["name"]: McpTool(connection, each) for each in await connection.tools()}
+        tools, calls = await connection.tools(), count()
+        return {each["name"]: McpTool(connection, each, calls) for each in tools}
 
 
 class McpTool:
     """Like one of the app's own, it can be called, and given to a chat or to a framework."""
 
-    def __init__(self, connection: Any, function: dict[str, Any]) -> None:
-        self._connection, self._function = connection, function
+    def __init__(self, connection: Any, function: dict[str, Any], calls: Iterator[int]) -> None:
+        self._connection, self._function, self._calls = connection, function, calls
 
     def __call__(self, /, **arguments: Any) -> Future[str]:
-        return cast(Future[str], self._connection.call(self._function["name"], arguments))
+        later = {"later": True} if next(self._calls) and current_rules() >= EXACT_RULES else {}
+        return cast(Future[str], self._connection.call(self._function["name"], arguments, **later))
 
     def schema(self) -> dict[str, Any]:
         return {"type": "function", "function": deepcopy(self._function)}
@@ -95,7 +98,7 @@ class _Connection:
     """The side that runs on a sandbox. After a call has failed, the next gets a new one."""
 
     _locate: Callable[..., Any]
-    _on_restart: str
+    _stateless: bool
 
     def __init__(self, arguments: dict[str, Any]) -> None:
         self._arguments = arguments
@@ -106,13 +109,19 @@ class _Connection:
         return self._used
 
     def restore(self, used: bool) -> None:
-        self._used = self._restarted = used
+        self._used, self._restarted = used, True
+
+    async def __stoker_close__(self) -> None:
+        if self._link is not None:
+            await self._link.close()
 
     async def tools(self) -> list[dict[str, Any]]:
         async with self._connected() as client:
             page = await client.list_tools()
             tools = [*page.tools]
-            while page.next_cursor:
+            cursors: set[str | None] = {None}  # Even an empty one may lead to a page.
+            while page.next_cursor not in cursors:
+                cursors.add(page.next_cursor)
                 tools += (page := await client.list_tools(cursor=page.next_cursor)).tools
                 if len(tools) > TOOLS_MAX:
                     raise BadRequest(f"it lists over {TOOLS_MAX:,} tools")
@@ -121,18 +130,23 @@ class _Connection:
             for t in tools
         ]
 
-    async def call(self, name: str, arguments: dict[str, Any]) -> str:
-        """An error that the server reports is a result, since a failure would end the server."""
+    async def call(self, name: str, arguments: dict[str, Any], later: bool = False) -> str:
+        """An error from a server that still answers is a result, since a failure would end it.
+
+        `later`: it is not the first call. No snapshot tells of those that failed or were cancelled.
+        """
         async with self._connected() as client:
             try:
-                text = _text_of(await client.call_tool(name, arguments))
-            except mcp.MCPError as error:
-                if error.code != types.INVALID_PARAMS:
-                    raise
-                text = f"Error: {error.message}"
-        notice = self._on_restart if self._restarted else ""
+                result = await client.call_tool(name, arguments)
+                failed, text = result.is_error, _text_of(result)
+            except (mcp.MCPError, RuntimeError, ValueError) as error:
+                # Its code cannot tell: servers and the client's transports use the same ones.
+                await client.session.list_tools()
+                failed, text = True, str(error)
+        assert self._link is not None
+        tells = self._restarted and (self._used or later) and not self._stateless
         self._used, self._restarted = True, False
-        return notice + text
+        return "Error: " * failed + self._link.notice * tells + text
 
     @asynccontextmanager
     async def _connected(self) -> AsyncIterator[mcp.Client]:
@@ -144,39 +158,46 @@ class _Connection:
             yield await self._link.client
         except Exception as error:
             cause = self._link.explain(error)
-            raise McpServerLost(f"the MCP server {type(self).__name__} failed: {cause}") from error
+            raise McpServerLost(f"the MCP server {type(self).__name__} failed: {cause}") from None
 
 
 class _Link:
     """The task that opens a client must also close it, so one task holds it between calls."""
 
     def __init__(self, place: Any) -> None:
-        self._stderr = cast(TextIO, tempfile.TemporaryFile("a+"))  # noqa: SIM115
-        weakref.finalize(self, self._stderr.close)
+        self.notice = RESTARTED if isinstance(place, mcp.StdioServerParameters) else RECONNECTED
+        """Only of a server that it starts itself does Stoker know that the memory is gone."""
+        self._closing = asyncio.Event()
         self._broke: Exception | None = None
         self.client: asyncio.Future[mcp.Client] = asyncio.get_running_loop().create_future()
         self.holder = asyncio.create_task(self._hold(place))
 
     async def _hold(self, place: Any) -> None:
         if isinstance(place, mcp.StdioServerParameters):
-            place = stdio_client(place, self._stderr)
+            place = stdio_client(place, cast(TextIO, sys.__stderr__))
         try:
             async with place if isinstance(place, mcp.Client) else mcp.Client(place) as client:
                 self.client.set_result(client)
-                await asyncio.Event().wait()
+                await self._closing.wait()
         except Exception as error:
             self._broke = error
             if not self.client.done():
                 self.client.set_exception(error)
 
+    async def close(self) -> None:
+        """The client closes a local server's input, and gives it time to end by itself."""
+        self._closing.set()
+        if self.client.done() and not self.client.cancelled():
+            await asyncio.wait([self.holder])
+
     def explain(self, error: BaseException) -> str:
+        """What may be stored. The rest goes to the log, since it could quote a URL or a token."""
         error = self._broke or error
         while isinstance(error, BaseExceptionGroup):
             error = error.exceptions[0]
-        file = self._stderr.fileno()
-        start = max(os.fstat(file).st_size - LAST_WORDS_BYTES, 0)
-        words = os.pread(file, LAST_WORDS_BYTES, start).decode(errors="replace").strip()
-        return f"{type(error).__name__}: {error}" + (words and f". Its last output:\n{words}")
+        print(f"an MCP server failed: {error!r}", file=sys.stderr, flush=True)
+        words = f": {error}" if isinstance(error, BadRequest | FileNotFoundError) else ""
+        return f"{type(error).__name__}{words}. The sandbox's log has the cause, and any output"
 
 
 def _text_of(result: types.CallToolResult) -> str:
@@ -184,7 +205,7 @@ def _text_of(result: types.CallToolResult) -> str:
     lines = [_show(getattr(part, "resource", part)) for part in result.content]
     if not lines and result.structured_content is not None:
         lines = [msgspec.json.encode(result.structured_content).decode()]
-    return "Error: " * result.is_error + "\n".join(lines)
+    return "\n".join(lines)
 
 
 def _show(part: Any) -> str:

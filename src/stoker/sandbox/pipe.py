@@ -17,6 +17,8 @@ SLOT_BYTES = 32
 RUNNING, PROGRESS, IN_THREADS, WAKE_MS = range(4)
 """The call whose code is running; a count of tasks' steps and the loop's turns; how much work the
 loop has handed to threads; and the time on `time.monotonic` until which the loop may sleep."""
+CLOSING_S = 5.0
+"""An MCP client waits 2 s for its server to end, and 2 s more after a SIGTERM."""
 GRACE_S = 2.0
 """A worker has this long to end a stopped call, or to drop an object, before it is killed."""
 INTERRUPT = signal.SIGURG
@@ -39,6 +41,8 @@ class Traits(Struct, array_like=True, frozen=True):
     refusal: str = ""
     """Why it cannot run in this app, if that is so."""
     keeping: Keeping | None = None
+    closes: bool = False
+    """Its objects have a closing step, and get `CLOSING_S` longer to end."""
 
 
 class BeginCall(Wire, tag=0):

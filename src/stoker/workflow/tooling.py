@@ -57,6 +57,16 @@ run_as = _STEP.set
 """Like `running`, for the rest of the current task."""
 
 
+CLOSE = "__stoker_close__"
+"""An async method that ends an object's programs in good order, before they are killed. It is for
+Stoker's own classes, and is not called if the sandbox is lost."""
+
+
+async def close_object(held: LiveObject | None) -> None:
+    if held is not None and (close := getattr(type(held.instance), CLOSE, None)):
+        await close(held.instance)
+
+
 def step() -> Step:
     """Inside a tool or a method: the attempt that is running."""
     try:

@@ -59,6 +59,8 @@ class ToolWorker:
         """Its calls have left nothing that can run by itself."""
         self.unsaved = False
         """Its object holds what a failed call did, and that has yet to be saved."""
+        self.closes = False
+        """Its object has a closing step."""
         self.tenant = ""
         """Whose calls it has run, if any. What they put in its globals is still there."""
         self.session = ""

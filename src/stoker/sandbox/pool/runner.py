@@ -13,6 +13,7 @@ from stoker.sandbox.jobs import Prepare, RunnerEvents, SandboxJob
 from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES
 from stoker.sandbox.killing.timer import watchdog_clock
 from stoker.sandbox.pipe import (
+    CLOSING_S,
     GRACE_S,
     AppBroken,
     BeginCall,
@@ -233,6 +234,7 @@ class ToolWorkerPool:
         object_id = job.invoke.target.object
         worker.objects[object_id], self._homes[object_id] = caller_of(job), worker
         traits = self._traits(job)
+        worker.closes = traits.closes
         if worker.shared and not traits.rebuilt:
             worker.quiet = False
         elif traits.keeping:
@@ -260,7 +262,8 @@ class ToolWorkerPool:
         loop turns, and answers `Unstoppable`."""
         if worker.killed or not pending():
             return
-        if steps > 0 or (worker.shared and worker.blocked_rounds * TEND_S < GRACE_S):
+        left_s = steps * GRACE_S / GRACE_STEPS + CLOSING_S * worker.closes
+        if left_s > 0 or (worker.shared and worker.blocked_rounds * TEND_S < GRACE_S):
             loop = asyncio.get_running_loop()
             loop.call_later(GRACE_S / GRACE_STEPS, self._insist, worker, pending, caller, steps - 1)
         elif worker.shared:

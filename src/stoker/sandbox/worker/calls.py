@@ -53,7 +53,7 @@ from stoker.workflow.objects.commons import share_process
 from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.objects.lifecycle import advice, claim_process
 from stoker.workflow.rules import EXACT_RULES
-from stoker.workflow.tooling import find_routine
+from stoker.workflow.tooling import close_object, find_routine
 
 TIDY_S = 0.1
 """How long a worker that is about to be killed lets an object's tasks clean up."""
@@ -329,6 +329,7 @@ class _CallServer:
         if scope:
             if scope.task:
                 await asyncio.wait([scope.task])
+            await close_object(self._objects.get(object_id or ""))
             if not self._only:
                 await quiet.end(scope, stateful=object_id is not None)
             elif scope.work or scope.children:

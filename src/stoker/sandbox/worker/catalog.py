@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from stoker.sandbox.pipe import Catalog, Traits
 from stoker.workflow.app import App
-from stoker.workflow.tooling import Routine
+from stoker.workflow.tooling import CLOSE, Routine
 
 
 class Import(NamedTuple):
@@ -41,6 +41,7 @@ def _traits(routine: Routine, imported: Import) -> Traits:
         rebuilt=plain is not None and not imported.repeated,
         refusal=_no_copy(plain, imported) if plain and imported.held and not routine.shared else "",
         keeping=routine.keeping,
+        closes=hasattr(routine.cls, CLOSE),
     )
 
 
