@@ -326,9 +326,27 @@ async def test_one_long_call_into_c_does_not_delay_another_tenants_heavy_agents(
 async def test_tenants_share_workers_beyond_the_limit(core, all_heavy, monkeypatch):
     await eventually(lambda: core.executor.ready)
     monkeypatch.setattr(pool, "WORKERS_MAX", 3)
+    tasks = []
     for tenant in "abcd":
-        assert await result_of(core, "fan", tenant=tenant, count=3) == 3
+        tasks.append(core.start("fan", tenant=tenant, count=3))
+        await core.settled(tasks[-1])
+    for task in tasks:
+        await core.play(task)
+        assert core.result(task) == 3
     assert core.counters["agent_workers_started"] == 3
+
+
+async def test_a_used_idle_worker_never_passes_to_another_tenant(core, all_heavy, monkeypatch):
+    await eventually(lambda: core.executor.ready)
+    monkeypatch.setattr(pool, "WORKERS_MAX", 3)
+    pids = set()
+    for tenant in "abcd":
+        await core.settled(task := core.start("fan", tenant=tenant, count=3))
+        pids.add(worker_of(core, task).pid)
+        await core.play(task)
+        core.stop(task)
+    assert len(pids) == 4
+    await eventually(lambda: sum(map(psutil.pid_exists, pids)) == 2)
 
 
 async def test_a_run_that_replays_differently_in_its_next_worker_parks(core, tmp_path):

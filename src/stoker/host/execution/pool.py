@@ -169,11 +169,16 @@ class AgentWorkerPool:
             return self._add(owner, place)
         alike = [worker for worker in alike if worker.tenant is not None]
         if len(own) < WORKERS_A_TENANT[place]:
-            if spare := next((each for each in alike if not each.jobs and not each.stalled), None):
-                spare.tenant = owner
-                return spare
+            idle = [each for each in alike if not each.jobs and not each.stalled]
+            if unused := next((each for each in idle if not each.is_used), None):
+                unused.tenant = owner
+                return unused
             # Half of the room is kept for each tenant's first worker.
             if not alike or len(self.workers) < (WORKERS_MAX // 2 if own else WORKERS_MAX):
+                return self._add(owner, place)
+            if idle and not own:  # Its globals hold what another tenant's agents put there.
+                self.workers.remove(idle[0])
+                idle[0].end()
                 return self._add(owner, place)
         return min(own or alike, key=lambda worker: (worker.stalled, worker.busy, len(worker.jobs)))
 

@@ -253,6 +253,10 @@ class WorkerProcess:
         if self.held_s and not self.busy:
             self.look()
 
+    @property
+    def is_used(self) -> bool:
+        return self._orders > 0
+
     def end(self) -> None:
         self._end = self._end or _End.OUTSIDE
         self._over.set()
