@@ -3,11 +3,12 @@
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+from stoker.integrations.replies import Replies, gist
 from stoker.protocol.outcomes import Timing
-from stoker.protocol.replies import plain_arguments, text_of
 from stoker.workflow.chats import Model
 from stoker.workflow.messages import Message, Reply
 from stoker.workflow.replay.run import current
+from stoker.workflow.rules import EXACT_RULES, current_rules
 
 IDLE_CHATS_MAX = 16
 """With so many idle, a new conversation takes over the chat that was used longest ago."""
@@ -40,13 +41,10 @@ def _own_copy(value: Any) -> Any:
     return [*map(_own_copy, value)] if isinstance(value, list) else value
 
 
-def _gist(message: Fields) -> object:
-    """What survives a framework's round trip: it drops fields, and writes arguments anew."""
-    calls = [
-        (call["id"], call["function"]["name"], plain_arguments(call["function"]["arguments"]))
-        for call in message.get("tool_calls") or ()
-    ]
-    return message.get("role"), message.get("name"), text_of(message.get("content")), calls
+def _echoes(message: Fields, reply: Fields) -> bool:
+    if current_rules() >= EXACT_RULES:
+        return message == reply  # `Replies` has restored it.
+    return gist(message) == gist(reply) and message.get("name") == reply.get("name")
 
 
 def _named(message: Message) -> Message:
@@ -71,9 +69,7 @@ class _Conversation:
             if seen != message:
                 return count
             count += 1
-        echoed = (
-            self._reply and count < len(messages) and _gist(messages[count]) == _gist(self._reply)
-        )
+        echoed = self._reply and count < len(messages) and _echoes(messages[count], self._reply)
         return count + bool(echoed)
 
     async def ask(self, messages: Sequence[Fields], kept: int, options: Fields) -> ChatAnswer:
@@ -93,9 +89,19 @@ class Conversations:
 
     def __init__(self) -> None:
         self._idle: dict[Model, list[_Conversation]] = {}
+        self._replies: dict[Model, Replies] = {}
 
-    async def ask(self, model: Model, messages: Sequence[Fields], options: Fields) -> ChatAnswer:
+    async def ask(
+        self,
+        model: Model,
+        messages: Sequence[Fields],
+        options: Fields,
+        keeps_reasoning: bool = False,
+    ) -> ChatAnswer:
         """Uses the chat that shares the most messages, if that is more than its instructions."""
+        replies = self._replies.setdefault(model, Replies())
+        if current_rules() >= EXACT_RULES:
+            messages = replies.restore(messages, keeps_reasoning)
         idle = self._idle.setdefault(model, [])
         counts = [each.shared(messages) for each in idle]
         most = max(counts, default=0)
@@ -106,6 +112,8 @@ class Conversations:
         else:
             conversation, kept = _Conversation(model), 0
         try:
-            return await conversation.ask(messages, kept, options)
+            answer = await conversation.ask(messages, kept, options)
+            replies.add(messages, _own_copy(answer.reply.message))
+            return answer
         finally:
             idle.append(conversation)

@@ -20,7 +20,8 @@ from typing import Any, NoReturn
 
 from stoker.workflow.calls import Parked
 from stoker.workflow.replay.loop import IO_GUARD, AgentLoop
-from stoker.workflow.replay.run import WorkflowRun, current
+from stoker.workflow.replay.run import WorkflowRun
+from stoker.workflow.rules import EXACT_RULES
 
 _READS = frozenset({"open", "os.listdir", "os.scandir"})
 _EVENTS = _READS | {
@@ -59,29 +60,56 @@ def guarded(run: WorkflowRun) -> Iterator[None]:
         IO_GUARD.reset(token)
 
 
-def keep_private(memory: type[Any], *methods: str) -> None:
+def keep_private(memory: type[Any], *methods: str, since: int = EXACT_RULES) -> None:
     """Parks an agent that calls one of these on an object that it did not make. Such a memory holds
-    what other sessions and earlier replays put there. Code outside agents is not affected."""
+    what other sessions and earlier replays put there. Code outside agents is not affected.
+
+    `since` is the first rules under which a @durable agent is checked for this class.
+    """
 
     def note_maker(self: Any) -> None:
         if isinstance(run := asyncio._get_running_loop(), WorkflowRun):
             _notes_on(self)["_stoker_maker"] = weakref.ref(run)
 
     def check_maker(self: Any) -> None:
-        if IO_GUARD.get() is None:
-            return
-        run, maker = current("a framework's memory"), _notes_on(self).get("_stoker_maker")
-        if maker is None or maker() is not run:
-            reason = (
-                f"the agent {run.origin.name} did not make the {type(self).__name__} that it uses, "
-                "so other sessions and replays would share it. Make it inside the agent "
-                "(docs/frameworks.md). Then resume the session"
-            )
-            run.abandon_step(Parked(reason))
+        _check_maker(self, _notes_on(self).get("_stoker_maker"), since)
 
-    _precede(memory, "__init__", note_maker)
+    precede(memory, "__init__", note_maker)
     for name in methods:
-        _precede(memory, name, check_maker)
+        precede(memory, name, check_maker)
+
+
+def keep_field_private(memory: Any, field: str) -> None:
+    """Like `keep_private`, for a Pydantic model whose users read a field directly. A model can be
+    made without `__init__`, and has no room for a note among its attributes."""
+    makers: dict[int, weakref.ref[WorkflowRun]] = {}
+
+    def new(cls: type, /, *_: Any, **__: Any) -> Any:
+        self: Any = object.__new__(cls)
+        if isinstance(run := asyncio._get_running_loop(), WorkflowRun):
+            makers[id(self)] = weakref.ref(run)
+            weakref.finalize(self, makers.pop, id(self)).atexit = False
+        return self
+
+    def get(self: Any, name: str) -> Any:
+        if name == field:
+            _check_maker(self, makers.get(id(self)), EXACT_RULES)
+        return object.__getattribute__(self, name)
+
+    memory.__new__, memory.__getattribute__ = staticmethod(new), get
+
+
+def _check_maker(memory: object, maker: Callable[[], object] | None, since: int) -> None:
+    run = asyncio._get_running_loop()
+    if not isinstance(run, WorkflowRun) or run.rules < (since if IO_GUARD.get() else EXACT_RULES):
+        return
+    if maker is None or maker() is not run:
+        reason = (
+            f"the agent {run.origin.name} did not make the {type(memory).__name__} that it uses, "
+            "so other sessions and replays would share it. Make it, or whatever holds it, inside "
+            "the agent (docs/frameworks.md). Then resume the session"
+        )
+        run.abandon_step(Parked(reason))
 
 
 def _notes_on(memory: object) -> dict[str, Any]:
@@ -89,7 +117,9 @@ def _notes_on(memory: object) -> dict[str, Any]:
     return vars(memory) if hasattr(memory, "__dict__") else _NOTES.setdefault(memory, {})
 
 
-def _precede(kind: type, name: str, first: Callable[[Any], None]) -> None:
+def precede(kind: type, name: str, first: Callable[[Any], None]) -> None:
+    """Has a method give its object to `first` before it runs."""
+
     @wraps(method := getattr(kind, name))
     def preceded(self: Any, /, *args: Any, **kwargs: Any) -> Any:
         first(self)

@@ -6,6 +6,8 @@ from functools import partial
 from operator import itemgetter
 from typing import Any, NoReturn, get_args
 
+from langchain_core.chat_history import InMemoryChatMessageHistory
+from langchain_core.exceptions import OutputParserException
 from langchain_core.language_models import BaseChatModel, LanguageModelInput
 from langchain_core.messages import (
     AIMessage,
@@ -16,7 +18,9 @@ from langchain_core.messages import (
 from langchain_core.messages.ai import UsageMetadata
 from langchain_core.messages.tool import invalid_tool_call, tool_call
 from langchain_core.output_parsers import JsonOutputKeyToolsParser, PydanticToolsParser
+from langchain_core.output_parsers.openai_tools import JsonOutputToolsParser
 from langchain_core.outputs import ChatGeneration, ChatGenerationChunk, ChatResult
+from langchain_core.rate_limiters import InMemoryRateLimiter
 from langchain_core.runnables import (
     Runnable,
     RunnableConfig,
@@ -24,6 +28,7 @@ from langchain_core.runnables import (
     RunnableMap,
     RunnablePassthrough,
 )
+from langchain_core.stores import InMemoryBaseStore
 from langchain_core.tools import BaseTool, InjectedToolArg, ToolException
 from langchain_core.utils.function_calling import convert_to_openai_tool
 from langgraph.cache.memory import InMemoryCache
@@ -36,12 +41,15 @@ from pydantic import BaseModel, Field
 from stoker.errors import BadRequest, ConfigError, StokerError
 from stoker.integrations.chats import ChatAnswer, Fields
 from stoker.integrations.checkpoint_ids import replay_checkpoint_ids
-from stoker.integrations.guard import keep_private
+from stoker.integrations.graph_order import replay_clocks_and_order
+from stoker.integrations.guard import keep_field_private, keep_private
+from stoker.integrations.replies import HELD_REASONING
 from stoker.integrations.scope import F, ask, make_durable
-from stoker.integrations.tools import Offerable, describe, names_class
+from stoker.integrations.tools import Offerable, describe, names_class, stop_if_refused
 from stoker.protocol.deltas import reasoning_of
 from stoker.workflow.chats import Model
 from stoker.workflow.failures import CallFailed
+from stoker.workflow.rules import EXACT_RULES, current_rules
 from stoker.workflow.verbs import uuid
 
 __all__ = ["durable", "model", "tool"]
@@ -49,9 +57,13 @@ __all__ = ["durable", "model", "tool"]
 _CHOICES = {True: "required", "any": "required"} | {n: n for n in ("auto", "none", "required")}
 _METHODS = "function_calling", "json_mode", "json_schema"
 
-keep_private(InMemorySaver, "delete_thread", "get_tuple", "list", "put", "put_writes")
-keep_private(InMemoryStore, "abatch", "batch")
-keep_private(InMemoryCache, "clear", "get", "set")
+keep_private(InMemorySaver, "delete_thread", "get_tuple", "list", "put", "put_writes", since=0)
+keep_private(InMemoryStore, "abatch", "batch", since=0)
+keep_private(InMemoryCache, "clear", "get", "set", since=0)
+keep_private(InMemoryBaseStore, "mdelete", "mset")  # One that the import has filled may be read.
+keep_private(InMemoryRateLimiter, "aacquire", "acquire")
+keep_field_private(InMemoryChatMessageHistory, "messages")
+replay_clocks_and_order()
 replay_checkpoint_ids()
 
 
@@ -91,15 +103,26 @@ class _LangChainTool(BaseTool):
     tells_failures: bool
     """The model is told of the tool's own `ToolException`, as it is of bad arguments."""
 
-    def _run(self, /, **_: Any) -> NoReturn:
+    def _to_args_and_kwargs(
+        self, tool_input: str | dict[str, Any], tool_call_id: str | None
+    ) -> tuple[tuple[Any, ...], dict[str, Any]]:
+        """Only a model's call has an id."""
+        args, arguments = super()._to_args_and_kwargs(tool_input, tool_call_id)
+        return (tool_call_id is not None, *args), arguments
+
+    def _run(self, /, *_: Any, **__: Any) -> NoReturn:
         _refuse_to_block()
 
-    async def _arun(self, /, **arguments: Any) -> Any:
+    async def _arun(self, by_a_model: bool, /, *args: Any, **arguments: Any) -> Any:
         try:
-            return await self.offered(**arguments)
+            return await self.offered(*args, **arguments)
         except BadRequest as error:
-            raise ToolException(str(error)) from error
+            if by_a_model or current_rules() < EXACT_RULES:
+                raise ToolException(str(error)) from error
+            raise  # Code would take the refusal's text for the tool's result.
         except CallFailed as error:
+            if by_a_model:
+                stop_if_refused(error)
             if self.tells_failures and error.kind == "ToolException":
                 raise ToolException(error.message) from error
             raise
@@ -148,9 +171,9 @@ class _ChatModel(BaseChatModel):
         else:
             asked = self.bind_tools([schema], tool_choice="any", strict=strict)
             name = convert_to_openai_tool(schema)["function"]["name"]
-            parser = JsonOutputKeyToolsParser(key_name=name, first_tool_only=True)
+            parser = _JsonCallParser(key_name=name, first_tool_only=True)
             if names_class(BaseModel, schema):
-                parser = PydanticToolsParser(tools=[schema], first_tool_only=True)
+                parser = _PydanticCallParser(tools=[schema], first_tool_only=True)
         if not include_raw:
             return asked | parser
         assign = RunnablePassthrough.assign
@@ -171,6 +194,8 @@ class _ChatModel(BaseChatModel):
         options |= {"stop": stop} if stop else {}
         answer = await ask(self.pool, [*map(_to_openai, messages)], options)
         message = _from_answer(answer)
+        if current_rules() >= EXACT_RULES:  # LangChain counts usage by this name.
+            message.response_metadata["model_name"] = self.pool.pool
         if run_manager:  # With `_astream`, LangChain would complete arguments that were cut short.
             fields = {name: value for name, value in message if name != "type"}
             chunk = ChatGenerationChunk(message=AIMessageChunk(**fields, chunk_position="last"))
@@ -178,8 +203,38 @@ class _ChatModel(BaseChatModel):
         return ChatResult(generations=[ChatGeneration(message=message)])
 
 
+def _insist_on_whole(message: AIMessage, has_value: bool = True) -> None:
+    ending = message.response_metadata.get("finish_reason")
+    why = "" if has_value else "the reply has no well-formed call of the schema's tool"
+    if refusal := message.additional_kwargs.get("refusal"):
+        why = f"the model refused: {refusal}"
+    elif ending in ("length", "content_filter"):
+        why = f"the reply was cut short ({ending})"
+    if why and current_rules() >= EXACT_RULES:
+        raise OutputParserException(f"no structured output, since {why}", llm_output=message.text)
+
+
+class _WholeCallParser(JsonOutputToolsParser):
+    """LangChain's parsers of tool calls give None for a reply that has no whole call."""
+
+    async def aparse_result(self, result: list[Any], *, partial: bool = False) -> Any:
+        _insist_on_whole(result[0].message)
+        value = await super().aparse_result(result, partial=partial)
+        _insist_on_whole(result[0].message, value is not None)
+        return value
+
+
+class _JsonCallParser(_WholeCallParser, JsonOutputKeyToolsParser):
+    name: str | None = "JsonOutputKeyToolsParser"
+
+
+class _PydanticCallParser(_WholeCallParser, PydanticToolsParser):
+    name: str | None = "PydanticToolsParser"
+
+
 def _parse(schema: Any, message: AIMessage) -> Any:
     """LangChain's parsers would complete JSON that was cut short."""
+    _insist_on_whole(message)
     read = schema.model_validate_json if names_class(BaseModel, schema) else json.loads
     return read(message.text)
 
@@ -187,6 +242,8 @@ def _parse(schema: Any, message: AIMessage) -> Any:
 def _to_openai(message: BaseMessage) -> Fields:
     """LangChain leaves out malformed tool calls, though a later message may answer one."""
     fields: Fields = convert_to_openai_messages(message)
+    if isinstance(message, AIMessage) and current_rules() >= EXACT_RULES:
+        fields[HELD_REASONING] = message.additional_kwargs.get("reasoning_content")
     for call in message.invalid_tool_calls if isinstance(message, AIMessage) else ():
         function = {"name": call["name"], "arguments": call["args"]}
         malformed = {"type": "function", "id": call["id"], "function": function}

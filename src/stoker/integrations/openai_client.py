@@ -4,6 +4,7 @@ An agent may act only on a committed reply, so a stream is that reply in a few c
 go from the engine to the session's client.
 """
 
+import asyncio
 from collections.abc import AsyncIterator, Iterable, Iterator
 from types import SimpleNamespace
 from typing import Any, NoReturn, Self
@@ -16,6 +17,8 @@ from stoker.errors import BadRequest
 from stoker.integrations.chats import ChatAnswer, Fields
 from stoker.integrations.scope import ask
 from stoker.workflow.chats import Model
+from stoker.workflow.failures import CallFailed
+from stoker.workflow.rules import EXACT_RULES, current_rules
 from stoker.workflow.verbs import now
 
 _NOT_OPTIONS = frozenset(
@@ -28,11 +31,14 @@ for _kind in ChatCompletion, ChatCompletionChunk:
 
 
 class ChatClient(openai.AsyncOpenAI):
-    def __init__(self, model: Model) -> None:
+    _keeps_reasoning = False
+
+    def __init__(self, model: Model, limit_s: float | None = None) -> None:
+        """`limit_s` bounds a call for which the framework gives no `timeout`."""
         # The default one loads certificates, and its finalizer starts a task in whoever is running.
         unused = httpx2.AsyncClient(transport=httpx2.AsyncBaseTransport(), trust_env=False)
         super().__init__(api_key="unused", base_url="http://stoker.invalid", http_client=unused)
-        self._pool = model
+        self._pool, self._limit_s = model, limit_s
 
     @property
     def chat(self) -> Any:
@@ -59,7 +65,7 @@ class ChatClient(openai.AsyncOpenAI):
             if name not in _NOT_OPTIONS
             and not isinstance(value, openai.Omit | openai.NotGiven | None)
         }
-        answer = await ask(self._pool, list(messages), options)
+        answer = await self._ask(list(messages), options)
         head = {"id": answer.id, "created": int(now().timestamp()), "model": self._pool.pool}
         if stream:
             return _ChunkStream(_chunks(head, answer))
@@ -68,6 +74,16 @@ class ChatClient(openai.AsyncOpenAI):
         choice = {"index": 0, "message": message, "finish_reason": reply.finish_reason}
         body = {"object": "chat.completion", "choices": [choice], "usage": _usage(answer)}
         return ChatCompletion.model_validate(head | body)
+
+    async def _ask(self, messages: list[Fields], options: Fields) -> ChatAnswer:
+        """A framework's `timeout` covers the wait for a server too, so that a fallback is tried."""
+        given = options.get("timeout")
+        limit_s = given if isinstance(given, int | float) else self._limit_s
+        try:
+            async with asyncio.timeout(limit_s if current_rules() >= EXACT_RULES else None):
+                return await ask(self._pool, messages, options, self._keeps_reasoning)
+        except TimeoutError:
+            raise CallFailed(self._pool.pool, "Timeout", f"no reply in {limit_s} s") from None
 
 
 def _usage(answer: ChatAnswer) -> Fields:

@@ -3,30 +3,53 @@
 from collections.abc import Iterator
 from concurrent.futures import Executor
 from contextlib import contextmanager
-from functools import partial
+from copy import deepcopy
+from functools import partial, wraps
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import anyio
 import pydantic_ai
 from opentelemetry.trace import NonRecordingSpan, SpanContext, use_span
+from pydantic_ai.conversation_store import InMemoryConversationStore
 from pydantic_ai.exceptions import ModelAPIError, ModelRetry, ToolFailed
+from pydantic_ai.models.fallback import FallbackModel
 from pydantic_ai.models.openai import OpenAIChatModel
 from pydantic_ai.providers.openai import OpenAIProvider
+from pydantic_core import SchemaValidator, core_schema
 
 from stoker.errors import BadRequest
+from stoker.integrations.guard import keep_private
 from stoker.integrations.openai_client import ChatClient
 from stoker.integrations.scope import F, make_durable
-from stoker.integrations.tools import Offerable, describe, names_class
+from stoker.integrations.tools import (
+    Offerable,
+    completed,
+    defaults_of,
+    describe,
+    names_class,
+    stop_if_refused,
+)
 from stoker.workflow.chats import Model
 from stoker.workflow.failures import CallFailed, also
+from stoker.workflow.replay.run import WorkflowRun, current
+from stoker.workflow.rules import EXACT_RULES, current_rules
 
 __all__ = ["dump_messages", "durable", "model", "tool"]
+
+FALLBACK_AFTER_S = 600.0
+"""With no `timeout` anywhere. OpenAI's own client waits as long for a reply."""
 
 _STAMPS = "conversation_id", "duration", "request_timestamp", "run_id", "timestamp"
 _FOR_THE_MODEL = {"ModelRetry": ModelRetry, "ToolFailed": ToolFailed}
 _UNSAMPLED = NonRecordingSpan(SpanContext(trace_id=1, span_id=1, is_remote=False))
 
 anyio.get_available_backends()  # It imports them now, so that each worker need not.
+keep_private(pydantic_ai.ConcurrencyLimiter, "acquire")
+keep_private(
+    InMemoryConversationStore,
+    "delete_record", "read_entry", "read_record", "read_records", "write_details", "write_record",
+)  # fmt: skip
 
 
 @contextmanager
@@ -43,6 +66,8 @@ def durable(function: F) -> F:
 
 
 class _Client(ChatClient):
+    _keeps_reasoning = True
+
     async def _complete(self, **fields: Any) -> Any:
         try:
             return await super()._complete(**fields)
@@ -52,33 +77,97 @@ class _Client(ChatClient):
             raise failure from None
 
 
+class _Model(OpenAIChatModel):
+    def __init__(self, pool: Model, options: dict[str, Any], limit_s: float | None = None) -> None:
+        provider = OpenAIProvider(openai_client=_Client(pool, limit_s))
+        super().__init__(pool.pool, provider=provider, **options)
+        self._made_from = pool, options
+
+    def giving_up(self) -> "_Model":
+        """The same model, but it does not wait for ever while its pool has no sound server."""
+        retries, timeout_s, _ = self._made_from[0]._limits
+        limit_s = timeout_s * (retries + 1) if timeout_s else FALLBACK_AFTER_S
+        return _Model(*self._made_from, limit_s)
+
+
+@wraps(_init_fallback := FallbackModel.__init__)
+def _init_with_limits(self: FallbackModel, /, *args: Any, **kwargs: Any) -> None:
+    _init_fallback(self, *args, **kwargs)
+    self.models[:-1] = [it.giving_up() if isinstance(it, _Model) else it for it in self.models[:-1]]
+
+
+FallbackModel.__init__ = _init_with_limits  # type: ignore[method-assign, assignment]
+
+
 def model(pool: Model, **options: Any) -> OpenAIChatModel:
     """One of the app's models, for `Agent(...)`. `options` are those of `OpenAIChatModel`."""
-    provider = OpenAIProvider(openai_client=_Client(pool))
-    return OpenAIChatModel(pool.pool, provider=provider, **options)
+    return _Model(pool, options)
+
+
+class _Arguments:
+    """Hooks and approvals see a tool's arguments completed. The tool is sent them as the model
+    wrote them, since its sandbox completes them too, and a validator must apply only once."""
+
+    def __init__(self, offered: Offerable) -> None:
+        self._offered, self._defaults = offered, defaults_of(offered)
+        self._unsent = WeakKeyDictionary[WorkflowRun, list[tuple[str, Any, Any]]]()
+        """Each argument's name, its completed value, and what the model wrote."""
+
+    def complete(self, written: dict[str, Any]) -> dict[str, Any]:
+        if current_rules() < EXACT_RULES:
+            return written
+        try:
+            given = completed(self._offered, written)
+        except BadRequest as error:
+            raise ModelRetry(str(error)) from error
+        unsent = self._unsent.setdefault(current("a tool"), [])
+        unsent += [(name, deepcopy(given[name]), value) for name, value in written.items()]
+        return given
+
+    def to_send(self, given: dict[str, Any]) -> dict[str, Any]:
+        """A value that a hook has changed is sent as it is."""
+        if current_rules() < EXACT_RULES:
+            return given
+        unsent, sent = self._unsent.get(current("a tool"), []), {}
+        for name, value in given.items():
+            same = (n for n, each in enumerate(unsent) if each[:2] == (name, value))
+            if (place := next(same, None)) is not None:
+                sent[name] = unsent.pop(place)[2]
+            elif name not in self._defaults or value is not self._defaults[name]:
+                sent[name] = value
+        return sent
 
 
 def tool(offered: Offerable, **options: Any) -> pydantic_ai.Tool[Any]:
     """One of Stoker's tools, for `Agent(tools=...)`. `options` are those of `Tool.from_schema`.
     As with Pydantic AI's own tools, the model may fix its arguments, and a failure is raised."""
+    arguments = _Arguments(offered)
 
-    async def invoke(**arguments: Any) -> Any:
+    async def invoke(**given: Any) -> Any:
         try:
-            return await offered(**arguments)
+            return await offered(**arguments.to_send(given))
         except BadRequest as error:
             raise ModelRetry(str(error)) from error
         except CallFailed as error:
+            stop_if_refused(error)
             if error.kind in _FOR_THE_MODEL:
                 raise _FOR_THE_MODEL[error.kind](error.message) from error
             raise
 
     described = describe(offered, partial(names_class, pydantic_ai.RunContext))
-    return pydantic_ai.Tool.from_schema(invoke, *described, **options)
+    made = pydantic_ai.Tool[Any].from_schema(invoke, *described, **options)
+    made.function_schema.validator = SchemaValidator(
+        core_schema.no_info_after_validator_function(arguments.complete, core_schema.dict_schema())
+    )
+    return made
 
 
 def dump_messages(messages: list[pydantic_ai.ModelMessage]) -> str:
     """A history as JSON, without the times and random ids that would differ on a replay.
     `ModelMessagesTypeAdapter.validate_json` reads it."""
     unstable: dict[str, Any] = dict.fromkeys(_STAMPS, True)
-    exclude = {"__all__": unstable | {"parts": {"__all__": unstable}}}
+    of_message: dict[str, Any] = unstable | {"parts": {"__all__": unstable}}
+    if current_rules() >= EXACT_RULES:
+        of_message["failed_attempts"] = True  # Each has times, and cannot be read without them.
+    exclude = {"__all__": of_message}
     return pydantic_ai.ModelMessagesTypeAdapter.dump_json(messages, exclude=exclude).decode()

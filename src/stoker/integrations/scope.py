@@ -12,6 +12,7 @@ from stoker.integrations.chats import ChatAnswer, Conversations, Fields
 from stoker.integrations.guard import guarded
 from stoker.workflow.app import HEAVY_MARK
 from stoker.workflow.chats import Model
+from stoker.workflow.replay.loop import IO_GUARD
 from stoker.workflow.replay.run import current
 from stoker.workflow.replay.seeding import Seeding
 
@@ -40,7 +41,23 @@ def make_durable(function: F, settings: Callable[[], AbstractContextManager[Any]
     return cast(F, durably)
 
 
-async def ask(model: Model, messages: Sequence[Fields], options: Fields) -> ChatAnswer:
+class InScope:
+    """Wraps the first function of a task that a framework starts with an empty context."""
+
+    def __init__(self, function: Callable[[], Any]) -> None:
+        self._function = function
+        self._guard, self._conversations = IO_GUARD.get(), _CONVERSATIONS.get()
+
+    def __call__(self) -> Any:
+        IO_GUARD.set(self._guard)
+        _CONVERSATIONS.set(self._conversations)
+        return self._function()
+
+
+async def ask(
+    model: Model, messages: Sequence[Fields], options: Fields, keeps_reasoning: bool = False
+) -> ChatAnswer:
+    """`keeps_reasoning`: the framework sends a reply's reasoning back unless that was removed."""
     if (conversations := _CONVERSATIONS.get()) is None:
         raise StokerError("a framework can use Stoker's model only in an agent that is @durable")
-    return await conversations.ask(model, messages, options)
+    return await conversations.ask(model, messages, options, keeps_reasoning)

@@ -1,12 +1,19 @@
 """Stoker's tools as every framework needs them: a name, a description and a schema."""
 
+import asyncio
 import inspect
+import re
 from collections.abc import Awaitable, Callable
-from typing import Any, Protocol, get_origin, get_type_hints
+from typing import Any, NoReturn, Protocol, get_origin, get_type_hints
 
 from stoker.errors import ConfigError
 from stoker.workflow.encoding.writing import is_plain
+from stoker.workflow.failures import CallFailed
 from stoker.workflow.handles import BoundTool, Tool
+from stoker.workflow.rules import EXACT_RULES, current_rules
+
+_REFUSALS = "BadRequest", "ConfigError", "NotFound", "TooLarge"
+_TRACED_FILE = re.compile(r'^[ |]+File "(.+)", line', re.MULTILINE)
 
 
 class Offerable(Protocol):
@@ -36,6 +43,38 @@ def describe(
         if each.name in properties:
             properties[each.name] = properties[each.name] | _remarks(each)
     return function["name"], function["description"], function["parameters"]
+
+
+def completed(tool: object, arguments: dict[str, Any]) -> dict[str, Any]:
+    """The arguments as the tool will get them: converted, validated, and with their defaults.
+    Raises `BadRequest`. An MCP server completes its own, as it does without Stoker."""
+    tool = tool._tool if isinstance(tool, BoundTool) else tool
+    if not isinstance(tool, Tool):
+        return arguments
+    return defaults_of(tool) | tool.signature.decode(tool.signature.encode((), arguments))
+
+
+def defaults_of(tool: object) -> dict[str, Any]:
+    return {each.name: each.default for each in _parameters(tool) if each.default is not each.empty}
+
+
+def stop_if_refused(error: Exception) -> None:
+    """Fails the agent if Stoker has refused a call, as for a result that cannot be stored. The tool
+    may have done its work, so a model must not be told that it failed, and try again."""
+    if isinstance(error, CallFailed) and current_rules() >= EXACT_RULES and _is_refusal(error):
+        asyncio.get_running_loop().call_soon(_raise, error)  # No framework can catch a callback's.
+        raise error
+
+
+def _raise(error: Exception) -> NoReturn:
+    raise error
+
+
+def _is_refusal(error: CallFailed) -> bool:
+    """Not what the tool's body raised, nor a bad argument, which a model can correct."""
+    if error._classes or error.kind not in _REFUSALS or error.message.startswith("the argument"):
+        return False
+    return all("/stoker/workflow/" in file for file in _TRACED_FILE.findall(error.traceback)[-1:])
 
 
 def _remarks(parameter: inspect.Parameter) -> dict[str, Any]:

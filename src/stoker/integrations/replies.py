@@ -1,0 +1,69 @@
+"""Gives the replies in a history back what a framework has dropped, such as signatures."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from stoker.protocol.replies import plain_arguments, text_of
+
+Fields = dict[str, Any]
+
+HELD_REASONING = "stoker_held_reasoning"
+"""A message's field for reasoning that the framework holds but would not send. It is never sent."""
+
+
+def gist(message: Fields) -> tuple[object, ...]:
+    """What survives a framework's round trip: it drops fields, and writes arguments anew."""
+    calls = [
+        (call["id"], call["function"]["name"], plain_arguments(call["function"]["arguments"]))
+        for call in message.get("tool_calls") or ()
+    ]
+    return message.get("role"), text_of(message.get("content")), calls
+
+
+def _key(message: Fields) -> tuple[str, ...]:
+    return text_of(message.get("content")), *(c["id"] for c in message.get("tool_calls") or ())
+
+
+def _reasoning(message: Fields) -> object:
+    return message.get("reasoning_content") or message.get("reasoning") or None
+
+
+class _Sent(NamedTuple):
+    message: Fields
+    after: object
+    """The gist of the message before it."""
+    place: int
+
+
+class Replies:
+    """What one model has said to one agent. Each reply is known whatever now comes before it."""
+
+    def __init__(self) -> None:
+        self._sent: dict[tuple[str, ...], list[_Sent]] = {}
+
+    def add(self, history: Sequence[Fields], reply: Fields) -> None:
+        sent = _Sent(reply, [*map(gist, history[-1:])], len(history))
+        self._sent.setdefault(_key(reply), []).append(sent)
+
+    def restore(self, history: Sequence[Fields], keeps_reasoning: bool) -> list[Fields]:
+        return [
+            self._original(history, n, keeps_reasoning) if each.get("role") == "assistant" else each
+            for n, each in enumerate(history)
+        ]
+
+    def _original(self, history: Sequence[Fields], place: int, keeps_reasoning: bool) -> Fields:
+        """A message that was edited, or that could be either of two replies, stays as it is."""
+        message = dict(history[place])
+        reasoning = message.pop(HELD_REASONING, None) or _reasoning(message)
+        alike = [
+            it for it in self._sent.get(_key(message), ()) if gist(it.message) == gist(message)
+        ]
+        if reasoning or keeps_reasoning:
+            alike = [it for it in alike if _reasoning(it.message) in (reasoning, None)]
+        if len(alike) > 1:
+            after = [*map(gist, history[place - 1 : place])]
+            alike = [it for it in alike if it.after == after] or alike
+            alike = [it for it in alike if (it.after, it.place) == (after, place)] or alike
+        if not alike or any(it.message != alike[0].message for it in alike):
+            return message
+        return alike[0].message | ({"name": message["name"]} if message.get("name") else {})
