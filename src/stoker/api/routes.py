@@ -394,8 +394,14 @@ async def get_stats(request: web.Request, query: queries.Query) -> web.StreamRes
 
 @_route("PUT /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
 async def start_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
-    """Stop giving work to a node or an instance. Repeat it until `remaining` is 0."""
+    """Stop giving work to a node or an instance."""
     return await _ask_once(request, requests.Drain(request.match_info["name"]))
+
+
+@_route("GET /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
+async def read_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
+    """Read how much a draining node or instance still holds. Repeat it until `remaining` is 0."""
+    return await _ask_once(request, requests.Drain(request.match_info["name"], only_ask=True))
 
 
 @_route("DELETE /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)

@@ -122,9 +122,8 @@ def up(**options: Any) -> None:
     folder's cluster.toml. If neither that nor --model names a server, stand-ins make replies up.
     """
     from stoker.cluster.machine import onebox
-    from stoker.cluster.nodes import runtime
 
-    runtime.run(onebox.up(onebox.StartOptions(**options), click.echo))
+    onebox.run(onebox.up, onebox.StartOptions(**options), click.echo)
 
 
 @click.command()
@@ -142,7 +141,7 @@ def dev(**options: Any) -> None:
     runtime.settle_interpreter()
     os.environ.setdefault("STOKER_LOG_LEVEL", "warning")
     logs.configure("dev")
-    runtime.run(onebox.dev(onebox.StartOptions(**options), click.echo))
+    onebox.run(onebox.dev, onebox.StartOptions(**options), click.echo)
 
 
 @click.command()

@@ -123,7 +123,7 @@ def drain(client: Client, as_json: bool, name: str, undo: bool, wait: bool) -> N
         if remaining != shown:
             echo(f"{name} is still handing over its work: {remaining:,} left", err=True)
         time.sleep(_DRAIN_POLL_S)
-        remaining, shown = client.drain(name), remaining
+        remaining, shown = client.drain_remaining(name), remaining
     if as_json:
         echo_json({"name": name, "draining": not undo, "remaining": remaining})
     elif undo:

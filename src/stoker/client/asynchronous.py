@@ -231,6 +231,10 @@ class AsyncClient(OperatorMethods):
             drained = await self._ask(requests.Drain(name, undo), requests.Drained, doubt=doubt)
         return drained.remaining
 
+    async def drain_remaining(self, name: str) -> int:
+        """For operators: how much it still holds. Raises `Conflict` if its drain was undone."""
+        return (await self._ask(requests.Drain(name, only_ask=True), requests.Drained)).remaining
+
     async def forget(self, name: str) -> None:
         """For operators: forget a node that has stopped for good, so that no call waits for it."""
         await self._ask(requests.Forget(name), requests.Drained)

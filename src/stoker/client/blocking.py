@@ -223,6 +223,7 @@ class Client(_Blocking):
     overview = _blocking(AsyncClient.overview)
     stats = _blocking(AsyncClient.stats)
     drain = _blocking(AsyncClient.drain)
+    drain_remaining = _blocking(AsyncClient.drain_remaining)
     forget = _blocking(AsyncClient.forget)
     usage = _blocking(AsyncClient.usage)
     tenants = _blocking(AsyncClient.tenants)

@@ -156,9 +156,10 @@ def _call_for(request: Request) -> _HttpCall:
             return _HttpCall("GET", "stats", requests.ClusterStats, {})
         case requests.Forget(name=name):
             return _HttpCall("DELETE", f"nodes/{quote(name, safe='')}", requests.Drained, {})
-        case requests.Drain(name=name, undo=undo):
+        case requests.Drain(name=name, undo=undo, only_ask=only_ask):
             path = f"drains/{quote(name, safe='')}"
-            return _HttpCall("DELETE" if undo else "PUT", path, requests.Drained, {})
+            method = "GET" if only_ask else "DELETE" if undo else "PUT"
+            return _HttpCall(method, path, requests.Drained, {})
     path, query = f"sessions/{request.session}", dict[str, Any](tenant=request.tenant)
     query["generation"] = request.generation or None
     match request:

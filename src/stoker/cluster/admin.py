@@ -31,7 +31,10 @@ from stoker.cluster.nodes.private import check_apart_from_app
 from stoker.cluster.nodes.release import check_same_release
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
 from stoker.errors import ConfigError
+from stoker.ledger.retry import with_retries
+from stoker.membership import Membership
 from stoker.sandbox.tenancy import check_import, check_tenants_may_share_import
+from stoker.settings import Tenants
 from stoker.workflow.loading import load_app
 
 _TLS = credentials.tls_files(Path("tls"))
@@ -40,15 +43,39 @@ _TLS = credentials.tls_files(Path("tls"))
 async def take_backup(config: ClusterConfig, path: Path) -> str:
     digests = [each.token_sha256 for each in config.token_holders.values()]
     async with open_ledgers(config) as ledgers:
+        if (
+            (whose := _one_of_two_ledgers(config))
+            and await asyncio.to_thread(path.is_file)
+            and not await backup.is_backup_of(ledgers[0], path)
+        ):
+            raise ConfigError(f"{path} is a backup of other sessions, so name a new file.{whose}")
         keys = await backup.back_up(ledgers, config.shards, path, digests)
-    return f"Saved {keys:,} keys to {path}."
+    return f"Saved {keys:,} keys to {path}.{whose}"
+
+
+def _one_of_two_ledgers(config: ClusterConfig) -> str:
+    """Say which is meant, if the folder has a ledger of `stoker dev` and one of `stoker up`."""
+    if not all(Path(config.data, name).exists() for name in ("ledger.sqlite", "ledger-0-0")):
+        return ""
+    last, other = ("up", "dev") if config.ledgers else ("dev", "up")
+    return (
+        f"\nThe cluster's file names only the sessions of `stoker {last}`, which ran last. To back "
+        f"up those of `stoker {other}`, run that once more first."
+    )
 
 
 async def restore_backup(config: ClusterConfig, path: Path) -> str:
     async with open_ledgers(config) as ledgers:
         header, served = await backup.restore(ledgers, config, path)
+        await with_retries((membership := Membership(ledgers[0], "")).refresh)
+    (tenants := Tenants({})).follow(membership.settings)
     taken = datetime.fromtimestamp(header.taken_at, UTC)
     said = f"Restored the ledger as it was at {taken:%Y-%m-%d %H:%M:%S} UTC, as a new cluster."
+    if names := sorted(tenants.by_digest.values()):
+        said += (
+            f"\nThese tenants have the tokens that they had then: {', '.join(names)}. If you have "
+            "revoked or replaced one since, do so again before clients can reach the hosts."
+        )
     if served.tenants is None and not config.token_holders:
         said += (
             "\nThe backup names no tenant, and this cluster has none, so it is open to every user "

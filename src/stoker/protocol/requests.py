@@ -190,6 +190,8 @@ class Drain(Wire):
 
     name: str
     undo: bool = False
+    only_ask: bool = False
+    """Change nothing, and raise `Conflict` unless it drains already."""
 
 
 class Forget(Wire):

@@ -3,6 +3,7 @@
 import hashlib
 import secrets
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Iterator, Sequence, Set
 from functools import partial
 from itertools import chain
@@ -14,6 +15,7 @@ from typing import NamedTuple, cast
 from msgspec import DecodeError
 from msgspec.structs import replace
 
+from stoker.blobs.names import parse_name
 from stoker.cluster.data import backup_blobs
 from stoker.cluster.data.backup_blobs import BlobsGone
 from stoker.cluster.data.backup_file import (
@@ -32,11 +34,14 @@ from stoker.cluster.data.served_with import EVIDENCE, SERVED_WITH_KEY, ServedWit
 from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.host.cluster.atlas import Atlas, retired_in
+from stoker.host.cluster.standing import id_setting
 from stoker.host.moving.turns import TURN_KEY, hold_moves
-from stoker.host.storage.reader import blobs_needed
+from stoker.host.storage.reader import blobs_named, blobs_needed
 from stoker.host.storage.records import HEADS, Head, chunk_prefix, log_prefix, row_prefix
 from stoker.host.storage.uptime import UPTIME_KEY
 from stoker.ledger import large_values
+from stoker.ledger.batching import in_batches
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
@@ -53,12 +58,14 @@ from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.retry import with_retries
 from stoker.ledger.snapshot import DATA, snapshot
 from stoker.ledger.vetting import IDENTITY_KEY
-from stoker.membership import DRAINING, LINEAGE, VERSION
+from stoker.membership import DRAINING, LINEAGE, SETTINGS, TICKET_KEY, VERSION
 from stoker.protocol import stored
+from stoker.protocol.cells import TableEntry
 from stoker.protocol.sharding import born_in
 
 _TRIES = 3
 """A backup starts again if its moment's keys or blobs are gone: it stalled, or space ran out."""
+_INCOMPLETE = ".incomplete"
 _SHARD_RANGES_MAX = 64
 """Short ranges spare the ledger, but each takes round trips of its own."""
 _SESSIONS = (Range.key(UPTIME_KEY), *map(Range.prefix, (HEADS, b"log/", b"row/")))
@@ -87,7 +94,7 @@ async def back_up(
                 raise
         except BlobsGone as error:
             if lost := gone & error.names:  # A later moment names them too, so none was deleted.
-                await attempt(rest := path.with_name(f"{path.name}.incomplete"), lost)
+                await attempt(rest := path.with_name(f"{path.name}{_INCOMPLETE}"), lost)
                 raise ConfigError(
                     f"{BlobsGone(lost)}, so their sessions cannot be read. Everything else is "
                     f"saved in {rest}. Keep your earlier backups, which may have those sessions"
@@ -132,6 +139,18 @@ async def _shapes(ledgers: Sequence[Ledger], shards: int) -> list[Shape]:
     return shapes
 
 
+async def _require_every_cell(ledgers: Sequence[Ledger], shapes: list[Shape]) -> None:
+    """A cell with no shards still has usage, until it is retired."""
+    for atlas in (atlases := [Atlas(ledger) for ledger in ledgers]):
+        await with_retries(atlas.refresh)
+    known = {cell for atlas in atlases for cell in atlas.cards}
+    retired = retired_in(atlas.table.entries for atlas in atlases)
+    for cell in sorted(known - retired - {shape.position for shape in shapes}):
+        raise ConfigError(
+            f"the file lacks cell {cell}, so nothing was saved. Use a file that has every cell"
+        )
+
+
 async def _pages(ledgers: Sequence[Ledger], shapes: list[Shape]) -> AsyncIterator[Page]:
     """Raises at the end, unless every shard is in them."""
     shards, saved = shapes[0].shards, set[int]()
@@ -148,6 +167,7 @@ async def _pages(ledgers: Sequence[Ledger], shapes: list[Shape]) -> AsyncIterato
             f"{missing} of {shards} shards are in none of the cells that the file names, so "
             "nothing was saved. Use a file that has every cell"
         )
+    await _require_every_cell(ledgers, shapes)
 
 
 def _is_open(head: bytes) -> bool:
@@ -170,7 +190,7 @@ def summarise(path: Path) -> BackupSummary:
     """Reads the whole file, so that a damaged one is refused before anything is done with it."""
     header = next(read_records(path))
     assert isinstance(header, Header)
-    SavedBlobs(path).check()
+    _check_blobs(path)
     evidence = _items_in(EVIDENCE, path)
     served = ServedWith.read(evidence)
     if SERVED_WITH_KEY not in dict(evidence) and not served.real_pools:
@@ -182,6 +202,22 @@ def summarise(path: Path) -> BackupSummary:
     if header.token_digests is not None:
         served = served.keeping_tokens(header.token_digests)
     return BackupSummary(header, served)
+
+
+def _check_blobs(path: Path) -> None:
+    (saved := SavedBlobs(path)).check()
+    items = (item for page in _pages_in(path) for item in page.items)
+    lacking = {name for item in items for name in blobs_named(*item) or ()}.difference(saved)
+    if lacking and not path.name.endswith(_INCOMPLETE):
+        raise ConfigError(
+            f"{path} lacks {len(lacking):,} blobs that its sessions need, as when an earlier "
+            f"release's command takes a backup. Use another, or to restore it without those "
+            f"sessions, rename it to {path.name}{_INCOMPLETE}"
+        )
+
+
+def _pages_in(path: Path) -> Iterator[Page]:
+    return (record for record in read_records(path) if isinstance(record, Page))
 
 
 def load(path: Path) -> tuple[Header, MemoryLedger]:
@@ -197,8 +233,13 @@ def load(path: Path) -> tuple[Header, MemoryLedger]:
 
 
 def _items_in(spans: Sequence[Range], path: Path) -> Items:
-    pages = (record for record in read_records(path) if isinstance(record, Page))
-    return [each for page in pages for each in page.items if _in(spans, each)]
+    return [each for page in _pages_in(path) for each in page.items if _in(spans, each)]
+
+
+async def is_backup_of(ledger: Ledger, path: Path) -> bool:
+    """The secret for tickets tells, since it stays with the data through restarts and restores."""
+    saved = dict(_items_in([Range.key(TICKET_KEY)], path))
+    return saved.get(TICKET_KEY) == await _read_stamp(ledger, TICKET_KEY)
 
 
 async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) -> BackupSummary:
@@ -231,16 +272,17 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
             "move the members' data away, start the members alone, and restore again"
         )
     await _check_room(ledgers, path)
-    await backup_blobs.check_room(ledgers, (blobs := SavedBlobs(path)).by_ledger)
+    await backup_blobs.check_room(ledgers, _blob_bytes(path, blobs := SavedBlobs(path)))
     marks = [stored.encode(replace(shape, restoring=secrets.token_hex(8))) for shape in shapes]
     for ledger, stamp, mark in zip(ledgers, stamps, marks, strict=True):
         # The clearing changes its own guard, so a late repeat cannot delete what is restored.
         await _write(ledger, stamp, [*_all_data_but(SHAPE_KEY), Put(SHAPE_KEY, mark)], mark)
     await backup_blobs.restore_blobs(ledgers, blobs)
-    for record in read_records(path):
+    for record in chain(_retired_founders(shapes), read_records(path)):
         if isinstance(record, Page):
             mark = marks[record.position]
-            for batch in _batches([each for each in record.items if not _in(_NOT_RESTORED, each)]):
+            items = [each for each in record.items if not _in(_NOT_RESTORED, each)]
+            for batch in in_batches(items, TXN_OPS_MAX - 1, TXN_BYTES_MAX):
                 await _write(ledgers[record.position], mark, batch, mark)
     lineage = Put(LINEAGE, stored.encode(secrets.token_hex(4)))
     *parts, facts = large_values.transactions(SERVED_WITH_KEY, stored.encode(served))
@@ -252,6 +294,25 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
         stamp = stored.encode(shape)
         await _write(ledger, mark, [Put(SHAPE_KEY, stamp), identity, *facts], stamp)
     return summary
+
+
+def _retired_founders(shapes: list[Shape]) -> Iterator[Page]:
+    """Free the numbers of the founding cells that a backup lacks, or they would seem to be lost."""
+    retired = set(range(max(it.ledgers for it in shapes))) - {it.position for it in shapes}
+    unused = stored.encode(TableEntry(0, b""))
+    for position in range(len(shapes)):
+        yield Page(position, [(SETTINGS + id_setting(cell).encode(), unused) for cell in retired])
+
+
+def _blob_bytes(path: Path, saved: SavedBlobs) -> Counter[int]:
+    """By ledger. Hosts move the histories of a backup from before blobs into blobs."""
+    sizes = Counter[int]()
+    for position, names in enumerate(saved.by_ledger):
+        sizes[position] = sum(parse_name(name).size for name in names)
+    for page in () if saved.by_ledger else _pages_in(path):
+        histories = (value for key, value in page.items if key.startswith((b"chunk/", b"log/")))
+        sizes[page.position] += sum(map(len, histories))
+    return sizes
 
 
 def _digest(path: Path) -> str:
@@ -277,7 +338,9 @@ async def _read_stamp(ledger: Ledger, key: bytes = SHAPE_KEY) -> bytes | None:
     return await with_retries(partial(read_key, ledger, key))
 
 
-async def _write(ledger: Ledger, before: bytes | None, writes: list[Write], after: bytes) -> None:
+async def _write(
+    ledger: Ledger, before: bytes | None, writes: Sequence[Write], after: bytes
+) -> None:
     """The guard makes a repeat that lands after the restore harmless."""
     guard, check = Guard(SHAPE_KEY, before), Range.key(SHAPE_KEY)
     done = await with_retries(partial(ledger.txn, [guard], writes, [check]))
@@ -289,16 +352,3 @@ def _all_data_but(key: bytes) -> list[Write]:
     below = [Range(start, min(end, key)) for start, end in DATA]
     above = [Range(max(start, key + b"\0"), end) for start, end in DATA]
     return [span for span in below + above if span.start < span.end]
-
-
-def _batches(items: Items) -> Iterator[list[Write]]:
-    batch: list[Write] = []
-    size = 0
-    for key, value in items:
-        size += len(key) + len(value)
-        if size > TXN_BYTES_MAX or len(batch) == TXN_OPS_MAX - 1:
-            yield batch
-            batch, size = [], len(key) + len(value)
-        batch.append(Put(key, value))
-    if batch:
-        yield batch

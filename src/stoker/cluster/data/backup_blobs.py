@@ -2,13 +2,12 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from functools import partial
 from typing import BinaryIO
 
 from stoker.blobs.calls import batches
 from stoker.blobs.interface import KEEP_S, BlobMissing, Blobs, BlobsUnavailable
-from stoker.blobs.names import parse_name
 from stoker.cluster.data.backup_file import SavedBlobs
 from stoker.errors import ConfigError
 from stoker.ledger.interface import Ledger
@@ -68,9 +67,9 @@ async def _get(store: Blobs, names: list[str]) -> list[bytes]:
     return await with_retries(partial(store.get, names), unless=BlobMissing)
 
 
-async def check_room(ledgers: Sequence[Ledger], names: Names) -> None:
-    for position, (ledger, own) in enumerate(zip(ledgers, names, strict=False)):
-        if size := sum(parse_name(name).size for name in own):
+async def check_room(ledgers: Sequence[Ledger], sizes: Mapping[int, int]) -> None:
+    for position, ledger in enumerate(ledgers):
+        if size := sizes.get(position):
             room = (await with_retries(ledger.blobs.space)).quota_bytes
             if size > room:
                 raise ConfigError(

@@ -14,6 +14,7 @@ from stoker.cluster.data.shape import (
     SHAPE_KEY,
     check_shape,
     read_shape,
+    renew_format,
     stamp_once,
     until_answered,
 )
@@ -73,6 +74,8 @@ async def join(
         await until_answered(partial(_part_from_the_others, config, by_cell, cell, membership))
     serves_clients = any(node.role == "host" for node in nodes)
     await until_answered(partial(record_served_with, ledger, config, serves_clients))
+    if serves_clients:
+        await until_answered(partial(renew_format, ledger))
     for mark in marks:
         mark.set(identity.id)
     return Joined(identity.id, shape.ledgers)

@@ -26,8 +26,8 @@ from stoker.cluster.data.backup_file import (
 )
 from stoker.cluster.data.shape import Shape
 from stoker.errors import ConfigError
-from stoker.host.moving.plan import PLAN_KEY
-from stoker.host.shards.tombstones import Tombstone
+from stoker.host.moving.intents import INTENTS
+from stoker.host.moving.plan import PLAN_KEY, CellPlan
 from stoker.host.storage import chunks, packing
 from stoker.host.storage.files import files_in
 from stoker.host.storage.records import (
@@ -47,6 +47,7 @@ from stoker.host.storage.records import (
 from stoker.host.storage.slicing import finish
 from stoker.ledger.interface import Items
 from stoker.protocol import stored
+from stoker.protocol.cells import TableEntry
 from stoker.protocol.sharding import born_in, shard_of
 
 _NEW, _ELSEWHERE = Head(0, "", 1), Head(0, "", 1, state="gone")
@@ -118,7 +119,11 @@ class _Splitter:
         yield [(head_key(n), stored.encode(heads.get(n % count, _ELSEWHERE))) for n in needed]
         for (kind, shard), items in groupby(read(), _kind_and_shard):
             if shard is None:
-                yield [item for item in items if not item[0].startswith((HEADS, PLAN_KEY))]
+                yield [
+                    (key, self._plan(value) if key == PLAN_KEY else value)
+                    for key, value in items
+                    if not key.startswith((HEADS, INTENTS))
+                ]
             elif heads[shard].state == "open":
                 try:
                     yield list(self._split_shard(kind, shard, list(items)))
@@ -128,13 +133,17 @@ class _Splitter:
                         f"backup can be restored only with `shards = {count}`"
                     ) from None
 
+    def _plan(self, value: bytes) -> bytes:
+        plan = stored.decode((entry := stored.decode(value, TableEntry)).value, CellPlan)
+        plan = replace(plan, cells=plan.cells * (self._shards // self._shape.shards))
+        return stored.encode(TableEntry(entry.at_us, stored.encode(plan)))
+
     def _split_shard(self, kind: bytes, old: int, items: Items) -> Iterator[tuple[bytes, bytes]]:
         if kind == b"aside":
             raise LookupError(items[0][0])
-        if kind == b"deleted":  # No request outlives a restore, so only their count matters.
-            key, value = max(items, key=lambda item: stored.decode(item[1], Tombstone).number)
+        if kind == b"deleted":  # They hold only digests of ids, so each new shard gets them all.
             parts = range(old, self._shards, self._shape.shards)
-            yield from ((_in_shard(shard, key), value) for shard in parts)
+            yield from ((_in_shard(shard, key), value) for shard in parts for key, value in items)
         elif kind == b"log":
             spans = dict(_spans(items))
             for seq, batch in chunks.read_log(items):

@@ -31,7 +31,7 @@ class ServedWith(Struct, frozen=True):
     pools_unknown: bool = False
     """The data is from a backup that does not show what served its pools."""
     tenants: dict[str, TenantConfig] | None = None
-    """The tenants with tokens when a host last started. None if no host has recorded them."""
+    """The file's tenants when a host last started, if any had a token. None if never recorded."""
     limits_s: dict[str, float] = field(default_factory=dict)
     """The values of `LIMITS` when a host last started. Earlier formats did not record them."""
 
@@ -54,7 +54,9 @@ class ServedWith(Struct, frozen=True):
         check_stays_closed(self.tenants or {}, config)
         self.check_keeps_as_long(config)
         limits_s = {key: getattr(config, key) for key in LIMITS}
-        return replace(served, tenants=config.token_holders, limits_s=limits_s)
+        return replace(
+            served, tenants=dict(config.tenants) if config.token_holders else {}, limits_s=limits_s
+        )
 
     def check_keeps_as_long(self, config: ClusterConfig) -> None:
         for key, before_s in self.limits_s.items():
@@ -73,15 +75,16 @@ class ServedWith(Struct, frozen=True):
             for key, value in self.limits_s.items()
             if value not in (inf, getattr(config, key)) and not config.states(key)
         }
-        holders = {name: each for name, each in (self.tenants or {}).items() if each.token_sha256}
-        if holders and not (config.tenants or config.allow_open):
-            settings["tenants"] = holders
+        tenants = {name: it for name, it in (self.tenants or {}).items() if it != TenantConfig()}
+        has_tokens = any(it.token_sha256 for it in tenants.values())
+        if has_tokens and not (config.tenants or config.allow_open):
+            settings["tenants"] = tenants
         return settings
 
     def keeping_tokens(self, digests: Collection[str]) -> "ServedWith":
         """Drop all other tokens. Their tenants' names stay, to show that the cluster had some."""
         tenants = self.tenants and {
-            name: each if each.token_sha256 in digests else TenantConfig()
+            name: each if not each.token_sha256 or each.token_sha256 in digests else TenantConfig()
             for name, each in self.tenants.items()
         }
         return replace(self, tenants=tenants)

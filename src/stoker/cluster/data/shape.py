@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import ClassVar, TypeVar
 
 from msgspec import Struct
 
@@ -21,6 +21,8 @@ _COMPLAINT_GAP_S = 5.0
 
 
 class Shape(Struct, frozen=True, omit_defaults=True):
+    stored_format: ClassVar[int] = stored.FORMAT
+    """Always the newest, so that an earlier release's commands stop at this ledger."""
     shards: int
     ledgers: int
     """How many cells the cluster began with, or 0 for a cell that was added."""
@@ -59,6 +61,13 @@ async def check_shape(ledgers: Sequence[Ledger], shards: int) -> None:
 async def read_shape(ledger: Ledger) -> Shape:
     """Read the shape of a ledger that has been stamped."""
     return stored.decode(await read_key(ledger, SHAPE_KEY) or b"", Shape)
+
+
+async def renew_format(ledger: Ledger) -> None:
+    """Store the shape in this release's format, before a host writes anything else in it."""
+    stamp = await read_key(ledger, SHAPE_KEY) or b""
+    if (renewed := stored.encode(stored.decode(stamp, Shape))) != stamp:
+        await ledger.txn([Guard(SHAPE_KEY, stamp)], [Put(SHAPE_KEY, renewed)])
 
 
 async def stamp_once(ledger: Ledger, key: bytes, value: T) -> T:

@@ -69,15 +69,18 @@ def has_ledger(folder: Path) -> bool:
 
 
 def shards(folder: Path, for_new: int, in_file: int | None, in_backup: int | None) -> int:
-    """The count is final once the folder holds a ledger. A backup brings its own."""
+    """The count is final once the folder holds a ledger. A backup brings its own, which the
+    file may multiply."""
     path = folder / "shards"
     if not has_ledger(folder):
         count = in_backup or in_file or for_new
+        if in_file and not in_file % count:
+            count = in_file
         with durable_file(path) as file:
             file.write(stored.encode(count))
         return count
     count = stored.decode(path.read_bytes(), int) if path.exists() else UNSTATED_SHARDS
-    if in_backup not in (None, count):
+    if in_backup and count % in_backup:
         raise ConfigError(
             f"the backup has {in_backup} shards and {folder} has {count}: pass a new --data"
         )

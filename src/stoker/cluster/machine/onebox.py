@@ -9,7 +9,7 @@ import contextlib
 import os
 import shutil
 import socket
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import count, islice
@@ -36,6 +36,7 @@ from stoker.cluster.data.shape import until_answered
 from stoker.cluster.machine import carry_over, folder
 from stoker.cluster.machine.local import LocalCluster
 from stoker.cluster.machine.tenants import TenantWatch
+from stoker.cluster.nodes import runtime
 from stoker.cluster.nodes.dryrun import check_policy
 from stoker.cluster.nodes.node import run_nodes
 from stoker.cluster.nodes.release import noting_release
@@ -76,6 +77,19 @@ class StartOptions:
     @property
     def file(self) -> Path:
         return self.data / "cluster.toml"
+
+
+def run(
+    command: Callable[[StartOptions, Say], Coroutine[None, None, None]],
+    options: StartOptions,
+    say: Say,
+) -> None:
+    """Run `up` or `dev` with the folder locked. The app is imported before the event loop starts,
+    since an import may run a loop of its own, or change the working directory."""
+    started_in = Path.cwd()
+    with folder.locked(options.data), noting_release(options.app, options.data):
+        os.chdir(started_in)
+        runtime.run(command(options, say))
 
 
 async def up(options: StartOptions, say: Say) -> None:
@@ -165,10 +179,8 @@ def _refuse_standins(served: ServedWith, config: ClusterConfig) -> None:
 async def _configured(
     options: StartOptions, say: Say, embedded: bool
 ) -> AsyncIterator[ClusterConfig]:
-    """The folder is locked, and stand-ins serve, for the length of the block."""
+    """Stand-ins serve for the length of the block."""
     async with contextlib.AsyncExitStack() as stack:
-        stack.enter_context(folder.locked(options.data))
-        stack.enter_context(noting_release(options.app, options.data))
         pools = pools_of(options.app)  # What is slow comes before the file is read.
         backup = summarise(options.restore) if options.restore else None
         with editing(options.file):
@@ -264,9 +276,12 @@ async def _models(
     options: StartOptions, pools: list[str], earlier: ClusterConfig, cells: int, say: Say
 ) -> AsyncIterator[list[InstanceConfig]]:
     """The model servers. Stand-ins serve for the length of the block."""
-    models = options.models or [m for m in carry_over.real_models_of(earlier) if m.pool in pools]
+    in_file = carry_over.real_models_of(earlier)
+    models = options.models or [each for each in in_file if each.pool in pools]
+    for_gateway = [] if options.models else [each for each in in_file if each.pool not in pools]
     if models or not pools:
         await _check_models(models, pools)
+        models = models + for_gateway
         if models and not options.models:
             urls = ", ".join(f"{each.pool}={each.url}" for each in models)
             say(f"No --model was given, so the servers in {options.file} are used: {urls}")
@@ -285,7 +300,7 @@ async def _models(
     ]
     fleet = FleetSpec([Served(each.name, carry_over.port_if_free(each.url)) for each in standins])
     async with serving(fleet) as served:
-        yield [replace(each, url=served[each.name]) for each in standins]
+        yield [replace(each, url=served[each.name]) for each in standins] + for_gateway
 
 
 async def _check_models(models: Sequence[InstanceConfig], pools: list[str]) -> None:

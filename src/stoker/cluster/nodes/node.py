@@ -125,7 +125,7 @@ def _has_workers(node: NodeConfig) -> bool:
 
 
 @cache
-def _pinned_app(spec: str) -> App:
+def pinned_app(spec: str) -> App:
     """A host runs the app's code too."""
     return Sources(nameless_file()).load(spec)
 
@@ -138,7 +138,7 @@ def _start(
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
         workers = WorkerSpec(apps, name, ctx.hidden)
-        host = Host(ctx, _pinned_app(ctx.cluster.app), gateway_agent.app, workers)
+        host = Host(ctx, pinned_app(ctx.cluster.app), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":
         tasks.create_task(GlobalNode(ctx).run())

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 
+from stoker.blobs.names import parse_name
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.core.events import ReleaseSandbox
@@ -48,7 +49,8 @@ def _replay_bytes(shard: Shard) -> int:
 
 
 def _blob_bytes(shard: Shard) -> int:
-    return sum(row.blob_bytes for id in (*shard.rows, *shard.sessions) if (row := shard.row_of(id)))
+    rows = filter(None, map(shard.row_of, (*shard.rows, *shard.sessions)))
+    return sum(row.blob_bytes + sum(parse_name(it).size for it in row.files) for row in rows)
 
 
 def _versions(shard: Shard) -> set[str]:
@@ -89,18 +91,24 @@ class Exporter:
         self._owned = owned
         self._open_ledger = open_ledger
         self._intents = Intents(ctx.ledger)
+        self._unbinding: list[Shard] = []
+        """The shards that this pass asked to give up their sandboxes. They take no new ones until a
+        pass leaves them out, or a slow method would be started and stopped for ever."""
 
     async def run(self, plan: Callable[[], CellPlan | None]) -> None:
         moved = False
         while True:
             await asyncio.sleep(POLL_S if moved else LOOK_S)
             before, troubles = self._ctx.counters["shards_sealed"], []
+            earlier, self._unbinding = self._unbinding, []
             for cell, shards in self._misplaced(plan()).items():
                 try:
                     async with self._open_ledger(cell) as ledger:
                         await self._send_batch(shards, ledger, cell)
                 except Unavailable as error:
                     troubles.append(f"Shards cannot move to cell {cell}: {error}.")
+            for shard in earlier:
+                shard.state.leaving = shard in self._unbinding
             moved = self._ctx.counters["shards_sealed"] > before
             with suppress(Unavailable):
                 await self._intents.withdraw(plan())
@@ -127,10 +135,12 @@ class Exporter:
     async def _send_batch(self, shards: list[Shard], ledger: Ledger, cell: int) -> None:
         ctx, target = self._ctx, TargetCell(ledger)
         await target.look()
+        target.require_time(self._rt.wall())
         batch = list(_first(await self._movable(shards, target), _blob_bytes, BATCH_BYTES))
         await target.require_room(sum(map(_blob_bytes, batch)))
         transfer = ShardTransfer(ctx.ledger, ctx.node.cell, ledger, cell)
         batch = await self._prepare(batch, transfer)
+        unreadable = list(transfer.unreadable.values())
         room = ROUND_BYTES_AN_HEIR * min(len(target.hosts), HEIRS_MAX)
         while leaving := list(_first(batch, _replay_bytes, room)):
             batch = [shard for shard in batch if shard not in leaving]
@@ -139,10 +149,12 @@ class Exporter:
                 leaving = await self._prepare(leaving, transfer)
                 sealed = await self._seal(leaving, target, cell)
                 await with_retries(partial(transfer.finish, sealed))
+        if unreadable:
+            raise Unfit(f"no member here can read the blob {min(unreadable)}, so its shard stays")
 
     async def _movable(self, shards: list[Shard], target: TargetCell) -> list[Shard]:
         """Pick the shards whose sessions would run in the other cell as here. Raises if none."""
-        target.require_pools(self._rt.fleet.reach())
+        target.require_pools(self._rt.fleet.pools)
         causes = {shard: await self._obstacle(shard, target) for shard in shards}
         if causes and all(causes.values()):
             raise Unfit(causes[shards[0]])
@@ -176,6 +188,7 @@ class Exporter:
                 with suppress(Unreadable):
                     await manager.load(id)
         shards = await self._intents.declare(await self._movable(shards, target), cell)
+        self._unbinding += shards
         for shard in shards:
             shard.state.leaving = True
             for session in list(shard.sessions.values()):
@@ -184,8 +197,6 @@ class Exporter:
         sealed = [s for s in shards if s.owned and _is_unbound(s) and not self._lacking(s, target)]
         for shard in sealed:
             self._owned.seal(shard.number, cell)
-        for shard in shards:
-            shard.state.leaving = False
         await self._until(lambda: all(shard.log.gone for shard in sealed), COMPACT_WAIT_S)
         return [shard.number for shard in sealed]
 

@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 from stoker.blobs.interface import HEADROOM
 from stoker.errors import Unavailable
+from stoker.host.cluster.clocks import TOLERANCE_S
 from stoker.host.cluster.heartbeat import HEARTBEAT_S, HEARTBEATS, SUSPECT_S, Heartbeat
 from stoker.ledger.interface import Ledger, Range
 from stoker.protocol import stored
@@ -14,6 +15,8 @@ TROUBLES = b"moving/trouble/"
 FULL_SHARE = 0.6
 """The share of a quota beyond which a large tenant would soon be refused there."""
 CALM_WAIT_S = 5.0
+CLOCKS_APART_S = TOLERANCE_S + SUSPECT_S
+"""It allows for the age of a heartbeat."""
 
 
 class Unfit(Unavailable):
@@ -53,6 +56,12 @@ class TargetCell:
         for pool in sorted(pools):
             if not any(host.reach.get(pool) for host in self.hosts):
                 raise Unfit(f"it has no instance of the pool {pool!r}")
+
+    def require_time(self, wall: float) -> None:
+        """Timers are stored as times of day, so a cell with another time would end them wrongly."""
+        apart_s = min(abs(host.wall + (host.shift_s or 0) - wall) for host in self.hosts)
+        if apart_s > CLOCKS_APART_S:
+            raise Unfit("its clocks differ from this cell's")
 
     def lacks(self, versions: Collection[str]) -> list[str]:
         """Name those of these versions of the app that some host lacks."""

@@ -13,8 +13,8 @@ come back. See journal/moving-shards.md.
 """
 
 import asyncio
-import logging
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
 from itertools import chain
 from math import inf
 
@@ -29,10 +29,9 @@ from stoker.host.storage.owner_versions import new_versions
 from stoker.host.storage.reader import blobs_needed
 from stoker.host.storage.records import Head, HeadState, first_seq, head_key, shard_prefixes
 from stoker.host.storage.uptime import STEP_MAX_S, read_uptime
+from stoker.ledger.batching import in_batches
 from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range, Write
 from stoker.protocol import stored
-
-logger = logging.getLogger(__name__)
 
 SHARDS_MAX = 32
 """The most shards in one transfer, so that a transaction can guard and write their heads."""
@@ -54,15 +53,17 @@ class ShardTransfer:
         self._source, self._source_cell = source, source_cell
         self._target, self._target_cell = target, target_cell
         self._importing: dict[int, bytes | None] = {}
+        self.unreadable: dict[int, str] = {}
+        """A blob of each shard that the last copy could not read."""
         self._copied: set[str] = set()
         """The blobs that the target has confirmed. It keeps them while it has those heads."""
 
     async def prepare(self, epochs: Mapping[int, int], bytes_per_s: float = inf) -> list[int]:
-        """Copy the blobs that the shards name now. Returns the shards that the target expects."""
+        """Copy the blobs that the shards name now. Returns those that the target can take whole."""
         await self._expect(epochs)
         expected = [shard for shard in epochs if shard in self._importing]
         await self._copy_blobs(await self._read(expected), bytes_per_s)
-        return expected
+        return [shard for shard in expected if shard not in self.unreadable]
 
     async def finish(self, shards: Collection[int]) -> None:
         """Open in the target those that are sealed for it, and delete the source's keys."""
@@ -94,7 +95,9 @@ class ShardTransfer:
         importing = {shard: self._importing[shard] for shard in sealed}
         items = await self._read(sealed)
         await self._copy_blobs(items, inf)
-        for puts in _in_transactions(items):
+        if self.unreadable:
+            raise Unavailable(f"no member can read the blob {min(self.unreadable.values())}")
+        for puts in in_batches(items, TXN_OPS_MAX, ROOM_BYTES):
             await _write(self._target, importing, {}, puts)
         # The target's uptime may be a step behind, and no session may seem older than it is.
         shift_s = await read_uptime(self._source) - await read_uptime(self._target) - STEP_MAX_S
@@ -105,6 +108,7 @@ class ShardTransfer:
 
     async def _copy_blobs(self, items: Items, bytes_per_s: float) -> None:
         names = sorted(set(await blobs_needed(self._source, items)) - self._copied)
+        self.unreadable.clear()
         for batch in batches(names):
             blobs = await self._get(batch)
             await self._target.blobs.put(blobs)
@@ -112,15 +116,17 @@ class ShardTransfer:
             await asyncio.sleep(sum(map(len, blobs.values())) / bytes_per_s)
 
     async def _get(self, names: list[str]) -> dict[str, bytes]:
-        """One that no member has was freed since, or is lost. Then its session is as unreadable in
-        one cell as in another, and must not hold up the rest."""
+        """One that no member can read may have been freed, or may come back. Its shard waits,
+        since the source deletes all the blobs of a shard that has left."""
         try:
             return dict(zip(names, await self._source.blobs.get(names), strict=True))
-        except BlobMissing as error:
+        except BlobMissing:
             if half := len(names) // 2:
                 return await self._get(names[:half]) | await self._get(names[half:])
-            logger.warning("a shard moves without a blob: %s", error)
-            return {}
+        with suppress(BlobMissing):  # An earlier transfer may have copied it.
+            return dict(zip(names, await self._target.blobs.get(names), strict=True))
+        self.unreadable[int(names[0].partition("/")[0])] = names[0]
+        return {}
 
 
 async def find_heads(ledger: Ledger, shards: Collection[int]) -> Found:
@@ -163,18 +169,6 @@ def _opened(sealed: Head, shift_s: float) -> Head:
 
 def _ranges_of(shards: Iterable[int]) -> list[Range]:
     return [Range.prefix(prefix) for shard in shards for prefix in shard_prefixes(shard)]
-
-
-def _in_transactions(items: Items) -> Iterator[list[Put]]:
-    puts, size = list[Put](), 0
-    for key, value in items:
-        if puts and (len(puts) == TXN_OPS_MAX or size + len(value) > ROOM_BYTES):
-            yield puts
-            puts, size = [], 0
-        puts.append(Put(key, value))
-        size += len(value)
-    if puts:
-        yield puts
 
 
 async def _write(

@@ -276,12 +276,15 @@ class RequestRouter:
         return stats
 
     async def _ask_its_cell(self, request: rq.Drain | rq.Forget) -> rq.Reply:
-        """Whichever has the node or instance."""
+        """Whichever has the node or instance. A cell that it has left may still have its drain."""
+        own: rq.Reply | StokerError
         try:
-            return await self._answer_for_cell(request)
+            own = await self._answer_for_cell(request)
+            if isinstance(request, rq.Forget) or self._is_of_this_cell(request.name):
+                return own
         except (NotFound, Unavailable) as error:
-            answers = [error, *(await self._cells.ask_all(request)).values()]
-        best = min(answers, key=lambda it: (isinstance(it, StokerError), isinstance(it, NotFound)))
+            own = error
+        best = max([own, *(await self._cells.ask_all(request)).values()], key=_tells_most)
         if isinstance(best, StokerError):
             raise best
         return best
@@ -326,12 +329,23 @@ class RequestRouter:
         await membership.forget(name)
         return rq.Drained(0)
 
+    def _is_of_this_cell(self, name: str) -> bool:
+        added = (n for n, it in self._membership.servers.items() if it.cell == self._ctx.node.cell)
+        return name in {*self._membership.members, *self._rt.fleet.servers, *added}
+
     async def _set_draining(self, request: rq.Drain) -> None:
         membership, name = self._membership, request.name
         await membership.refresh()
         self._ctx.tenants.verify(rq.CREDENTIAL.get())
-        added = (n for n, it in membership.servers.items() if it.cell == self._ctx.node.cell)
-        if name not in {*membership.members, *membership.draining, *self._rt.fleet.servers, *added}:
+        if not (self._is_of_this_cell(name) or name in membership.draining):
             raise NotFound(f"there is no node or instance named {name!r}")
+        if request.only_ask and name not in membership.draining:
+            raise Conflict(f"{name} is not draining: its drain has been undone")
         if request.undo or name not in membership.draining:
             await membership.set_draining(name, not request.undo)
+
+
+def _tells_most(answer: rq.Reply | StokerError) -> tuple[int, bool]:
+    """Rank the cells' answers about one node."""
+    remaining = answer.remaining if isinstance(answer, rq.Drained) else -1
+    return remaining, not isinstance(answer, NotFound)

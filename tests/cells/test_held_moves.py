@@ -1,0 +1,72 @@
+"""A shard stays until all of it can move, and its sessions would run in the other cell as here."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from stoker.blobs.names import name_blob
+from stoker.host.moving import exporter
+from tests.cells.test_growing import add, counts, first_cell, in_virtual_time
+from tests.host.rig import reach, turn
+
+
+async def trouble_with_leaving(c):
+    await c.growth.replan({0: 0, 1: 1})
+    await asyncio.sleep(30)
+    assert not c.counters()["shards_sealed"]
+    return " ".join((await c.growth.survey()).cells[0].troubles)
+
+
+@in_virtual_time
+async def test_a_drained_pool_is_still_needed():
+    async with first_cell(shards=1) as c:
+        await add(c, 1, 0, without=("instances",))
+        for name in ("model", "box"):
+            await c.user.drain(name)
+        assert "no instance of the pool" in await trouble_with_leaving(c)
+
+
+@in_virtual_time
+async def test_the_cells_must_agree_on_the_time():
+    async with first_cell(shards=1) as c:
+        for host in c.hosts.values():
+            host._rt.wall = lambda: c.wall() - 7200
+        await add(c, 1, 0)
+        assert "clocks differ" in await trouble_with_leaving(c)
+
+
+@in_virtual_time
+async def test_a_shard_waits_for_a_blob_that_cannot_be_read():
+    async with first_cell(shards=1) as c:
+        await turn(session := await c.user.open("counter", {"size": 90_000}), 1)
+        await asyncio.sleep(200)
+        hidden = dict(blobs := c.stores[0].blobs.items)
+        blobs.clear()
+        await add(c, 1, 0)
+        assert "can read the blob" in await trouble_with_leaving(c)
+        blobs.update(hidden)
+        assert await counts(c) == [0, 1] and await turn(session, 1) == 2
+
+
+@in_virtual_time
+async def test_a_shard_takes_no_sandbox_between_two_tries_to_seal_it():
+    async with first_cell(shards=1) as c:
+        await add(c, 1, 0)
+        await turn(await c.user.open("counter"), 1)
+        (shard,) = (it for host in c.hosts.values() for it in host._rt.shards.values())
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(exporter, "_is_unbound", lambda _: False)
+            await c.growth.replan({0: 0, 1: 1})
+            await reach(lambda: shard.state.leaving)
+            for _ in range(100):
+                await asyncio.sleep(0.1)
+                assert shard.state.leaving
+            await c.growth.replan({0: 1, 1: 0})
+            await reach(lambda: not shard.state.leaving)
+
+
+def test_directories_count_in_a_shards_size():
+    row = SimpleNamespace(blob_bytes=5, files=[name_blob(0, "f", bytes(100))])
+    shard = SimpleNamespace(rows=["s"], sessions=[], row_of={"s": row}.get)
+    assert exporter._blob_bytes(shard) == 105
