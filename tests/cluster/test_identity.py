@@ -8,12 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from stoker.cluster.configuration.layout import plan
-from stoker.cluster.data.admission import admit, dismiss
+from stoker.cluster.data.admission import admit
 from stoker.cluster.data.backup import back_up, restore
 from stoker.cluster.data.joining import join, start_afresh
+from stoker.cluster.data.retirement import dismiss
 from stoker.cluster.data.shape import check_shape
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.host.cluster.standing import RETIREMENT_KEY
 from stoker.host.storage.records import Head
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
@@ -21,6 +23,7 @@ from stoker.membership import LINEAGE, EnrolledNode, Membership
 from stoker.net import tcp
 from stoker.net.tcp import TcpEndpoint
 from stoker.protocol import stored
+from stoker.protocol.cells import TableEntry
 from stoker.protocol.requests import Poke, Told
 
 
@@ -132,7 +135,8 @@ async def test_a_later_cell_waits_to_be_admitted_and_is_born_with_no_shards(file
     await assert_refused(config, [ledgers[0], wiped := Turning()], "cell 1 is empty", 1)
     with pytest.raises(ConfigError, match="cell 1 is empty"):
         await admit(config, {0: ledgers[0], 1: wiped}, 1)
-    await dismiss(dict(enumerate(ledgers)), 1)
+    ledgers[1].apply([], [Put(RETIREMENT_KEY, mark := stored.encode(TableEntry(1, b"yes")))])
+    await dismiss(ledgers[1], 1, ledgers[:1], mark)
     await admit(config, {0: ledgers[0], 1: wiped}, 1)
 
 

@@ -5,7 +5,6 @@ from collections.abc import Collection
 
 from stoker.blobs.interface import HEADROOM
 from stoker.errors import Unavailable
-from stoker.host.cluster.clocks import TOLERANCE_S
 from stoker.host.cluster.heartbeat import HEARTBEAT_S, HEARTBEATS, SUSPECT_S, Heartbeat
 from stoker.ledger.interface import Ledger, Range
 from stoker.protocol import stored
@@ -15,8 +14,8 @@ TROUBLES = b"moving/trouble/"
 FULL_SHARE = 0.6
 """The share of a quota beyond which a large tenant would soon be refused there."""
 CALM_WAIT_S = 5.0
-CLOCKS_APART_S = TOLERANCE_S + SUSPECT_S
-"""It allows for the age of a heartbeat."""
+CLOCKS_APART_S = 10.0
+"""It allows for the age of a heartbeat, and for the few seconds by which sound machines differ."""
 
 
 class Unfit(Unavailable):
