@@ -1,0 +1,78 @@
+"""Open bugs of cells, backups and the operator's commands."""
+
+import asyncio
+from contextlib import suppress
+from itertools import islice
+
+import pytest
+from msgspec.structs import replace
+
+from stoker import sim
+from stoker.cluster.configuration.starter import spread
+from stoker.cluster.configuration.validation import validate
+from stoker.config import InstanceConfig, TenantConfig
+from stoker.errors import ConfigError, StokerError
+from stoker.gateway.ids import spare_ids
+from stoker.ledger.memory import MemoryLedger
+from stoker.membership import Membership
+from stoker.protocol import stored
+from stoker.settings import Tenants
+from tests.cells.test_growing import add, first_cell
+from tests.cells.test_retiring import three_ledgers
+from tests.host.rig import turn
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@open_bug("a retirement needs the cell's own ledger")
+def test_an_empty_cell_that_has_lost_its_disks_can_be_retired():
+    async def main():
+        _, ledgers, admin = await three_ledgers()
+        ledgers[2].items.clear()
+        with suppress(StokerError):
+            await admin.retire(2, print)
+        assert (await admin.survey()).retired == {2}
+
+    sim.run(main())
+
+
+@open_bug("a damaged shard never moves")
+def test_a_cell_that_has_lost_a_blob_can_be_retired():
+    async def main():
+        async with first_cell(shards=1) as c:
+            await turn(await c.user.open("counter", {"size": 90_000}), 1)
+            await asyncio.sleep(200)
+            c.stores[0].blobs.items.clear()
+            await add(c, 1)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(c.growth.retire(0, print), 60)
+            return (await c.growth.survey()).retired
+
+    assert sim.run(main()) == {0}
+
+
+@open_bug("a token that was set by command outranks the file's")
+async def test_a_token_that_is_added_to_the_file_works():
+    await (membership := Membership(MemoryLedger(), "test")).change_settings(
+        {"tenant/ops/token_sha256": stored.encode("old")}, 1
+    )
+    (tenants := Tenants({"ops": TenantConfig(token_sha256="new")})).follow(membership.settings)
+    assert "new" in tenants.by_digest
+
+
+@open_bug("spare ids depend on the count of shards")
+def test_a_spare_id_is_the_same_with_more_shards():
+    assert [*islice(spare_ids("chat:a:b", 2), 3)] == [*islice(spare_ids("chat:a:b", 64), 3)]
+
+
+@open_bug("the file's servers are compared only by name")
+def test_a_file_may_not_list_one_server_twice_in_a_pool():
+    server = InstanceConfig(name="a", pool="llm", url="http://127.0.0.1:8000")
+    config = spread("app", [f"127.0.0.{n}" for n in "123"], [server, replace(server, name="b")], 1)
+    try:
+        validate(config)
+    except ConfigError:
+        return
+    raise AssertionError("it was accepted")
