@@ -41,11 +41,12 @@ _TLS = credentials.tls_files(Path("tls"))
 
 
 async def take_backup(config: ClusterConfig, path: Path) -> str:
+    replaces = await asyncio.to_thread(path.is_file)
     digests = [each.token_sha256 for each in config.token_holders.values()]
     async with open_ledgers(config) as ledgers:
         if (
             (whose := _one_of_two_ledgers(config))
-            and await asyncio.to_thread(path.is_file)
+            and replaces
             and not await backup.is_backup_of(ledgers[0], path)
         ):
             raise ConfigError(f"{path} is a backup of other sessions, so name a new file.{whose}")
