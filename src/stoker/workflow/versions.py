@@ -14,7 +14,7 @@ def is_unchanged(old: Any, new: Any, prompts: Mapping[str, Prompt], pools: Conta
     """Each version has its own classes, so fields and members are matched by their names.
     `prompts` and `pools` are the newer version's."""
     if isinstance(old, Chat):
-        has_its_pool = old._model.pool in pools
+        has_its_pool = old._model.pool in pools or not pools  # Its agents may name them.
         return isinstance(new, Chat) and has_its_pool and old._has_its_prompts_in(prompts)
     if isinstance(old, Enum) and isinstance(new, Enum):
         return _names(old) == _names(new) or (isinstance(old.value, str) and old.value == new.value)
