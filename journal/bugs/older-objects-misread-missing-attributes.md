@@ -10,4 +10,4 @@
 
 **Cost.** Snapshots gain `deleted`.
 
-**Test.** The last three tests in `tests/workflow/test_deploying_objects.py`.
+**Test.** `test_a_name_from_a_user_is_an_ordinary_error_after_a_deploy` and the next two in `tests/workflow/test_deploying_objects.py`.

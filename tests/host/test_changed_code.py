@@ -111,3 +111,85 @@ async def test_a_sandbox_that_lacks_a_tool_fails_no_call(c):
     assert (await session.status()).state == "working"
     c.app.routines["work"] = routine
     assert (await session.next_event()).value == 1
+
+
+@simulated()
+async def test_a_restarted_child_does_not_answer_a_changed_call(c):
+    def release(target):
+        app = stoker.App("rig")
+        app.code = target
+
+        @app.agent
+        async def child(target: str, again: bool = False) -> str:
+            if not again:
+                stoker.restart(target, True)
+            await asyncio.sleep(60)
+            return target
+
+        @app.agent
+        async def main() -> str:
+            return await child(target)
+
+        return app
+
+    await deploy(c, release("production"))
+    session = await c.user.open("main")
+    await asyncio.sleep(2)
+    await deploy(c, release("staging"))
+    await reach_state(session, "parked")
+    await deploy(c, release("production"))
+    assert await session.result() == "production"
+
+
+@simulated()
+async def test_a_question_is_asked_again_only_if_its_type_changes(c):
+    def release(kind):
+        async def main() -> object:
+            return await stoker.ask_user("How many?", returns=kind)
+
+        (app := stoker.App("rig")).agent(main)
+        return app
+
+    await deploy(c, release(str))
+    session = await c.user.open("main")
+    await session.next_event()
+    for kind, events in (str, 1), (int, 2):
+        await deploy(c, release(kind))
+        await asyncio.sleep(10)
+        assert (await session.status()).events == events
+
+
+def chatting(words, version="1", previous=(), named=True, **was):
+    app = stoker.App("rig", version, previous)
+    app.code, model = words, app.model("model")
+    system = app.prompt("system", words, **was) if named else words
+
+    @app.agent
+    async def main(chat: stoker.Chat | None = None) -> None:
+        chat = chat or model.chat(system=system)
+        await stoker.receive()
+        stoker.emit(str(chat.history()[0]["content"]))
+        stoker.restart(chat)
+
+    return app
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "sent"),
+    [
+        (chatting("Hi"), chatting("Hi {who}"), None),
+        (chatting("Hi"), chatting("Hi {who}", "2", [chatting("Hi")]), "Hi"),
+        (chatting("Say {x}"), chatting("Write {x}"), "Write {x}"),
+        (chatting("Hi", named=False), chatting("Hello", was="Hi"), "Hello"),
+    ],
+)
+@simulated()
+async def test_a_chat_that_a_restart_carried_has_words_that_a_release_meant(c, old, new, sent):
+    await deploy(c, old)
+    await turn(session := await c.user.open("main"), 0)
+    await asyncio.sleep(2)
+    await deploy(c, new)
+    if sent is None:
+        await reach_state(session, "parked")
+    else:
+        assert [await turn(session, n) for n in range(2)] == [sent, sent]

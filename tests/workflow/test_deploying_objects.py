@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from stoker.workflow.objects.graph import stored
 from tests.workflow.processes import nodes, source, write
 
 
@@ -269,3 +270,18 @@ def test_a_class_whose_variable_has_another_name_is_saved(deploy, maker):
     top = f"import collections, enum\n_Row = {maker}('Row', ['a'])"
     use = "return vars(self).setdefault('row', _Row(1)) == _Row(1)"
     assert deploy(source(top, "", use)) == [True, True]
+
+
+@pytest.mark.parametrize(("options", "answer"), [("frozen=True", "True"), ("eq=False", "Parked")])
+def test_what_the_import_made_is_not_silently_copied_from_format_3(node, tmp_path, options, answer):
+    top = f"@dataclasses.dataclass({options})\nclass Plan: n: int\nPLANS = {{'pro': Plan(1)}}"
+    top += "\nPRO = PLANS['pro']" * (answer == "True")
+    write(tmp_path, main=source(top, "", "return self.plan is PLANS['pro']"))
+    nodes = [
+        stored.GraphNode("object", attributes=["plan", [1]]),
+        stored.GraphNode("object", [], [2], ["n", 1], stored.Origin([["", "PLANS", ["pro"]]])),
+        stored.GraphNode(stored.NAMED, ["", "Plan", "n"]),
+    ]
+    graph = stored.Graph({stored.SELF: [0]}, nodes, home="main")
+    state = stored.encode(stored.Snapshot(graph, stored.Construction()))
+    assert all(str(it).startswith(answer) for it in node.run(tmp_path, "ab", state, rules=3)[0])

@@ -102,6 +102,10 @@ class Trial(NamedTuple):
     """Its session was waiting, with no call in flight."""
     entries: int = 0
     """The length of its journal."""
+    fingerprint: int = 0
+    """For a child, that of the call which its parent's replay has made."""
+    is_replaced: bool = False
+    """It has restarted under another call, so it would ignore this one's arguments."""
 
 
 class RunStart(NamedTuple):

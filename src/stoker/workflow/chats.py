@@ -38,7 +38,7 @@ from stoker.workflow.messages import (
     finish,
     system_message,
 )
-from stoker.workflow.prompts import NamedMessage, Prompt
+from stoker.workflow.prompts import NamedMessage, Prompt, renamed
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun, current
@@ -88,18 +88,19 @@ class Model:
         self.pool = pool
         self._limits = limits
         self._options = options
-        self._encoded: dict[bool, tuple[bytes, bytes]] = {}
+        self._encoded: dict[tuple[bool, bool], tuple[bytes, bytes]] = {}
         self._request()
 
     def _request(self) -> tuple[bytes, bytes]:
         """Its options as JSON, and what a journal holds a digest of. Sessions of any rules may
         share one model."""
-        if (checked := is_checked()) not in self._encoded:
+        key = checked, is_earlier = is_checked(), current_rules() < EXACT_RULES
+        if key not in self._encoded:
             data = marked = to_json(self._options, "a model's options")
-            if checked and (outlined := outline_options(self._options)) is not None:
+            if checked and (outlined := outline_options(self._options, is_earlier)) is not None:
                 marked = to_json(outlined, "a model's options")
-            self._encoded[checked] = data, marked
-        return self._encoded[checked]
+            self._encoded[key] = data, marked
+        return self._encoded[key]
 
     def _with(
         self, retries: int, timeout: float | None, duration: Duration, options: dict[str, Any]
@@ -339,18 +340,34 @@ def _unpack(log: _Log, run: WorkflowRun, values: list[bytes]) -> None:
     _refill(log, run, msgspec.json.decode(values[0], type=_Packed))
 
 
-def _refill(log: _Log, run: WorkflowRun, packed: _Packed) -> None:
+def _refill(log: _Log, run: WorkflowRun, packed: _Packed, is_stored: bool = False) -> None:
+    """If it `is_stored`, other code may have packed it."""
+    is_stored &= run.rules >= EXACT_RULES
     for each in packed.messages:
         if isinstance(each, str):
-            log.append(each.encode())
+            log.append(renamed(each.encode(), run.app.prompts) if is_stored else each.encode())
             continue
         try:
-            log.append(NamedMessage.unpack(each, run.app.prompts))
+            log.append(message := NamedMessage.unpack(each, run.app.prompts))
+            if is_stored:
+                _require_no_new_field(run, message.fields["content"])
         except KeyError as missing:
             what = f"{run.origin.name} was passed a chat with the prompt {each['content'][0]!r}"
             fix = "Keep a prompt, and give it no new field, while stored chats hold it"
             run.abandon_step(Parked(f"{what}, but {missing} is not defined. {fix}"))
     log.count = len(packed.messages)
+
+
+def _require_no_new_field(run: WorkflowRun, prompt: Prompt) -> None:
+    """Braces that the first run sent are mere text. Raises `KeyError` for those of a deploy."""
+    trial = run.origin.trial
+    is_new_code = trial and trial.is_new_code and run.pending.fed <= trial.entries
+    for field in sorted(prompt.unfilled()):
+        known = run.decisions.consult().accepted
+        key = xxh3_64_intdigest(f"{prompt.use.name} {field}".encode())
+        if is_new_code and key not in known:
+            raise KeyError(field)
+        known[key] = 0
 
 
 class _Addition:
@@ -562,7 +579,11 @@ class Chat(Owned):
 
     def _has_its_prompts_in(self, prompts: Mapping[str, Prompt]) -> bool:
         try:
-            return all(NamedMessage.unpack(it.packed(), prompts) for it in self._log.named.values())
+            return all(
+                NamedMessage.unpack(it.packed(), prompts).fields["content"].unfilled()
+                <= it.fields["content"].unfilled()
+                for it in self._log.named.values()
+            )
         except KeyError:
             return False
 
@@ -576,5 +597,5 @@ class Chat(Owned):
         if not isinstance(asyncio._get_running_loop(), WorkflowRun):
             raise TypeError("a chat can be passed only from one agent to another")
         chat = Chat(Model(packed.pool, packed.limits, packed.options))
-        _refill(chat._log, chat._run, packed)
+        _refill(chat._log, chat._run, packed, is_stored=True)
         return chat

@@ -26,6 +26,8 @@ class Decision(Struct, omit_defaults=True):
     """The code and the text of the error for each value that was refused."""
     accepted: dict[int, int] = {}
     """Digests of what validators made of the values that came from outside."""
+    undone: bool = False
+    """The step's entry is the result of a cancelled method, so its snapshot does not count."""
 
 
 class Decisions:

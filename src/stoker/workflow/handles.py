@@ -17,7 +17,7 @@ from stoker.errors import BadRequest, ConfigError, StokerError, TooLarge
 from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.signals import Length
-from stoker.workflow.calls import Call, CallKind, Parked
+from stoker.workflow.calls import Call, CallKind, Parked, strayed
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
@@ -96,10 +96,16 @@ class _Invocation(Work):
                 self.target._run.abandon_step(Parked(f"{reason}, then resume the session"))
             raise
         if (target := self.call.object) is not None:
+            run = self.target._run
+            if run.decisions.current and run.decisions.current.undone:
+                how = f"a call of {self.call.name} was undone, but the code now wants it"
+                run.abandon_step(strayed(run.origin.name, how))
             target.state, target.state_version = entry.state, entry.state_version
         return outcome
 
     def abandon(self, entry: Entry | None) -> None:
+        if entry is not None and entry.state_version:
+            self.target._run.decisions.consult().undone = True
         if self.owes_a_save:
             self.save()
 

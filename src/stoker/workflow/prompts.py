@@ -6,6 +6,7 @@ prompt's name and values in place of its words. See journal/named-prompts.md.
 
 from __future__ import annotations
 
+import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -17,6 +18,7 @@ from stoker.workflow.encoding.codecs import to_json
 from stoker.workflow.encoding.writing import MereText
 
 _WHAT = "a prompt"
+_FIELD = re.compile(r"(?<!\{)\{([A-Za-z_]\w*)(?:[!:][^\s{}]*)?\}")
 
 
 class Use(Struct, array_like=True, frozen=True):
@@ -39,6 +41,10 @@ class Prompt(MereText):
         prompt = cls(text)
         prompt.use, prompt.was = use, was
         return prompt
+
+    def unfilled(self) -> set[str]:
+        """Return what look like its fields, if it was not formatted. They may be mere text."""
+        return set(_FIELD.findall(self)) if self.use.values is None else set()
 
     def format(self, /, **values: str | float) -> Prompt:  # type: ignore[override]
         """Fill in its `{fields}`. Unlike the words, the values must be the same on each replay."""
@@ -84,3 +90,13 @@ class NamedMessage(bytes):
         use = msgspec.convert(packed["content"], Use)
         prompt = prompts[use.name] if use.values is None else prompts[use.name].format(**use.values)
         return cls.of(packed | {"content": prompt})
+
+
+def renamed(message: bytes, prompts: Mapping[str, Prompt]) -> bytes:
+    """Return a stored plain message as the prompt that it `was`, if there is one."""
+    for prompt in prompts.values():
+        if prompt.was and to_json(prompt.was, _WHAT) in message and not prompt.unfilled():
+            named = NamedMessage.of(msgspec.json.decode(message) | {"content": prompt})
+            if named.mark == message:
+                return named
+    return message

@@ -379,7 +379,8 @@ class Agents:
         frozen = (newer or agent.version) in state.previous  # Nobody adapts it to new rules.
         new = LOOP_RULES if agent.caller is None and not frozen else old
         path, spent = agent.start.agent, _cancels_spent(agent)
-        return Restarted(path, ended.value, ended.next_index, at, new, old, newer, spent)
+        call = agent.caller.call.fingerprint if agent.caller else 0
+        return Restarted(path, ended.value, ended.next_index, at, new, old, newer, spent, call)
 
     def _leave(self, session: SessionState, path: str, status: OutcomeStatus) -> None:
         left = session.holding.pop(path, NO_LOOSE_ENDS)

@@ -29,6 +29,7 @@ from stoker.host.storage.records import Delivered, EventEmitted, QuestionAnswere
 from stoker.limits import OPEN_QUESTIONS_MAX
 from stoker.protocol.outcomes import OutcomeStatus, failed
 from stoker.workflow.calls import Call, CallKind
+from stoker.workflow.encoding.outlines import ask_the_same
 
 STEPS_BEYOND_SLOTS = 32
 """A session may send this many more steps than its pool has slots, so that none idles."""
@@ -118,9 +119,10 @@ class CallHandler:
     def _ask(self, tree: AgentTree, future: FutureState) -> None:
         call, path = future.call, future.owner.start.agent
         asked = future.owner.session.history.questions.values()
-        marks = {(each.agent, each.index): each.fingerprint for each in asked}
+        marks = {(each.agent, each.index): each for each in asked}
         tree.questions[path, call.index] = future
-        if marks.get((path, call.index)) == call.fingerprint:
+        old = marks.get((path, call.index))
+        if old and old.fingerprint == call.fingerprint and ask_the_same(old.schema, call.schema):
             return  # It was asked before this replay.
         if (
             sum(_is_wanted(tree, *key) for key in marks.keys() | tree.questions)

@@ -127,6 +127,8 @@ def _digest(value: bytes) -> int:
 
 def child_start(parent: RunStart, call: Call) -> RunStart:
     path = f"{parent.agent}.{call.index}"
+    if parent.trial is not None:
+        parent = parent._replace(trial=parent.trial._replace(fingerprint=call.fingerprint))
     return parent._replace(agent=path, name=call.name, args=call.args, at=call.at, first_index=0)
 
 
@@ -232,7 +234,10 @@ class History(Struct):
         start = start._replace(decided=(*self.decided.get(start.agent, {}).items(),))
         if start.trial is not None:
             entries = len(self.journals.get(start.agent, ()))
-            start = start._replace(trial=start.trial._replace(entries=entries))
+            again = self.restarts.get(start.agent)
+            is_replaced = bool(again and again.fingerprint not in (0, start.trial.fingerprint))
+            trial = start.trial._replace(entries=entries, is_replaced=is_replaced)
+            start = start._replace(trial=trial)
         if again := self.restarts.get(start.agent):
             start = start._replace(
                 args=again.args, at=again.at, first_index=again.first_index,
@@ -370,7 +375,8 @@ class History(Struct):
 
     def _close_questions(self, agent: str, index: int | None = None) -> None:
         for number, asked in list(self.questions.items()):
-            if asked.agent == agent and index in (None, asked.index):
+            is_below = f"{asked.agent}.".startswith(f"{agent}.{index}.")  # Its call was replaced.
+            if is_below or (asked.agent == agent and index in (None, asked.index)):
                 del self.questions[number]
 
     def _drop_events(self, through: int) -> None:

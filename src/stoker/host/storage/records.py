@@ -101,6 +101,8 @@ class Restarted(_Record, tag=5):
     """The app's version, if the session moves to a newer one."""
     cancels_spent: int = 0
     """How many cancellations the run has had and carried on from. The next run gets any others."""
+    fingerprint: int = 0
+    """For a child, that of the call which began it. 0 before format 5."""
 
 
 class Finished(_Record, tag=6):

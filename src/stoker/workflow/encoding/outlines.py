@@ -4,26 +4,47 @@ so that a live session replays under another release of msgspec or Pydantic."""
 from collections.abc import Iterator
 from typing import Any
 
+import msgspec
+
 _WITH_SCHEMAS = ("tools", "response_format")
 
 
-def outline_options(options: dict[str, Any]) -> dict[str, Any] | None:
-    """A model's options with each schema outlined. None if they have none."""
+def outline_options(options: dict[str, Any], types_choices: bool) -> dict[str, Any] | None:
+    """A model's options with each schema outlined. None if they have none.
+
+    Libraries differ on whether a list of choices has a `type`. With `types_choices` it counts."""
     found = {k: options[k] for k in _WITH_SCHEMAS if isinstance(options.get(k), dict | list)}
-    return options | {k: sorted(set(_words(v))) for k, v in found.items()} if found else None
+    outlines = {k: sorted(set(_words(v, types_choices))) for k, v in found.items()}
+    return options | outlines if found else None
 
 
-def _words(schema: Any) -> Iterator[str]:
+def _words(schema: Any, types_choices: bool) -> Iterator[str]:
     """The names of its tools and properties, and its types."""
     if isinstance(schema, list | tuple):
         for each in schema:
-            yield from _words(each)
+            yield from _words(each, types_choices)
     elif isinstance(schema, dict):
         for key, each in schema.items():
             if key in ("name", "type") and isinstance(each, str):
-                yield f"{key} {each}"
+                if key == "name" or types_choices or not schema.keys() & {"enum", "const"}:
+                    yield f"{key} {each}"
             elif key == "properties" and isinstance(each, dict):
                 yield from (f"property {name}" for name in each)
-                yield from _words(list(each.values()))
+                yield from _words(list(each.values()), types_choices)
             elif key not in ("default", "examples", "const", "enum"):
-                yield from _words(each)
+                yield from _words(each, types_choices)
+
+
+def ask_the_same(one: bytes, other: bytes) -> bool:
+    """Whether two schemas differ only in their order and their descriptions."""
+    return one == other or _terms(msgspec.json.decode(one)) == _terms(msgspec.json.decode(other))
+
+
+def _terms(schema: Any) -> Any:
+    if isinstance(schema, dict):
+        return frozenset(
+            (key, _terms(each))
+            for key, each in schema.items()
+            if key not in ("title", "description", "default") or isinstance(each, dict)
+        )
+    return frozenset(map(_terms, schema)) if isinstance(schema, list) else schema
