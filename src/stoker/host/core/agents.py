@@ -130,8 +130,10 @@ class Agents:
             tree.unlaunched.append(agent)
 
     def launch(self, session: SessionState, tree: AgentTree) -> None:
-        """While many of the session's calls wait, so do the agents that would make more."""
-        crowded = tree.calls_waiting >= PENDING_CALLS_MAX
+        """While many of the session's calls wait, so do the agents that would make more. But a
+        result that waits for its agent's replay can be what holds those calls up."""
+        has_results = tree.heard is not None and tree.heard.results
+        crowded = tree.calls_waiting >= PENDING_CALLS_MAX and not has_results
         while tree.unlaunched and tree.starting < LAUNCHES_MAX:
             if crowded and not tree.unlaunched[0].cancelled:
                 return

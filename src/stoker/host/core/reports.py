@@ -290,6 +290,8 @@ class StepReports:
         shard = self._state.shards.get(done.shard)
         if (heard := self._heard_by(done.shard, done.key)) is not None:
             heard.add_result(done)
+            session = self._state.shards[done.shard].sessions[session_of(done.key)]
+            self._state.stirred[session] = None  # Its agent may be held back.
         elif shard is not None and not shard.backlog.keeps_result(done):
             self._dispatch.drop(done.instance, done.key, done.shard)
 

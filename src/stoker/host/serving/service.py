@@ -117,10 +117,11 @@ class SessionService:
             case rq.Cancel():
                 self._rt.handle(events.Wake(session))
                 await self._await_replay(shard, session)  # If it parks, it is ended as it is.
+                await self._await_advancing_replay(shard, session)
                 self._change(events.CancelRequested(session))
             case rq.Close():
                 if not request.delete:
-                    await self._await_counts(shard, session)
+                    await self._await_advancing_replay(shard, session)
                 self._change(events.CloseRequested(session))
             case rq.Resume():
                 await self._resume(shard, session)
@@ -191,9 +192,10 @@ class SessionService:
                 await self._await_news(shard, session.id, left_s)
             _require_resident(shard, session)
 
-    async def _await_counts(self, shard: Shard, session: SessionState) -> None:
-        """Only a replay can tell which messages were read. One that is stuck must not keep its
-        session from being closed, so this waits only while the host's replays advance."""
+    async def _await_advancing_replay(self, shard: Shard, session: SessionState) -> None:
+        """Only a replay can tell which messages were read, and a clean-up's timeouts must not start
+        before it ends. One that is stuck must not keep its session from being stopped, so this
+        waits only while the host's replays advance."""
         rt = self._rt
         deadline_s = rt.now() + REPLAY_WAIT_S
         while (session.waking or not session.root_replayed) and rt.now() < deadline_s:
