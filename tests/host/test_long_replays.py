@@ -56,18 +56,18 @@ async def test_a_cancel_is_dated_after_the_replay_that_it_waits_for(c, monkeypat
                 await release()
             c.runs["tidied"] = 1
 
-    def start_slowly(executor, order):
+    def start_slowly(executor, order, start=LocalExecutor.start):
         """The host hears of one step of the replay every tenth of a second."""
         start(executor, order)
         run, loop = executor._runs[order.task], asyncio.get_running_loop()
         on_ran, began = run.on_ran, loop.time()
         run.on_ran = lambda ran: loop.call_at(began + run.events / 10, on_ran, ran)
 
+    monkeypatch.setattr(LocalExecutor, "start", start_slowly)
     await crash_sandboxes(c)
     await crash_hosts(c)
-    session, start = await c.user.open("desk"), LocalExecutor.start
+    session = await c.user.open("desk")
     await asyncio.sleep(600)
-    monkeypatch.setattr(LocalExecutor, "start", start_slowly)
     await session.cancel()
     await asyncio.sleep(60)
     assert (await session.status()).state == "cancelled" and c.runs["tidied"]
