@@ -8,6 +8,6 @@
 
 **Fix.** The refusal fails the agent. Raising it is not enough, since `as_tool`, `function_tool` and retry middleware catch everything, so it is also raised from a callback of the loop. A refusal is told from a tool's own `BadRequest` by the last file of its stored traceback.
 
-**Cost.** The agent cannot catch it. A LangChain tool of the user's own that awaits a Stoker tool still gets an ordinary `CallFailed`, which middleware can hide. Sessions that began on 0.5.0 or earlier keep the old behaviour, so that they replay.
+**Cost.** The agent cannot catch it. Sessions that began on 0.5.0 or earlier keep the old behaviour, so that they replay.
 
 **Test.** `test_a_refused_result_is_not_told_to_the_model_as_a_failure`.

@@ -15,6 +15,7 @@ from langchain_core.chat_history import InMemoryChatMessageHistory
 from langchain_core.rate_limiters import InMemoryRateLimiter
 from langchain_core.runnables import RunnableParallel
 from langchain_core.stores import InMemoryStore
+from langchain_core.tools import tool as langchain_tool
 from langgraph.checkpoint.memory import InMemorySaver
 from pydantic import AfterValidator
 from pydantic_ai.conversation_store import InMemoryConversationStore
@@ -33,7 +34,9 @@ def test_bad_arguments_are_raised_to_code_that_calls_a_tool(play):
         _ = play(Graph, main).result
 
 
-@pytest.mark.parametrize("way", ["directly", "as_tool", "function_tool", "middleware"])
+@pytest.mark.parametrize(
+    "way", ["directly", "as_tool", "function_tool", "middleware", "own middleware"]
+)
 def test_a_refused_result_is_not_told_to_the_model_as_a_failure(rehearse, way):
     app = stoker.App("a")
 
@@ -47,8 +50,10 @@ def test_a_refused_result_is_not_told_to_the_model_as_a_failure(rehearse, way):
         async def own() -> dict:
             return await refund()
 
-        if way == "middleware":
+        if "middleware" in way:
             tools, retrying = [Graph.integration.tool(refund)], ToolRetryMiddleware(initial_delay=0)
+            if way == "own middleware":
+                tools = [langchain_tool("refund", description="Refund.")(own)]
             await create_agent(Graph.model, tools, middleware=[retrying]).ainvoke({"messages": "?"})
         elif way == "function_tool":
             await Sdk(Sdk.model, [agents.function_tool(own, name_override="refund")]).ask("?")

@@ -45,6 +45,19 @@ def test_a_tool_s_error_keeps_its_errno(play):  # noqa: F811
     assert play(Graph, main, tools=failing(OSError(errno.ENOSPC, "full"))).result == errno.ENOSPC
 
 
+@known("Python has no audit event for a write to a file that is already open")
+def test_a_replay_does_not_repeat_a_write_to_an_open_file(play, tmp_path):  # noqa: F811
+    from tests.integrations.app import Graph, look_up
+
+    async def main():
+        file.write("a")
+        await look_up("a")
+
+    with (tmp_path / "effects").open("w") as file:
+        play(Graph, main)
+    assert len((tmp_path / "effects").read_text()) <= 1
+
+
 @contextmanager
 def serving(program, port):
     with subprocess.Popen([sys.executable, program, str(port)]) as server:

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Sequence
-from functools import partial
+from functools import partial, wraps
 from operator import itemgetter
 from typing import Any, NoReturn, get_args
 
@@ -67,6 +67,20 @@ replay_clocks_and_order()
 replay_checkpoint_ids()
 
 
+@wraps(_run_tool := BaseTool.arun)
+async def _run_tool_or_stop(*args: Any, tool_call_id: str | None = None, **kwargs: Any) -> Any:
+    """It covers LangChain's own tools too, since they may await one of Stoker's."""
+    try:
+        return await _run_tool(*args, tool_call_id=tool_call_id, **kwargs)
+    except CallFailed as error:
+        if tool_call_id is not None:
+            stop_if_refused(error)
+        raise
+
+
+BaseTool.arun = _run_tool_or_stop  # type: ignore[method-assign]
+
+
 def durable(function: F) -> F:
     """Lets an agent run graphs. LangSmith is told nothing, since a replay would tell it again."""
     return make_durable(function, lambda: tracing_context(enabled=False))
@@ -121,8 +135,6 @@ class _LangChainTool(BaseTool):
                 raise ToolException(str(error)) from error
             raise  # Code would take the refusal's text for the tool's result.
         except CallFailed as error:
-            if by_a_model:
-                stop_if_refused(error)
             if self.tells_failures and error.kind == "ToolException":
                 raise ToolException(error.message) from error
             raise

@@ -10,6 +10,7 @@ from stoker.errors import ConfigError
 from stoker.workflow.encoding.writing import is_plain
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.handles import BoundTool, Tool
+from stoker.workflow.replay.loop import IO_GUARD
 from stoker.workflow.rules import EXACT_RULES, current_rules
 
 _REFUSALS = "BadRequest", "ConfigError", "NotFound", "TooLarge"
@@ -61,7 +62,8 @@ def defaults_of(tool: object) -> dict[str, Any]:
 def stop_if_refused(error: Exception) -> None:
     """Fails the agent if Stoker has refused a call, as for a result that cannot be stored. The tool
     may have done its work, so a model must not be told that it failed, and try again."""
-    if isinstance(error, CallFailed) and current_rules() >= EXACT_RULES and _is_refusal(error):
+    applies = IO_GUARD.get() and current_rules() >= EXACT_RULES
+    if applies and isinstance(error, CallFailed) and _is_refusal(error):
         asyncio.get_running_loop().call_soon(_raise, error)  # No framework can catch a callback's.
         raise error
 
