@@ -15,3 +15,6 @@ times.
 **Cost.** A pool whose servers are gone for good holds up moves until its node is forgotten.
 
 **Test.** `tests/cells/test_held_moves.py`.
+
+The first bound on the clocks was 3 s. It stranded a shard in a seeded fault run, whose machines are
+up to 3 s fast or slow. The bound is 10 s, so a move can still shift a timer by that much.
