@@ -6,7 +6,6 @@ from collections import Counter
 from contextlib import asynccontextmanager
 from datetime import UTC, date, datetime, timedelta
 from functools import partial, partialmethod
-from pathlib import Path
 from random import Random
 
 import pytest
@@ -294,8 +293,7 @@ def test_a_directory_outlasts_a_move_and_a_restore_with_more_shards(tmp_path, ag
             await backup.back_up(c.stores, 1, tmp_path / "backup")
         app, folder, c = c.app, c.folder, cluster(shards=64)
         c.app, c.config.directories = app, folder.name
-        for left in Path(folder.name).iterdir():  # A simulated process dies with its locks held.
-            shutil.rmtree(left)
+        shutil.rmtree(folder.name)  # A simulated process dies with its folders still locked.
         await backup.restore(c.stores, c.config, tmp_path / "backup")
         async with c:
             await add(c, 1)

@@ -86,3 +86,11 @@ def test_a_backup_goes_through_a_link_and_replaces_no_pipe(tmp_path):
     os.mkfifo(tmp_path / "pipe")
     with pytest.raises(ConfigError, match="regular file"), creating(tmp_path / "pipe"):
         pass
+
+
+def test_a_certificate_that_cannot_be_written_keeps_its_key(file):
+    key = (file.parent / "tls/node.key").read_bytes()
+    (file.parent / "tls/node.crt").unlink()
+    (file.parent / "tls/node.crt").mkdir()
+    assert stoker("certs", file).exit_code == 1
+    assert (file.parent / "tls/node.key").read_bytes() == key

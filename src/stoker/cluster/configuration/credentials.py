@@ -137,5 +137,5 @@ def _save(
     )
     key_path.touch(0o600)
     key_path.chmod(0o600)
+    path.write_bytes(certificate.public_bytes(_PEM))  # If it is refused, the old key is intact.
     key_path.write_bytes(secret)
-    path.write_bytes(certificate.public_bytes(_PEM))
