@@ -202,3 +202,16 @@ async def test_a_file_that_is_put_back_on_a_running_member_spreads_once_it_is_re
     assert await store.get([name]) == [data]
     await store.await_copies()
     assert [member.disk.read(name) for member in rig.members] == [data] * 3
+
+
+@simulated
+async def test_a_write_that_frees_room_may_take_a_quarter_of_the_reserve(monkeypatch):
+    monkeypatch.setattr("stoker.blobs.store.FREE_BYTES_MIN", 1000)
+    monkeypatch.setattr(SimDisk, "free_bytes", lambda it: 1000 - sum(map(it.size, it.scan())))
+    store = (rig := Rig()).client().blobs
+    with pytest.raises(BlobsFull):
+        await store.put(rig.blob(200))
+    await store.put(rig.blob(200), use_reserve=True)
+    await asyncio.sleep(1)
+    with pytest.raises(BlobsFull):
+        await store.put(rig.blob(200), use_reserve=True)

@@ -71,8 +71,8 @@ class WatchedBlobs:
     def __getattr__(self, name):
         return getattr(self._blobs, name)
 
-    async def put(self, blobs):
-        await self._blobs.put(blobs)
+    async def put(self, blobs, *use_reserve):
+        await self._blobs.put(blobs, *use_reserve)
         self._custody.confirmed.update(blobs)
 
     async def delete(self, names, check=None):

@@ -18,6 +18,8 @@ _TICKS = 25
 _SLOWEST_BYTES_PER_S = 2e6
 _SLOWEST_SYNC_S = 0.2
 
+OnProgress = Callable[[], None]
+
 
 def batches(names: Iterable[str], scale: int = 1) -> Iterator[list[str]]:
     """A blob that is larger than a batch goes alone."""
@@ -61,9 +63,11 @@ def is_large(request: Request) -> bool:
 
 
 @asynccontextmanager
-async def member_timeout(seconds: float) -> AsyncIterator[None]:
+async def member_timeout(seconds: float) -> AsyncIterator[Callable[[], None]]:
     """Like `asyncio.timeout`, but one turn of the event loop counts for at most one tick. So a
-    process that is busy or was paused does not take its own delay for the member's."""
+    process that is busy or was paused does not take its own delay for the member's.
+
+    It gives a function that starts the time again."""
 
     timer: asyncio.TimerHandle
 
@@ -74,23 +78,30 @@ async def member_timeout(seconds: float) -> AsyncIterator[None]:
         else:
             timeout.reschedule(loop.time())
 
+    def restart() -> None:
+        timer.cancel()
+        if not timeout.expired():
+            timeout.reschedule(None)
+            tick(_TICKS)
+
     loop = asyncio.get_running_loop()
     async with asyncio.timeout(None) as timeout:
         timer = loop.call_later(seconds / _TICKS, tick, _TICKS - 1)
         try:
-            yield
+            yield restart
         finally:
             timer.cancel()
 
 
 async def in_time(
-    member: str, send: Callable[[Request], Awaitable[BlobAnswer]], request: Request
+    member: str, send: Callable[[Request, OnProgress], Awaitable[BlobAnswer]], request: Request
 ) -> BlobAnswer:
-    """Send a request now. Raises `BlobsUnavailable` if the answer is overdue."""
+    """Send a request now. Raises `BlobsUnavailable` if the answer is overdue. The time starts
+    again whenever `send` says that bytes have moved, so a slow link is no failure."""
     work_s = bytes_moved(request) / _SLOWEST_BYTES_PER_S + len(request.blobs) * _SLOWEST_SYNC_S
     try:
-        async with member_timeout(_DEADLINE_S + work_s):
-            return await send(request)
+        async with member_timeout(_DEADLINE_S + work_s) as restart:
+            return await send(request, restart)
     except TimeoutError:
         raise BlobsUnavailable(f"{member} did not answer in time") from None
 

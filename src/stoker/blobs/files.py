@@ -26,6 +26,8 @@ class Files(Protocol):
 
     def read(self, path: str) -> bytes: ...
 
+    def size(self, path: str) -> int: ...
+
     def remove(self, path: str) -> None: ...
 
     def free_bytes(self) -> int: ...
@@ -68,6 +70,9 @@ class DiskFiles:
     def read(self, path: str) -> bytes:
         with open(f"{self._root}/{path}", "rb", buffering=0) as file:
             return file.readall()
+
+    def size(self, path: str) -> int:
+        return os.stat(f"{self._root}/{path}").st_size
 
     def remove(self, path: str) -> None:
         os.unlink(f"{self._root}/{path}")

@@ -48,6 +48,10 @@ class Index:
     def in_shard(self, shard: int) -> list[str]:
         return list(self._shards.get(shard, ()))
 
+    def oldest(self) -> list[str]:
+        """The first name that was added to each shard."""
+        return [next(iter(names)) for names in self._shards.values() if names]
+
     def differences(self, digests: Sequence[int], start: int) -> tuple[list[str], int]:
         """A page of the names in the buckets that differ, and the bucket to go on from."""
         names: list[str] = []

@@ -1,6 +1,6 @@
 """A store of immutable blobs. Only the ledger says which ones matter, so it needs no consensus."""
 
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from msgspec import Struct
@@ -47,7 +47,11 @@ class MemberState(Struct, frozen=True):
 
     @property
     def caught_up(self) -> bool:
-        return self.rounds > 0 and not (self.lacking or self.awaited)
+        return self.caught_up_with(self.awaited)
+
+    def caught_up_with(self, members: Iterable[str]) -> bool:
+        """Whether it has its blobs, if all members but these are given up for lost."""
+        return self.rounds > 0 and not self.lacking and set(self.awaited).isdisjoint(members)
 
 
 class BlobsUnavailable(Unavailable):
@@ -65,8 +69,10 @@ class BlobMissing(BlobsUnavailable):
 class Blobs(Protocol):
     """Names come from `names.name_blob`. Calls give up with `BlobsUnavailable`."""
 
-    async def put(self, blobs: Mapping[str, bytes]) -> None:
-        """Return once a majority has each on disk. Only then may a commit name them."""
+    async def put(self, blobs: Mapping[str, bytes], use_reserve: bool = False) -> None:
+        """Return once a majority has each on disk. Only then may a commit name them.
+
+        `use_reserve` lets a write that is needed to free room take some of what disks keep free."""
 
     async def get(self, names: Sequence[str]) -> list[bytes]:
         """The bytes of each, checked against its name."""

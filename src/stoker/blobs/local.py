@@ -30,14 +30,16 @@ class FolderBlobs:
         self._path = path
         self._store = Store(DiskFiles(path), _RESERVE_BYTES)
 
-    async def put(self, blobs: Mapping[str, bytes]) -> None:
-        await self._run(lambda: self._store.write(blobs))
+    async def put(self, blobs: Mapping[str, bytes], use_reserve: bool = False) -> None:
+        await self._run(lambda: self._store.write(blobs, use_reserve))
 
     async def get(self, names: Sequence[str]) -> list[bytes]:
         found = await self._run(lambda: self._store.read(names))
         try:
             return [found[name] for name in names]
         except KeyError as error:
+            if cause := self._store.read_errors.get(name := error.args[0]):
+                raise BlobsUnavailable(f"cannot read {self._path / name}: {cause}") from None
             raise BlobMissing(f"{self._path} has no whole copy of the blob {error}") from None
 
     async def list(self, prefixes: Sequence[str]) -> Names:

@@ -18,7 +18,7 @@ class MemoryBlobs:
         self._writes: Counter[str] = Counter()
         self._deleted: dict[str, bytes] = {}
 
-    async def put(self, blobs: Mapping[str, bytes]) -> None:
+    async def put(self, blobs: Mapping[str, bytes], use_reserve: bool = False) -> None:
         for name, data in blobs.items():
             if not is_whole(name, data):
                 raise ValueError(f"{name} is not the name of these bytes")

@@ -13,7 +13,7 @@ class BlobMessage(Struct, tag=True, kw_only=True, omit_defaults=True):
 
 
 class PutBlob(BlobMessage, tag="Put"):
-    pass
+    use_reserve: bool = False
 
 
 class Get(BlobMessage):
@@ -55,6 +55,8 @@ class BlobAnswer(BlobMessage, tag="Answer"):
     state: MemberState | None = None
     error: str = ""
     full: bool = False
+    read_errors: dict[str, str] = {}
+    """By name, for the blobs whose files are there and could not be read."""
 
 
 class BlobServerLink(Protocol):

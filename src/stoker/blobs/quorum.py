@@ -67,9 +67,9 @@ class QuorumBlobs:
         self._lag_bytes: Counter[str] = Counter()
         self._reads = {large: asyncio.Semaphore(count) for large, count in _READS_AT_ONCE.items()}
 
-    async def put(self, blobs: Mapping[str, bytes]) -> None:
+    async def put(self, blobs: Mapping[str, bytes], use_reserve: bool = False) -> None:
         async def write(names: Names) -> None:
-            request = PutBlob(blobs={name: blobs[name] for name in names})
+            request = PutBlob(use_reserve, blobs={name: blobs[name] for name in names})
             await self._from_majority(partial(ask, request=request), bytes_moved(request))
 
         await in_batches(blobs, write)
@@ -94,6 +94,8 @@ class QuorumBlobs:
                     failures.append(str(outcome))
                     continue
                 found.update(outcome.blobs)
+                causes = sorted(set(outcome.read_errors.values()))
+                failures.extend(f"{member.name}: {cause}" for cause in causes)
                 if not (wanted := [name for name in wanted if name not in found]):
                     self._members.remove(member)
                     self._members.insert(0, member)
@@ -156,9 +158,17 @@ class QuorumBlobs:
                 states[name] = answer.state
         return states
 
-    async def await_copies(self) -> None:
+    async def hurry(self, name: str) -> MemberState:
+        """Have one member compare its blobs with the others' soon, and return its present state."""
+        member = next(each for each in self._members if each.name == name)
+        state = (await ask(member, DescribeBlobs(hurry=True))).state
+        assert state is not None
+        return state
+
+    async def await_copies(self, leaving: str = "") -> None:
         """Return once a majority has copied all that the members have now. A member that is about
-        to be replaced is no longer in this list, but the others still copy from it."""
+        to be replaced is no longer in this list, but the others still copy from it. If it runs,
+        `leaving` names it, and the others must not be waiting for what it holds."""
         before = await self.members()
         while True:
             states = await self.members(hurry=True)
@@ -173,6 +183,12 @@ class QuorumBlobs:
             ):
                 break
             await asyncio.sleep(_GRACE_S)
+        if waiting := [name for name, state in up.items() if leaving in state.awaited]:
+            raise BlobsUnavailable(
+                f"the old {leaving} may have the only copy of some blobs, and "
+                f"{', '.join(waiting)} cannot reach its blob server. Restart them with its old "
+                "addresses in their file. To give up what it holds, stop it"
+            )
         whole = [n for n, it in up.items() if not it.lacking and up.keys().isdisjoint(it.unheard)]
         if len(whole) < self._majority:
             raise BlobsUnavailable(

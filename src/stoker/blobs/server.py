@@ -72,7 +72,8 @@ class BlobServer:
         self._rounds = self._copied = 0
         self._lacking: set[str] = set()
         self._unheard = [peer.name for peer in peers]
-        self._uncopied = [peer.name for peer in peers]
+        self._copied_after: dict[str, int] = {}
+        """By member: the store's `damage_found` as the last whole copy from it began."""
         self._listing_s = 0.0
 
     async def run(self) -> None:
@@ -94,11 +95,13 @@ class BlobServer:
         store, offload = self._store, self._offload
         match request:
             case PutBlob():
-                await offload(partial(store.write, request.blobs))
+                await offload(partial(store.write, request.blobs, request.use_reserve))
             case Get():
                 if bytes_moved(request) > BLOB_BYTES_MAX:
                     raise ValueError(f"a read is limited to {BLOB_BYTES_MAX} bytes")
-                return BlobAnswer(blobs=await self._read(request.names))
+                found = await self._read(request.names)
+                errors = {n: why for n in request.names if (why := store.read_errors.get(n))}
+                return BlobAnswer(blobs=found, read_errors=errors)
             case List():
                 return BlobAnswer(
                     names=await offload(partial(store.starting_with, request.prefixes))
@@ -120,6 +123,8 @@ class BlobServer:
 
     def _state(self) -> MemberState:
         used_bytes, room_bytes = self._store.space()
+        damage = self._store.damage_found
+        uncopied = [it.name for it in self._peers if self._copied_after.get(it.name) != damage]
         return MemberState(
             self._incarnation,
             len(self._store),
@@ -129,10 +134,10 @@ class BlobServer:
             lacking=len(self._lacking),
             unheard=self._unheard,
             copied=self._copied,
-            damaged=self._store.damage_found,
+            damaged=damage,
             writes=self._store.writes,
             # With this member they would make a majority, which may have confirmed a blob alone.
-            awaited=self._uncopied if 2 * len(self._uncopied) >= len(self._peers) else [],
+            awaited=uncopied if 2 * len(uncopied) >= len(self._peers) else [],
         )
 
     async def _read(self, names: list[str]) -> dict[str, bytes]:
@@ -161,19 +166,27 @@ class BlobServer:
         unheard, left, self._listing_s = [], [], 0.0
         for peer in self._peers:
             wanted: list[str] = []
+            damage = self._store.damage_found
             try:
                 if wanted := await self._compare(peer):
                     await asyncio.sleep(_ARRIVAL_S)
                     await self._copy(peer, wanted)
-                self._uncopied = [name for name in self._uncopied if name != peer.name]
+                self._copied_after[peer.name] = damage
             except BlobsUnavailable:
                 unheard.append(peer.name)
             except OSError as error:
                 log.warning("cannot copy blobs from %s: %s", peer.name, error.strerror)
             left += wanted
-        self._lacking = set(await self._offload(partial(self._store.lacking, left)))
+        self._lacking = set(await self._offload(partial(self._take_stock, left)))
         self._unheard = unheard
         self._rounds += 1
+
+    def _take_stock(self, wanted: list[str]) -> list[str]:
+        """Look for files that have gone or can be read again, and return what it still lacks."""
+        with suppress(OSError):  # It is short of memory or descriptors, and the next round tries.
+            self._store.check_folders()
+            self._store.retry_reads()
+        return self._store.lacking(wanted)
 
     async def _compare(self, peer: BlobServerLink) -> list[str]:
         wanted, bucket, began = [], 0, self._clock()

@@ -17,8 +17,11 @@ log = logging.getLogger(__name__)
 
 FREE_BYTES_MIN = 256 << 20
 """More than etcd needs to start."""
+_ALWAYS_FREE_SHARE = 3 / 4
+"""Of the reserve. Even this much of `FREE_BYTES_MIN` lets etcd start."""
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 _DRAFT = ".partial"
+_ABSENT = (FileNotFoundError, NotADirectoryError, IsADirectoryError)
 
 
 class Store:
@@ -35,6 +38,8 @@ class Store:
         self._held = Index()
         self._damaged = Index()
         """Their files stay until they are replaced or deleted, in case they are the last ones."""
+        self.read_errors: dict[str, str] = {}
+        """Why some of `_damaged` could not be read. Their files may yet be whole."""
         self._deleted: dict[str, float] = {}
         """When each was deleted, oldest first. Their files are still there."""
         self._erased: dict[str, float] = {}
@@ -50,8 +55,35 @@ class Store:
         for path in files.scan():
             with suppress(ValueError, OSError):
                 files.remove(path) if path.endswith(_DRAFT) else self._held.add(path)
+        self._check_sizes()
 
-    def write(self, blobs: Mapping[str, bytes]) -> None:
+    def check_folders(self) -> None:
+        """Notice a folder that was emptied or swapped, by looking at one file in each."""
+        with self._lock:
+            samples = self._held.oldest()
+        if not all(map(self._has_its_size, samples)):
+            self._check_sizes()
+
+    def _check_sizes(self) -> None:
+        for name in self.names():
+            if not self._has_its_size(name):
+                self._note_damage(name)
+
+    def _has_its_size(self, name: str) -> bool:
+        try:
+            return self._files.size(name) == parse_name(name).size
+        except OSError as error:
+            return not isinstance(error, _ABSENT)  # A read will tell.
+
+    def _note_damage(self, name: str) -> None:
+        with self._lock:
+            if name in self._held:
+                log.warning("this copy of the blob %s is damaged or gone", name)
+                self._held.discard(name)
+                self._damaged.add(name)
+                self.damage_found += 1
+
+    def write(self, blobs: Mapping[str, bytes], use_reserve: bool = False) -> None:
         """Returns once they would outlast a power cut. Raises `OSError` or `ValueError`."""
         for name, data in blobs.items():
             if parse_name(name).size != len(data) or not is_whole(name, data):
@@ -60,15 +92,15 @@ class Store:
         with self._lock:
             self._arriving_bytes += size
         try:
-            self._make_room()
+            self._make_room(_ALWAYS_FREE_SHARE if use_reserve else 1)
             self._write_durably(blobs)
         finally:
             with self._lock:
                 self._arriving_bytes -= size
 
-    def _make_room(self) -> None:
+    def _make_room(self, free_share: float) -> None:
         """Deleted files go early, even under a backup, which then starts again."""
-        while self._stored_bytes + self._arriving_bytes > self.space().quota_bytes:
+        while self._stored_bytes + self._arriving_bytes > self.space(free_share).quota_bytes:
             with self._lock:
                 oldest = next(iter(self._deleted.values()), None)
             if oldest is None:
@@ -107,6 +139,7 @@ class Store:
     def _forget(self, name: str) -> None:
         self._held.discard(name)
         self._damaged.discard(name)
+        self.read_errors.pop(name, None)
         self._cleared.discard(name)
         self._erased.pop(name, None)
         if self._deleted.pop(name, None) is not None:
@@ -118,7 +151,7 @@ class Store:
 
     def _read(self, name: str) -> bytes | None:
         parse_name(name)
-        expected = name in self._held
+        expected, cause = name in self._held, ""
         try:
             if is_whole(name, data := self._files.read(name)):
                 with self._lock:
@@ -129,13 +162,21 @@ class Store:
         except OSError as error:
             if is_shortage(error):
                 raise
+            if not isinstance(error, _ABSENT):
+                cause = error.strerror or repr(error)
+        if expected:
+            self._note_damage(name)
         with self._lock:
-            if expected and name in self._held:
-                log.warning("this copy of the blob %s is damaged or gone", name)
-                self._held.discard(name)
-                self._damaged.add(name)
-                self.damage_found += 1
+            if cause and name in self._damaged:
+                self.read_errors[name] = cause
+            else:
+                self.read_errors.pop(name, None)
         return None
+
+    def retry_reads(self) -> None:
+        """Take back the files that can be read again."""
+        for name in self.read_errors.copy():
+            self._read(name)
 
     def starting_with(self, prefixes: Sequence[str]) -> list[str]:
         found: list[str] = []
@@ -183,11 +224,11 @@ class Store:
     def _stored_bytes(self) -> int:
         return self._held.size_bytes + self._deleted_bytes
 
-    def space(self) -> BlobSpace:
-        """Blobs leave the reserve free, or on a small disk as much as they take."""
+    def space(self, free_share: float = 1) -> BlobSpace:
+        """Blobs leave this share of the reserve free. On a small disk the reserve is half."""
         room = self._files.free_bytes() + self._stored_bytes
         left_free = max(FREE_BYTES_MIN, min(self._reserve_bytes, room // 2))
-        return BlobSpace(self._held.size_bytes, max(0, room - left_free))
+        return BlobSpace(self._held.size_bytes, max(0, room - int(free_share * left_free)))
 
     def __contains__(self, name: str) -> bool:
         return name in self._held

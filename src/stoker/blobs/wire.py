@@ -17,7 +17,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from stoker.blobs.calls import in_time, is_large
+from stoker.blobs.calls import OnProgress, in_time, is_large
 from stoker.blobs.interface import BlobsUnavailable
 from stoker.blobs.limiter import RequestLimiter
 from stoker.blobs.messages import BlobAnswer, BlobMessage, PutBlob, Request
@@ -51,12 +51,13 @@ class _BlobConnection:
             raise ConnectionResetError("the connection was closed")
         self._writer.write(data)
 
-    async def send(self, message: BlobMessage) -> None:
+    async def send(self, message: BlobMessage, moved: OnProgress = lambda: None) -> None:
         self.send_header(replace(message, blobs=dict.fromkeys(message.blobs, b"")))
         for data in message.blobs.values():
             for start in range(0, len(data), _PIECE_BYTES):
                 self._write(memoryview(data)[start : start + _PIECE_BYTES])
                 await self._writer.drain()
+                moved()
                 await asyncio.sleep(0)
 
     async def receive_header(self) -> bytes:
@@ -64,21 +65,24 @@ class _BlobConnection:
             raise ValueError("it is not a blob server of this release")
         return await self._reader.readexactly(size)
 
-    async def receive(self, decoder: msgspec.msgpack.Decoder[M]) -> M:
+    async def receive(
+        self, decoder: msgspec.msgpack.Decoder[M], moved: OnProgress = lambda: None
+    ) -> M:
         message = decoder.decode(await self.receive_header())
         sizes = {name: parse_name(name).size for name in message.blobs}
         if sum(sizes.values()) > BLOB_BYTES_MAX:
             raise ValueError("the message is too large")
         for name, size in sizes.items():
-            message.blobs[name] = await self._receive_blob(size)
+            message.blobs[name] = await self._receive_blob(size, moved)
         return message
 
-    async def _receive_blob(self, size: int) -> bytes:
+    async def _receive_blob(self, size: int, moved: OnProgress) -> bytes:
         """`readexactly` would fill three buffers of this size, and two of them in one turn."""
         whole = io.BytesIO(bytes(size))
         while left := size - whole.tell():
             if not whole.write(await self._reader.read(left)):
                 raise EOFError
+            moved()
         return whole.getvalue()
 
     def close(self) -> None:
@@ -135,21 +139,23 @@ class RemoteMember:
     async def call(self, request: Request) -> BlobAnswer:
         return await self._limiters[isinstance(request, PutBlob), is_large(request)].call(request)
 
-    async def _send(self, request: Request) -> BlobAnswer:
+    async def _send(self, request: Request, moved: OnProgress) -> BlobAnswer:
         if self._idle:
             with suppress(*_BROKEN):  # The server may have restarted since.
-                return await self._exchange(self._idle.pop(), request)
+                return await self._exchange(self._idle.pop(), request, moved)
             self._close_idle()
         try:
-            return await self._exchange(await self._connect(), request)
+            return await self._exchange(await self._connect(), request, moved)
         except _BROKEN as error:
             cause = "its blob server is not running" if isinstance(error, EOFError) else error
             raise BlobsUnavailable(f"{self.name} at {self._address}: {cause}") from None
 
-    async def _exchange(self, connection: _BlobConnection, request: Request) -> BlobAnswer:
+    async def _exchange(
+        self, connection: _BlobConnection, request: Request, moved: OnProgress
+    ) -> BlobAnswer:
         try:
-            await connection.send(request)
-            answer = await connection.receive(_ANSWER)
+            await connection.send(request, moved)
+            answer = await connection.receive(_ANSWER, moved)
         except BaseException:
             connection.close()
             raise

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from random import Random
 from typing import TypeVar
 
-from stoker.blobs.calls import in_time
+from stoker.blobs.calls import OnProgress, in_time
 from stoker.blobs.interface import BlobsUnavailable
 from stoker.blobs.messages import BlobAnswer, Request
 from stoker.blobs.quorum import QuorumBlobs
@@ -101,7 +101,7 @@ class _Route:
     async def call(self, request: Request) -> BlobAnswer:
         return await in_time(self.name, self._send, request)
 
-    async def _send(self, request: Request) -> BlobAnswer:
+    async def _send(self, request: Request, moved: OnProgress) -> BlobAnswer:
         if self._process.dead:
             raise asyncio.CancelledError
         await self._carry(self._place, LEDGER)

@@ -54,6 +54,9 @@ class SimDisk:
     def read(self, path: str) -> bytes:
         return self._file(path).data
 
+    def size(self, path: str) -> int:
+        return len(self._file(path).data)
+
     def remove(self, path: str) -> None:
         self._file(path)
         del self._folder(path).files[path]

@@ -293,7 +293,7 @@ class Compactor:
     async def _send(self, can_wait: bool = False) -> None:
         if unsent := self._unsent:
             self._unsent = {}
-            await self._blobs.put(unsent, can_wait)
+            await self._blobs.put_chunks(unsent, can_wait)
 
     async def _store_batch(self, can_wait: bool = False) -> None:
         await self._send(can_wait)

@@ -48,6 +48,8 @@ COMPACT_EVERY_S = 60.0
 PRESSED_COMPACT_S = 2.0
 """The same, while a tenant is held back for lack of space."""
 SWEEP_EVERY_S = 600.0
+PRESSED_SWEEP_S = 30.0
+"""Between sweeps, while garbage may be what holds a tenant back."""
 QUIET_SWEEPS_SKIPPED = 15
 """By a shard that has written and freed nothing since its last. Each would ask every member."""
 MOVE_BYTES_PER_S = 10_000_000
@@ -97,6 +99,7 @@ class ShardManager:
         self._tended_s = runtime.now()
         self._due_s, self._sweep_s = self._after(COMPACT_EVERY_S), self._after(SWEEP_EVERY_S)
         self._sweeps_to_skip = 0
+        self._hurried_s = -inf
         self._bill_s: float | None = None
         self._expires_s = -inf
         """The uptime before which no row is due to be closed or deleted."""
@@ -136,6 +139,8 @@ class ShardManager:
         if self._bill_s is not None and now >= self._bill_s:
             self._bill_s = None
             self._compactor.bill()
+        if pressed and now > self._hurried_s + PRESSED_SWEEP_S and self._space.pressed_by_garbage:
+            self._hurried_s, self._sweep_s, self._sweeps_to_skip = now, now, 0
         if self._sweeps_to_skip and now >= self._sweep_s:
             self._sweeps_to_skip -= 1
             self._sweep_s = self._after(SWEEP_EVERY_S)

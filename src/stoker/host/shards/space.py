@@ -26,6 +26,8 @@ FIRST_READINGS_S = 3.0
 """How long a host that starts waits for them."""
 UNSEEN_SHARE = 1 / 32
 """Of a quota: what all hosts' shards together may grow by before that is stored and judged."""
+GARBAGE_SHARE = 1 / 20
+"""Of the blobs' quota: more than this is worth an early sweep."""
 NOTICE_BYTES_FIRST = MIB
 """The same for one host, until a quota is known."""
 UNSEEN_HOSTS_MAX = 4
@@ -64,6 +66,15 @@ class SpaceMonitor:
             group.create_task(self._publish())
             for read, gap_s in self._readers.items():
                 group.create_task(self._repeat(read, gap_s))
+
+    @property
+    def pressed_by_garbage(self) -> bool:
+        """Someone is held back, and the blob store has much that no tenant is charged for."""
+        if not self.quotas.pressed:
+            return False
+        blobs = self._accounts.blobs
+        uncharged = blobs.used_bytes - blobs.chunks.total - blobs.log.total
+        return uncharged > GARBAGE_SHARE * blobs.quota_bytes
 
     def watch(self, meter: UsageMeter) -> None:
         self._accounts.watch(meter)

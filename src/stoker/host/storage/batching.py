@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Generic, TypeVar
 
-from stoker.blobs.interface import Blobs, BlobsUnavailable
+from stoker.blobs.interface import Blobs, BlobsFull, BlobsUnavailable
 from stoker.errors import Unavailable
 
 T = TypeVar("T")
@@ -22,15 +22,15 @@ class BatchedCalls(Generic[T]):
     def __init__(self, call: Callable[[dict[str, T]], Awaitable[None]], gap_s: float) -> None:
         self._call = call
         self._gap_s = gap_s
-        self._waiting: dict[asyncio.Future[str | None], Mapping[str, T]] = {}
+        self._waiting: dict[asyncio.Future[Unavailable | None], Mapping[str, T]] = {}
         self._wanted = asyncio.Event()
 
     async def __call__(self, blobs: Mapping[str, T]) -> None:
-        outcome: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
+        outcome: asyncio.Future[Unavailable | None] = asyncio.get_running_loop().create_future()
         self._waiting[outcome] = blobs
         self._wanted.set()
         if (failure := await outcome) is not None:
-            raise BlobsUnavailable(failure)
+            raise (BlobsFull if isinstance(failure, BlobsFull) else BlobsUnavailable)(str(failure))
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -45,7 +45,7 @@ class BatchedCalls(Generic[T]):
         try:
             await self._call({name: it for blobs in wanted for name, it in blobs.items()})
         except Unavailable as error:
-            failure = str(error)
+            failure = error.with_traceback(None)
         for outcome in waiting:
             if not outcome.cancelled():
                 outcome.set_result(failure)

@@ -12,7 +12,7 @@ import re
 from collections.abc import Iterable, Mapping
 from itertools import count
 
-from stoker.blobs.interface import BlobsUnavailable
+from stoker.blobs.interface import BlobsFull, BlobsUnavailable
 from stoker.blobs.names import LAYER_KIND, name_blob, parse_name, session_mark
 from stoker.host.storage.batching import BatchedBlobs
 
@@ -51,6 +51,13 @@ class ShardBlobs:
             self.trouble = str(error)
             raise
         self.trouble = ""
+
+    async def put_chunks(self, blobs: Mapping[str, bytes], can_wait: bool) -> None:
+        """For a compaction, without which nothing that the log names can be deleted."""
+        try:
+            await self.put(blobs, can_wait)
+        except BlobsFull:
+            await self._store.put(blobs, True)
 
     def keep(self, names: Iterable[str]) -> None:
         """A row in memory names them."""
