@@ -21,7 +21,9 @@ def supervisor_in(folder):
 
 def test_a_member_is_running_only_once_its_etcd_has_answered_and_its_data_is_checked(tmp_path):
     supervisor = supervisor_in(tmp_path)
-    supervisor._run = run = SimpleNamespace(log=None, served=False, checked=False, links=Links(1))
+    supervisor._run = run = SimpleNamespace(
+        log=None, served=False, checked=False, was_checked=False, links=Links(1)
+    )
     assert _state(supervisor._report(), None) == "no log; starting"
     run.served = True
     assert _state(supervisor._report(), None) == "no log; starting"
@@ -44,5 +46,7 @@ async def test_a_member_that_is_stopped_for_its_data_has_no_proof_to_resume_on(
     supervisor, log = supervisor_in(tmp_path), SimpleNamespace(member_id=1, index=9)
     monkeypatch.setattr(MemberFolder, "read_log", lambda _: log)
     ending = {"checked": False, "proven": True, "wrong": wrong, "stopped": stopped}
-    await supervisor._keep_proof(SimpleNamespace(log=log, digest="whole", **ending))
+    await supervisor._keep_proof(
+        SimpleNamespace(log=log, digest="whole", overruled=False, **ending)
+    )
     assert bool(supervisor._proof) == kept

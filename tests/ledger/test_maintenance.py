@@ -1,5 +1,7 @@
 """Upkeep, against members that count their free pages as late as etcd's may."""
 
+import shutil
+
 import pytest
 
 from stoker.config import LedgerConfig
@@ -72,6 +74,7 @@ async def test_a_follower_with_a_higher_limit_does_not_keep_the_ledger_full(tmp_
     alarms, file = {7}, tmp_path / "follower/member/snap/db"
     file.parent.mkdir(parents=True)
     file.write_bytes(bytes(2 * QUOTA))
+    (tmp_path / "leader").mkdir()
     leader, follower = Member(True, 10, 10, alarms), Member(False, 10, 10, alarms)
     leader.size = follower.size = 2 * QUOTA
     leader.cluster = follower.cluster = [leader, follower]
@@ -134,3 +137,15 @@ def test_an_etcd_that_would_compact_without_a_pause_gets_larger_and_rarer_batche
     flags = _renamed_tuning(Version.parse(version), 250)
     assert f"--experimental-compaction-batch-limit={batch}" in flags
     assert ("--experimental-compaction-sleep-interval=40ms" in flags) == rests
+
+
+async def test_a_member_does_not_defragment_without_room_for_the_second_file(tmp_path, monkeypatch):
+    member = Member(True, 1000, 1000, {7})
+    member.size, member.cluster = 2 * QUOTA, [member]
+    nearly_full = shutil.disk_usage(tmp_path)._replace(free=900)
+    with monkeypatch.context() as patch:
+        patch.setattr(shutil, "disk_usage", lambda _: nearly_full)
+        await maintenance_of(member, tmp_path).step(await member.status())
+    assert member.size == 2 * QUOTA
+    await maintenance_of(member, tmp_path).step(await member.status())
+    assert member.size == 1000

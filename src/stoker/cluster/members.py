@@ -64,8 +64,9 @@ def _blob_state(blobs: MemberState | None) -> str:
 
 async def replace(config: ClusterConfig, name: str) -> str:
     async with aclosing(RaftMembership(*find_member(config, name), config.tls)) as membership:
-        if await with_retries(membership.replaces_one):
-            await membership.ledger.blobs.await_copies()
+        for peer in await with_retries(membership.replaced_peers):
+            runs = await reports.etcd_listens(peer, config.tls)
+            await membership.ledger.blobs.await_copies(leaving=name if runs else "")
         evicted = await with_retries(membership.evict_strangers)
     done = f"Removed the member at {evicted[0]}." if evicted else "There is no member to remove."
     return f"{done} Once {name} is started, it catches up and then votes."

@@ -67,7 +67,7 @@ class EtcdLedger:
         self._unchecked = unchecked
         self._history = RollbackDetector()
         self._quota_bytes = config.quota_bytes
-        self._vetting = MemberVerifier(config)
+        self._vetting = MemberVerifier(config, counts_members=not unchecked)
         self.channels = [
             Channel(
                 member.client,
@@ -306,9 +306,9 @@ class EtcdLedger:
 
     async def _learn_floor(self) -> None:
         """A new client has seen nothing by which to notice a member that has skipped writes. So it
-        starts from a revision that two members have reached."""
+        starts from a revision that two members have reached, or from the higher of only two."""
         said = sorted(it.header.revision for it in await self.statuses(_SURVEY_GAP_S) if it)
-        self.revision = max([self.revision, *said[-2:-1]])
+        self.revision = max([self.revision, *(said[:-1] if len(said) > 2 else said)])
 
     async def _refuse_if_rewound(self) -> None:
         await self._await_inquiry()

@@ -10,6 +10,8 @@ from stoker.config import LedgerConfig
 from stoker.ledger.wire import etcd_pb2 as pb
 
 IDENTITY_KEY = b"cluster/identity"
+VACATED = "127.0.0.1:0"
+"""The address of a seat that its member has given up. Nothing can listen there."""
 
 
 def same_ledger(theirs: Collection[str], ours: Iterable[str]) -> bool:
@@ -20,7 +22,9 @@ def same_ledger(theirs: Collection[str], ours: Iterable[str]) -> bool:
 
 
 class MemberVerifier:
-    def __init__(self, config: LedgerConfig) -> None:
+    def __init__(self, config: LedgerConfig, counts_members: bool = True) -> None:
+        """A supervisor has its own check of the number of members."""
+        self._counts_members = counts_members
         self._peers = [member.peer for member in config.members]
         self._peer_by_client = {(each.name, each.client): each.peer for each in config.members}
         self._superseded: set[str] = set()
@@ -36,10 +40,12 @@ class MemberVerifier:
     def objection(self, address: str, members: Iterable[pb.Member], identity: bytes | None) -> str:
         """Why the member that says this of itself must not be used. Empty if it may be."""
         peers = sorted(self._peer_of(member) for member in members if not member.is_learner)
-        objection = ""
+        objection, count = "", sum(peer != VACATED for peer in peers)
         self._superseded.discard(address)
         if not same_ledger(peers, self._peers):
             objection = f"it belongs to another cluster, whose members are at {', '.join(peers)}"
+        elif self._counts_members and count > len(self._peers):
+            objection = f"the ledger has {count} members, and this file has {len(self._peers)}"
         elif self.identity is not None and identity is None:
             objection = "it holds none of this cluster's data"
         elif self.identity not in (None, identity):

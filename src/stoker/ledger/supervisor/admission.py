@@ -86,6 +86,8 @@ class SupervisorReport(Struct, frozen=True):
     """Its connections to a majority have held of late."""
     stop: str = ""
     """Names a member's stop. It changes whenever the member may have left a new token."""
+    was_checked: bool = False
+    """Its data has been found equal to a majority's since its etcd started, if not lately."""
 
     @property
     def used(self) -> bool:

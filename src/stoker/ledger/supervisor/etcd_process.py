@@ -10,6 +10,7 @@ from functools import partial
 from typing import NamedTuple
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
+from stoker.errors import Unavailable
 from stoker.ledger.binary import Version
 from stoker.ledger.clocks import clock_put
 from stoker.ledger.etcd import EtcdLedger
@@ -41,6 +42,7 @@ _CHECK_EVERY_S = 600.0
 _OPENING_S = 4.0
 _CHECK_GAP_S = 2.0
 _ALERT_GAP_S = 30.0
+_LATELY_S = 30.0
 _SLOWEST_LOAD_BYTES_PER_S = 20e6
 
 
@@ -83,6 +85,11 @@ class EtcdProcess:
         self.links = Links(len(self._ledger.members))
         self.checked = False
         """Its data is known to be right, so clients may use it."""
+        self.was_checked = False
+        self.overruled = False
+        """It was started alone, and a majority has said that it was still committing."""
+        self._objectors: set[str] = set()
+        self._advanced_at = -math.inf
         self.proven = False
         """It began on a log that was known to have forgotten nothing."""
         self.wrong = False
@@ -104,6 +111,19 @@ class EtcdProcess:
     @property
     def _leading(self) -> bool:
         return bool((it := self._status) and it.leader == it.header.member_id)
+
+    @property
+    def committing(self) -> bool:
+        """Whether its log has grown of late, as it does every second while a majority runs."""
+        return asyncio.get_running_loop().time() - self._advanced_at < _LATELY_S
+
+    def hear_objection(self, name: str) -> None:
+        """See `rivals`."""
+        self._objectors.add(name)
+        members = self._ledger.members
+        if sum(each.name in self._objectors for each in members) > len(members) // 2:
+            self.overruled = True
+            self._end("it was started alone, and a majority has gone on without it")
 
     def check_soon(self) -> None:
         self._check_wanted.set()
@@ -188,6 +208,8 @@ class EtcdProcess:
             if (status := await membership.own.status()) is None:
                 await asyncio.sleep(POLL_S)
                 continue
+            if not self._status or status.raft_index > self._status.raft_index:
+                self._advanced_at = asyncio.get_running_loop().time()
             self._status, self._silent_s, self._listening = status, 0.0, True
             header, term, index = status.header, status.raft_term, status.raft_applied_index
             labelled = await self._label(version, status)
@@ -210,7 +232,7 @@ class EtcdProcess:
                     self._folder.drop_override()
                 await maintenance.step(status)
                 await membership.record(index, clock_put(self._member.name, time.time()))
-            except LedgerUnavailable as error:
+            except Unavailable as error:
                 log.debug("maintenance failed", extra={"cause": str(error)})
             if await maintenance.needs_restart(self._ledger.members.index(self._member)):
                 return self._end("the ledger is full, and needs a restart with room to delete")
@@ -338,17 +360,32 @@ class EtcdProcess:
             if differ and not self.checked:
                 await reports.ask_to_check(self._ledger, self._tls)
             self.wrong = verdict is DataVerdict.WRONG
-            # In a dispute, a member that has been right since its start stays in use.
-            self.checked = verdict is DataVerdict.SOUND or (self.checked and not self.wrong)
+            if verdict is not DataVerdict.DISPUTED:
+                self.checked = not self.wrong
+            elif self.checked:
+                self.checked = await self._disputed_only_by_newcomers()
+            self.was_checked |= self.checked
             if self.checked:
                 return
         why = "its data differs from the other members'"
         log.error("%s, so it serves no client", why)
         others = [each.name for each in self._ledger.members if each != self._member]
-        await self._leadership.hand_over(others, why)
+        if self.wrong or not self.was_checked:  # Equals would pass the lead back and forth.
+            await self._leadership.hand_over(others, why)
         if self.wrong and self.log:  # Its log is whole, so it votes for as long as it is needed.
             await self._membership.check_spare(self.log.member_id)
             self._end(why)
+
+    async def _disputed_only_by_newcomers(self) -> bool:
+        """A member that has been right since its start outweighs one that has never passed a check.
+        If a majority has passed one, some of them now differ, and any may be the damaged one."""
+        gathered = await reports.gather(self._ledger, self._tls)
+        passed = [each.was_checked for each in gathered.values() if each and each.running]
+        if sum(passed) > len(gathered) // 2:
+            return False
+        if all(passed):
+            raise LedgerUnavailable("the supervisor of the member that differs does not answer")
+        return True
 
     async def _watch(self) -> None:
         """Time is counted in steps, so that a pause of this process is not held against etcd."""
@@ -372,11 +409,7 @@ class EtcdProcess:
         return self._end("its log has been replaced")
 
     async def _listens(self, timeout_s: float) -> bool:
-        """Whether etcd answers its peers, which it does even while it has no majority."""
-        with contextlib.suppress(*reports.NO_ANSWER):
-            await reports.fetch(self._member.peer, "/version", self._tls, timeout_s)
-            return True
-        return False
+        return await reports.etcd_listens(self._member.peer, self._tls, timeout_s)
 
     async def _in_the_way(self) -> bool:
         """Whether a waiting member could start in this one's place."""

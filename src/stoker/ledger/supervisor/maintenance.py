@@ -88,7 +88,8 @@ class Maintenance:
         stuck = (full or self._stuck_steps) and status.db_size_in_use >= self._roomy_bytes
         self._stuck_steps = self._stuck_steps + 1 if stuck else 0
         # Freed pages are reused, so this is worth its pause only when writes have stopped anyway.
-        if full and status.db_size_in_use < self._roomy_bytes <= status.db_size:
+        sparse = full and status.db_size_in_use < self._roomy_bytes <= status.db_size
+        if sparse and self._has_room_to_defragment():
             # Before 3.5.23, it would put the old file in the place of a copy that came meanwhile.
             # A member that is up to date is not sent one.
             await self._own.commit_nothing()
@@ -103,6 +104,13 @@ class Maintenance:
             await self._pad()
         if leading and await self._own.look_up(QUOTA_KEY, 0) != self._quota_bytes:
             await self._ledger.txn([], [Put(QUOTA_KEY, stored.encode(self._quota_bytes))])
+
+    def _has_room_to_defragment(self) -> bool:
+        """It writes a second file, and some releases of etcd panic if that fails."""
+        needed = self._used_bytes * 5 // 4
+        if not (fits := shutil.disk_usage(self._data).free > needed):
+            log.error("the ledger is full, and shrinking its file needs %d bytes free", needed)
+        return fits
 
     async def needs_restart(self, position: int) -> bool:
         """Whether live data has filled this member's file, so that nothing can even be deleted

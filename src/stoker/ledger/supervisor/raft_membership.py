@@ -3,6 +3,9 @@
 A ledger of five needs three votes whether it has five voters or four, and only two if it has three.
 So a voter is removed only from a full count. Counting and then removing would be a race, so the
 seat is first moved to `VACATED`. etcd lets only one seat have an address, and no other is removed.
+
+A request to remove a learner may arrive late, and etcd would then remove the voter that it has
+become. So those who would promote and remove a learner first race to commit its *fate*.
 """
 
 import asyncio
@@ -18,21 +21,21 @@ from stoker.ledger.binary import Version
 from stoker.ledger.channel import Channel, EtcdError
 from stoker.ledger.checksums import decode
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
+from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range, Write
 from stoker.ledger.snapshot import OWN_PREFIX
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import RESCUE, Barrier, Seat
 from stoker.ledger.supervisor.member import url
+from stoker.ledger.vetting import VACATED
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.protocol import stored
 
-VACATED = "127.0.0.1:0"
-"""Nothing can listen there."""
 _TIMEOUT_S = 5.0
 _ABSENCE_S = 5.0
 """How long a learner's etcd may be stopped before another member takes its turn."""
 _NO_MAJORITY = "no majority of the ledger answers"
 _FOUNDING_KEY = OWN_PREFIX + b"founding"
+_PROMOTED, _EVICTED = "promoted", "evicted"
 
 
 class RaftMembership:
@@ -171,11 +174,16 @@ class RaftMembership:
                     f"the cluster has a member at {each.peer_urls[0]}, and this configuration does "
                     "not. Update the file, or if it is right, run `stoker ledger replace`"
                 )
+            if heir := await channel.look_up(_heir_key(self._peer_url), "", _TIMEOUT_S):
+                raise LedgerUnavailable(
+                    f"the member at {heir} has replaced it. Stop it, or to take this address into "
+                    "use again, run `stoker ledger replace`"
+                )
             mine = _at(self._peer_url, listing)
             if learner := next((each for each in listing.members if each.is_learner), None):
                 if learner is not mine:  # etcd admits one learner at a time.
                     await self._check_absent(learner)
-                await self._change(channel, "Remove", pb.MemberRequest(id=learner.id))
+                await self._evict(channel, learner.id)
             elif await self._remove_vacated(channel, listing):
                 continue
             elif mine:
@@ -185,9 +193,10 @@ class RaftMembership:
                 await self._change(channel, "Add", request)
                 return await self.peers()
 
-    async def replaces_one(self) -> bool:
-        """Whether `evict_strangers` would remove a member. Raises if it would refuse."""
-        return bool(await self._replaced((await self._members())[1]))
+    async def replaced_peers(self) -> list[str]:
+        """The peer addresses that `evict_strangers` would remove. Raises if it would refuse."""
+        replaced = await self._replaced((await self._members())[1])
+        return [each.peer_urls[0].partition("://")[2] for each in replaced]
 
     async def _replaced(self, listing: pb.MemberListResponse) -> list[pb.Member]:
         strangers = self._strangers(listing)
@@ -204,9 +213,13 @@ class RaftMembership:
     async def evict_strangers(self) -> list[str]:
         """Remove the member that this one replaces, and return its URL if there was one."""
         channel, listing = await self._members()
-        for each in (strangers := await self._replaced(listing)):
+        strangers = await self._replaced(listing)
+        await self._write_unless_full([], Range.key(_heir_key(self._peer_url)))
+        for each in strangers:
+            heir = Put(_heir_key(each.peer_urls[0]), stored.encode(self._peer_url))
+            await self._write_unless_full([], heir)
             if each.is_learner:
-                await self._change(channel, "Remove", pb.MemberRequest(id=each.id))
+                await self._evict(channel, each.id)
                 continue
             await self._remove_vacated(channel, listing)
             await self._move(channel, each, self._vacated_url)
@@ -215,10 +228,38 @@ class RaftMembership:
         return [each.peer_urls[0] for each in strangers]
 
     async def promote(self, member_id: int) -> None:
-        """The leader refuses until the learner has caught up."""
+        """Raises until the learner has caught up, with the blobs and with the log."""
+        blobs = await self.ledger.blobs.hurry(self._name)
         channel, listing = await self._members()
+        if not blobs.caught_up_with(name for at, name in self._names.items() if _at(at, listing)):
+            raise LedgerUnavailable("it has yet to copy the blobs")
+        if await self._propose_fate(member_id, _PROMOTED) == _EVICTED:
+            await self._evict(channel, member_id)  # Its etcd then exits, and it joins anew.
+            raise LedgerUnavailable("another member has taken its turn")
         await self._remove_vacated(channel, listing)
         await self._change(channel, "Promote", pb.MemberRequest(id=member_id))
+
+    async def _propose_fate(self, learner_id: int, fate: str) -> str:
+        """Returns the fate that was proposed first. It is empty if a full ledger took none."""
+        key = _fate_key(learner_id)
+        await self._write_unless_full([Guard(key, None)], Put(key, stored.encode(fate)))
+        channel, _ = await self._members()
+        return await channel.look_up(key, "", _TIMEOUT_S)
+
+    async def _evict(self, channel: Channel, learner_id: int) -> None:
+        """Only the member itself, or its heir, may call this for one that was to be promoted."""
+        await self._write_unless_full([], Put(_fate_key(learner_id), stored.encode(_EVICTED)))
+        if learner_id in _voters((await self._members())[1]):
+            raise LedgerUnavailable("the learner has just been promoted")
+        await self._change(channel, "Remove", pb.MemberRequest(id=learner_id))
+
+    async def _write_unless_full(self, guards: list[Guard], write: Write) -> None:
+        """A full ledger gets room only once all its members vote, so it cannot hold them up."""
+        try:
+            await self.ledger.txn(guards, [write])
+        except LedgerUnavailable as error:
+            if not error.full:
+                raise
 
     async def claim_address(self) -> int:
         """Returns the number of voters. A disk that is forced to start alone keeps the peer address
@@ -258,8 +299,8 @@ class RaftMembership:
         self._absent_since = {learner.id: since}
         if now - since < _ABSENCE_S:
             raise LedgerUnavailable(f"{name} copies the ledger first")
-        if learner.id in _voters((await self._members())[1]):
-            raise LedgerUnavailable(f"{name} has just been promoted")
+        if await self._propose_fate(learner.id, _EVICTED) != _EVICTED:
+            raise LedgerUnavailable(f"{name} may be about to vote. Start it, or replace it")
 
     def _strangers(self, listing: pb.MemberListResponse) -> list[pb.Member]:
         known = {*self._names, self._vacated_url}
@@ -294,6 +335,15 @@ async def _current_members(channel: Channel) -> pb.MemberListResponse:
 
 async def _listed_members(channel: Channel) -> pb.MemberListResponse:
     return await channel.call("Cluster/MemberList", pb.Empty(), pb.MemberListResponse, 2.0)
+
+
+def _fate_key(learner_id: int) -> bytes:
+    return OWN_PREFIX + b"fate/%x" % learner_id
+
+
+def _heir_key(peer_url: str) -> bytes:
+    """Holds the URL of the member that replaced the one at this URL."""
+    return OWN_PREFIX + b"heir/" + peer_url.encode()
 
 
 def _at(peer_url: str, listing: pb.MemberListResponse) -> pb.Member | None:

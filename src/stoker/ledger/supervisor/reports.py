@@ -27,6 +27,7 @@ NO_ANSWER = (aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
 _PATH = "/v1/report"
 _CHECK_PATH = "/v1/check"
 _TOKENS_PATH = "/v1/tokens/"
+_OBJECTIONS_PATH = "/v1/objections/"
 _KEPT = b"kept"
 
 
@@ -38,6 +39,7 @@ async def serving(
     check_soon: Callable[[], None],
     tokens: Callable[[], dict[str, bytes] | None],
     serve_blobs: Callable[[socket.socket], None] = lambda accepted: None,
+    on_objection: Callable[[str], None] = lambda name: None,
 ) -> AsyncIterator[None]:
     """`tokens` gives the place for other members' tokens, or None while it can be no witness."""
 
@@ -58,12 +60,17 @@ async def serving(
         check_soon()
         return web.Response()
 
+    async def hear_objection(request: web.Request) -> web.Response:
+        on_objection(request.match_info["name"])
+        return web.Response()
+
     async def answer(_: web.Request) -> web.Response:
         return web.json_response(body=msgspec.json.encode(report()))
 
     app = web.Application()
     app.router.add_get(_PATH, answer)
     app.router.add_put(_CHECK_PATH, check)  # A web page cannot send a PUT unasked.
+    app.router.add_put(_OBJECTIONS_PATH + "{name}", hear_objection)
     app.router.add_put(_TOKENS_PATH + "{name}", keep)
     app.router.add_delete(_TOKENS_PATH + "{name:.*}", hand_back)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
@@ -115,6 +122,20 @@ async def ask_to_check(ledger: LedgerConfig, tls: TlsConfig | None) -> None:
     """Have every supervisor that answers compare its member's data with the others'."""
     asked = (fetch(each.supervisor, _CHECK_PATH, tls, method="PUT") for each in ledger.members)
     await asyncio.gather(*asked, return_exceptions=True)
+
+
+async def object_to_rescue(rescuer: LedgerMember, tls: TlsConfig | None, name: str) -> None:
+    """Tell a member that was started alone that the ledger was still committing at `name`."""
+    with contextlib.suppress(*NO_ANSWER):
+        await fetch(rescuer.supervisor, _OBJECTIONS_PATH + quote(name, safe=""), tls, method="PUT")
+
+
+async def etcd_listens(peer: str, tls: TlsConfig | None, timeout_s: float = 2.0) -> bool:
+    """Whether an etcd answers its peers, which it does even while it has no majority."""
+    with contextlib.suppress(*NO_ANSWER):
+        await fetch(peer, "/version", tls, timeout_s)
+        return True
+    return False
 
 
 async def leave_token(witness: LedgerMember, tls: TlsConfig | None, name: str, token: str) -> bool:

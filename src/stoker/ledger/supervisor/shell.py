@@ -33,6 +33,7 @@ from stoker.ledger.supervisor.etcd_process import MAINTENANCE_S, POLL_S, EtcdPro
 from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.member import check_ports, coarsen_timers, etcd_command, url
 from stoker.ledger.supervisor.raft_membership import RaftMembership
+from stoker.ledger.supervisor.rivals import Rivals
 from stoker.ledger.supervisor.wal import commit_whole_log
 from stoker.ledger.supervisor.witnesses import Witnesses
 from stoker.net.tls import server_context
@@ -48,6 +49,8 @@ _START_TIMEOUT_S = 10.0
 _START_TIMEOUT_MAX_S = 160.0
 _EXIT_WAIT_S = 3.0
 _TRANSIT_S = 4.0
+_OBJECTING_S = 20.0
+"""How long a member holds on to its proof while it waits for a rescuer to stop."""
 
 
 class Supervisor:
@@ -66,6 +69,7 @@ class Supervisor:
         self._tls = tls
         self._setting = MemberSetting(ledger, member, self._folder, tls)
         self._witnesses = Witnesses(self._setting)
+        self._rivals = Rivals(self._setting)
         self._peer_url = url(member.peer, tls)
         self._fingerprint: object = None
         """Of the disk as it was when the next two were read."""
@@ -91,7 +95,7 @@ class Supervisor:
         coarsen_timers()
         self._folder.prepare()
         answers = self._report, self._check_soon, self._tokens, self._serve_blobs
-        async with reports.serving(self._member, self._tls, *answers):
+        async with reports.serving(self._member, self._tls, *answers, self._hear_objection):
             running = asyncio.create_task(self._keep_running())
             try:
                 await asyncio.shield(running)
@@ -153,6 +157,10 @@ class Supervisor:
         if self._run:
             self._run.check_soon()
 
+    def _hear_objection(self, name: str) -> None:
+        if self._run:
+            self._run.hear_objection(name)
+
     def _serve_blobs(self, accepted: socket.socket) -> None:
         if self._run:
             self._run.blob_server.hand_over(accepted)
@@ -167,9 +175,10 @@ class Supervisor:
             learner = self._folder.is_learner(run.log)
             starting = not (run.served if learner else run.checked)
             unchecked, steady = not run.checked, run.links.steady
-            return SupervisorReport(
+            report = SupervisorReport(
                 run.log, True, learner, "", starting, peers, False, unchecked, steady
             )
+            return replace(report, was_checked=run.was_checked)
         if self._vouching or self._fingerprint != self._folder.fingerprint():
             return None
         return self._as_stopped(peers)
@@ -230,6 +239,12 @@ class Supervisor:
             return NotYet(hindrance)
         if barrier is None:
             return await self._decide_without_majority(membership)
+        if self._rivals.outlived(self._log, barrier.founding):
+            await self._rivals.oppose(self._log, await self._gather())
+            return NotYet(
+                "another member was started alone while this one was still committing. To give up "
+                "what it holds and copy that member, move its data folder away"
+            )
         counted = self._folder.read_stamp().members
         if wait := self._miscounted({} if counted else await self._gather()):
             return wait
@@ -250,8 +265,14 @@ class Supervisor:
     async def _may_carry_on(self) -> bool:
         """Whether the majority needs it, and its log is as its etcd left it. It has not reported
         the stop, so to the others this is no more than a pause."""
-        gathered = await self._gather()
-        if majority_runs(gathered) or rescuers(self._log, gathered) or self._folder.override():
+        clock = asyncio.get_running_loop().time
+        deadline = clock() + _OBJECTING_S
+        while await self._rivals.oppose(self._log, gathered := await self._gather()):
+            if clock() > deadline:
+                return False
+            await asyncio.sleep(POLL_S)
+        superseded = rescuers(self._log, gathered) and not self._rivals.was_committing
+        if majority_runs(gathered) or superseded or self._folder.override():
             return False
         whole = self._proof == await asyncio.to_thread(self._folder.digest_log)
         return whole and not self._as_stopped().unfit
@@ -381,9 +402,9 @@ class Supervisor:
         self._waiting = f"its etcd exited with code {code}"
         log.error("etcd exited", extra={"code": code})
         now = asyncio.get_running_loop().time()
-        self._wrong = run.wrong
+        self._wrong, self._rivals.was_committing = run.wrong, run.committing
         # A start that is only slow must not cost the disk.
-        failed = code >= 0 and not (run.checked or run.stopped or self._hindrance)
+        failed = code >= 0 and not (run.was_checked or run.stopped or self._hindrance)
         self._distrusted_until = now + _DISTRUST_S if failed else 0.0
         self._giving_way_until = now + _START_TIMEOUT_S if run.hung else 0.0
         self._start_timeout_s = (
@@ -394,6 +415,8 @@ class Supervisor:
     async def _keep_proof(self, run: EtcdProcess) -> None:
         """A log forgets nothing if it has caught up since the start, or was `proven` at it."""
         if run.wrong and run.stopped:  # The majority can spare it, so it must copy the ledger.
+            return
+        if run.overruled:  # With a proof it would carry on.
             return
         if (run.checked or run.proven) and run.digest and run.log:
             with contextlib.suppress(OSError):
