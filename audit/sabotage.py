@@ -24,8 +24,8 @@ EDITS = {
     "chunks-first": [
         (
             "host/shards/compaction.py",
-            "await self._blobs.put(unsent, can_wait)",
-            "asyncio.create_task(self._blobs.put(unsent, can_wait))",
+            "await self._blobs.put_chunks(unsent, can_wait)",
+            "asyncio.create_task(self._blobs.put_chunks(unsent, can_wait))",
         )
     ],
     "blobs-under-way": [("host/storage/blobs.py", " - self._under_way", "")],
