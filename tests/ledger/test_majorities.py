@@ -131,7 +131,8 @@ async def test_a_majority_that_still_commits_outlasts_a_start_alone(trio, until)
         trio.signal(name, signal.SIGSTOP)
     members.force_start(trio.config, C, alone=True)
     trio.start(C)
-    await trio.member_id(C)
+    await trio.renew_client()  # The old one may have seen a term that C lacks, and would refuse C.
+    await trio.copy_of(C)
     for name in (A, B):
         trio.signal(name, signal.SIGCONT)
     await until(partial(trio.waits, C, "another cluster"))
