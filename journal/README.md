@@ -188,6 +188,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Changing a prompt under live sessions](named-prompts.md)
 - [Finding the sessions that a deploy has broken](checking-deploys.md)
 - [Carrying on sessions that an earlier release began](adopting-old-sessions.md)
+- [Judging a replay under new code](judging-replays-under-new-code.md)
 - [Seeing why a session is slow, at no cost to the others](observability.md)
 - [Accounts that last, and that blame the right call](true-causes.md)
 

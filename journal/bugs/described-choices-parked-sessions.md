@@ -6,7 +6,7 @@
 
 **Cause.** Pydantic then writes the schema in place of msgspec, and adds a `type` to the choices. The fingerprint covered that.
 
-**Fix.** Under rules 5, the type of a list of choices is left out. Leaving out every type would hide real changes.
+**Fix.** Under rules 5, a list of choices that has no type is given that of its values. Leaving the type out was tried first, but then adding choices to a text changed the fingerprint.
 
 **Cost.** Earlier sessions keep the old fingerprint until they restart.
 

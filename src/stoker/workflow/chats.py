@@ -94,10 +94,10 @@ class Model:
     def _request(self) -> tuple[bytes, bytes]:
         """Its options as JSON, and what a journal holds a digest of. Sessions of any rules may
         share one model."""
-        key = checked, is_earlier = is_checked(), current_rules() < EXACT_RULES
+        key = checked, is_exact = is_checked(), current_rules() >= EXACT_RULES
         if key not in self._encoded:
             data = marked = to_json(self._options, "a model's options")
-            if checked and (outlined := outline_options(self._options, is_earlier)) is not None:
+            if checked and (outlined := outline_options(self._options, is_exact)) is not None:
                 marked = to_json(outlined, "a model's options")
             self._encoded[key] = data, marked
         return self._encoded[key]

@@ -7,12 +7,13 @@ from typing import Any
 import msgspec
 
 _WITH_SCHEMAS = ("tools", "response_format")
+_TYPES = {str: "string", int: "integer", float: "number", bool: "boolean", type(None): "null"}
 
 
 def outline_options(options: dict[str, Any], types_choices: bool) -> dict[str, Any] | None:
     """A model's options with each schema outlined. None if they have none.
 
-    Libraries differ on whether a list of choices has a `type`. With `types_choices` it counts."""
+    Libraries differ on whether a list of choices has a `type`. `types_choices` gives it one."""
     found = {k: options[k] for k in _WITH_SCHEMAS if isinstance(options.get(k), dict | list)}
     outlines = {k: sorted(set(_words(v, types_choices))) for k, v in found.items()}
     return options | outlines if found else None
@@ -26,8 +27,11 @@ def _words(schema: Any, types_choices: bool) -> Iterator[str]:
     elif isinstance(schema, dict):
         for key, each in schema.items():
             if key in ("name", "type") and isinstance(each, str):
-                if key == "name" or types_choices or not schema.keys() & {"enum", "const"}:
-                    yield f"{key} {each}"
+                yield f"{key} {each}"
+            elif key in ("enum", "const") and types_choices and "type" not in schema:
+                choices = each if key == "enum" and isinstance(each, list | tuple) else [each]
+                kinds = {_TYPES.get(type(choice)) for choice in choices}
+                yield from (f"type {kind}" for kind in kinds if kind and len(kinds) == 1)
             elif key == "properties" and isinstance(each, dict):
                 yield from (f"property {name}" for name in each)
                 yield from _words(list(each.values()), types_choices)

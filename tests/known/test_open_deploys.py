@@ -1,0 +1,95 @@
+"""Open bugs of deploys and upgrades."""
+
+import asyncio
+import subprocess
+import sys
+from contextlib import suppress
+
+import stoker
+from stoker.integrations.chats import _named
+from stoker.workflow.calls import Parked
+from tests.host.rig import reach_state, simulated
+from tests.host.test_changed_code import release, waiting_session
+from tests.host.test_shipping import deploy
+from tests.known.test_open_agents import open_bug
+from tests.workflow.driver import Driver, echo, model, other
+from tests.workflow.processes import nodes, source, write
+
+
+@open_bug("only a session's row says that it had no call in flight")
+@simulated()
+async def test_a_failure_behind_a_clean_up_parks_a_session_that_has_just_had_a_turn(c):
+    session = await waiting_session(c)
+    await deploy(c, release("behind a clean-up"))
+    await asyncio.sleep(20)
+    assert (await session.status()).state == "parked"
+
+
+@open_bug("a halt names only its host's code")
+@simulated()
+async def test_a_rollback_of_sandboxes_alone_lifts_their_refusal(c):
+    session = await waiting_session(c)
+    sound = c.app.routines["work"]
+    c.app.routines["work"] = release("refusal").routines["work"]
+    await session.send(1)
+    await reach_state(session, "parked")
+    c.app.routines["work"] = sound
+    await deploy(c, c.app, only=[name for name in c.running if name not in c.hosts])
+    await asyncio.sleep(60)
+    assert (await session.status()).state != "parked"
+
+
+@open_bug("Python asks nothing of a value that is compared with `is`")
+def test_a_lost_member_is_not_taken_for_another(tmp_path):
+    answers, state = [], None
+    with nodes(1) as [node]:
+        for name in "PAID", "SETTLED":
+            use = f"return vars(self).setdefault('it', State.{name}) is State.{name}"
+            write(
+                tmp_path, main=source(f"import enum\nclass State(enum.Enum): {name} = 1", "", use)
+            )
+            answers, state = node.run(tmp_path, "a", state)
+    assert answers != [False]
+
+
+@open_bug("a host checks no data file when it imports the app again")
+def test_a_hosts_second_import_reads_no_newer_data(tmp_path):
+    app = "import stoker\napp = stoker.App(open('name').read())"
+    (tmp_path / "shop.py").write_text(app)
+    load = (
+        "import os; from stoker.workflow.sources import Sources\n"
+        "print(Sources(os.open('copies', os.O_RDWR | os.O_CREAT)).load('shop.py').name)"
+    )
+    for name in "old", "new":
+        (tmp_path / "name").write_text(name)
+        line = [sys.executable, "-c", load]
+        done = subprocess.run(line, cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert "new" not in done.stdout
+
+
+@open_bug("only the calls of the cancelled agent's own tasks are watched")
+def test_a_timer_of_a_session_from_0_4_starts_no_call_after_a_cancel():
+    async def main():
+        asyncio.get_running_loop().call_later(5, other)
+        try:
+            await echo()
+        finally:
+            await echo()
+
+    (driver := Driver(main, rules=3)).stop()
+    with suppress(Parked):
+        driver.answer(next(index for index, call in driver.out.items() if call.kind == "sleep"))
+    assert "other" not in [call.name for call in driver.out.values()]
+
+
+@open_bug("a framework's message is matched to a prompt by today's words")
+def test_a_prompt_in_a_frameworks_stored_history_can_be_reworded():
+    async def main():
+        (chat := model.chat()).add(_named(stoker.Message(role="system", content="Be brief.")))
+        await chat.ask("Hello")
+
+    def fingerprint(words):
+        prompts = {"system": stoker.App("a").prompt("system", words)}
+        return Driver(main, prompts=prompts).out[0].fingerprint
+
+    assert fingerprint("Be brief.") == fingerprint("Always be brief.")
