@@ -8,6 +8,7 @@ from contextlib import suppress
 import stoker
 from stoker.integrations.chats import _named
 from stoker.workflow.calls import Parked
+from stoker.workflow.objects.graph import stored
 from tests.host.rig import reach_state, simulated
 from tests.host.test_changed_code import release, waiting_session
 from tests.host.test_shipping import deploy
@@ -93,3 +94,13 @@ def test_a_prompt_in_a_frameworks_stored_history_can_be_reworded():
         return Driver(main, prompts=prompts).out[0].fingerprint
 
     assert fingerprint("Be brief.") == fingerprint("Always be brief.")
+
+
+@open_bug("format 3 does not tell a deleted field of the object from one that a deploy has added")
+def test_a_field_that_was_deleted_under_0_4_stays_deleted(tmp_path):
+    body = "coupons: list = dataclasses.field(default_factory=list)"
+    write(tmp_path, main=source("@dataclasses.dataclass", body, "return hasattr(self, 'coupons')"))
+    graph = stored.Graph({stored.SELF: [0]}, [stored.GraphNode("object")], home="main")
+    state = stored.encode(stored.Snapshot(graph, stored.Construction()))
+    with nodes(1) as [node]:
+        assert node.run(tmp_path, "a", state, rules=3)[0] != [True]
