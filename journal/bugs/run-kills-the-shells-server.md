@@ -8,6 +8,6 @@
 
 **Fix.** The shell carries each command's number in `RLIMIT_LOCKS`, which Linux ignores and children inherit. A variable would not survive `env -i`, nor a process group `setsid`, and one shell cannot have a subreaper for each command.
 
-**Cost.** `ulimit -x` shows an odd number.
+**Cost.** `ulimit -x` shows an odd number, and a shell that sets it has its later programs taken for the next command's.
 
 **Test.** `test_a_command_spares_a_server_that_an_older_program_starts` in `tests/workspace/test_like_bash.py`.

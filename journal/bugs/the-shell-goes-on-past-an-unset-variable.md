@@ -8,6 +8,8 @@
 
 **Fix.** Several lines run inside braces, which bash gives up as a whole. Braces alone would let a stray `}` run the lines after it, and would break `shopt -s extglob` followed by a pattern. So `bash -n` reads the command first, and one that it complains of runs line by line as before.
 
-**Cost.** One more start of bash for a command of several lines. A command that needs `extglob` can still go on past such an error.
+A tester of this fix found that braces also kept an alias from reaching the next line, so `alias rm='echo would remove'` was followed by a real `rm`. A command that names `alias` now runs line by line too. The same tester found that `IFS=0` hung the shell, through an exit code that was not quoted.
+
+**Cost.** One more start of bash for a command of several lines. A command that has `alias` or needs `extglob` can still go on past such an error. Other errors of expansion, such as `$((1/0))`, now end the command where bash goes on to the next line. I kept that, since the command then fails with bash's message, where the old bug deleted files. Only a shell that is not interactive would be exact, and that needs another way to stop a command.
 
 **Test.** `test_no_line_runs_after_a_variable_is_found_missing` in `tests/workspace/test_like_bash.py`.

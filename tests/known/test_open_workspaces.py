@@ -86,3 +86,10 @@ async def test_a_session_leaves_a_sandbox_whose_disk_is_bad(c, monkeypatch, code
     await session.send("a")
     await asyncio.sleep(120)
     assert len(set(tried)) == 2
+
+
+@known("an interactive bash treats all errors of expansion alike")
+@pytest.mark.parametrize("lines", ["echo $((1/0))\ntrue", "alias a=b\n: ${UNSET?}\ntrue"])
+async def test_the_shell_stops_after_just_the_errors_that_stop_bash(workspace, lines):
+    box = workspace()
+    assert bool((await box.shell(lines)).exit_code) == bool((await box.run(lines)).exit_code)

@@ -224,3 +224,17 @@ async def test_a_command_sees_the_last_ones_exit_code(workspace, command):
     box = workspace()
     await box.shell("(exit 3)")
     assert await box.shell(command) == Output(0, "3\n")
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "text"),
+    [
+        ("true", "alias rm='echo would remove'\nrm f", "would remove f\n"),
+        ("IFS=0", "echo a", "a\n"),
+        ("set -x", "true\n", "++ true\n"),
+    ],
+)
+async def test_what_wraps_a_command_does_not_show(workspace, first, second, text):
+    box = workspace(timeout_s=20)
+    await box.shell(first)
+    assert await box.shell(second) == Output(0, text)

@@ -62,8 +62,9 @@ _SET_UP = _TRAP + (
     f"builtin declare -p $(builtin compgen -v -X '{_VOLATILE}'); }} 2>&1; "
     # After an error inside `[[`, bash fails to parse another, so the prompt calls a function.
     # It passes the options on, since a command substitution turns some of them off.
-    """_ended() { [[ $(_state "$@") == "$_new" ]] && builtin echo same; builtin echo $_code; }; """
-    "_recall() { builtin return $_code; }; readonly -f _state _ended _recall; "
+    """_ended() { [[ $(_state "$@") == "$_new" ]] && builtin echo same; """
+    'builtin echo "$_code"; }; '
+    '_recall() { builtin return "$_code"; }; readonly -f _state _ended _recall; '
     """readonly PROMPT_COMMAND='_code=$? _busy=; _ended $- "$@" >&3'; """
     "PS2= _code=$-; readonly _new=$(_state $_code)\n"
 )
@@ -210,8 +211,9 @@ def _spawn(words: Sequence[str], env: Mapping[str, str], *descriptors: int) -> i
 
 def _as_one(command: str) -> str:
     """After an error such as an unset variable, an interactive bash goes on to the next line. In
-    braces it gives up all of them. Lines that do not parse together are left to run in turn."""
-    if "\n" not in command:
+    braces it gives up all of them. Lines that do not parse together, or that may change how
+    the next ones parse, are left to run in turn."""
+    if "\n" not in command or re.search(r"\b(un)?alias\s", command):
         return command
     heard, said = os.pipe()
     check = _spawn(["bash", "-nc", "--", command], {"PATH": os.environ["PATH"]}, heard, said, said)
@@ -219,7 +221,7 @@ def _as_one(command: str) -> str:
     with open(heard, "rb") as complaints:
         is_sound = not complaints.read()
     os.waitpid(check, 0)
-    return f"{{ _recall && builtin :; {command}\n\n}}" if is_sound else command
+    return f"{{ {{ _recall && builtin :; }} 2>/dev/null; {command}\n\n}}" if is_sound else command
 
 
 class _Command:
