@@ -275,18 +275,28 @@ def calling(index, arguments, **name):
     return delta(tool_calls=[call | ({"id": f"c{index}", "type": "function"} if name else {})])
 
 
-@pytest.mark.parametrize("path", THE_SAME)
-async def test_reasoning_text_and_arguments_arrive_as_they_are_made(gateway, keyed, path):
+@pytest.mark.parametrize(
+    ("path", "live"),
+    [
+        (CHAT, "THOUGHT ANSWER FIRST SECOND"),
+        (RESPONSES, "THOUGHT ANSWER"),
+        (RESPONSES, "THOUGHT FIRST SECOND"),
+        (MESSAGES, "THOUGHT ANSWER"),
+    ],
+)
+async def test_reasoning_text_and_arguments_arrive_as_they_are_made(gateway, keyed, path, live):
     made = {
         "THOUGHT": delta(reasoning_content="THOUGHT"),
         "ANSWER": delta(content="ANSWER"),
         "FIRST": calling(0, '{"a":"FIRST', name="add"),
         "SECOND": calling(0, 'SECOND"}'),
     }
+    made = {word: made[word] for word in live.split()}
+    ending = delta("tool_calls" if "FIRST" in made else "stop")
     heard = {word: asyncio.Event() for word in made}
     script = [each for word in made for each in (made[word], heard[word])]
     async with (
-        mocked(streamed(*script, delta("tool_calls"), DONE)) as mock,
+        mocked(streamed(*script, ending, DONE)) as mock,
         gateway(mock.url, keyed=keyed) as cluster,
         asyncio.timeout(60),
     ):

@@ -43,13 +43,14 @@ def test_a_timeout_ends_the_call_whether_or_not_its_client_waits(session, patien
     assert run(scenario, inf, 0) == 2
 
 
-def test_a_retry_with_a_timeout_ends_the_call_for_all_who_wait():
+def test_a_retry_with_a_timeout_leaves_the_call_to_those_who_wait():
     async def scenario(ask):
         first = asyncio.create_task(ask(BODY, "k"))
         await asyncio.sleep(5)
-        assert (await ask(BODY | {"timeout": 3}, "k")).kind == (await first).kind == "Timeout"
+        assert (await ask(BODY | {"timeout": 3}, "k")).kind == "Timeout"
+        assert (await first).message["content"] == "1:hi"
 
-    assert run(scenario, inf) == 1
+    assert run(scenario, 20) == 1
 
 
 def test_a_call_that_nobody_comes_back_for_frees_its_slot():

@@ -136,3 +136,20 @@ async def test_one_tenants_flood_does_not_come_before_anothers_request(pair):
     pair.receive(rq.Forwarded(2000, rq.Describe("s", "bob")))
     await asyncio.gather(*pair.tasks)
     assert [told.id for told in pair.wire].index(2000) < 1000
+
+
+@pytest.mark.parametrize("dies", [False, True])
+async def test_a_request_ends_once_its_asker_has_left_or_died(dies):
+    hosts = Pair()
+    asked = hosts.ask(rq.Describe("s", "ann", wait_s=60))
+    await settle()
+    hosts.receive(hosts.wire.popleft())
+    asked.cancel()
+    await settle()
+    assert hosts.serving
+    for _ in range(40 if dies else 1):
+        (hosts.owner if dies else hosts.asker).chase({}, stalled=False)
+    while hosts.wire:
+        hosts.receive(hosts.wire.popleft())
+    await settle()
+    assert not hosts.serving

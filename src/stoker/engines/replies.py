@@ -460,10 +460,10 @@ class ReplyReader(Struct, eq=False):
     def _tokens_made(self, reason: str, reply_bytes: int) -> int:
         """`ask` tells by this count whether a reply was cut by the caller's own limit."""
         completion, made, prompt = self._completion, self._output_tokens, self._timing.prompt_tokens
+        made = max(made, self._in_total())
         if reason != LENGTH:
             counted = made > 0 or (made == 0 and prompt)
             return made if counted else reply_bytes // BYTES_PER_TOKEN_GUESS
-        made = max(made, self._in_total())
         may_ask = not (completion.verbatim or self._calls) and token_limit(completion.options)
         if made <= 0 and self._streamed and may_ask:
             raise IrregularStream("it was cut, and does not count its tokens")

@@ -87,7 +87,8 @@ class _RequestHandler:
 
     @property
     def weight(self) -> float:
-        return max(self.taken / HISTORY_CALLS, self._taken_bytes / HISTORY_BYTES)
+        replies = self.memory.event_bytes - self._earlier_bytes if self.calls.exact else 0
+        return max(self.taken / HISTORY_CALLS, (self._taken_bytes + replies) / HISTORY_BYTES)
 
     @property
     def may_shed(self) -> bool:
@@ -247,7 +248,7 @@ async def serve(quiet_s: float, memory: Memory | None = None) -> None:
             alarm,
             handler.intake.pause,
         ]
-        watched += calls.values() if handler.weight >= 1 else ()
+        watched += handler.calls.endings() if handler.weight >= 1 else ()
         await asyncio.wait([each for each in watched if each], return_when="FIRST_COMPLETED")
         if handler.full.done():
             handler.full.result()
@@ -257,6 +258,7 @@ async def serve(quiet_s: float, memory: Memory | None = None) -> None:
             order = None
         handler.admit()
         if alarm and alarm.done() and taken == handler.taken and not calls:
+            handler.memory.forget_old_keys()
             break
         if alarm is None or alarm.done():
             alarm, taken = asyncio.create_task(asyncio.sleep(quiet_s)), handler.taken

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from stoker.errors import TooLarge
 from stoker.gateway.orders import (
@@ -18,15 +18,18 @@ from stoker.gateway.orders import (
     Notice,
     Repeated,
     Request,
+    key_reused,
     timed_out,
 )
 from stoker.gateway.threads import Thread
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.messages import Reply
 from stoker.workflow.replay.futures import Future
-from stoker.workflow.rules import current_rules
+from stoker.workflow.rules import EXACT_RULES, current_rules
 
 KEYS_MAX = 4096
+BUSY_KEYS_MAX = 100_000
+"""The keys that an idle session keeps, and a busy one. They must fit a restart's arguments."""
 
 
 class Memory(Struct):
@@ -36,6 +39,14 @@ class Memory(Struct):
     keys: dict[str, tuple[str, int]] = {}
     """For each idempotency key, its request's fingerprint and its answer's event number."""
     event_bytes: int = 0
+    forgotten: int | UnsetType = UNSET
+    """As in `Answered`. While it is unset, this is stored as earlier releases stored it."""
+
+    def forget_old_keys(self) -> None:
+        """Only for an idle session, whose hosts have long since read its events."""
+        if len(self.keys) > KEYS_MAX:
+            self.keys = dict(list(self.keys.items())[-KEYS_MAX:])
+            self.forgotten = min(seq for _, seq in self.keys.values()) - 1
 
 
 @dataclass(slots=True, eq=False)
@@ -46,6 +57,9 @@ class _OpenCall:
     began_s: float
     waiting: list[str] = field(default_factory=list)
     """The ids of the requests whose clients are still there."""
+    wanted_by: set[str] = field(default_factory=set)
+    """The ids of the requests that have not timed out. One whose client left may be retried."""
+    grace_s: float = 0.0
     timers: list[asyncio.TimerHandle] = field(default_factory=list)
     due_s: float | None = None
     """From this time on, it is cancelled as soon as nobody waits for it."""
@@ -69,6 +83,8 @@ class OpenCalls:
     def __init__(self, memory: Memory, tell: Callable[[Notice], int]) -> None:
         self.futures: dict[str, Future[Reply]] = {}
         """The open calls, by the id of the request that began each."""
+        self.exact = current_rules() >= EXACT_RULES
+        self._ended: asyncio.Future[None] | None = None
         self._memory = memory
         self._tell = tell
         self._loop = asyncio.get_running_loop()
@@ -79,6 +95,13 @@ class OpenCalls:
         self._given_up: dict[str, int] = {}
         """For each key, how often its call was cancelled because nobody waited."""
 
+    def endings(self) -> list[asyncio.Future[Any]]:
+        """What to wait on to hear that a call has ended."""
+        if not self.exact:
+            return list(self.futures.values())
+        self._ended = self._loop.create_future()
+        return [self._ended]
+
     def join(self, request: Request | Ask) -> bool:
         """Answer the request from its key's reply, now or when that comes. False: it has none."""
         if call := self._by_key.get(request.key):
@@ -88,8 +111,7 @@ class OpenCalls:
         else:
             return False
         if not _is_same(fingerprint, request.fingerprint):
-            message = "this Idempotency-Key names another request"
-            self._tell(Failed(request.id, "KeyReused", message))
+            self._tell(key_reused(request.id))
         elif call:
             self._wait(call, request, stream=False)
         else:
@@ -113,9 +135,9 @@ class OpenCalls:
         call.waiting.remove(abort.id)
         self._hosts.pop(abort.id, None)
         key, now = call.first.key, self._loop.time()
+        call.grace_s = abort.grace_s
         if abort.timeout_s:
-            timer = self._loop.call_later(abort.left_s, self._time_out, call, abort.timeout_s)
-            call.timers.append(timer)
+            self._set_timeout(call, abort.id, abort.timeout_s, abort.left_s)
         if not key:
             call.future.cancel()
         elif call.due_s is None and not call.waiting:
@@ -135,21 +157,31 @@ class OpenCalls:
 
     def _wait(self, call: _OpenCall, request: Request | Ask, stream: bool) -> None:
         call.waiting.append(request.id)
+        call.wanted_by.add(request.id)
         self._by_waiter[request.id] = call
         if isinstance(request, Request) and request.host:
             self._hosts[request.id] = request.host
         if stream or (isinstance(request, Request) and request.acknowledge):
             self._tell(Began(request.id, call.future.id))
         if isinstance(request, Request) and (timeout_s := request.timeout_s):
-            call.timers.append(self._loop.call_later(timeout_s, self._time_out, call, timeout_s))
+            self._set_timeout(call, request.id, timeout_s, timeout_s)
+
+    def _set_timeout(self, call: _OpenCall, id: str, timeout_s: float, left_s: float) -> None:
+        call.timers.append(self._loop.call_later(left_s, self._time_out, call, id, timeout_s))
 
     def _give_up(self, call: _OpenCall) -> None:
         if not call.waiting and call.future.cancel():
             key = call.first.key
             remember(self._given_up, key, self._given_up.get(key, 0) + 1, KEYS_MAX)
 
-    def _time_out(self, call: _OpenCall, timeout_s: float) -> None:
-        if call.future.cancel():
+    def _time_out(self, call: _OpenCall, late: str, timeout_s: float) -> None:
+        """End the request `late`, and its call too if no other request wants that."""
+        call.wanted_by.discard(late)
+        if self.exact and call.wanted_by:
+            if late in call.waiting:
+                self.leave(Abort(late, call.grace_s))
+                self._tell(timed_out(late, timeout_s))
+        elif call.future.cancel():
             for id in call.waiting:
                 self._tell(timed_out(id, timeout_s))
 
@@ -166,6 +198,8 @@ class OpenCalls:
         while call.timers:
             call.timers.pop().cancel()
         call.thread.busy = False
+        if self._ended and not self._ended.done():
+            self._ended.set_result(None)
         if future.cancelled():
             return
         if isinstance(error := future.exception(), CallFailed):
@@ -178,6 +212,9 @@ class OpenCalls:
         answer = Answered(first.id, reply.message, reply.finish_reason, *counts)
         if current_rules() > 3:
             answer.reasoning_tokens, answer.stop = timing.reasoning_tokens, future._stop
+        if self.exact:
+            answer.key, answer.fingerprint = first.key, first.fingerprint.partition(":")[0]
+            answer.forgotten = self._memory.forgotten or 0
         try:
             seq = self._tell(answer)
         except TooLarge as refusal:
@@ -186,7 +223,8 @@ class OpenCalls:
             self._fail(call, "TooLarge", f"the reply cannot be stored: {refusal}")
             return
         if first.key:
-            remember(self._memory.keys, first.key, (first.fingerprint, seq), KEYS_MAX)
+            most = BUSY_KEYS_MAX if self.exact else KEYS_MAX
+            remember(self._memory.keys, first.key, (first.fingerprint, seq), most)
         for id in call.waiting:
             if id != first.id:
                 self._tell(Repeated(id, seq))

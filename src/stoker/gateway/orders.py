@@ -120,6 +120,11 @@ class Answered(Struct, tag=True, omit_defaults=True):
     reasoning_tokens: int = 0
     stop: str = ""
     """The stop string that ended the reply, if that is known."""
+    key: str = ""
+    fingerprint: str = ""
+    """The request's key and exact digest, so that a host can find this without the agent."""
+    forgotten: int = 0
+    """No key names any of the events up to this number, so the host drops them."""
 
 
 class Repeated(Struct, tag=True):
@@ -141,6 +146,10 @@ Notice = Missing | Began | Answered | Repeated | Failed
 
 def timed_out(id: str, timeout_s: float) -> Failed:
     return Failed(id, "Timeout", f"no reply within the `timeout` of {timeout_s:g} s")
+
+
+def key_reused(id: str) -> Failed:
+    return Failed(id, "KeyReused", "this Idempotency-Key names another request")
 
 
 def digest_of(data: bytes) -> str:

@@ -15,7 +15,7 @@ from msgspec import Raw
 from xxhash import xxh3_128
 
 from stoker.api.exchange import recut
-from stoker.errors import Conflict, Gone, NotFound, Refused, StokerError, Unavailable
+from stoker.errors import Conflict, Gone, NotFound, Refused, StokerError, TooLarge, Unavailable
 from stoker.gateway import echoes
 from stoker.gateway.bodies import ChatRequest
 from stoker.gateway.followers import Follower, Waiter, ask_with_retries, decode_notice
@@ -34,6 +34,7 @@ from stoker.gateway.orders import (
     digest_of,
     timed_out,
 )
+from stoker.gateway.stored import StoredReplies
 from stoker.limits import MIB
 from stoker.protocol import requests as rq
 from stoker.protocol.direct import Listener
@@ -61,6 +62,7 @@ class RequestRelay:
         self, sessions: rq.Sessions, speed: float, shards: int, tenants: Collection[str] = ()
     ) -> None:
         self._sessions = sessions
+        self._stored = StoredReplies(sessions)
         self._shards = shards
         self._tenants = tenants
         self._args = msgspec.json.encode({"quiet_s": QUIET_S / speed})
@@ -110,7 +112,7 @@ class RequestRelay:
         """Everything names the session's generation, so nothing reaches a later one."""
         try:
             with self._following(session) as follower, follower.waiting(id, waiter):
-                notice, at = await self._deliver(follower, waiter, who, id, chat)
+                notice, at = await self._deliver_or_find(follower, waiter, who, id, chat)
         except BaseException:
             left_s = max(due_s - asyncio.get_running_loop().time(), 0.0) if due_s else 0.0
             abort = Abort(id, self._grace_s, chat.timeout_s or 0.0, left_s)
@@ -120,7 +122,24 @@ class RequestRelay:
             page = await self._read(session.id, who.tenant, notice.seq - 1, session.generation)
             notice, at = decode_notice(page.events[0].value), page.events[0].at
         assert isinstance(notice, Answered | Failed)
+        if isinstance(notice, Answered) and (through := notice.forgotten) > session.events_dropped:
+            self._later(
+                rq.DropEvents(session.id, who.tenant, through, generation=session.generation)
+            )
         return RelayOutcome(notice, at)
+
+    async def _deliver_or_find(
+        self, follower: Follower, waiter: Waiter, who: ClientIdentity, id: str, chat: ChatRequest
+    ) -> tuple[Notice, float]:
+        """A session with no room for a request still gives the replies that it has."""
+        try:
+            return await self._deliver(follower, waiter, who, id, chat)
+        except (TooLarge, Unavailable):
+            with suppress(Unavailable):
+                key = hashed(who.key)
+                if found := await self._stored.find(follower.session, id, key, chat.fingerprint):
+                    return found, 0.0
+            raise
 
     async def _deliver(
         self, follower: Follower, waiter: Waiter, who: ClientIdentity, id: str, chat: ChatRequest

@@ -89,8 +89,14 @@ class _Gateway:
         settings = path, bool(key), len(self._tenants) > 1, self._urls
         chat = await parse(request, read_request, await read_body(request), *settings)
         self._check_model(chat.pool)
+        with self._direct.serving():
+            return await self._answer(request, key, chat)
+
+    async def _answer(
+        self, request: web.Request, key: str, chat: ChatRequest
+    ) -> web.StreamResponse:
         id = secrets.token_hex(12)
-        writer = APIS[path].writer(id, chat.pool, msgspec.json.decode(chat.notes))
+        writer = APIS[request.path].writer(id, chat.pool, msgspec.json.decode(chat.notes))
         ask = partial(self._ask_durably, key) if key else self._ask_directly
         if not chat.stream:
             notice, at = await ask(request, id, chat, None)

@@ -78,6 +78,8 @@ class Runtime:
         self.on_turn_finished: Callable[[SessionState, list[Span], float], None] | None = None
         self.judge_space: Callable[[], None] = lambda: None
         self._unjudged_bytes = 0
+        self.gateway_requests = 0
+        """Those whose connections this host holds. A drain waits for them."""
         self.private_shard = ShardState(private_shard(ctx.incarnation), epoch=0)
         """That of its direct calls. It has no log, and is not in `shards`."""
         self.private_shard.backlog.fill({})

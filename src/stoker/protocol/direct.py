@@ -1,6 +1,7 @@
 """Direct calls: model calls that a host makes for a waiting client, and never stores."""
 
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
 from msgspec import Struct
@@ -74,6 +75,9 @@ class Homed(Wire):
 
 
 class DirectCalls(Protocol):
+    def serving(self) -> AbstractContextManager[None]:
+        """Hold up a drain for one request, keyed or not. Raises `Unavailable` during a drain."""
+
     async def call(self, call: DirectCall) -> Result:
         """Cancelling this aborts the call. Raises `Refused` if a new session is not admitted."""
 

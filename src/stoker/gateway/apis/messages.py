@@ -11,8 +11,10 @@ from stoker.gateway.apis.reading import (
     Json,
     Seal,
     ask_for_count,
+    check_callers,
     function,
     given,
+    read_fields,
     take_fields,
     text_part,
 )
@@ -64,6 +66,7 @@ class _ImageBlock(Struct, tag="image"):
 
 class _Plain(Struct, tag="text"):
     data: str
+    media_type: str = "text/plain"
 
 
 class _Blocks(Struct, tag="content"):
@@ -100,6 +103,7 @@ class _ToolResult(Struct, tag="tool_result"):
     tool_use_id: str
     content: str | list[_TextBlock | _ImageBlock | _Document] | None = None
     is_error: bool | None = None
+    status: Literal["completed", "failed"] | None = None
 
 
 class _InputMessage(Struct, forbid_unknown_fields=True):
@@ -120,6 +124,7 @@ class _MessagesTool(Struct):
     input_schema: Json | None = None
     input_examples: list[Any] | None = None
     strict: bool | None = None
+    allowed_callers: list[str] | None = None
 
 
 class _ToolChoice(Struct):
@@ -146,6 +151,10 @@ class _Editing(Struct):
     edits: list[Any] = []
 
 
+class _Tools(Struct):
+    tools: list[_MessagesTool] | None = None
+
+
 class _MessagesRequest(Struct):
     messages: list[_InputMessage]
     system: str | list[_TextBlock] | None = None
@@ -161,6 +170,8 @@ class _MessagesRequest(Struct):
 def translate(fields: Json) -> Json:
     if fields.get("thread"):
         raise BadRequest(_NO_THREADS)
+    for tool in read_fields(fields, _Tools).tools or ():
+        _check_tool(tool)
     request, chat = take_fields(fields, _MessagesRequest), ChatBuilder()
     if (editing := request.context_management) and any(e != _KEEPS_ALL for e in editing.edits):
         raise BadRequest("the gateway does not do `context_management`: edit the chat yourself")
@@ -182,7 +193,9 @@ def translate(fields: Json) -> Json:
         fields["tool_choice"] = _TOOL_CHOICES.get(choice.type) or function(choice.name)
         if choice.disable_parallel_tool_use:
             fields["parallel_tool_calls"] = False
-    if request.messages and request.messages[-1].role == "assistant":
+    if [message["role"] for message in fields["messages"][-1:]] == ["assistant"] and (
+        request.messages[-1].role == "assistant"
+    ):
         fields.update(continue_final_message=True, add_generation_prompt=False, echo=False)
     return {}
 
@@ -211,7 +224,7 @@ def _add(chat: ChatBuilder, message: _InputMessage) -> None:
         if isinstance(block, _ToolUse):
             chat.call(block.id, block.name, msgspec.json.encode(block.input).decode())
         elif isinstance(block, _ToolResult):
-            failed = [text_part("Error:")] if block.is_error else []
+            failed = [text_part("Error:")] if block.is_error or block.status == "failed" else []
             chat.answer(block.tool_use_id, failed + _parts(block.content or []))
         elif isinstance(block, _Thinking):
             chat.reason(block.thinking, block.signature)
@@ -245,11 +258,15 @@ def _document(block: _Document) -> list[Json]:
     return parts + _parts(source.data if isinstance(source, _Plain) else source.content)
 
 
-def _tool(tool: _MessagesTool) -> Json:
+def _check_tool(tool: _MessagesTool) -> None:
     if tool.type not in (None, "custom"):
         raise BadRequest(
             f"only Anthropic knows the tool `{tool.type[:80]}`: send one with an `input_schema`"
         )
+    check_callers(tool.allowed_callers)
+
+
+def _tool(tool: _MessagesTool) -> Json:
     about = tool.description
     if tool.input_examples:
         about = f"{about or ''}\n\nExamples: {msgspec.json.encode(tool.input_examples).decode()}"
@@ -342,13 +359,16 @@ class Messages(BlockWriter):
 
     def _more(self, block: Block, text: str) -> bytes:
         if isinstance(block.first, str):
-            return self._delta(block, {"type": "text_delta", "text": text})
+            return self._delta(block, {"type": "text_delta", "text": str(text)})
         if isinstance(block.first, Reasoning):
             return self._delta(block, {"type": "thinking_delta", "thinking": text})
-        return self._delta(block, {"type": "input_json_delta", "partial_json": text})
+        return self._delta(block, {"type": "input_json_delta", "partial_json": ""})
 
     def _close(self, block: Block) -> bytes:
         frames = b""
+        if isinstance(block.first, ToolDelta):  # Only whole arguments show whether they are JSON.
+            whole = msgspec.json.encode(_input(block.text)).decode()
+            frames = self._delta(block, {"type": "input_json_delta", "partial_json": whole})
         if isinstance(block.first, Reasoning):
             signature = str(Seal(block.first.field))
             frames = self._delta(block, {"type": "signature_delta", "signature": signature})

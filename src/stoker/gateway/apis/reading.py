@@ -17,6 +17,18 @@ S = TypeVar("S", bound=Struct)
 _SEALED = "stoker."
 _SHOWN = ("role", "content", "tool_calls", "refusal")
 _SHOWN_OF_CALLS = ("id", "type", "function", "index")
+_LABELS = frozenset(
+    {
+        # What clients and providers note on an earlier reply
+        "annotations", "caller", "citations", "created_by", "id", "index",
+        "internal_chat_message_metadata_passthrough", "logprobs", "metadata", "parsed",
+        "parsed_arguments", "parsed_output", "phase", "provider_data", "status", "type",
+        # How a provider caches, loads and shows things
+        "cache_control", "defer_loading", "display", "eager_input_streaming",
+        "prompt_cache_breakpoint",
+    }
+)  # fmt: skip
+"""The fields inside blocks, items and tools that may be dropped, as they change no answer."""
 
 
 def read_fields(fields: Json, kind: type[S]) -> S:
@@ -30,8 +42,26 @@ def take_fields(fields: Json, kind: type[S]) -> S:
     """Removes those that `kind` has. The others are judged as those of a chat completion."""
     read = read_fields(fields, kind)
     for name in kind.__struct_fields__:
-        fields.pop(name, None)
+        _refuse_unread(name, fields.pop(name, None), getattr(read, name))
     return read
+
+
+def _refuse_unread(where: str, sent: Any, read: object) -> None:
+    """An empty field asks for nothing. Clients send many, so structs cannot just forbid them."""
+    if isinstance(read, list) and sent:
+        for pair in zip(sent, read, strict=True):
+            _refuse_unread(where, *pair)
+    elif isinstance(read, Struct):
+        for name, value in sent.items():
+            if name in read.__struct_encode_fields__:
+                _refuse_unread(name, value, getattr(read, name, None))
+            elif value and name not in _LABELS:
+                raise BadRequest(f"the gateway does not pass on `{name[:80]}` in `{where}`")
+
+
+def check_callers(allowed: list[str] | None) -> None:
+    if allowed is not None and "direct" not in allowed:
+        raise BadRequest("engines call tools only directly, so `allowed_callers` needs `direct`")
 
 
 def given(**fields: object) -> Json:
@@ -113,10 +143,14 @@ class ChatBuilder:
         else:
             self._messages.append({"role": role, "content": parts})
 
+    def check_readable(self, opaque: str) -> None:
+        if not Seal.read(opaque):
+            raise BadRequest("the chat has reasoning that another provider encrypted: leave it out")
+
     def reason(self, text: str, opaque: str | None) -> None:
         seal = Seal.read(opaque)
-        if opaque and not (seal or text):
-            raise BadRequest("the chat has reasoning that another provider encrypted: leave it out")
+        if opaque and not text:
+            self.check_readable(opaque)
         if text:
             reply, field = self._open_reply(), (seal and seal.field) or REASONING_FIELDS[0]
             if field not in REASONING_FIELDS:

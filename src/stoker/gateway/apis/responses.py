@@ -13,12 +13,14 @@ from stoker.gateway.apis.reading import (
     Json,
     Seal,
     ask_for_count,
+    check_callers,
     function,
     given,
+    read_fields,
     take_fields,
     text_part,
 )
-from stoker.gateway.apis.writing import Block, BlockWriter, tokens_made
+from stoker.gateway.apis.writing import Block, BlockWriter, RefusalText, tokens_made
 from stoker.gateway.orders import Answered, Failed
 from stoker.protocol.deltas import Reasoning, ToolDelta
 
@@ -102,6 +104,10 @@ class _FreeText(Struct):
 class _Result(Struct, tag="function_call_output"):
     call_id: str
     output: _Content
+    status: Literal["completed"] | None = None
+    name: str | None = None
+    namespace: str | None = None
+    """These two repeat what the call says."""
 
 
 class _CustomResult(_Result, tag="custom_tool_call_output"):
@@ -123,6 +129,13 @@ class _ResponsesTool(Struct):
     format: Json | None = None
     tools: "list[_ResponsesTool] | None" = None
     mode: str = "auto"
+    allowed_callers: list[str] | None = None
+    output_schema: Any = None
+    """It is for programs that call the tool, and engines run none."""
+
+
+class _OfferedTools(Struct):
+    tools: list[_ResponsesTool] | None = None
 
 
 class _Effort(Struct, forbid_unknown_fields=True):
@@ -158,11 +171,12 @@ def translate(fields: Json) -> Json:
         if type(item) is dict and not item.get("type"):
             item["type"] = "message" if "role" in item else "item_reference"
     echo = {n: usual if fields.get(n) is None else fields[n] for n, usual in _ECHOED.items()}
+    offered = dict(_flatten(read_fields(fields, _OfferedTools).tools or []))
     request = take_fields(fields, _ResponsesRequest)
     if "message.output_text.logprobs" in (request.include or ()):
         raise BadRequest("the gateway cannot `include` logprobs")
     reasoning, style = request.reasoning or _Effort(), request.text or _Style()
-    tools, choice = _choose(dict(_flatten(request.tools or [])), request.tool_choice)
+    tools, choice = _choose(offered, request.tool_choice)
     fields |= given(
         messages=_messages(request, reasoning.context == "current_turn"),
         tools=[_function(name, tool) for name, tool in tools.items()],
@@ -201,6 +215,8 @@ def _messages(request: _ResponsesRequest, forgets_reasoning: bool) -> list[Json]
         elif not isinstance(item, _Reasoning):
             chat.call(item.call_id, _flat_name(item), item.arguments)
         elif number >= reasons_from:
+            if item.encrypted_content and not item.content:  # A summary cannot stand in for it.
+                chat.check_readable(item.encrypted_content)
             thoughts = [thought.text for thought in item.content or item.summary or ()]
             chat.reason("".join(thoughts), item.encrypted_content)
     return chat.finish()
@@ -237,6 +253,7 @@ def _flatten(tools: list[_ResponsesTool]) -> Iterator[tuple[str, _ResponsesTool]
             if tool.type not in ("function", "custom"):
                 fix = ' (for Codex, set `web_search = "disabled"`)' * (tool.type == "web_search")
                 raise BadRequest(f"no engine has the tool `{tool.type[:80]}`: leave it out{fix}")
+            check_callers(tool.allowed_callers)
             if (name := _flat_name(tool)) in seen:
                 raise BadRequest(f"two of the `tools` would be named `{name[:80]}`")
             seen.add(name)
@@ -249,9 +266,20 @@ def _choose(
     if not isinstance(choice, _ResponsesTool):
         return tools, choice
     if choice.type != "allowed_tools":
-        return tools, function("".join(dict(_flatten([choice]))))
-    allowed = dict(_flatten(choice.tools or []))
+        return tools, function(_named_by(choice, tools)[0])
+    allowed = {name for each in choice.tools or () for name in _named_by(each, tools)}
     return {name: tool for name, tool in tools.items() if name in allowed}, choice.mode
+
+
+def _named_by(choice: _ResponsesTool, tools: dict[str, _ResponsesTool]) -> list[str]:
+    """The engine's names for a chosen tool or namespace. The Agents SDK writes `NAMESPACE.NAME`."""
+    if choice.type == "namespace" and not choice.tools:
+        names = [name for name, tool in tools.items() if tool.namespace == choice.name]
+    else:
+        names = [n if n in tools else "__".join(n.rsplit(".", 1)) for n, _ in _flatten([choice])]
+    if not names or any(name not in tools for name in names):
+        raise BadRequest(f"`tool_choice` names `{choice.name[:80]}`, which is not in `tools`")
+    return names
 
 
 def _function(name: str, tool: _ResponsesTool) -> Json:
@@ -280,6 +308,8 @@ def _free_text(arguments: str) -> str:
 def _content(block: Block) -> Json:
     if isinstance(block.first, Reasoning):
         return {"type": "reasoning_text", "text": block.text}
+    if isinstance(block.first, RefusalText):
+        return {"type": "refusal", "refusal": block.text}
     return {"type": "output_text", "text": block.text, "annotations": []}
 
 
@@ -342,7 +372,7 @@ class Responses(BlockWriter):
         return kind, name, namespace
 
     def _item_id(self, block: Block) -> str:
-        prefix = {str: "msg", ToolDelta: "fc"}.get(type(block.first), "rs")
+        prefix = {str: "msg", RefusalText: "msg", ToolDelta: "fc"}.get(type(block.first), "rs")
         return f"{prefix}_{self._id}{block.index}"
 
     def _item(self, block: Block, status: str) -> Json:
@@ -372,6 +402,8 @@ class Responses(BlockWriter):
         return frames
 
     def _more(self, block: Block, text: str) -> bytes:
+        if isinstance(block.first, RefusalText):
+            return self._tell(block, "refusal.delta", content_index=0, delta=str(text))
         if isinstance(block.first, str):
             return self._tell(block, "output_text.delta", content_index=0, delta=text, logprobs=())
         if not isinstance(block.first, ToolDelta):
@@ -389,7 +421,8 @@ class Responses(BlockWriter):
             frames += self._tell(block, "custom_tool_call_input.done", input=item["input"])
         for part in item.get("content", ()):
             done = f"{part['type']}.done"
-            frames = self._tell(block, done, content_index=0, text=text, logprobs=())
+            said: Json = {"refusal": text} if "refusal" in part else {"text": text, "logprobs": ()}
+            frames = self._tell(block, done, content_index=0, **said)
             frames += self._tell(block, "content_part.done", content_index=0, part=part)
         return frames + self._event(
             "response.output_item.done", output_index=block.index, item=item

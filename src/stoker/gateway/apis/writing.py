@@ -27,6 +27,10 @@ _FAILURES = {
 _RESTARTED = "the model server failed in mid-reply, and its successor answered otherwise"
 
 
+class RefusalText(str):
+    """The words with which a model declines, which are no answer."""
+
+
 def status_of(failure: Failed) -> tuple[int, str]:
     """Its HTTP status and its code."""
     return _FAILURES.get(failure.kind, (502, "engine_error"))
@@ -41,7 +45,7 @@ def tokens_made(answer: Answered) -> int:
 def _split(delta: Delta) -> tuple[str | int, str]:
     """Which part of the message it adds to, and what."""
     if isinstance(delta, str):
-        return "", delta
+        return "refusal" if isinstance(delta, RefusalText) else "", delta
     if isinstance(delta, Reasoning):
         return delta.field, delta.text
     return delta.index, delta.arguments
@@ -56,6 +60,7 @@ class ReplyWriter(ABC):
         self._pool = pool
         self._notes = notes
         self._offset = 0
+        self._begun = False
         self._sent = defaultdict[str | int, list[str]](list)
         self._calls: dict[int, tuple[str, str]] = {}
 
@@ -76,6 +81,8 @@ class ReplyWriter(ABC):
             return self._fail(*status_of(outcome), outcome.message)
         if (rest := self._rest_of(outcome.message)) is None:
             return self.end(Failed(outcome.id, "Restarted", _RESTARTED))
+        if not self._begun:  # A retry gets the stored reply's ids.
+            self._id = outcome.id
         return b"".join([*map(self._piece, rest), self._finish(outcome)])
 
     def _rest_of(self, message: Json) -> list[Delta] | None:
@@ -129,7 +136,7 @@ class Block:
 
     @property
     def text(self) -> str:
-        return "".join(self.texts)
+        return str("".join(self.texts))
 
 
 class BlockWriter(ReplyWriter):
@@ -142,7 +149,6 @@ class BlockWriter(ReplyWriter):
         super().__init__(id, pool, notes)
         self._blocks: list[Block] = []
         self._part: str | int | None = None
-        self._begun = False
 
     def whole(self, answer: Answered, at: float) -> Json:
         for item in (*deltas_of(answer.message), *_last_items(answer.message)):
@@ -155,12 +161,13 @@ class BlockWriter(ReplyWriter):
         return self._begin() or self._idle()
 
     def _rest_of(self, message: Json) -> list[Delta] | None:
-        """A tool call that has begun is finished first, since its block cannot be opened again."""
+        """A text or call that has begun is finished first, as its block cannot open again."""
         rest = super()._rest_of(message)
         return rest and sorted(rest, key=lambda delta: not self._may_show(delta))
 
     def _may_show(self, delta: Delta) -> bool:
-        return type(self._part) is not int or _split(delta)[0] == self._part
+        must_stay_whole = self._part == "" or type(self._part) is int
+        return not must_stay_whole or _split(delta)[0] == self._part
 
     def _piece(self, delta: Delta) -> bytes:
         part, text = _split(delta)
@@ -217,4 +224,4 @@ class BlockWriter(ReplyWriter):
 def _last_items(message: Json) -> list[str | Seal]:
     """What no delta tells of."""
     refusal, seal = message.get("refusal"), Seal.of(message)
-    return [*([str(refusal)] if refusal else []), *([seal] if seal != Seal() else [])]
+    return [*([RefusalText(refusal)] if refusal else []), *([seal] if seal != Seal() else [])]

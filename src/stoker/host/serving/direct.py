@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
 from functools import partial
 
 from xxhash import xxh3_64_intdigest
@@ -63,10 +64,22 @@ class DirectService:
         pools.pop(SANDBOX_POOL, None)
         return pools
 
+    @contextmanager
+    def serving(self) -> Iterator[None]:
+        self._refuse_if_draining()
+        self._rt.gateway_requests += 1
+        try:
+            yield
+        finally:
+            self._rt.gateway_requests -= 1
+
     async def call(self, call: DirectCall) -> Result:
+        self._refuse_if_draining()
+        return await self.spreader.call(call)
+
+    def _refuse_if_draining(self) -> None:
         if self._draining() and self._peers():
             raise Unavailable("this host is draining: ask another")
-        return await self.spreader.call(call)
 
     async def _call_here(self, call: DirectCall) -> Result:
         rt, tenant = self._rt, call.tenant

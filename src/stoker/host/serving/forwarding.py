@@ -28,6 +28,8 @@ CHASES_IGNORED_MAX = 2
 CHASES_ABROAD_MAX = 3
 """For a host of another cell, whose heartbeats cannot be seen. Any of its peers can take its
 place."""
+SILENT_PERIODS_MAX = 33
+"""An asker that has sent no chase for about 10 s is taken for dead, and its polls and calls end."""
 STRETCH_S = 0.00005
 """About what a forwarded request costs its owner each time that it runs."""
 LARGE_BYTES = MIB // 4
@@ -100,6 +102,7 @@ class Forwarder:
         clock, slice_s = asyncio.get_running_loop().time, SLICE_S if shared else SLICE_MAX_S
         self._timeshare = TimeShare(clock, slice_s, least_s=STRETCH_S)
         self._moves = Counter[int | None]()
+        self._silent_periods = Counter[str]()
 
     async def ask(
         self, address: str, request: Question, shard: int | None = None, of_cell: bool = False
@@ -153,9 +156,12 @@ class Forwarder:
         """Call it every `CHASE_S`, with the count of each live host's heartbeats by address.
         Returns how many of them are unreachable. After a stall here, their answers may just be
         unread."""
+        if not stalled:
+            self._end_polls_of_dead_askers()
         for address in dict.fromkeys([*self._peers, *counts]):
             peer = self._peers[address]
             if address not in counts and not peer.asked:
+                self._endpoint.send(address, Chase([], self._last_id))  # ends what was given up
                 del self._peers[address]
                 continue
             chase = Chase([id for id in peer.asked if id <= peer.chased_id], peer.chased_id)
@@ -172,12 +178,19 @@ class Forwarder:
             self._endpoint.send(address, chase)
         return sum(self._peers[address].unreachable for address in counts)
 
+    def _end_polls_of_dead_askers(self) -> None:
+        for address, polls in self._polls.items():
+            self._silent_periods[address] = self._silent_periods[address] + 1 if polls else 0
+            while polls and self._silent_periods[address] > SILENT_PERIODS_MAX:
+                polls.popitem()[1].reschedule(0)
+
     def on_told(self, address: str, told: Told) -> None:
         if (peer := self._peers.get(address)) is not None:
             peer.resolve(told)
 
     def on_chase(self, address: str, chase: Chase) -> None:
         self._endpoint.send(address, Chased([id for id in chase.ids if id not in self._serving]))
+        del self._silent_periods[address]
         if polls := self._polls.get(address):
             # Or a client that leaves each long poll at once could pile them up here.
             awaited = set(chase.ids)

@@ -196,7 +196,8 @@ class RequestRouter:
                 own_work = 0
                 if request.name == self._ctx.node.name:
                     callers = (step.session.caller for step in self._rt.state.steps.values())
-                    own_work = len(self._owned_shards.held()) + sum(map(bool, callers))
+                    requests = max(sum(map(bool, callers)), self._rt.gateway_requests)
+                    own_work = len(self._owned_shards.held()) + requests
                 known = (shard.number for shard in overview.accounted_for(self._rt))
                 served = list(known) if self._peers.confirmed else []
                 return rq.Drained(own_work + overview.still_held(self._rt, request.name), served)

@@ -77,7 +77,12 @@ class Spreader:
         return self._ctx.node.cell
 
     async def _call_in(self, cell: int, call: DirectCall) -> Result:
-        request = CallFor(replace(call, listener=None), next(self._serials))
+        # A header's bytes that are not UTF-8 arrive as surrogates, which no message can hold.
+        session, agent = (
+            id.encode(errors="backslashreplace").decode() for id in (call.session, call.agent)
+        )
+        sent = replace(call, session=session, agent=agent, listener=None)
+        request = CallFor(sent, next(self._serials))
         if call.listener:
             request.stream_to = self._ctx.endpoint.address
             self._listeners[request.serial] = call.listener

@@ -1,0 +1,13 @@
+# Thousands of timeouts parked a gateway session
+
+**Who found it.** A tester of the gateway.
+
+**How it showed.** Stoker's own agent was parked for blocking its host.
+
+**Cause.** It began a new wait on every open call whenever one ended, which took quadratic time.
+
+**Fix.** It waits on one future that any ending sets. Sessions under earlier rules keep the old wait, which their replays depend on.
+
+**Cost.** None.
+
+**Test.** `test_the_agent_does_not_watch_each_open_call` in tests/gateway/test_keys.py.
