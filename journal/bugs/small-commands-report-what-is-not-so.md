@@ -18,3 +18,6 @@ is stored with its rights.
 
 A `drain` that still waited also reversed `drain --undo`, since it polled with the request that
 starts a drain. It now polls with one that changes nothing, and fails once the drain is undone.
+
+The fix for a moved node is partial. It assumed that only the drain is left in the old cell, but the
+node stays enrolled there until it is forgotten. `tests/known/test_open_cluster.py` shows that case.
