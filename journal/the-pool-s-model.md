@@ -27,7 +27,7 @@ vLLM and hosted APIs refuse unknown names themselves, and pay nothing.
 ## What is left
 
 A llama.cpp with no `model`, or an unknown server that takes any name and has never listed the model, is held to its first list only until its controller restarts.
-If the list cannot be read just after a reply, the last reading stands.
+If an unknown server refuses its list with 403 or 429, the last reading stands while its replies name no new model. One that repeats the request's name could change its model unseen in that time.
 
 ## Two refusals are no proof
 

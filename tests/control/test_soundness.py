@@ -287,3 +287,59 @@ def test_only_a_server_that_abandoned_requests_fill_is_passed_over(goes_on):
             assert len(await servers_used(fleet)) == 2
 
     on_fleet(2, main, slots=2)
+
+
+@pytest.mark.parametrize("busy_s", [2, 100])
+@pytest.mark.parametrize("size", [1, 2])
+def test_a_request_that_leaves_servers_refusing_all_work_fails(size, busy_s):
+    def cooling():
+        def takes(text):
+            nonlocal back_s
+            if now() < back_s:
+                return failed("Overloaded", "later", Retry.FREE)
+            if text != "bad":
+                return float(text)
+            back_s = now() + busy_s
+            return failed("EngineError", "broken", Retry.COUNTED)
+
+        back_s = 0
+        return takes
+
+    async def main(fleet):
+        for server in fleet:
+            server.takes = cooling()
+        result, _ = await asyncio.wait_for(fleet.ask("bad"), 60 + 8 * busy_s)
+        assert result.startswith("CrashesEngine")
+
+    on_fleet(size, main)
+
+
+def test_a_calls_timeout_ends_its_wait_for_a_server_that_is_down():
+    async def main(fleet):
+        fleet[0].answering = True
+        await asyncio.sleep(8)
+        session = await fleet.client.open("ask", {"text": "1", "limit_s": 6, "retries": 1})
+        began = now()
+        result = await asyncio.wait_for(session.result(), 15)
+        assert result.startswith("Timeout: no server could take") and now() - began > 11
+
+    on_fleet(1, main)
+
+
+@pytest.mark.parametrize("is_busy", [True, False], ids=["busy", "unsound"])
+def test_a_long_prompt_waits_only_for_a_sound_server_and_is_refused_once(is_busy):
+    async def main(fleet):
+        fleet[0].context, fleet[1].context = 1000, 8000
+        fleet[0].takes = fails("ContextTooLong", Retry.NEVER, only=["2"])
+        await asyncio.sleep(8)
+        if is_busy:
+            fleet[1].refuses = "Overloaded", "later", 20
+        else:
+            fleet[1].takes = fails(*FAILURES[0])
+        await servers_used(fleet)
+        fleet[1].refuses = None
+        result, _ = await asyncio.wait_for(fleet.ask("2"), 40 if is_busy else 5)
+        assert result == ("ok" if is_busy else "ContextTooLong: broken")
+        assert fleet.requests.count(("m0", "2")) == 1
+
+    on_fleet(2, main)

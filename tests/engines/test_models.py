@@ -1,11 +1,13 @@
 """No reply of a model other than the pool's is committed."""
 
+import asyncio
+
 import pytest
 from aiohttp import web
 
 from stoker.engines import probing
 from stoker.protocol.outcomes import OutcomeStatus, Retry
-from tests.engines.mock import ask, engine_on, failure, said
+from tests.engines.mock import ask, engine_on, failure, never, said
 
 
 def listing(owner, *ids, adapters=()):
@@ -172,3 +174,54 @@ async def test_memory_shortens_the_context_that_sglang_lists():
     }
     async with engine_on(kind="sglang", pages=pages) as (_, mock):
         assert mock.instance.context_tokens == 8192
+
+
+@pytest.mark.parametrize("number", [-1, 2**64, 10**400], ids=["negative", "huge", "no float"])
+@pytest.mark.parametrize("kind", ["openai", "vllm", "sglang", "llamacpp"])
+async def test_a_size_that_no_server_has_is_unknown(kind, number):
+    sizes = dict.fromkeys(("max_total_num_tokens", "page_size", "dp_size"), number)
+    pages = {
+        "/v1/models": {"data": [{"id": "p", "max_model_len": number}]},
+        "/server_info": sizes | {"enable_hierarchical_cache": True, "hicache_ratio": 1e308},
+        "/props": {"total_slots": 1, "default_generation_settings": {"n_ctx": number}},
+        "/metrics": f'vllm:cache_config_info{{block_size="{number}",num_gpu_blocks="1"}} 1',
+    }
+    async with engine_on(kind=kind, pages=pages) as (_, mock):
+        it = mock.instance
+        assert it.context_tokens == it.cache_tokens == it.host_cache_tokens == 0
+        assert it.block_tokens == (1 if kind == "llamacpp" else 0)
+
+
+async def test_a_reply_outwaits_a_list_that_queues_behind_chats(monkeypatch):
+    async with engine_on(pages=listing("local", "p")) as (engine, mock):
+        monkeypatch.setattr(probing, "HOLD_S", 0.05)
+        monkeypatch.setattr(probing, "PROBE_TIMEOUT_S", 0.1)
+        mock.pages["/v1/models"] = never
+        asking = ask(engine)
+        await asyncio.sleep(0.3)
+        assert not asking.done()
+        mock.pages |= listing("local", "p")
+        assert (await asking).status is OutcomeStatus.OK and len(mock.chats) == 1
+
+
+@pytest.mark.parametrize("status", [403, 429])
+async def test_a_server_that_withholds_its_list_serves_while_its_replies_keep_their_name(
+    status, monkeypatch
+):
+    monkeypatch.setattr(probing, "HOLD_S", 0.1)
+    async with engine_on(said() | {"model": "p-1"}, pages=listing("local", "p")) as (engine, mock):
+        await ask(engine)
+        mock.pages["/v1/models"] = (status, "not now")
+        assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
+        mock.answers = [said() | {"model": "tiny"}]
+        assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
+
+
+@pytest.mark.parametrize("kind", ["sglang", "llamacpp"])
+async def test_a_reply_that_names_another_model_is_not_committed(kind):
+    answers = [said() | {"model": name} for name in ("tiny", "p", "upstream")]
+    async with engine_on(*answers, kind=kind, pages=listing(kind, "p")) as (engine, mock):
+        assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
+        assert (await ask(engine)).status is OutcomeStatus.OK
+        mock.pages |= listing("a proxy that renames", "p")
+        assert (await ask(engine)).status is OutcomeStatus.OK

@@ -74,6 +74,8 @@ class Controller:
         self.draining = False
         self.refusing = False
         """Its engine turns requests away for now, and peers can take them."""
+        self.unsound = False
+        """It is refusing because its engine cannot serve at all."""
         self._scheduler = scheduler
         self._owners = owners
         self._outbox = outbox
@@ -315,7 +317,7 @@ class Controller:
         if not self.serving:
             return None
         load = self._scheduler.load(now)
-        load.refusing = self.refusing
+        load.refusing, load.unsound = self.refusing, self.unsound
         return load
 
     def retire(self, now: float) -> None:

@@ -32,6 +32,7 @@ from stoker.control.soundness import Soundness
 from stoker.control.stalls import HUNG_S, OVERDUE_S, STUCK_S, Silence, StallDetector
 from stoker.control.switchboard import Switchboard
 from stoker.policy.interface import Warm
+from stoker.protocol import stored
 from stoker.protocol.deltas import Delta
 from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
@@ -287,6 +288,8 @@ class EngineDriver:
             if result.unsound:
                 fell, result.suspicion = soundness.fell_with(request.sent_s), None
                 return self._judge(request, result, now) if fell else result
+        if soundness and soundness.turns_all_away and result.unsound and request.sent_s <= now:
+            return self._judge(request, result, now)
         if result.retry is Retry.FREE:
             if result.suspicion is not None:
                 return self._judge(request, result, now)
@@ -405,6 +408,7 @@ class EngineDriver:
         elif not up and self._remote is not None and self._remote.answering:
             up = self._up and bool(self._requests)  # If it has died, they will show it.
         if instance is not None:
+            stored.encode(instance)  # If it cannot be enrolled, this driver ends, and not the node.
             controller = self._board.equip(instance, self._now())
             self._flush()
         if controller is not None and (self._up != up or controller is not old):
@@ -454,6 +458,7 @@ class EngineDriver:
             # In a fleet that is full of long requests, every server is silent.
             stuck = any(not load.queued for load in peers)
         controller.serving, controller.refusing = not (stuck and may_leave), shunned and may_leave
+        controller.unsound = controller.refusing and self._soundness.is_broken
         if was != (controller.serving, controller.refusing):
             self._changed(self._name)
 

@@ -34,6 +34,7 @@ _DOUBTFUL = (
 """The failures that may be either side's fault. A busy server is still sound."""
 _OUT = ("BrokenStream", "EngineDown", "EngineError")
 """How requests fail when a proxy or an HTTP server has lost the engine behind it."""
+_BUSY = "Overloaded"
 
 
 class Soundness:
@@ -74,6 +75,10 @@ class Soundness:
         return "is still busy with requests that were abandoned." if self._clogged else ""
 
     @property
+    def is_broken(self) -> bool:
+        return bool(self._refusal) or not self._ready
+
+    @property
     def blocked(self) -> int:
         """How many of the requests that it was sent wait behind abandoned ones."""
         if not self._clogged:
@@ -89,6 +94,11 @@ class Soundness:
         """Whether its canaries show that it has lost its engine, whatever its pages say."""
         return bool(self._refusal) and self._canary_kind in _OUT and self.ejected(now)
 
+    @property
+    def turns_all_away(self) -> bool:
+        """It said "later" to the last canary, as does a proxy whose engine has just failed."""
+        return self._canary_kind == _BUSY
+
     def fell_with(self, sent_s: float) -> bool:
         """Whether it has lost its engine, and was not known to when a request was sent."""
         return bool(self._refusal) and sent_s <= self._fell_s
@@ -96,7 +106,7 @@ class Soundness:
     async def has_engine(self) -> bool:
         """Asks it now, with a canary."""
         failure = await self._send_canary()
-        return failure is None or failure.kind not in _OUT or self._is_excused()
+        return failure is None or failure.kind not in (*_OUT, _BUSY) or self._is_excused()
 
     def on_reply(self, sent_s: float, now: float) -> None:
         self._failures, self._replied_s, self._has_worked = 0, now, True
@@ -133,7 +143,7 @@ class Soundness:
             with suppress(TimeoutError):
                 async with asyncio.timeout(CANARY_GAP_S + PROMPT_S + 2 * took_s):
                     await judged.wait()
-        failure.unsound = bool(self.trouble) or self._canary_kind == "Overloaded"
+        failure.unsound = bool(self.trouble) or self.turns_all_away
         return failure
 
     async def may_begin(self) -> bool:

@@ -85,7 +85,9 @@ class Adapter(Protocol):
     async def check_salts(self, private: bool) -> None:
         """Raises `EngineError` unless a prompt with a salt may go now."""
 
-    async def confirm(self, completion: Completion, sent_name: str, result: Result) -> None:
+    async def confirm(
+        self, completion: Completion, sent_name: str, named: str, result: Result
+    ) -> None:
         """Raises unless the reply is the pool's model's. Removes what the model did not write."""
 
     def takes_tenants(self) -> bool: ...
@@ -102,7 +104,7 @@ class ChatCall(asyncio.Future[Result]):
 
     __slots__ = (
         "_adapter", "_answer", "_bytes", "_check", "_completion", "_doubts", "_exchange", "_first",
-        "_irregular", "_quirks", "_repairs", "_reply", "_roots", "_salted", "_sent_name",
+        "_irregular", "_named", "_quirks", "_repairs", "_reply", "_roots", "_salted", "_sent_name",
         "_suspected", "_timer", "_waits",
     )  # fmt: skip
 
@@ -207,6 +209,7 @@ class ChatCall(asyncio.Future[Result]):
             result = reply.result(self._bytes, adapter.context_tokens)
         except Exception as error:
             return self._on_error(error.with_traceback(None), streaming)
+        self._named = reply.model
         if reply.vllm or not streaming:
             adapter.endings.note_reply(reply.vllm, self._suspected)
         if self.done():  # A listener has cancelled it.
@@ -275,9 +278,9 @@ class ChatCall(asyncio.Future[Result]):
 
     async def _check_model(self, result: Result, streamed: bool) -> None:
         """Another model may have taken the server's address since it was last probed."""
-        self._stop_timer()
+        self._start_timer()
         try:
-            await self._adapter.confirm(self._completion, self._sent_name, result)
+            await self._adapter.confirm(self._completion, self._sent_name, self._named, result)
         except (EngineError, ReplyTooLarge, OSError) as error:
             self._fail(ENGINE_DOWN, error, Retry.FREE)
         else:

@@ -82,10 +82,12 @@ class OpenAIEngine(ProbedServer):
     def _may_echo(self, completion: Completion) -> bool:
         return self._engine == LLAMACPP and refuses_echo(completion.options)
 
-    async def confirm(self, completion: Completion, sent_name: str, result: Result) -> None:
+    async def confirm(
+        self, completion: Completion, sent_name: str, named: str, result: Result
+    ) -> None:
         if completion.verbatim and self._may_echo(completion):
             await self._echo.remove(completion.messages[-1], result)
-        await self._check_model(sent_name)
+        await self._check_model(sent_name, named)
 
     def salts(self, quirks: frozenset[str]) -> bool:
         return bool(self.takes_salt) and NO_SALT not in quirks

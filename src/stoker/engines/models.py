@@ -18,6 +18,12 @@ MADE_UP_NAME = "stoker-no-such-model"
 IGNORE_NAMES = (SGLANG, LLAMACPP)
 _REFUSES_NAME = (400, 401, 403, NOT_FOUND, 422)
 _SHOWN_MAX = 3
+TOKENS_MAX = 2**31
+
+
+def plausible(tokens: float) -> int:
+    """A size that a server states, or 0 for unknown. Some write 1e30 or -1 for "no limit"."""
+    return int(tokens) if 0 <= tokens < TOKENS_MAX else 0
 
 
 class ServedModel(msgspec.Struct):
@@ -35,8 +41,8 @@ class ServedModel(msgspec.Struct):
     def context_tokens(self) -> int:
         match self.meta:
             case {"n_ctx": int(tokens)}:  # llama.cpp's, for each slot
-                return tokens
-        return self.max_model_len or 0
+                return plausible(tokens)
+        return plausible(self.max_model_len or 0)
 
 
 class _Models(msgspec.Struct):
@@ -72,6 +78,8 @@ class ModelCheck:
         self._refuted: frozenset[str] | None = None
         """The list with which it last proved to lack the model."""
         self._takes_any_name = False
+        self.lists_every_name = False
+        """Its list is such an engine's own, so no proxy gives its model another name."""
         self._has_served = False
         """It has listed the model, or answered for it."""
         self.has_listed = False
@@ -86,11 +94,16 @@ class ModelCheck:
         self._has_served |= self._wanted in names or engine != VLLM
         self._listed, self.name = frozenset(names), names.get(self._wanted, self._wanted)
         self._takes_any_name = engine in IGNORE_NAMES
+        self.lists_every_name = any(model.owned_by in IGNORE_NAMES for model in models)
         must_list = engine in (SGLANG, VLLM) or (engine == LLAMACPP and self._config.model)
         if self._wanted in names or (must_list and not self._expected):
             self._expected, self._refuted = frozenset([self._wanted]), None
         self._expected = self._expected or self._listed
         self.in_doubt = not self._expected <= self._listed
+
+    def knows(self, named: str) -> bool:
+        """Whether a reply's `model` is absent, the one asked for, or listed."""
+        return named in ("", self.name) or named in self._listed
 
     async def require(self) -> None:
         """Raises `WrongModel`, or what kept the server from showing that it has the right one."""

@@ -33,23 +33,27 @@ from stoker.engines.models import (
     WrongModel,
     context_of,
     listed_in,
+    plausible,
 )
 from stoker.engines.releases import LLAMACPP, OWNERS, VLLM, vllm_takes_salt
 from stoker.errors import ConfigError
 from stoker.protocol.outcomes import Retry
+from stoker.protocol.replies import fix_surrogates
 from stoker.protocol.signals import Instance
 
 PROBE_TIMEOUT_S = 5.0
 HEALTH_TIMEOUT_S = 2.0
 PROGRESS_S = 1.0
 HOLD_S = 10.0
-"""How long a reply waits for its server's list of models, before it is asked for again."""
+"""How long a reply waits for a list of models that fails, before it is asked for again."""
 VERSION_S = 4.0
 """A version that is older than this is read again at the next probe."""
 HEALTH = "health"
 _WRONG_KEY = 401
 _ABSENT = (_WRONG_KEY, 403, NOT_FOUND, 405, 501)
 """What servers and their proxies say of a page that they do not serve."""
+_WITHHELD = (403, 429)
+"""What a working server says of a page that this client may not read, or not so often."""
 _ONE_TOKEN = {"messages": [{"role": "user", "content": "hi"}], "max_tokens": 1, "stream": False}
 
 T = TypeVar("T")
@@ -97,6 +101,8 @@ class ProbedServer:
         self._model = ModelCheck(config, self._chat)
         self._model_lock, self._model_s = asyncio.Lock(), -inf
         """When the last reading of its list of models after a reply began."""
+        self._confirmed_name = ""
+        """The `model` of the last reply that was found to be the pool's model's."""
         self._key = os.environ.get(config.api_key_env, "").strip()
         if config.api_key_env and not self._key:
             raise ConfigError(f"{config.name}: the variable {config.api_key_env} is not set")
@@ -181,8 +187,9 @@ class ProbedServer:
         ranks = cache.ranks if config.rank is None else 1
         context = min(self.context_tokens, self._memory_tokens or self.context_tokens)
         return Instance(
-            config.name, config.pool, config.slots, config.cache_tokens or ranks * cache.tokens,
-            cache.block_tokens, cache.hints, ranks * cache.host_tokens, context,
+            config.name, config.pool, config.slots,
+            config.cache_tokens or plausible(ranks * cache.tokens), plausible(cache.block_tokens),
+            cache.hints, plausible(ranks * cache.host_tokens), context,
             one_tenant=not self.takes_tenants(),
         )  # fmt: skip
 
@@ -192,33 +199,51 @@ class ProbedServer:
             return True
         return self._owner == VLLM and bool(vllm_takes_salt(self._version, self._weights))
 
-    async def _check_model(self, sent_name: str) -> None:
+    async def _check_model(self, sent_name: str, named: str) -> None:
         """Raises unless a list that was asked for after a reply shows that it is the model's.
 
-        Those who wait together share the next reading.
+        `named` is the reply's `model`. Those who wait together share the next reading. A list that
+        is only slow may be queued behind chats, so it is waited for as a reply is.
         """
-        now = asyncio.get_running_loop().time
+        now, model = asyncio.get_running_loop().time, self._model
         asked_s = now()
-        async with asyncio.timeout(HOLD_S), self._model_lock:
+        is_usual = model.knows(named) or named == self._confirmed_name
+        async with self._model_lock:
             while self._model_s <= asked_s:
                 began_s = now()
-                if await self._lists_models() or not self._model.has_listed:
-                    self._model_s = began_s
+                with suppress(TimeoutError):
+                    page = await self._read_list()
+                    if (page and listed_in(page) is not None) or not model.has_listed:
+                        self._model_s = began_s
+                        break
+                    if page and is_usual and self._may_withhold(page):
+                        break
+                    if now() >= asked_s + HOLD_S:
+                        raise WrongModel("its list of models cannot be read")
+                if not model.has_listed:
                     break
                 await asyncio.sleep(HOLD_S / 20)
-            await self._model.require()
-        if sent_name != self._model.name:
-            raise WrongModel(f"it must be asked for {self._model.name!r}, and not {sent_name!r}")
+            async with asyncio.timeout(HOLD_S):
+                await model.require()
+        if sent_name != model.name:
+            raise WrongModel(f"it must be asked for {model.name!r}, and not {sent_name!r}")
+        if model.lists_every_name and not model.knows(named):
+            raise WrongModel(f"it answered as {named!r}, and not as {sent_name!r}")
+        self._confirmed_name = named
 
-    async def _lists_models(self) -> bool:
-        try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S):
+    def _may_withhold(self, page: HttpResponse) -> bool:
+        """The last list stands for a server that is not known to answer to any name."""
+        return page.status in _WITHHELD and not (self.ignores_names or self._model.in_doubt)
+
+    async def _read_list(self) -> HttpResponse | None:
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            try:
                 page = await self._read(f"{self._root}models")
-        except (EngineError, ReplyTooLarge, OSError):
-            return False
+            except (EngineError, ReplyTooLarge, OSError):
+                return None
         if (models := listed_in(page)) is not None:
             self._note_models(models)
-        return models is not None
+        return page
 
     async def post(self, path: str, body: object) -> bytes:
         return await self._call(path, body)
@@ -247,7 +272,7 @@ class ProbedServer:
 
     def explain(self, error: Exception) -> str:
         """An engine's message can quote the key."""
-        said = str(error) or type(error).__name__
+        said = fix_surrogates(str(error)) or type(error).__name__
         if self._key:
             said = said.replace(self._key, "[key]")
         return f"{self._config.name}: {said[:MESSAGE_CHARS_MAX]}"
@@ -453,7 +478,8 @@ class ProbedServer:
         self._judge(path, response)
         if response.status == _WRONG_KEY:
             await self._check_key(self._refusal(path, response))
-        if models is None and self.doubts_model and self._model.has_listed:
+        needs_list = self.doubts_model and self._model.has_listed
+        if models is None and needs_list and not self._may_withhold(response):
             said = f"its list of models cannot be read: {self._refusal(path, response)}"
             raise EngineError(ENGINE_DOWN, said, Retry.FREE)
         if response.status >= SERVER_ERROR and not (path in self._passed or self._answers_unlisted):

@@ -118,6 +118,7 @@ class _Body(Struct, gc=False):
     timings: _Timings | None = None
     error: Any = None
     object: str | None = None
+    model: Any = None
     system_fingerprint: Any = None
     sglext: _Extras | None = None
 
@@ -171,6 +172,8 @@ class ReplyReader(Struct, eq=False):
     """What must show that its stream is whole. None: the operator vouches for that."""
     vllm: str | None = None
     """The release of the vLLM that made it, if it shows one. Empty: it does not say which."""
+    model: str = ""
+    """The model that it names, if any."""
     begun: bool = False
     in_doubt: bool = False
     """Set by `result`: a tool call stops short, though the server said that the reply was whole."""
@@ -276,6 +279,8 @@ class ReplyReader(Struct, eq=False):
             return
         if body.error or body.object == "error":
             raise self._blame(from_status(None, encoded))
+        if body.model and type(body.model) is str:
+            self.model = body.model
         if body.usage or body.timings:
             self._count(body)
         if body.sglext and body.sglext.output_ids:

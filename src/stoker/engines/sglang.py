@@ -8,6 +8,7 @@ from msgspec import Struct
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
+from stoker.engines.models import plausible
 from stoker.engines.outbox import CacheOrderQueue, Orders
 from stoker.engines.probing import Activity, Cache
 from stoker.engines.releases import at_least
@@ -100,9 +101,10 @@ class SGLangEngine(TokenIdEngine):
     async def _read_cache(self) -> Cache:
         await super()._read_cache()
         await self._read_release()
-        info, tokens = self._info, self._info.max_total_num_tokens or 0
-        host_tokens = int(tokens * (info.hicache_ratio or 2)) * info.enable_hierarchical_cache
-        return Cache(tokens, info.page_size or 0, host_tokens=host_tokens, ranks=info.dp_size)
+        info, tokens = self._info, self._memory_tokens
+        host_tokens = plausible(tokens * (info.hicache_ratio or 2)) * info.enable_hierarchical_cache
+        ranks = plausible(info.dp_size) or 1
+        return Cache(tokens, info.page_size or 0, host_tokens=host_tokens, ranks=ranks)
 
     async def _read_info(self) -> _ServerInfo:
         return (
@@ -117,7 +119,7 @@ class SGLangEngine(TokenIdEngine):
     async def _read_release(self) -> None:
         info = await self._read_info()
         self._note_version(info.version, at_least(info.version, _SALTS_SINCE))
-        self._memory_tokens = info.max_total_num_tokens or 0
+        self._memory_tokens = plausible(info.max_total_num_tokens or 0)
         self._info, self._reasoning_parser = info, info.reasoning_parser or ""
         self._tool_parser = info.tool_call_parser or ""
 

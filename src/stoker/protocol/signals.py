@@ -118,6 +118,8 @@ class Load(Struct, array_like=True, gc=False):
     """The share of its first tier that its running and queued steps need."""
     extra: tuple[float, ...] = ()
     """For a user's own policy."""
+    unsound: bool = False
+    """It is `refusing` because it cannot serve, and not merely because it is busy."""
 
 
 class Tally(Struct):

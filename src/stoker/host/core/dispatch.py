@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from stoker.config import SANDBOX_POOL
 from stoker.host.core.effects import Outbox, SendToNode
-from stoker.host.core.elsewhere import candidates
+from stoker.host.core.elsewhere import awaits_longer, candidates, has_waited_out, patience_s
 from stoker.host.core.fleet import InstanceState, NodeState
 from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
@@ -193,6 +193,8 @@ class Dispatch:
         server = self._servers.get(self._policy.place(step, state.now) or "")
         if step.tried is not None and (able := candidates(step, self._servers)):
             return server if server in able else state.rng.choice(able)
+        if step.tried is not None and awaits_longer(step, self._servers):
+            return None
         if server is None or (server.instance.pool == step.pool and server.can_run(version)):
             return server
         if step.pool == SANDBOX_POOL:
@@ -338,7 +340,13 @@ class Dispatch:
         self.flush()
         for step in list(self._state.unplaced):
             if step.phase is UNPLACED:
-                self._guard(step.session, self.route, step)
+                self._guard(step.session, self._route_or_give_up, step)
+
+    def _route_or_give_up(self, step: StepState) -> None:
+        self.route(step)
+        if step.phase is UNPLACED and has_waited_out(step, self._state):
+            said = f"no server could take this call for {patience_s(step):g} s: all are down"
+            self._proposals.resolve(step, failed("Timeout", said))
 
     def poll_policy(self) -> None:
         state, now = self._state, self._state.now

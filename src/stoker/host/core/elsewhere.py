@@ -13,7 +13,7 @@ from msgspec import json
 
 from stoker.config import InstanceConfig
 from stoker.host.core.fleet import InstanceState
-from stoker.host.core.state import StepState, Tried
+from stoker.host.core.state import HostState, StepState, Tried
 from stoker.protocol.outcomes import NOT_WAITED_OUT, OK, Failure, Result, Retry
 from stoker.protocol.signals import Instance
 
@@ -23,6 +23,8 @@ UNMEASURED_MAX = 3
 """A prompt that is too long is tried on at most so many servers that list no length."""
 OUTAGE_GAP_S = 30.0
 """Failures that lie further apart belong to two outages."""
+DOWN_MIN_S = 5.0
+"""A node that has just started may take this long to find that its server is up."""
 _NAMED_MAX = 8
 
 
@@ -63,6 +65,36 @@ def candidates(step: StepState, servers: Mapping[str, InstanceState]) -> list[In
     tried = findings(step)
     able = [it for it in _suited(step, servers) if it.up and it.instance.name not in tried.unsound]
     return [server for server in able if server.instance.name not in tried.failed] or able
+
+
+def awaits_longer(step: StepState, servers: Mapping[str, InstanceState]) -> bool:
+    """Whether its prompt has proved too long, and a server that may have room is only busy."""
+    tried = findings(step)
+    return bool(tried.needs_tokens or tried.unmeasured) and any(
+        not (it.lost or (it.load and it.load.unsound)) for it in _suited(step, servers)
+    )
+
+
+def patience_s(step: StepState) -> float:
+    """How long a call may wait for a sound server."""
+    call = step.future.call
+    return inf if call.timeout_s is None else call.timeout_s * (call.retries + 1)
+
+
+def has_waited_out(step: StepState, state: HostState) -> bool:
+    """Asked at each tick of a step that has no server. Only the time counts in which controllers
+    say that its servers are down. A rate limit, or the loss of a node, fails no call."""
+    if step.chat is None or (limit_s := patience_s(step)) == inf:
+        return False
+    fleet, now = state.fleet, state.now
+    servers = [it for it in fleet.servers.values() if it.instance.pool == step.pool]
+    nodes = [it.node for it in servers]
+    if not servers:  # A server that has yet to answer is in the file alone.
+        names = {n.name for n in state.config.nodes for it in n.instances if it.pool == step.pool}
+        nodes = [node for node in fleet.nodes.values() if node.member.name in names]
+    if not (nodes and all(n.reports(now) for n in nodes) and all(it.lost for it in servers)):
+        return False
+    return findings(step).wait(now) >= max(limit_s, DOWN_MIN_S)
 
 
 def _suited(step: StepState, servers: Mapping[str, InstanceState]) -> Iterator[InstanceState]:
@@ -109,13 +141,13 @@ def rule_out(
         unseen = any(it.pool == step.pool and it.name not in servers for it in configured)
         waits = unseen or any(_suited(step, servers))
     elif kind == "ContextTooLong":
-        waits = result.status is not OK and any(not it.lost for it in _suited(step, servers))
+        waits = result.status is not OK and awaits_longer(step, servers)
     else:
         waits = kind not in NOT_WAITED_OUT and result.retry is not Retry.NEVER
     if not waits:
         return Next.COUNT
     tried.unsound.clear()
-    tried.unsuited.clear()
+    tried.unsuited &= tried.unmeasured
     return Next.WAIT
 
 

@@ -1,14 +1,12 @@
 """Acts on what controllers report of steps: results, failures, moves, and which they hold."""
 
-from math import inf
-
 from msgspec import json
 
 from stoker.host.core.backlog import Heard, session_of
 from stoker.host.core.direct import UNSERVED_S
 from stoker.host.core.dispatch import NO_ATTEMPT, Dispatch, is_bound_to
 from stoker.host.core.effects import Outbox
-from stoker.host.core.elsewhere import Next, findings, rule_out
+from stoker.host.core.elsewhere import Next, findings, patience_s, rule_out
 from stoker.host.core.fetching import Fetcher
 from stoker.host.core.fleet import InstanceState
 from stoker.host.core.proposals import Proposals
@@ -109,7 +107,7 @@ class StepReports:
             return False
         tried = findings(step)
         if then is Next.WAIT:
-            tried.waits_since_s = min(tried.waits_since_s, now)
+            tried.waits_since_s, tried.waited_at_s = min(tried.waits_since_s, now), now
             if given_up := _after_waiting(step, result, now - tried.waits_since_s):
                 self._accept(step, done, given_up)
                 return True
@@ -308,8 +306,7 @@ def _after_waiting(step: StepState, last: Result, waited_s: float) -> Result | N
         return failed(
             "Unavailable", f"no server could take this request for {UNSERVED_S:g} s: {why}"
         )
-    call = step.future.call
-    timeout_s = inf if call.timeout_s is None else call.timeout_s * (call.retries + 1)
+    timeout_s = patience_s(step)
     if waited_s >= timeout_s and not _needs_operator(step, last):
         why = json.decode(last.value, type=Failure).message
         return failed("Timeout", f"no server could take this call for {timeout_s:g} s: {why}")
