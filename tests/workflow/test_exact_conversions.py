@@ -3,14 +3,17 @@
 from collections import defaultdict
 from datetime import date, datetime, time, timedelta
 
+import msgspec
 import pytest
 from pydantic import BaseModel, create_model
 from typing_extensions import TypedDict
 
 from stoker.errors import BadRequest
+from stoker.workflow.calls import Parked
 from stoker.workflow.encoding.checked import checked_codec
 from stoker.workflow.encoding.codecs import codec_for
 from stoker.workflow.rules import following
+from tests.workflow.driver import Driver, model
 
 
 def sent(kind, value):
@@ -66,3 +69,29 @@ def test_an_old_sessions_schema_does_not_depend_on_what_ran_before():
     with following(2):
         one, other = (codec_for(kind).schema() for kind in (int | list[str], list[str] | int))
     assert one != other
+
+
+def asking(kind, rules):
+    async def main():
+        return type(await model.ask("which?", returns=kind)).__name__
+
+    return Driver(main, rules=rules)
+
+
+MODELS = [create_model(name) for name in ("Refund", "Swap", "Gift")]
+STRUCTS = [msgspec.defstruct(name, [], tag=True) for name in ("Refund", "Swap", "Gift")]
+
+
+@pytest.mark.parametrize("rules", [1, 2])
+@pytest.mark.parametrize("members", [MODELS, STRUCTS])
+@pytest.mark.parametrize("in_a_list", [False, True])
+def test_an_old_session_that_sent_another_order_replays_as_it_ran(rules, members, in_a_list):
+    refund, swap, gift = members
+    kinds, reply = [swap | gift | refund, refund | swap | gift, refund | swap], '{"type": "Swap"}'
+    first, replay, changed = (asking(list[it] if in_a_list else it, rules) for it in kinds)
+    assert first.out[0].fingerprint != replay.out[0].fingerprint
+    first.say(0, f"[{reply}]" if in_a_list else reply, finish_reason="stop")
+    replay.feed(*first.journal, replaying=True)
+    assert replay.result == first.result == ("list" if in_a_list else "Swap")
+    with pytest.raises(Parked):
+        changed.feed(*first.journal, replaying=True)

@@ -21,6 +21,7 @@ from stoker.protocol.outcomes import Entry
 from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
 from stoker.workflow.calls import Call, CallKind, ChatState, MessagesDropped, Parked
+from stoker.workflow.encoding import union_orders
 from stoker.workflow.encoding import values as earlier
 from stoker.workflow.encoding.checked import checked_codec
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, reader_for, to_json
@@ -199,7 +200,8 @@ class _Log:
 
 
 class _Ask(Work):
-    __slots__ = ("drafts", "log", "marked", "returns")
+    __slots__ = ("digest", "drafts", "log", "marked", "returns")
+    digest: int
     drafts: list[Draft]
     marked: bytes
     log: _Log
@@ -215,8 +217,16 @@ class _Ask(Work):
             self.log.unread = [each for each in self.log.unread if each._holds_unread()]
             for each in self.log.unread:
                 each._pass_to(self)
-        digests = self.log.marks or transcript.digests
-        call.fingerprint = fingerprint(_MODEL, call.name, self.marked, digests[-1])
+        self.digest = (self.log.marks or transcript.digests)[-1]
+        call.fingerprint = fingerprint(_MODEL, call.name, self.marked, self.digest)
+
+    def adopt(self, mark: int) -> bool:
+        if self.future._run.origin.loop_rules <= 2:
+            for request in union_orders.other_requests(bytes(self.marked)):
+                if fingerprint(_MODEL, self.call.name, request, self.digest) == mark:
+                    self.returns = union_orders.as_sent(self.returns, request)
+                    return True
+        return False
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
         read = self._read(entry)
