@@ -8,6 +8,6 @@
 
 **Fix.** Struct sequences and built-in exceptions are saved with the fields that Python lists for them. The writer makes one trial copy of each immutable class, and refuses it if that fails. A frozen global is saved by value, with its name and a digest, and is itself again while the global has those contents. Saving only the name was rejected, since a deploy would then change saved data.
 
-**Cost.** Snapshots have three new kinds of node and the field `constant`. From rules 5, an exception whose `__cause__` is not data is refused. Its `__context__` is dropped in that case, like its traceback.
+**Cost.** Snapshots have three new kinds of node and the field `constant`. A `__cause__` or a `__context__` that is not data is dropped, like the traceback.
 
 **Test.** `tests/workflow/test_exact_snapshots.py::test_a_value_keeps_the_parts_that_its_base_lacks`.

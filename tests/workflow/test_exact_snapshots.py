@@ -3,6 +3,7 @@
 import enum
 import os
 import platform
+import queue
 import random
 import sqlite3
 import subprocess
@@ -15,6 +16,7 @@ from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cached_property, partial
 
+import httpx
 import pytest
 
 import stoker
@@ -131,7 +133,6 @@ class Hasty:
     [
         (lambda: sys.version_info, "cannot be made again"),
         (lambda: Hasty("a", int), "stores its hash"),
-        (lambda: caught("raise KeyError from KeyError(threading.Lock())"), "lock"),
     ],
 )
 def test_what_would_not_load_equal_is_refused(make, why):
@@ -163,6 +164,30 @@ def test_a_classs_own_snapshot_is_saved_by_value(monkeypatch):
         save(Own(it=LOCKED))
     with following(4):
         assert again(LOCKED, Own) is LOCKED
+
+
+def test_an_exception_is_saved_without_a_cause_that_is_not_data():
+    back = again(caught("raise ValueError('bad row') from KeyError(threading.Lock())"))
+    assert back.args == ("bad row",) and back.__cause__ is None
+
+
+CLIENT, JOBS = httpx.Client(transport=httpx.BaseTransport()), queue.Queue()
+
+
+def test_a_snapshot_names_a_global_client_but_not_a_queue():
+    assert again({"api": CLIENT}, Own)["api"] is CLIENT
+    with pytest.raises(BadRequest, match="return only data"):
+        save(Own(it=JOBS))
+
+
+class Desk(stoker.Workspace):
+    pass
+
+
+def test_a_workspace_may_hold_any_global():
+    vars(desk := Desk()).update(api=CLIENT, own=LOCKED)
+    back = load(Desk, save(desk))
+    assert back.api is CLIENT and back.own is LOCKED
 
 
 class Staging(Box):

@@ -19,6 +19,7 @@ from stoker.workflow.objects.graph.stored import OWN_BYTES, OWN_DATA, SELF, Grap
 from stoker.workflow.objects.graph.unknown import UnknownParts
 from stoker.workflow.objects.graph.writer import TEMPORARY, GraphWriter, Unsavable
 from stoker.workflow.objects.imported import Imported
+from stoker.workflow.objects.kinds import library_of
 from stoker.workflow.objects.resources import Resources
 from stoker.workflow.rules import current_rules
 
@@ -53,7 +54,9 @@ def save(
 def save_own(value: Any, cls: type, imported: Imported, unknown: UnknownParts) -> bytes:
     if isinstance(value, bytes):
         return OWN_BYTES + check_size(value, f"the snapshot of {cls.__name__}")
-    writer = GraphWriter(imported, copies=True, unguarded=True, unknown=unknown)
+    author = next(base for base in cls.__mro__ if "snapshot" in vars(base))
+    chosen = library_of(author) != "stoker"
+    writer = GraphWriter(imported, copies=True, unguarded=True, unknown=unknown, is_chosen=chosen)
     writer.add(OWN_DATA, value, f"what {cls.__name__}.snapshot returned")
     return _encode(Snapshot(writer.finish()), writer, cls)
 

@@ -2,7 +2,11 @@
 
 from __future__ import annotations
 
+import asyncio
+import io
 import logging
+import queue
+import sqlite3
 import sys
 import typing
 import weakref
@@ -52,8 +56,11 @@ _CHANGED = (
     "memory, give the class `snapshot` and `restore` methods"
 )
 _FOR_A_HASH = "Work the hash out each time, and do not cache it"
-_OF_THE_RAISE = ("__context__", "obj")
+_OF_THE_RAISE = ("__cause__", "__context__", "obj")
 """Like its traceback, these tell where an exception was raised. They are saved if they are data."""
+_STORES = (io.StringIO, io.BytesIO, queue.Queue, asyncio.Queue, sqlite3.Connection)
+"""Handles that can hold the app's data, which their name would not save."""
+_FOR_A_SNAPSHOT = "Have `snapshot` return only data, and make the rest in `__init__` or `restore`"
 _ADDRESS_LEAST = 1 << 32
 _AS_THEY_ARE = frozenset({type(None), bool, float})
 
@@ -72,10 +79,13 @@ class GraphWriter:
         known: Container[int] | None = None,
         unguarded: bool = False,
         unknown: UnknownParts | None = None,
+        is_chosen: bool = True,
     ) -> None:
         """With `copies`, data that the import made is copied and not refused. With `known`, it
         only tries whether a value can be written, if those with these ids can. With
-        `unguarded`, calls may have changed the globals, so a global's name does not save it."""
+        `unguarded`, calls may have changed the globals, so a global's name does not save it.
+        `is_chosen` says that the app's own `snapshot` has picked the values."""
+        self._is_chosen = is_chosen
         self._unguarded, self._unknown = unguarded, unknown or UnknownParts()
         self._rebuilt: set[type] = set()
         """The immutable classes of which a copy has been made, as a trial."""
@@ -235,9 +245,12 @@ class GraphWriter:
         is_a_marker = layouts.layout_of(cls) is layouts.OBJECT and not held
         if is_code or is_a_marker or not self._unguarded:
             return True
-        if current_rules() >= EXACT_RULES or self._known is not None:
-            return False
-        return not self._can_write(value, known=())  # Its session expects no refusal.
+        is_a_client = is_a_handle(cls, self._imported.package) and not issubclass(cls, _STORES)
+        if self._is_chosen and not is_a_client and current_rules() >= EXACT_RULES:
+            return False  # The app asks for its contents, so they are copied or refused.
+        if self._known is not None:
+            return value is not self.met[0]
+        return not self._can_write(value, known=())
 
     def _made_member(self, member: Any) -> GraphNode:
         cls, value = type(member), member._value_
@@ -257,11 +270,10 @@ class GraphWriter:
             raise TypeError(why) from None
 
     def _of_an_exception(self, error: BaseException) -> dict[str, Any]:
-        optional = _OF_THE_RAISE + ("__cause__",) * (current_rules() < EXACT_RULES)
         return {
             name: part
             for name, part in layouts.exception_fields(error).items()
-            if name not in optional or (self._known is None and self._can_write(part))
+            if name not in _OF_THE_RAISE or (self._known is None and self._can_write(part))
         }
 
     def _why_not(self, value: Any) -> str:
@@ -273,6 +285,7 @@ class GraphWriter:
             return f"it holds a {kind}, `{value.__qualname__}`, that no name leads to. {_FOR_CODE}"
         is_held_open = is_a_handle(cls, self._imported.package) and cls is not GeneratorType
         fix = _FOR_A_HANDLE if is_held_open else _FOR_THE_REST
+        fix = _FOR_A_SNAPSHOT if self._unguarded else fix
         return f"it holds a {cls.__name__}, which is not data. {fix}"
 
     def _check_imported(self, value: Any, layout: ValueLayout) -> None:
@@ -428,6 +441,7 @@ class GraphWriter:
                 trial = GraphWriter(
                     self._imported, self._copies, self._resources, known, self._unguarded
                 )
+                trial._is_chosen = self._is_chosen
                 trial.add("", value, "")
         except Unsavable:
             return False
