@@ -10,6 +10,7 @@ import stoker
 from stoker.sandbox.directories import Directories
 from stoker.workflow.calls import Parked
 from stoker.workspace.directory import DurableDirectory, NoRoom
+from tests.cells.test_growing import add, counts, first_cell, in_virtual_time
 from tests.host.rig import crash_hosts, reach, reach_state, simulated, turn
 from tests.host.test_directories import crash_sandboxes
 
@@ -22,6 +23,7 @@ async def begin(c):
 
         async def add(self, line: str) -> list[str]:
             self.lines.append(line)
+            c.runs[line] += 1
             c.box, c.path = stoker.step().instance, stoker.directory()
             await asyncio.sleep(100 if line == "cancel" else 4)
             if line == "unsavable":
@@ -42,11 +44,22 @@ async def begin(c):
         return (await asyncio.gather(one.add("a"), one.add("b"), other.add("c")))[-1]
 
     @c.app.agent
+    async def later(log: Log, line: str, wait_s: int) -> None:
+        await asyncio.sleep(wait_s)
+        with suppress(stoker.CallFailed):
+            await log.add.options(retries=0)(line)
+
+    @c.app.agent
     async def keeper() -> None:
         log = Log()
         while (text := await stoker.receive(str)) != "restart":
             if text == "lend":
                 stoker.emit(await both(log, log))
+                continue
+            if text == "share":
+                stoker.emit(
+                    await asyncio.gather(later(log, "raise", 0), later(log, "unsavable", 1))
+                )
                 continue
             answer = None
             for call in [log.add.options(retries=9 * (it == "retry"))(it) for it in text.split()]:
@@ -73,6 +86,31 @@ async def test_a_drain_waits_for_the_save(c, line, times):
     await session.next_event()
     await asyncio.sleep(5)
     assert await turn(session, "last") == [line] * times + ["last"] and c.box != first
+
+
+@in_virtual_time
+async def test_a_move_to_another_cell_waits_for_the_save():
+    async with first_cell(shards=1) as c:
+        session = await begin(c)
+        await add(c, 1, 0)
+        await session.send("retry")
+        await reach(lambda: c.runs["retry"] == 2)
+        await c.growth.replan({0: 0, 1: 1})
+        await session.next_event()
+        assert await counts(c) == [0, 1]
+        assert await turn(session, "last") == ["retry"] * 10 + ["last"]
+
+
+@simulated(shards=1)
+async def test_a_drain_waits_for_a_retry_after_a_takeover(c):
+    session = await begin(c)
+    await session.send("retry")
+    await reach(lambda: c.runs["retry"] == 4)
+    await c.user.drain(c.box)
+    await asyncio.sleep(4.05)
+    await crash_hosts(c)
+    await session.next_event()
+    assert await turn(session, "last") == ["retry"] * 10 + ["last"]
 
 
 @simulated(shards=1)

@@ -11,12 +11,13 @@ SAVE_WAIT_S = 60.0
 
 
 def note_end(step: StepState, was_sent: bool, is_settled: bool, now: float) -> None:
-    """The step has changed its phase. An attempt that is merely sent again adds no time."""
+    """The step has changed its phase. An attempt that is merely sent again adds no time.
+    A new owner learns of earlier failures from the count that the ledger keeps."""
     unsaved, name = step.session.lease.unsaved, _object_of(step)
     is_a_save = step.future.call.name.endswith(f".{SAVE}")
     if is_a_save and is_settled:
         unsaved.pop(name, None)
-    elif is_a_save or (was_sent and (is_settled or step.failures)):
+    elif is_a_save or step.failures or (was_sent and is_settled):
         attempt = step.key, step.failures, is_settled
         if name not in unsaved or unsaved[name][0] != attempt:
             unsaved[name] = attempt, now
