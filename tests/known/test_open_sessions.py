@@ -1,6 +1,7 @@
 """Bugs of tokens, repeats and timelines that are still open."""
 
 import asyncio
+import time
 from contextlib import suppress
 from random import Random
 
@@ -11,7 +12,7 @@ from stoker.protocol import operations as op
 from tests.cells import test_tokens as tokens
 from tests.cells.test_one_cluster import cell_of, chat, losing
 from tests.host import test_closing
-from tests.host.rig import crash_hosts, simulated, turn
+from tests.host.rig import crash_hosts, reach_state, simulated, turn
 from tests.known.test_sessions import known
 from tests.page import test_history as timelines
 
@@ -76,3 +77,24 @@ def test_the_winner_of_a_race_is_on_the_path_when_the_loser_outlasts_the_return(
         return await session.timeline()
 
     assert timelines.path(timelines.play(story)) == ["work"]
+
+
+@known("a halt does not store the failures that its session held")
+@simulated(shards=1)
+async def test_a_halted_session_lists_its_unhandled_failure_on_its_next_host(c):
+    @c.app.agent
+    async def failing() -> None:
+        raise ValueError("nobody reads this")
+
+    @c.app.agent
+    async def desk() -> None:
+        await asyncio.wait([failing()])
+        await asyncio.sleep(5)
+        time.sleep(600)  # noqa: ASYNC251
+
+    await crash_hosts(c)
+    await reach_state(session := await c.user.open("desk"), "parked")
+    [before] = (await session.status()).unhandled
+    await crash_hosts(c)
+    await asyncio.sleep(10)
+    assert list((await session.status()).unhandled) == [before]
