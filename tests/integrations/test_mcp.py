@@ -1,5 +1,8 @@
+import json
 import sys
+import threading
 from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import mcp
 import pytest
@@ -130,3 +133,55 @@ def test_a_server_s_output_is_logged_and_not_stored(on_bare_server, capfd):
         on_bare_server(use)
     assert "s3cret" not in raised.value.message + raised.value.traceback
     assert "cannot log in" in capfd.readouterr().err
+
+
+class Shop(BaseHTTPRequestHandler):
+    """Answers a tool's call with the next of its server's `faults`, while there are any."""
+
+    def do_POST(self):
+        asked = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        about = {"capabilities": {"tools": {}}, "serverInfo": {"name": "shop", "version": "1"}}
+        result = {
+            "initialize": {"protocolVersion": "2025-06-18", **about},
+            "tools/list": {"tools": [{"name": "pay", "inputSchema": {"type": "object"}}]},
+            "tools/call": {"content": [{"type": "text", "text": "receipt"}]},
+        }.get(asked["method"])
+        answer = {"result": result} if result else {"error": {"code": -32601, "message": "no"}}
+        status, kind = 200 if "id" in asked else 202, "application/json"
+        body = json.dumps({"jsonrpc": "2.0", "id": asked.get("id"), **answer})
+        if asked["method"] == "tools/call" and self.server.faults:
+            status, kind, body = self.server.faults.pop()
+        self.wfile.write(f"HTTP/1.0 {status} X\r\nContent-Type: {kind}\r\n\r\n{body}".encode())
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        (503, "text/plain", "upstream unavailable"),
+        (404, "text/plain", "no route"),
+        (202, "text/plain", ""),
+        (200, "text/html", "Down for maintenance"),
+        (200, "text/event-stream", ""),
+        (200, "text/event-stream", "data: {\n\n"),
+        (200, "application/json", '{"jsonrpc":'),
+    ],
+)
+def test_a_call_that_the_server_did_not_answer_is_retried(rehearse, fault):
+    app = stoker.App("a")
+
+    @mcp_server(app, retries=1, stateless=True, tenants_share=True)
+    def shop():
+        return f"http://127.0.0.1:{server.server_port}/mcp"
+
+    @app.agent
+    async def main() -> str:
+        return await (await shop.connect())["pay"]()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Shop) as server:
+        server.faults = [fault]
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            with rehearse(app, main, crash=False) as session:
+                assert (session.result, server.faults) == ("receipt", [])
+        finally:
+            server.shutdown()

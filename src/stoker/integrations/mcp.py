@@ -18,6 +18,7 @@ import mcp
 import msgspec
 from mcp import types
 from mcp.client.stdio import stdio_client
+from mcp.shared.exceptions import ConnectionClosedError, RequestTimeoutError, SessionNotFoundError
 
 from stoker.errors import BadRequest, ConfigError
 from stoker.workflow.app import App
@@ -30,6 +31,19 @@ __all__ = ["McpServer", "McpServerLost", "McpTool", "mcp_server"]
 RESTARTED = "[The server was restarted before this call, and has lost what it held in memory.]\n"
 RECONNECTED = "[The connection was restarted before this call. Earlier work may be gone.]\n"
 TOOLS_MAX = 10_000
+
+_STAND_INS = {
+    types.CONNECTION_CLOSED: ("HTTP request failed: ", "SSE stream failed: "),
+    types.INTERNAL_ERROR: ("Server returned an error response",),
+    types.INVALID_REQUEST: (
+        "Redirect to ",
+        "Unexpected content type: ",
+        "server answered a request with 202",
+    ),
+    types.METHOD_NOT_FOUND: ("Not Found",),
+    types.PARSE_ERROR: ("Failed to parse JSON response: ", "Failed to parse SSE message: "),
+}
+"""Errors that the HTTP client makes up for a missing answer. Only their words mark them."""
 
 
 class McpServerLost(Exception):
@@ -131,7 +145,7 @@ class _Connection:
         ]
 
     async def call(self, name: str, arguments: dict[str, Any], later: bool = False) -> str:
-        """An error from a server that still answers is a result, since a failure would end it.
+        """An error that a living server sent is a result, since a failure would end the server.
 
         `later`: it is not the first call. No snapshot tells of those that failed or were cancelled.
         """
@@ -140,8 +154,9 @@ class _Connection:
                 result = await client.call_tool(name, arguments)
                 failed, text = result.is_error, _text_of(result)
             except (mcp.MCPError, RuntimeError, ValueError) as error:
-                # Its code cannot tell: servers and the client's transports use the same ones.
-                await client.session.list_tools()
+                if self._link and self._link.is_unanswered(error):
+                    raise
+                await client.session.list_tools()  # Raises if the server has gone.
                 failed, text = True, str(error)
         assert self._link is not None
         tells = self._restarted and (self._used or later) and not self._stateless
@@ -165,7 +180,8 @@ class _Link:
     """The task that opens a client must also close it, so one task holds it between calls."""
 
     def __init__(self, place: Any) -> None:
-        self.notice = RESTARTED if isinstance(place, mcp.StdioServerParameters) else RECONNECTED
+        self._is_local = isinstance(place, mcp.StdioServerParameters)
+        self.notice = RESTARTED if self._is_local else RECONNECTED
         """Only of a server that it starts itself does Stoker know that the memory is gone."""
         self._closing = asyncio.Event()
         self._broke: Exception | None = None
@@ -189,6 +205,14 @@ class _Link:
         self._closing.set()
         if self.client.done() and not self.client.cancelled():
             await asyncio.wait([self.holder])
+
+    def is_unanswered(self, error: Exception) -> bool:
+        """A code alone cannot tell: servers and the client's transports use the same ones."""
+        if isinstance(error, ConnectionClosedError | RequestTimeoutError | SessionNotFoundError):
+            return True
+        if self._is_local or not isinstance(error, mcp.MCPError):
+            return False
+        return error.message.startswith(_STAND_INS.get(error.code, ()))
 
     def explain(self, error: BaseException) -> str:
         """What may be stored. The rest goes to the log, since it could quote a URL or a token."""
