@@ -15,7 +15,7 @@ from langgraph.types import CachePolicy, TimeoutPolicy, interrupt
 from pydantic_ai.models.fallback import FallbackModel
 
 import stoker
-from stoker.integrations import openai_client
+from stoker.integrations import openai_client, replies
 from stoker.testing import tool_call
 from tests.integrations.app import Graph, Pydantic, Sdk, look_up
 from tests.integrations.test_fidelity import THREAD, side_by_side
@@ -169,3 +169,24 @@ def test_a_reply_keeps_its_signature_whatever_comes_before_it(play, options):
     signed["tool_calls"][0]["signature"] = "abc"
     sent = play(Graph, main, [signed, "done"]).requests[1].messages[-2]
     assert sent["tool_calls"] == signed["tool_calls"]
+
+
+def test_a_hand_written_message_gets_no_other_conversation_s_reasoning(play):
+    async def main():
+        await Graph.model.ainvoke("Is the payroll done?")
+        await Graph.model.ainvoke(["Is my leave booked?", ("ai", "Ready"), "?"])
+
+    assert "secret" not in str(play(Graph, main, [thinking("secret"), "a"]).requests[1].messages)
+
+
+def test_a_reply_is_not_compared_with_every_other_of_the_same_text(monkeypatch):
+    known, history = replies.Replies(), []
+    for number in range(100):
+        history.append({"role": "user", "content": "Next"})
+        known.add(history, thinking(str(number)))
+        history.append(thinking(str(number)))
+    for name in "gist", "_reasoning":
+        monkeypatch.setattr(replies, name, Mock(wraps=getattr(replies, name)))
+    bare = [{"role": each["role"], "content": each["content"]} for each in history]
+    assert known.restore(bare, False) == known.restore(history, True) == history
+    assert replies.gist.call_count + replies._reasoning.call_count < 2000

@@ -1,6 +1,6 @@
 """Gives the replies in a history back what a framework has dropped, such as signatures."""
 
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from typing import Any, NamedTuple
 
 from stoker.protocol.replies import plain_arguments, text_of
@@ -30,20 +30,25 @@ def _reasoning(message: Fields) -> object:
 
 class _Sent(NamedTuple):
     message: Fields
-    after: object
-    """The gist of the message before it."""
-    place: int
+    gist: object
+
+
+def _addresses(message: Fields, history: Sequence[Fields], place: int) -> list[Hashable]:
+    """Most exact first: with the message before it and its place, with that message, and alone."""
+    key, after = _key(message), _key(history[place - 1]) if place else None
+    return [(key, after, place), (key, after), (key,)]
 
 
 class Replies:
-    """What one model has said to one agent. Each reply is known whatever now comes before it."""
+    """What one model has said to one agent."""
 
     def __init__(self) -> None:
-        self._sent: dict[tuple[str, ...], list[_Sent]] = {}
+        self._sent: dict[Hashable, list[_Sent]] = {}
 
     def add(self, history: Sequence[Fields], reply: Fields) -> None:
-        sent = _Sent(reply, [*map(gist, history[-1:])], len(history))
-        self._sent.setdefault(_key(reply), []).append(sent)
+        sent = _Sent(reply, gist(reply))
+        for address in _addresses(reply, history, len(history)):
+            self._sent.setdefault(address, []).append(sent)
 
     def restore(self, history: Sequence[Fields], keeps_reasoning: bool) -> list[Fields]:
         return [
@@ -55,15 +60,15 @@ class Replies:
         """A message that was edited, or that could be either of two replies, stays as it is."""
         message = dict(history[place])
         reasoning = message.pop(HELD_REASONING, None) or _reasoning(message)
-        alike = [
-            it for it in self._sent.get(_key(message), ()) if gist(it.message) == gist(message)
-        ]
-        if reasoning or keeps_reasoning:
-            alike = [it for it in alike if _reasoning(it.message) in (reasoning, None)]
-        if len(alike) > 1:
-            after = [*map(gist, history[place - 1 : place])]
-            alike = [it for it in alike if it.after == after] or alike
-            alike = [it for it in alike if (it.after, it.place) == (after, place)] or alike
+        addresses, wanted = _addresses(message, history, place), gist(message)
+        if not (reasoning or message.get("tool_calls")):
+            addresses.pop()  # Text alone proves nothing: the agent could have written it.
+        for address in addresses:
+            alike = [it for it in self._sent.get(address, ()) if it.gist == wanted]
+            if reasoning or keeps_reasoning:
+                alike = [it for it in alike if _reasoning(it.message) in (reasoning, None)]
+            if alike:
+                break
         if not alike or any(it.message != alike[0].message for it in alike):
             return message
         return alike[0].message | ({"name": message["name"]} if message.get("name") else {})
