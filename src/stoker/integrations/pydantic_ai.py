@@ -16,9 +16,9 @@ from pydantic_ai.exceptions import ModelAPIError, ModelRetry, ToolFailed
 from pydantic_ai.models.fallback import FallbackModel
 from pydantic_ai.models.openai import OpenAIChatModel
 from pydantic_ai.providers.openai import OpenAIProvider
-from pydantic_core import SchemaValidator, core_schema
+from pydantic_core import SchemaValidator, core_schema, to_jsonable_python
 
-from stoker.errors import BadRequest
+from stoker.errors import BadRequest, ConfigError
 from stoker.integrations.guard import keep_private
 from stoker.integrations.openai_client import ChatClient
 from stoker.integrations.scope import F, make_durable
@@ -31,6 +31,7 @@ from stoker.integrations.tools import (
     stop_if_refused,
 )
 from stoker.workflow.chats import Model
+from stoker.workflow.encoding.signatures import _own_copy
 from stoker.workflow.failures import CallFailed, also
 from stoker.workflow.replay.run import WorkflowRun, current
 from stoker.workflow.rules import EXACT_RULES, current_rules
@@ -121,21 +122,49 @@ class _Arguments:
         except BadRequest as error:
             raise ModelRetry(str(error)) from error
         unsent = self._unsent.setdefault(current("a tool"), [])
-        unsent += [(name, deepcopy(given[name]), value) for name, value in written.items()]
-        return given
+        unsent += [(name, deepcopy(given[name]), deepcopy(written[name])) for name in written]
+        return given | _own_copy({name: given[name] for name in given if name not in written})
 
     def to_send(self, given: dict[str, Any]) -> dict[str, Any]:
-        """A value that a hook has changed is sent as it is."""
+        """A value that a hook has changed is sent as it is, if it would arrive so."""
         if current_rules() < EXACT_RULES:
             return given
         unsent, sent = self._unsent.get(current("a tool"), []), {}
+        changed = {}
         for name, value in given.items():
             same = (n for n, each in enumerate(unsent) if each[:2] == (name, value))
             if (place := next(same, None)) is not None:
                 sent[name] = unsent.pop(place)[2]
-            elif name not in self._defaults or value is not self._defaults[name]:
-                sent[name] = value
+            elif name not in self._defaults or not _is_same(value, self._defaults[name]):
+                sent[name] = changed[name] = value
+        if changed:
+            self._check_arrival(sent, changed)
         return sent
+
+    def _check_arrival(self, sent: dict[str, Any], changed: dict[str, Any]) -> None:
+        """Raises `ConfigError`, since the model cannot correct what a hook did."""
+        try:
+            arriving = completed(self._offered, sent)
+        except BadRequest as error:
+            names, why = [*changed], str(error)
+        else:
+            plain = partial(to_jsonable_python, bytes_mode="hex", serialize_unknown=True)
+            names = [
+                name
+                for name, value in changed.items()
+                if arriving[name] != value and plain(arriving[name]) != plain(value)
+            ]
+            why = "its validators would run again and alter it"
+        if names:
+            raise ConfigError(
+                f"a hook changed `{'`, `'.join(names)}`, and "
+                f"{self._offered.schema()['function']['name']} cannot be given the new value: "
+                f"{why}. Make the change, or the conversion, in the tool's body"
+            )
+
+
+def _is_same(value: Any, default: Any) -> bool:
+    return value is default or (type(value) is type(default) and value == default)
 
 
 def tool(offered: Offerable, **options: Any) -> pydantic_ai.Tool[Any]:
