@@ -1,6 +1,7 @@
 """Objects that run shell scripts in their directories, and an agent that calls one."""
 
 import asyncio
+import gzip
 import subprocess
 from typing import Any
 
@@ -22,6 +23,8 @@ class Plain:
     def sh(self, script: str) -> str:
         if script == "leave a file open":
             (cycle := [(stoker.directory() / "open").open("w")]).append(cycle)
+            with gzip.open(stoker.directory() / "closed", "wt") as closed:
+                cycle.append(closed)
             return str(cycle[0].write("text"))
         return _sh(script, stoker.directory())
 

@@ -21,19 +21,19 @@ _emit = BaseRotatingHandler.emit
 
 def find_files() -> None:
     """Call this before the heap is frozen, and again once the rest of the import has run."""
-    _files.update(_open_for_writing())
+    _files.update(_open_for_writing(with_pipes=True))
 
 
 def flush_unclosed() -> None:
     """A method may have left a file for Python to close, and its directory is about to be saved."""
-    _flush(each for each in _open_for_writing() if each.seekable())
+    _flush(_open_for_writing(with_pipes=False))
 
 
-def _open_for_writing() -> Iterator[Any]:
+def _open_for_writing(with_pipes: bool) -> Iterator[Any]:
     for each in gc.get_objects():
         if issubclass(type(each), _BUFFERED):
-            with suppress(OSError, ValueError):
-                if each.writable() and each.fileno() > 2:
+            with suppress(Exception):  # A closed wrapper, such as gzip's, can raise anything.
+                if each.writable() and each.fileno() > 2 and (with_pipes or each.seekable()):
                     yield each
 
 
