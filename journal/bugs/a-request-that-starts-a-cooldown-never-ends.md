@@ -8,6 +8,6 @@
 
 **Fix.** It counts as a crash, and a suspect's trial needs a canary that is really answered. The call ends with `CrashesEngine`. A fixed number of free tries lost, since innocent calls see the same 500 and 429 throughout a long outage.
 
-**Cost.** About six sends where the retries allowed three. A rate limit that never lets two canaries and a request through together still keeps a suspect waiting.
+**Cost.** About six sends where the retries allowed three. The first version starved suspects under a tight rate limit, since their canaries spent it. So a trial now keeps its slot for about a minute for each request while the server is busy.
 
 **Test.** `test_a_request_that_leaves_servers_refusing_all_work_fails`.

@@ -343,3 +343,21 @@ def test_a_long_prompt_waits_only_for_a_sound_server_and_is_refused_once(is_busy
         assert fleet.requests.count(("m0", "2")) == 1
 
     on_fleet(2, main)
+
+
+@pytest.mark.parametrize(("failures", "ending"), [(3, "ok"), (inf, "CrashesEngine")])
+def test_a_suspect_is_tried_though_each_canary_spends_the_rate_limit(failures, ending):
+    def takes(text):
+        nonlocal next_s, failures
+        if now() < next_s:
+            return failed("Overloaded", "later", Retry.FREE)
+        next_s, failures = now() + 2, failures - (text != CANARY)
+        is_answered = text == CANARY or failures < 0
+        return float(text) if is_answered else failed("EngineError", "broken", Retry.COUNTED)
+
+    async def main(fleet):
+        fleet[0].takes = takes
+        assert (await asyncio.wait_for(fleet.ask(), 300))[0].startswith(ending)
+
+    next_s = 0
+    on_fleet(1, main)

@@ -28,7 +28,7 @@ from stoker.control.controller import Controller
 from stoker.control.effects import StartJob, StartWarm
 from stoker.control.executors import Completion, ModelServer, RemoteEngine, TokenEngine
 from stoker.control.request import SentRequest
-from stoker.control.soundness import Soundness
+from stoker.control.soundness import BUSY_TRIES, Soundness, when_admitted
 from stoker.control.stalls import HUNG_S, OVERDUE_S, STUCK_S, Silence, StallDetector
 from stoker.control.switchboard import Switchboard
 from stoker.policy.interface import Warm
@@ -178,15 +178,15 @@ class EngineDriver:
         request.waited_s = wait_s(request.suspicion, self._rng)
         await asyncio.sleep(request.waited_s)
         async with self._trials.turn(request.suspicion):
-            if await self.engine.describe() is None or not await self._has_engine():
+            if await self.engine.describe() is None or not await self._has_engine(BUSY_TRIES):
                 return self._down()
             request.sent_s = request.silence.since_s = self._now()
             self._stalls.on_sent(request.sent_s)
             self._tell_of_watched(request.sent_s)
-            return await self.engine.complete(completion)
+            return await when_admitted(self.engine.complete, completion)
 
-    async def _has_engine(self) -> bool:
-        return self._soundness is None or await self._soundness.has_engine()
+    async def _has_engine(self, tries: int = 1) -> bool:
+        return self._soundness is None or await self._soundness.has_engine(tries)
 
     def _held_back(self) -> Result:
         trouble = self._soundness and self._soundness.trouble

@@ -5,7 +5,7 @@ request of Stoker's own, which any sound server answers.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from math import inf
 
@@ -35,6 +35,21 @@ _DOUBTFUL = (
 _OUT = ("BrokenStream", "EngineDown", "EngineError")
 """How requests fail when a proxy or an HTTP server has lost the engine behind it."""
 _BUSY = "Overloaded"
+BUSY_TRIES = 32
+"""At `RECHECK_S` apart they last over a minute, which is the span of most rate limits."""
+Complete = Callable[[Completion], Awaitable[Result]]
+
+
+async def when_admitted(complete: Complete, completion: Completion) -> Result:
+    """Outwaits a rate limit, whose allowance the canary before may have spent."""
+    for _ in range(BUSY_TRIES):
+        result = await complete(completion)
+        if result.status is OK or msgspec.json.decode(result.value, type=Failure).kind != _BUSY:
+            break
+        if completion.on_reset:
+            completion.on_reset()
+        await asyncio.sleep(RECHECK_S)
+    return result
 
 
 class Soundness:
@@ -103,9 +118,12 @@ class Soundness:
         """Whether it has lost its engine, and was not known to when a request was sent."""
         return bool(self._refusal) and sent_s <= self._fell_s
 
-    async def has_engine(self) -> bool:
-        """Asks it now, with a canary."""
+    async def has_engine(self, tries: int = 1) -> bool:
+        """Asks it now, with a canary, and up to so many times while it is busy."""
         failure = await self._send_canary()
+        while failure and failure.kind == _BUSY and (tries := tries - 1):
+            await asyncio.sleep(RECHECK_S)
+            failure = await self._send_canary()
         return failure is None or failure.kind not in (*_OUT, _BUSY) or self._is_excused()
 
     def on_reply(self, sent_s: float, now: float) -> None:
