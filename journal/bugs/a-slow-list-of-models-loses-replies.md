@@ -6,7 +6,7 @@
 
 **Cause.** A one-model server's reply was thrown away unless its list was read within 10 s.
 
-**Fix.** A slow list is waited for as a reply is. If an unknown server says 403 or 429, its last list stands while its replies name no new model. Other failures of the list, and all of SGLang's and llama.cpp's, still hold the reply back.
+**Fix.** A slow list is waited for as a reply is. That alone still took 16 requests, since a probe timed out and the server was taken for paused. So a reply that is held back now excuses a slow probe. If an unknown server says 403 or 429, its last list stands while its replies name no new model. Other failures of the list, and all of SGLang's and llama.cpp's, still hold the reply back.
 
 **Cost.** An unknown server that refuses its list and repeats any name could change its model unseen, as could one that never had a list.
 

@@ -225,3 +225,13 @@ async def test_a_reply_that_names_another_model_is_not_committed(kind):
         assert (await ask(engine)).status is OutcomeStatus.OK
         mock.pages |= listing("a proxy that renames", "p")
         assert (await ask(engine)).status is OutcomeStatus.OK
+
+
+async def test_a_server_that_replies_during_a_slow_probe_is_not_taken_for_paused(monkeypatch):
+    async with engine_on(pages=listing("local", "p")) as (engine, mock):
+        monkeypatch.setattr(probing, "PROBE_TIMEOUT_S", 1.5)
+        mock.pages["/v1/models"] = never
+        asking = ask(engine)
+        assert await engine.describe() == mock.instance
+        assert await engine.describe() is None and engine.unresponsive
+        assert asking.cancel()

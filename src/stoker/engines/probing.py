@@ -101,6 +101,8 @@ class ProbedServer:
         self._model = ModelCheck(config, self._chat)
         self._model_lock, self._model_s = asyncio.Lock(), -inf
         """When the last reading of its list of models after a reply began."""
+        self._held_s = -inf
+        """When a reply last began to wait for that list."""
         self._confirmed_name = ""
         """The `model` of the last reply that was found to be the pool's model's."""
         self._key = os.environ.get(config.api_key_env, "").strip()
@@ -173,9 +175,7 @@ class ProbedServer:
     async def describe(self) -> Instance | None:
         config = self._config
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S):
-                cache = self._cache = await self._probe()
-                await self._model.require()
+            cache = await self._probe_in_time()
         except (EngineError, ReplyTooLarge, OSError) as error:
             self.unresponsive = isinstance(error, TimeoutError)
             self.answering = isinstance(error, EngineError) and not self._died
@@ -193,6 +193,19 @@ class ProbedServer:
             one_tenant=not self.takes_tenants(),
         )  # fmt: skip
 
+    async def _probe_in_time(self) -> Cache:
+        """A reply that came meanwhile, and waits for the same list, shows that it is only busy."""
+        began_s = asyncio.get_running_loop().time()
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                self._cache = await self._probe()
+                await self._model.require()
+        except TimeoutError:
+            if self._cache is None or self._held_s < began_s or self._model.in_doubt:
+                raise
+            self._unread = True
+        return self._cache
+
     def takes_tenants(self) -> bool:
         """Whether it is known to keep tenants' caches apart, or its operator lets them share."""
         if self.takes_salt or self._config.shared_cache or self._engine == LLAMACPP:
@@ -206,7 +219,7 @@ class ProbedServer:
         is only slow may be queued behind chats, so it is waited for as a reply is.
         """
         now, model = asyncio.get_running_loop().time, self._model
-        asked_s = now()
+        asked_s = self._held_s = now()
         is_usual = model.knows(named) or named == self._confirmed_name
         async with self._model_lock:
             while self._model_s <= asked_s:
