@@ -3,10 +3,13 @@
 import asyncio
 import tempfile
 from contextlib import suppress
+from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 import stoker
+from stoker.blobs.interface import BlobsFull, BlobSpace
 from stoker.sandbox.directories import Directories
 from stoker.workflow.calls import Parked
 from stoker.workspace.directory import DurableDirectory, NoRoom
@@ -175,3 +178,25 @@ async def test_a_lent_object_ends_with_its_maker(c):
     first = c.path
     await turn(session, "lend")
     assert not first.exists()
+
+
+@in_virtual_time
+async def test_packs_that_are_sent_together_stay_out_of_the_headroom():
+    stored = {}
+
+    async def put(blobs):
+        await asyncio.sleep(1)
+        stored.update(blobs)
+
+    async def space():
+        return BlobSpace(sum(map(len, stored.values())), 50_000)
+
+    async def offload(work, *args):
+        return work(*args)
+
+    blobs = SimpleNamespace(put=put, space=space)
+    files = DurableDirectory("/unused", stoker.Directory(), blobs, 0, offload, 5, "")
+    packs = (Random(seed).randbytes(16_000) for seed in range(4))
+    with pytest.raises(BlobsFull):
+        await files._put_all("p", packs, [], is_bulk=True)
+    assert len(stored) == 2

@@ -176,13 +176,25 @@ class DurableDirectory:
     ) -> None:
         """No tenant is charged for a save until it commits, so its bulk stays out of the headroom
         that keeps every other session going."""
+        turn, sent = asyncio.Lock(), dict[Any, int]()
+
+        async def take_room(size: int) -> None:
+            """Packs on their way count too. They land before a refusal, so that none lands late."""
+            async with turn:
+                flying = [task for task in sent if not task.done()]
+                if not await self.has_room(size + sum(sent[task] for task in flying)):
+                    if flying:
+                        await asyncio.wait(flying)
+                    if not (flying and await self.has_room(size)):
+                        raise BlobsFull("the blob store is at its quota")
+                sent[asyncio.current_task()] = size
 
         async def put(number: int, pack: bytes) -> None:
             blob = await self._offload(compress, pack)
             name = name_blob(self._shard, f"{prefix}{number:x}", blob)
             names[number] = name.partition("/")[2]
-            if is_bulk and not await self.has_room(len(blob)):
-                raise BlobsFull("the blob store is at its quota")
+            if is_bulk:
+                await take_room(len(blob))
             await with_retries(lambda: self._blobs.put({name: blob}), inf, unless=BlobsFull)
 
         with closing(packs):
