@@ -1,14 +1,26 @@
 """Open bugs of objects and values."""
 
+import asyncio
+import mimetypes
+import os
 import subprocess
 import tempfile
 from contextlib import suppress
 
 import pytest
 
-from stoker.errors import BadRequest
+import stoker
+from stoker.errors import BadRequest, StokerError
+from stoker.protocol.outcomes import OK
 from stoker.workflow.objects.lifecycle import Lifecycle
-from tests.sandbox.rig import on, sandboxes, value
+from tests.engines.mock import DONE, ask, delta, engine_on, said, streamed
+from tests.host.rig import simulated, turn
+from tests.host.test_directories import crash_sandboxes
+from tests.host.test_generations import ONE, forget_deletions, host, rq
+from tests.host.test_unsaved_state import begin
+from tests.sandbox.rig import on, sandboxes, step, value
+from tests.sandbox.test_import_and_objects import THREAD
+from tests.sandbox.test_tenants_apart import app_in, imports
 from tests.workflow.objects import finish
 from tests.workflow.test_exact_snapshots import Box
 
@@ -43,3 +55,123 @@ def test_a_temporary_path_with_a_name_of_its_own_is_refused(tmp_path, monkeypatc
     held.instance.it = subprocess.check_output(["mktemp", tmp_path / "job.XXXXXX"], text=True)
     with suppress(BadRequest):
         assert not finish(lifecycle.snapshot(held))
+
+
+@open_bug("a lent object passes to the next agent before the failed call's save is asked for")
+@simulated(shards=1)
+async def test_another_agents_call_that_is_undone_takes_no_other_with_it(c):
+    await turn(session := await begin(c), "share")
+    assert await turn(session, "last") == ["raise", "last"]
+
+
+@open_bug("nothing is saved between the attempts of a call")
+@simulated(shards=1)
+async def test_a_failed_attempts_work_outlives_its_sandbox(c):
+    await (session := await begin(c)).send("retry")
+    await asyncio.sleep(20)
+    await crash_sandboxes(c)
+    await session.next_event()
+    assert (await turn(session, "last")).count("retry") >= 10
+
+
+@open_bug("a save records no extended attributes")
+@simulated(shards=1)
+async def test_a_files_extended_attributes_outlive_its_sandbox(c):
+    await (session := await begin(c)).send("first")
+    await asyncio.sleep(2)
+    (c.path / "file").touch()
+    try:
+        os.setxattr(c.path / "file", "user.tag", b"kept")
+    except (AttributeError, OSError):
+        pytest.skip("this file system has no extended attributes")
+    await session.next_event()
+    await crash_sandboxes(c)
+    await turn(session, "last")
+    assert "user.tag" in os.listxattr(c.path / "file")
+
+
+@open_bug("each worker repeats an import that leaves something open")
+async def test_a_new_worker_does_not_reset_the_apps_data(tmp_path):
+    app = app_in(tmp_path, f"{THREAD}; open(HERE / 'rows', 'w').close()")
+    async with sandboxes(app=app, slots=1) as rig:
+        value(await rig.call("alone", {"text": "note('rows')"}))
+        for n in range(imports(tmp_path) + 6):  # More workers end than can have been ready.
+            await rig.call("alone", {"text": "os.chdir('/')"}, session=str(n))
+    assert (tmp_path / "rows").read_text()
+
+
+@open_bug("the check of the import does not see numpy's draws")
+async def test_tenants_do_not_share_a_name_that_numpy_drew_at_import(tmp_path):
+    app = app_in(tmp_path, "import numpy; NAME = f'job-{numpy.random.default_rng().random()}'")
+    async with sandboxes(app=app) as rig:
+        one, other = [await rig.call("alone", {"text": "NAME"}, tenant=it) for it in "ab"]
+    assert other.status is not OK or value(one)[1] != value(other)[1]
+
+
+@open_bug("a rehearsal runs every call in one process")
+def test_a_rehearsal_forgets_a_librarys_state_as_a_cluster_does(rehearse):
+    app = stoker.App("remembers")
+
+    @app.stateful
+    class Types:
+        def learn(self) -> None:
+            mimetypes.add_type("text/odd", ".odd-one")
+
+        def knows(self) -> bool:
+            return ".odd-one" in mimetypes.types_map
+
+    @app.agent
+    async def main() -> bool:
+        await (types := Types()).learn()
+        return await types.knows()
+
+    assert rehearse(app, main).result is False
+
+
+@open_bug("shared objects run in one process, with one copy of each library")
+async def test_a_shared_object_does_not_see_what_another_taught_a_library(tmp_path):
+    source = REMEMBERS.replace("stateful", "stateful(shared=True)").replace("def ", "async def ")
+    (tmp_path / "remembers.py").write_text(source)
+    async with sandboxes(app=str(tmp_path / "remembers.py")) as rig:
+        rig.bind()
+        await rig.call("Types.learn", target=on(0))
+        other = await rig.call("Types.ask", target=on(0, object_id="other"))
+    assert value(other) is None
+
+
+@open_bug("before rules 3, a key names only the call's place in its session")
+async def test_an_old_sessions_different_calls_have_different_keys(tmp_path):
+    async with sandboxes(app=app_in(tmp_path)) as rig:
+        keys = set()
+        for number in 1, 2:
+            run = step("alone", {"text": f"stoker.step().key  # {number}"}, key="same place")
+            run.work.rules, run.fingerprint = 2, number
+            keys.add(value(await rig.start(run))[1])
+    assert len(keys) == 2
+
+
+@open_bug("a shard remembers a bounded number of deletions")
+@simulated(**ONE)
+async def test_a_request_that_was_held_for_long_does_not_reach_a_reused_id(c, monkeypatch):
+    late = rq.Send("s", "default", "late", b'"for the deleted session"')
+    await forget_deletions(c, monkeypatch)
+    (answer,) = await asyncio.gather(host(c).ask(late), return_exceptions=True)
+    assert isinstance(answer, StokerError)
+
+
+@open_bug("a trusted stream has no proof that all of its pieces came")
+async def test_a_trusted_stream_that_lost_a_piece_is_not_committed():
+    lossy = streamed(delta(content="1"), delta("stop", content="3"), DONE)
+    async with engine_on(lossy) as (engine, _):
+        result = await ask(engine, on_text=lambda _: None)
+    assert result.status is not OK
+
+
+@open_bug("the setting is believed, so an old vLLM's aborted reply looks whole")
+async def test_aborted_tool_calls_are_not_committed_from_a_server_set_as_openai():
+    cut = {"id": "1", "type": "function", "function": {"name": "pay", "arguments": '{"sum": 1'}}
+    async with engine_on(said(None, "tool_calls", tool_calls=[cut])) as (engine, _):
+        result = await ask(
+            engine, b'{"tools": [{"type": "function", "function": {"name": "pay"}}]}'
+        )
+    assert result.status is not OK
