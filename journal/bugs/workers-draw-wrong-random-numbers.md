@@ -6,8 +6,8 @@
 
 **Cause.** Whether a generator had a seed was guessed from the seed's size, and Python reseeds its own generator in each fork.
 
-**Fix.** The forker notes the calls of `seed`, and the bytes that the import draws from the system. PyTorch's default generator is renewed too, if its seed is of the size that PyTorch picks. That part has not been run against PyTorch.
+**Fix.** The forker notes the calls of `seed`. Keeping the other two seeds was tried, and undone because [sessions then drew the same numbers](sessions-draw-the-same-numbers.md). PyTorch's default generator is renewed too, if its seed is of the size that PyTorch picks. That part has not been run against PyTorch.
 
-**Cost.** From rules 5, a plain class that draws from `random` after the import has seeded it is refused, as documented.
+**Cost.** None.
 
-**Test.** `tests/sandbox/test_calls_apart.py::test_only_unseeded_generators_differ_between_workers`.
+**Test.** `tests/sandbox/test_calls_apart.py::test_workers_draw_different_numbers_whatever_the_seed`.

@@ -1,11 +1,10 @@
 """What one call starts, sets or writes in a worker reaches its object, and no other call."""
 
-import random
 from pathlib import Path
 
 import pytest
 
-from tests.sandbox.rig import doomed, failure, on, pids_in, sandboxes, value
+from tests.sandbox.rig import doomed, failure, on, pids_in, sandboxes, step, until, value
 
 
 @pytest.fixture
@@ -54,11 +53,13 @@ async def test_the_imports_files_and_rotating_logs_get_each_line_once(start, tmp
         assert [len(log.read_text().split()) for log in tmp_path.glob("log*")] == [2, 2, 2]
 
 
-async def test_only_unseeded_generators_differ_between_workers(start):
+@pytest.mark.parametrize("rules", [4, 5])
+async def test_workers_draw_different_numbers_whatever_the_seed(start, rules):
     async with start as rig:
-        one, other = [value(await rig.call("draw", session=name)) for name in "ab"]
-        assert one[:2] == other[:2] and one[0] == random.Random(42).random()
-        assert one[2] != other[2]
+        runs = [step("draw", session=name) for name in "ab"]
+        for run in runs:
+            run.work.rules = rules
+        assert len({number for run in runs for number in value(await rig.start(run))}) == 6
 
 
 async def test_shared_plain_objects_have_their_own_worker_and_load_outside_the_timeout(start):
@@ -67,3 +68,14 @@ async def test_shared_plain_objects_have_their_own_worker_and_load_outside_the_t
         filled = await rig.call("Table.fill", target=on(0))
         worker = value(await rig.call("Table.pid", target=on(1, filled), timeout_s=1))
         assert value(await rig.call("Feed.pid", target=on(0, object_id="feed"))) != worker
+
+
+async def test_a_worker_is_not_evicted_before_its_failed_call_is_saved(start, monkeypatch):
+    monkeypatch.setattr("stoker.sandbox.pool.crew.IDLE_OBJECTS_LEAST", 1)
+    async with start as rig:
+        rig.bind()
+        failure(await rig.call("Kept.fail", target=on(0)))
+        for name in "abcdefghi":  # One more than it has slots.
+            value(await rig.call("Kept.pid", target=on(0, object_id=name)))
+        await until(lambda: len(rig.boxes._runner._homes) == 8)
+        assert value(await rig.call("Kept.report", target=on(1))) == [True, True]

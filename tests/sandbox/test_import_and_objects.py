@@ -165,12 +165,33 @@ async def test_only_a_tool_may_draw_from_a_generator_that_the_import_seeded(at_i
         assert len({value(await rig.call("add"))[1] for _ in range(3)}) < 3
 
 
-async def test_a_seed_of_randoms_own_generator_is_not_thrown_away_in_silence(tmp_path):
+async def test_randoms_own_generator_is_new_in_each_call_whatever_the_seed(tmp_path):
     app = write_app(tmp_path, "import random; random.seed(0)", "return random.random()")
     async with sandboxes(app=app) as rig:
         rig.bind()
-        assert "the import seeded" in failure(await settled(rig, "Plain.add", {})).message
-        older = [step("Plain.add", target=on(0, object_id=name)) for name in "abc"]
-        for run in older:
-            run.work.rules = 4
-        assert len({value(await rig.start(run)) for run in older}) == 3
+        assert len(set(map(value, await series(rig, "Plain.add", 3)))) == 3
+
+
+KEEPS = """
+@app.stateful
+class Keeps:
+    def add(self): return random.random(), numpy.random.random(), OWN.random()
+    def snapshot(self): return 0
+    def restore(self, saved): pass
+"""
+
+
+THREAD = "import threading; threading.Thread(target=threading.Event().wait).start()"
+
+
+@pytest.mark.parametrize(("held", "rules", "kinds"), [("", 5, 6), (THREAD, 5, 6), ("", 4, 4)])
+async def test_objects_that_keep_their_process_draw_different_numbers(held, rules, kinds, tmp_path):
+    seeds = "import random, numpy; random.seed(1); numpy.random.seed(2); OWN = random.Random(3)"
+    app = write_app(tmp_path, f"{seeds}\n{held}")
+    (path := tmp_path / "imported.py").write_text(path.read_text() + KEEPS)
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        runs = [step("Keeps.add", target=on(0, object_id=name)) for name in "ab"]
+        for run in runs:
+            run.work.rules = rules
+        assert len({number for run in runs for number in value(await rig.start(run))}) == kinds

@@ -7,6 +7,7 @@ import pytest
 from stoker.cluster import admin
 from stoker.cluster.configuration.configfile import read_config
 from stoker.cluster.machine.tenants import TenantWatch
+from stoker.config import TenantConfig
 from stoker.errors import ConfigError
 from stoker.protocol.outcomes import Retry
 from stoker.sandbox.node import open_sandboxes
@@ -131,6 +132,13 @@ async def test_with_two_tenants_an_import_that_makes_a_name_is_refused(draw, tmp
     rig = Rig(open_sandboxes, app_in(tmp_path, f"DRAWN = {draw}"), 1, tenants="ab")
     with pytest.raises(ConfigError, match=REFUSAL):
         await rig.boxes.run(rig)
+
+
+async def test_tenants_that_a_command_added_count_too(tmp_path):
+    rig = Rig(open_sandboxes, app_in(tmp_path, "DRAWN = uuid.uuid4()"), 1, tenants="a")
+    rig.ctx.tenants["b"] = TenantConfig()
+    with pytest.raises(ConfigError, match=REFUSAL):
+        await asyncio.wait_for(rig.boxes.run(rig), 50)
 
 
 @pytest.mark.parametrize(("tenants", "declared"), [("a", False), ("abc", True)])

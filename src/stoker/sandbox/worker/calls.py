@@ -16,7 +16,7 @@ from functools import partial
 from math import inf
 from typing import Any, NamedTuple, NoReturn
 
-from stoker.errors import ConfigError
+from stoker.errors import ConfigError, StokerError
 from stoker.net.commit_tick import CommitTick
 from stoker.protocol.outcomes import OK, Retry, failed
 from stoker.protocol.steps import Invoke
@@ -39,7 +39,7 @@ from stoker.sandbox.pipe import (
     ToWorker,
     Unstoppable,
 )
-from stoker.sandbox.worker import children, quiet, scopes, sigterm
+from stoker.sandbox.worker import chance, children, quiet, scopes, sigterm
 from stoker.sandbox.worker.attempts import ATTEMPT
 from stoker.sandbox.worker.catalog import Import, catalog
 from stoker.sandbox.worker.cycles import CycleCollector
@@ -79,6 +79,9 @@ class _CallServer:
         self._app, self._loop, self._pid = app, loop, os.getpid()
         self._slot = link.slot or memoryview(bytearray(SLOT_BYTES)).cast("Q")
         self._only = None if link.slot else Scope(1)
+        self._has_the_imports_seeds = True
+        self._renewals = chance.renewals_of_the_seeded() if link.slot else None
+        """A shared worker finds them now, before its objects make generators of their own."""
         self._baseline = quiet.Baseline()
         self._keeps: str | None = None
         """If the object outlives its failures: the package of its class."""
@@ -129,6 +132,8 @@ class _CallServer:
         else:
             scope = kept
         scope.number = number
+        if self._has_the_imports_seeds and not 0 < work.rules < EXACT_RULES:
+            self._forget_seeds(work)
         context = self._context_for(work, scope)
         if begin.keeps:
             cls = find_routine(self._app, work.name, work.version).cls
@@ -140,6 +145,15 @@ class _CallServer:
         self._loop.calls += 1
         call: ScopedCoroutine[None] = ScopedCoroutine(self._call(begin, scope), self._slot, number)
         scope.task = asyncio.Task(call, loop=self._loop, name="call", context=context)
+
+    def _forget_seeds(self, work: Invoke) -> None:
+        """A plain class keeps them, since it is refused if it draws from such a generator."""
+        with suppress(StokerError):  # The call reports a name that the app lacks.
+            routine = find_routine(self._app, work.name, work.version)
+            if work.target is None or hasattr(routine.cls, "restore"):
+                self._has_the_imports_seeds = False
+                for renew in self._renewals or chance.renewals_of_the_seeded():
+                    renew()
 
     def _context_for(self, work: Invoke, scope: Scope) -> Context:
         """An object that keeps its process keeps its context variables too."""

@@ -1,4 +1,4 @@
-"""Gives each worker random numbers of its own, as if it had imported the app by itself."""
+"""Gives each worker random numbers of its own, so that no two sessions draw the same ones."""
 
 import gc
 import os
@@ -9,17 +9,12 @@ from functools import partial, wraps
 from typing import Any
 from weakref import WeakValueDictionary
 
-from stoker.workflow.objects.generators import (
-    copied,
-    from_the_system,
-    given_a_seed,
-    has_a_seed,
-    state_of,
-)
+from stoker.workflow.objects.generators import copied, has_a_seed, state_of
 
 _TORCH_ENTROPY_LEAST = 1 << 32
 """PyTorch picks a larger seed for itself than people give it."""
-_urandom = os.urandom
+_for_the_seeded: list[Callable[[], object]] = []
+"""What renews each generator that the import gave a seed."""
 
 
 class RandomGenerators:
@@ -40,42 +35,46 @@ class RandomGenerators:
                 (self._unseeded if a is None else self._seeded)[id(generator)] = generator
 
         random.Random.seed = noted  # type: ignore[method-assign, assignment]
-        self._is_importing = True
-
-        @wraps(_urandom)
-        def urandom(size: int) -> bytes:
-            drawn = _urandom(size)
-            if self._is_importing:
-                from_the_system.append(drawn)
-            return drawn
-
-        os.urandom = vars(random)["_urandom"] = urandom
 
     def find(self) -> None:
         """Find them in the forker, before its heap is frozen."""
-        os.urandom = vars(random)["_urandom"] = _urandom
-        self._is_importing = False
         random.Random.seed = self._seed  # type: ignore[method-assign]
         self._renewals = [generator.seed for generator in self._unseeded.values()]
         copied[:] = [partial(random.Random.getstate, each) for each in self._seeded.values()]
-        if given_a_seed.get("random"):  # Python gives this one a new seed in every fork.
-            self._renewals.append(partial(vars(random)["_inst"].setstate, random.getstate()))
-            copied.append(random.getstate)
-        torchs = getattr(sys.modules.get("torch"), "default_generator", None)
-        if torchs is not None and torchs.initial_seed() >= _TORCH_ENTROPY_LEAST:
+        _for_the_seeded[:] = [partial(self._seed, each) for each in self._seeded.values()]
+        if (torchs := _torchs()) is not None and torchs.initial_seed() >= _TORCH_ENTROPY_LEAST:
             self._renewals.append(torchs.seed)
-        if numpy := sys.modules.get("numpy.random"):
-            for each in gc.get_objects():
-                if issubclass(type(each), getattr(numpy, "BitGenerator", ())):
-                    if has_a_seed(each):
-                        copied.append(partial(state_of, each))
-                    else:
-                        self._renewals.append(partial(_renew_numpy, each))
+        for each in _numpys():
+            if is_seeded := has_a_seed(each):
+                copied.append(partial(state_of, each))
+            (_for_the_seeded if is_seeded else self._renewals).append(partial(_renew_numpy, each))
 
     def renew(self) -> None:
         """Reseed them in a new worker."""
         for renew in self._renewals:
             renew()
+
+
+def renewals_of_the_seeded() -> list[Callable[[], object]]:
+    """A seed holds for the import alone, or each worker would repeat what the others have drawn.
+    The forker's heap is frozen, so this searches only what the worker has imported by itself."""
+    own = (each for each in gc.get_objects() if issubclass(type(each), random.Random))
+    return [
+        *_for_the_seeded,
+        random.seed,
+        *(partial(random.Random.seed, each) for each in own),
+        *(partial(_renew_numpy, each) for each in _numpys()),
+        *([] if (torchs := _torchs()) is None else [torchs.seed]),
+    ]
+
+
+def _torchs() -> Any:
+    return getattr(sys.modules.get("torch"), "default_generator", None)
+
+
+def _numpys() -> list[Any]:
+    kind = getattr(sys.modules.get("numpy.random"), "BitGenerator", None)
+    return [each for each in gc.get_objects() if issubclass(type(each), kind)] if kind else []
 
 
 def _renew_numpy(generator: Any) -> None:

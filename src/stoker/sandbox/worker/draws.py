@@ -15,7 +15,6 @@ from pathlib import PurePath
 from types import FrameType, ModuleType
 from typing import Any
 
-from stoker.sandbox.worker import chance
 from stoker.workflow.copies import is_installed, is_standard
 from stoker.workflow.objects.graph.layouts import space_of
 
@@ -76,11 +75,8 @@ class Draws:
             if (name := called.__name__) in _DIRECT:
                 if id(called.__self__) not in self._seeded:
                     self._note(_caller(frame), by_chance=name in _CHANCE)
-            elif name == "urandom":
-                if frame.f_globals is vars(chance) and frame.f_back:
-                    frame = frame.f_back  # It is our own wrapper.
-                if not (_seeds_numpy(frame) or _labels_a_message(frame)):
-                    self._note(_statement(frame), by_chance=True)
+            elif name == "urandom" and not (_seeds_numpy(frame) or _labels_a_message(frame)):
+                self._note(_statement(frame), by_chance=True)
         elif event == "call":
             if frame.f_code.co_filename == tempfile.__file__ and frame.f_code in _TEMPORARY:
                 self._note(_statement(frame), by_chance=True)

@@ -16,8 +16,6 @@ copied: list[Reader] = []
 """The seeded generators that the forker has found. Only it sees the whole import."""
 given_a_seed: dict[str, bool] = {}
 """For `random` and `numpy.random`: whether the last call of its `seed` had a value."""
-from_the_system: list[bytes] = []
-"""The random bytes that the forker's import has drawn. Other processes go by a seed's size."""
 
 
 def has_a_seed(bit_generator: Any) -> bool:
@@ -25,11 +23,7 @@ def has_a_seed(bit_generator: Any) -> bool:
     if own and bit_generator is own._bit_generator and "numpy.random" in given_a_seed:
         return given_a_seed["numpy.random"]
     entropy = getattr(bit_generator._seed_seq, "entropy", None)
-    if not (isinstance(entropy, int) and entropy >= _ENTROPY_LEAST):
-        return True
-    low = (entropy % (1 << 56)).to_bytes(7)  # A UUID sets some of the higher bits.
-    is_drawn = any(low in drawn or low[::-1] in drawn for drawn in from_the_system)
-    return bool(from_the_system) and not is_drawn
+    return not (isinstance(entropy, int) and entropy >= _ENTROPY_LEAST)
 
 
 def numpys_own() -> list[Reader]:

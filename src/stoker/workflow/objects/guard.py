@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import io
-import random
 import time
 from collections.abc import Awaitable, Callable, Generator, Iterator
 from contextlib import contextmanager, suppress
@@ -17,7 +16,7 @@ from stoker.workflow.objects.imported import Imported
 from stoker.workflow.objects.leftovers import Programs, Running
 from stoker.workflow.objects.resources import cookies_in
 from stoker.workflow.objects.settings import ProcessSettings, count_seeds
-from stoker.workflow.rules import EXACT_RULES, current_rules, refuse
+from stoker.workflow.rules import refuse
 
 ENDING_S, _LOOK_GAP_S = 1.0, 0.01
 """How long a program or a thread that was told to end may take to do so."""
@@ -62,11 +61,7 @@ class AppGuard:
                 file.flush()  # The process is about to be killed.
 
     def _seeded(self) -> list[generators.Reader]:
-        seeded = generators.copied + generators.numpys_own()
-        if random.getstate in seeded and current_rules() < EXACT_RULES:
-            seeded.remove(random.getstate)
-            random.seed()  # Such a session's calls have always had new numbers, and no refusal.
-        return seeded
+        return generators.copied + generators.numpys_own()
 
     def _answers_for(self, finding: Any) -> bool:
         """Whether a changed variable or setting, or some running work, is this call's doing."""
