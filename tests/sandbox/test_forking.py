@@ -113,14 +113,14 @@ async def test_each_worker_makes_for_itself_what_cannot_be_shared(hazard, tmp_pa
     [
         ("import random", "random.random()", WORKERS),
         ("import random; R = random.Random()", "R.random()", WORKERS),
-        ("import random; R = random.Random(7)", "R.random()", 1),
+        ("import random; R = random.Random(7)", "R.random()", 6),
         ("import numpy.random", "numpy.random.random()", WORKERS),
         ("import numpy; R = numpy.random.default_rng()", "R.random()", WORKERS),
-        ("import numpy; R = numpy.random.default_rng(7)", "R.random()", 1),
-        ("import numpy; numpy.random.seed(7)", "numpy.random.random()", 1),
+        ("import numpy; R = numpy.random.default_rng(7)", "R.random()", 6),
+        ("import numpy; numpy.random.seed(7)", "numpy.random.random()", 6),
     ],
 )
-async def test_workers_draw_alike_only_from_a_seed(at_import, expression, kinds, tmp_path):
+async def test_workers_never_draw_alike(at_import, expression, kinds, tmp_path):
     said, *_ = await ask_workers(tmp_path, at_import, expression)
     assert len(set(said)) == kinds
 

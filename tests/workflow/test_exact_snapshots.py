@@ -21,6 +21,8 @@ import pytest
 
 import stoker
 from stoker.errors import BadRequest
+from stoker.workflow.calls import Parked
+from stoker.workflow.objects.constructors import park_if_added
 from stoker.workflow.objects.lifecycle import Lifecycle, forget_classes
 from stoker.workflow.rules import following
 from tests.workflow.objects import finish, load, save
@@ -250,3 +252,19 @@ def test_a_rehearsal_reads_even_the_last_snapshot_back(rehearse):
         return "saved"
 
     assert "cannot be loaded again" in rehearse(app, main).result
+
+
+COUNTERS = ["hits"]
+
+
+class Tally:
+    def __init__(self):
+        for name in COUNTERS:
+            setattr(self, name, 0)
+
+
+def test_an_attribute_that_a_new_constructor_adds_by_setattr_parks():
+    with pytest.raises(AttributeError) as missing:
+        getattr(object.__new__(Tally), COUNTERS[0])
+    with pytest.raises(Parked, match="hits"):
+        park_if_added(missing.value, {"Tally": 1}, "tests")

@@ -70,6 +70,9 @@ def park_if_added(error: BaseException, digests: Mapping[str, int], package: str
 
 def _is_in_code(error: AttributeError) -> bool:
     """False for a name that came as data, such as a user's command. No default could mend that."""
+    used = {name for code in _constructing(type(error.obj)) for name in code.co_names}
+    if used & {"setattr", "__setattr__", "vars", "__dict__"}:
+        return True  # The constructor can set any name.
     codes = (frame.f_code for frame, _ in traceback.walk_tb(error.__traceback__))
     askers = [code for code in codes if code.co_name not in ("__getattr__", "__getattribute__")]
     spelt = (name for code in askers[-1:] for name in (*code.co_names, *code.co_consts))
