@@ -8,6 +8,6 @@
 
 **Fix.** Workers' standard streams are pipes, which the node redacts line by line. Wrapping `sys.stdout` would have missed the programs that tools start.
 
-**Cost.** Two threads in the node. Tools' output is no terminal, an unfinished line waits a second, and a URL with a port and a later `@` is blanked too.
+**Cost.** Two threads in the node. Tools' output is no terminal, and an unfinished line waits a second.
 
 **Test.** `test_what_a_tools_program_prints_has_no_credentials` in `tests/sandbox/test_ordinary.py`.

@@ -3,6 +3,10 @@ import os
 import subprocess
 import sys
 
+import pytest
+
+from stoker.observe.logs import redact
+
 SCRIPT = """
 import logging
 from stoker.observe.logs import configure
@@ -38,6 +42,33 @@ def test_credentials_are_blanked_in_both_formats():
         assert "Bearer [redacted]" in text
         assert "abcdefgh123" not in text
         assert "hunter2" not in text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '{"url":"http://shop:8080/orders/17","error":"declined","user":"ann@example.com"}',
+        '{"url":"http://shop:8080","status":500,"user":"ann@example.com"}',
+        "['http://shop',500,'ann@example.com']",
+        "http://shop:8080/users/ann@example.com",
+        "http://shop:8080?user=ann@example.com",
+        "http://shop?user=ann@example.com",
+        "http://[::1]:4873/@scope/package",
+        "http://a:80,http://b/@ann",
+    ],
+)
+def test_a_url_and_a_later_at_sign_are_no_credentials(text):
+    for line in (text, json.dumps({"message": text})):
+        assert redact(line) == line
+
+
+@pytest.mark.parametrize(
+    "secret",
+    ["token", ":pw", "me:1234", "me:a/b", "me:12a/b", "me:a@b/c", "me@corp:pw", "me:1#a',\"?b=c"],
+)
+def test_only_the_credentials_of_a_url_are_blanked(secret):
+    for line in ('{"url":"db://%s@db:1/0","user":"ann@example.com"}', "db://%s@db/0?user=ann@x"):
+        assert redact(line % secret) == line % "[redacted]"
 
 
 def test_a_wrong_level_is_named():

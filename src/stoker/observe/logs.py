@@ -10,10 +10,15 @@ from datetime import UTC, datetime
 from stoker.errors import ConfigError
 
 _STANDARD = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
+# With no space after it, a URL still ends where another URL or another quoted string follows.
+_IN_URL = r"""(?!://|"[,:)\]}][^\s"@]{0,64}"|'[,:)\]}][^\s'@]{0,64}')"""
+_USER = rf"(?![\[@])(?:{_IN_URL}[^\s/?:]){{0,512}}"
+_PORT = r"\d{1,5}(?:/|\?\w+=)"
+# A password may hold / and @, but an @ in the query of a URL that has had one is not its end.
+_PASSWORD = rf"(?:{_IN_URL}[^\s@]){{0,2048}}+(?:{_IN_URL}(?!\?\w+=)\S){{0,512}}"
 # Libraries quote the header or URL that they could not use, credentials and all.
 _CREDENTIAL = re.compile(
-    r"(?i)(?<=bearer )[\w.~+/=-]{8,}"
-    r"|(?<=://)(?:[^/\s:]{0,256}:\S{1,2048}|[^/\s]{1,512})(?=@)"  # A password may hold / and @.
+    rf"(?i)(?<=bearer )[\w.~+/=-]{{8,}}|(?<=://){_USER}(?::(?!{_PORT}){_PASSWORD})?(?=@)"
 )
 
 
