@@ -21,7 +21,7 @@ A step that consults a validator or a reference count reports a decision, even a
 
 A replay's new decisions are stored only once it has reached the end of its journal. Otherwise a bad deploy could leave decisions that its rollback had to follow.
 
-An accepted value is rebuilt by running its validators and passing over those that raise. A validator may also convert, so the decision holds a digest of what it made, and the session parks if a replay makes anything else.
+An accepted value is rebuilt by running its validators and passing over those that raise. A validator may also convert, so the decision holds a digest of what it made, and the session parks if a replay makes anything else. A digest of its JSON alone [was not enough](bugs/a-replay-uses-a-half-validated-value.md), and a small value that was changed [is recorded too](bugs/a-stamped-message-parks-its-session.md).
 
 ## What it leaves
 

@@ -4,9 +4,7 @@ import asyncio
 from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
-from typing import Annotated
 
-import pydantic
 import pytest
 
 import stoker
@@ -19,16 +17,13 @@ CALL_S, REFUSED = 0.2, True
 DEADLINES_S = [CALL_S + ms / 1000 for ms in range(-4, 40)]
 
 
-def look_up(item):
-    if isinstance(asyncio.get_running_loop(), WorkflowRun) and REFUSED:
-        raise ValueError("no such file on this machine")
-    return item
-
-
 @dataclass
 class Receipt:
-    item: Annotated[str, pydantic.PlainValidator(look_up)]
-    """Only this validator can make the value, so it cannot be passed over."""
+    item: str
+
+    def __post_init__(self) -> None:
+        if isinstance(asyncio.get_running_loop(), WorkflowRun) and REFUSED:
+            raise ValueError("no such file on this machine")
 
 
 @app.stateful

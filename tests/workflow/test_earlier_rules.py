@@ -194,3 +194,7 @@ def test_a_deadlock_that_earlier_rules_could_avoid_parks_only_their_sessions(mai
     assert fix in Driver(main, rules=4).failure.message
     with pytest.raises(Parked, match=fix):
         Driver(main, rules=3)
+
+
+def test_a_task_that_cannot_finish_fails_its_agent_under_the_current_rules_too():
+    assert "finish" in Driver(leaves_a_task_that_needs_another).failure.message

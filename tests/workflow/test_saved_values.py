@@ -172,6 +172,134 @@ def test_a_validator_that_now_makes_another_value_parks(door):
         replayed(d, door, Earliest, {"day": 5})
 
 
+class Priced(pydantic.BaseModel):
+    day: int
+    _fee: int = 0
+
+    @pydantic.model_validator(mode="after")
+    def price(self):
+        check(self)
+        self._fee = 25
+        return self
+
+
+@dataclasses.dataclass
+class PlainPriced:
+    day: int
+    _fee = 0
+
+    def __post_init__(self):
+        check(self)
+        self._fee = 25
+
+
+@dataclasses.dataclass
+class Stamped:
+    day: int
+    seen: int | None = None
+
+    def __post_init__(self):
+        check(self)
+        self.seen = self.seen or 100 + TODAY[0]
+
+
+def reader(door, kind, name):
+    """An agent that shows what it has read only later, so that its journal cannot catch it out."""
+
+    @stoker.App("reader").tool
+    async def tool() -> kind:
+        raise NotImplementedError
+
+    async def main():
+        try:
+            seen = getattr(await (tool() if door == "result" else stoker.receive(kind)), name)
+        except stoker.CallFailed:
+            seen = "failure"
+        await echo()
+        return seen
+
+    return main
+
+
+def again(main, d, **options):
+    return replay(Driver(main, replaying=True, decided=d.decided, **options), d.journal)
+
+
+@pytest.mark.parametrize("kind", [Priced, PlainPriced])
+@pytest.mark.parametrize("door", ["result", "message"])
+@pytest.mark.parametrize("rules", [4, 5])
+def test_a_validator_that_stops_before_it_sets_a_private_attribute_parks(door, kind, rules):
+    (d := Driver(main := reader(door, kind, "_fee"), rules=rules)).answer(0, {"day": 5})
+    TODAY[0] = 9
+    with pytest.raises(Parked, match="halfway"):
+        again(main, d, rules=rules)
+
+
+def test_a_validator_that_now_sets_another_private_attribute_parks():
+    class Late(pydantic.BaseModel):
+        day: int
+        _fee: int = 0
+
+        def model_post_init(self, context):
+            self._fee = 25 * (self.day < TODAY[0])
+
+    (d := Driver(main := reader("message", Late, "_fee"))).answer(0, {"day": 5})
+    assert again(main, d).handed == d.handed
+    TODAY[0] = 9
+    with pytest.raises(Parked, match="another value"):
+        again(main, d)
+
+
+def test_a_first_read_gives_no_half_made_result():
+    TODAY[0] = 9
+    (d := Driver(reader("result", Priced, "_fee"))).answer(0, {"day": 5})
+    d.answer(1)
+    assert d.result == "failure"
+
+
+def test_a_future_passes_on_no_half_made_copy():
+    async def main():
+        await (future := stoker.receive(Stamped))
+        await echo()
+        await echo(future)
+
+    (d := Driver(main)).answer(0, {"day": 5, "seen": None})
+    TODAY[0] = 9
+    with pytest.raises(Parked, match="halfway"):
+        d.answer(1)
+
+
+class Expiring(pydantic.BaseModel):
+    day: pydantic.FutureDate
+
+
+@pytest.mark.parametrize(("kind", "day"), [(Plain, 0), (ByField, 0), (Expiring, "2001-01-01")])
+def test_a_result_that_an_earlier_release_may_have_refused_parks(kind, day):
+    (d := Driver(main := reader("result", kind, "day"), rules=4)).answer(0, {"day": day})
+    d.decided = ()
+    with pytest.raises(Parked, match="cannot be read as it was"):
+        again(main, d, rules=4)
+
+
+@pytest.mark.parametrize("today", [1, 9])
+@pytest.mark.parametrize("rules", [4, 5])
+def test_a_field_that_a_validator_filled_in_is_the_same_in_a_replay(rules, today):
+    d = Driver(main := reader("message", Stamped, "seen"), rules=rules)
+    d.answer(0, {"day": 5, "seen": None})
+    TODAY[0] = today
+    (d := again(main, d, rules=rules)).answer(1)
+    assert d.result == 100
+
+
+def test_earlier_rules_let_a_validator_make_another_value_in_each_replay():
+    kind = Annotated[int, pydantic.AfterValidator(lambda day: max(day, TODAY[0]))]
+    (d := Driver(main := reader("message", kind, "real"), rules=4)).answer(0, 5)
+    d.decided = ()
+    for TODAY[0] in (7, 9):
+        d = again(main, d, rules=4)
+        assert list(d.out) == [1]
+
+
 def test_a_replay_that_raises_parks_with_the_error_and_its_line():
     async def main():
         await echo(words["greeting"])

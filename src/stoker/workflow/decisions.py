@@ -28,6 +28,10 @@ class Decision(Struct, omit_defaults=True):
     """Digests of what validators made of the values that came from outside."""
     undone: bool = False
     """The step's entry is the result of a cancelled method, so its snapshot does not count."""
+    states: dict[int, int] = {}
+    """For the keys of `accepted`: digests that also cover what JSON leaves out."""
+    made: dict[int, bytes] = {}
+    """For the keys of `accepted`: the values themselves, if small and changed by being read."""
 
 
 class Decisions:

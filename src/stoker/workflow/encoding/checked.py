@@ -10,7 +10,6 @@ from functools import cached_property, lru_cache, partial
 from typing import Any, NoReturn
 
 import msgspec
-from xxhash import xxh3_64_intdigest
 
 from stoker.errors import BadRequest, StokerError
 from stoker.protocol.outputs import ENVELOPE_OPENING
@@ -27,7 +26,6 @@ from stoker.workflow.encoding.comparing import (
 from stoker.workflow.encoding.digits import with_long_numbers
 from stoker.workflow.encoding.holes import Gap, defer, encode_future, is_chat, once, outcome
 from stoker.workflow.encoding.key_order import declared_orders, restore_order
-from stoker.workflow.encoding.lenient import as_accepted
 from stoker.workflow.encoding.matching import may_move_items
 from stoker.workflow.encoding.note_paths import aliases_within, find
 from stoker.workflow.encoding.notes import (
@@ -46,8 +44,17 @@ from stoker.workflow.encoding.notes import (
 from stoker.workflow.encoding.reading import JsonReader, ReadMode
 from stoker.workflow.encoding.simple import simple_type, spell, write_unannotated
 from stoker.workflow.encoding.splicing import split
+from stoker.workflow.encoding.state_digest import state_digest
 from stoker.workflow.encoding.values import LARGE_BYTES, Owned, check_size, uncollected
-from stoker.workflow.encoding.verdicts import Source, has_refusals, judged, require_same
+from stoker.workflow.encoding.verdicts import (
+    Reading,
+    Source,
+    as_accepted,
+    as_at_first,
+    has_refusals,
+    judged,
+    require_whole,
+)
 from stoker.workflow.encoding.writing import (
     SIMPLE,
     JsonWriter,
@@ -62,6 +69,8 @@ from stoker.workflow.encoding.zones import read_with_zones
 from stoker.workflow.rules import CONTRACT_RULES, EXACT_RULES, current_rules, refuse
 
 _IMMUTABLE = SIMPLE | {float, bytes}
+_SAVED_BYTES_MAX = 4096
+"""A value that its validators have changed is stored a second time, up to this size."""
 _LITERAL = Note(literal=True)
 _encode = msgspec.json.Encoder().encode
 
@@ -232,6 +241,7 @@ class CheckedCodec:
             self._require_steady(data, back, what, found.left_out)
         elif found.converted and use is not _ARGUMENT:
             data = self._settled(data, back, what, outward, found.left_out)
+            require_whole(what)
         return check_size(as_output(data), what) if outward else data
 
     def _respelt(self, marked: Any, data: bytes, what: str) -> Any:
@@ -376,38 +386,43 @@ class CheckedCodec:
         """A call's result, and what its future holds."""
         if not (self._has_validators or has_refusals()):
             try:
-                return self._held(self.decode(data, what), data, data, what)
+                return self._held(Reading(self.decode(data, what), data), data, what)
             except StokerError:
                 pass  # Only now is there anything to judge.
-        value, _ = self._admit(what, Source.CHECKED, lambda: (self.decode(data, what), data))
-        return self._held(value, data, data, what)
+        found = self._admit(what, Source.RESULT, lambda: (self.decode(data, what), data))
+        return self._held(found, data, what)
 
-    def _held(self, value: Any, data: bytes, exact: bytes, what: str) -> tuple[Any, bytes]:
+    def _held(self, found: Reading, data: bytes, what: str) -> tuple[Any, bytes]:
+        value, exact, _, state = found
         if type(value) in SIMPLE and self.kind in (type(value), Any) and data[:1] != b"{":
             return value, data
         mutable = type(value) not in _IMMUTABLE and not self._reader.has_owned
-        held = outcome(data, partial(as_accepted, self.decode, exact, what, sealed=True), mutable)
+        copy = partial(self._copy, exact, what, state.whole)
+        held = outcome(data, partial(copy, sealed=True), mutable)
         if self._reader.has_owned and current_rules() >= EXACT_RULES:
-            held.copy, held.mutable = partial(as_accepted, self.decode, exact, what), True
+            held.copy, held.mutable = copy, True
         return value, held
+
+    def _copy(self, data: bytes, what: str, state: int | None, sealed: bool = False) -> Any:
+        return as_accepted(what, state, len(data), partial(self.decode, data, what, sealed))
 
     def receive(self, message: bytes, what: str) -> tuple[Any, bytes]:
         """A client's message, and what its future holds."""
-        value, exact = self._admit(what, Source.OUTSIDE, partial(self._from_client, message, what))
-        return self._held(value, message, exact, what)
+        found = self._admit(what, Source.OUTSIDE, partial(self._from_client, message, what))
+        return self._held(found, message, what)
 
     def read_reply(self, text: bytes, what: str) -> tuple[Any, bytes]:
         """A model's reply, which may have fields that its type lacks."""
         take = partial(self.take, text, [], what, Terms.PARTIAL | Terms.REPLAYED)
-        value, exact = self._admit(what, Source.OUTSIDE, take)
-        return self._held(value, exact, exact, what)
+        found = self._admit(what, Source.OUTSIDE, take)
+        return self._held(found, found.exact, what)
 
     def read_argument(self, data: bytes | msgspec.Raw, what: str, checked: bool) -> Any:
         """An agent's argument. Unless it has been `checked`, it is a client's, and new."""
         if not checked:
             self.require_clear(what)
             return self._from_client(bytes(data), what)[0]
-        return self._admit(what, Source.CHECKED, partial(self._take_checked, data, what))[0]
+        return self._admit(what, Source.ARGUMENT, partial(self._take_checked, data, what)).value
 
     def _take_checked(self, data: bytes | msgspec.Raw, what: str) -> tuple[Any, bytes]:
         data, notes = _unwrap(data, what)
@@ -416,16 +431,39 @@ class CheckedCodec:
         # Another agent wrote it, and its model's serializer may have added keys.
         return self.take(data, notes, what, Terms.PARTIAL | Terms.OWN_CODE | Terms.REPLAYED)
 
-    def _admit(
-        self, what: str, source: Source, take: Callable[[], tuple[Any, bytes]]
-    ) -> tuple[Any, bytes]:
+    def _admit(self, what: str, source: Source, take: Callable[[], tuple[Any, bytes]]) -> Reading:
         """Take a value that each replay reads again, and must find the same."""
-        may_vary = source is Source.OUTSIDE and (self._has_validators or bool(self._fields))
-        value, exact = judged(what, source, take, may_vary)
-        if self._reader.may_rearrange:
-            with suppress(StokerError):  # A validator may make what cannot be written.
-                require_same(what, self._fields, xxh3_64_intdigest(JsonWriter().write(value, what)))
-        return value, exact
+
+        def read() -> Reading:
+            return self._reading(*take(), what)
+
+        def load(data: bytes) -> Reading:
+            return self._reading(self.decode(data, what), data, what)
+
+        if source is Source.OUTSIDE:
+            may_vary = self._has_validators or bool(self._fields)
+        else:  # Under earlier rules, no record could also mean that an earlier release refused it.
+            may_vary = self._has_validators and current_rules() < EXACT_RULES
+        if not self._reader.may_rearrange:
+            return judged(what, source, read, may_vary)
+        same = as_at_first(what, self._fields, read, partial(self._to_save, what), load)
+        return judged(what, source, same, may_vary)
+
+    def _reading(self, value: Any, exact: bytes, what: str) -> Reading:
+        if not self._reader.may_rearrange:
+            require_whole(what)
+            return Reading(value, exact)
+        written, state = b"", state_digest(value, len(exact))
+        with suppress(StokerError):  # A validator may make what cannot be written.
+            written = JsonWriter().write(value, what)
+        return Reading(value, exact, written, state)
+
+    def _to_save(self, what: str, found: Reading) -> bytes:
+        if 0 < len(found.written) <= _SAVED_BYTES_MAX and not self._reader.has_owned:
+            with suppress(StokerError):
+                if parse(found.written) != parse(_unwrap(found.exact, what)[0]):
+                    return write_noted(found.value, what)
+        return b""
 
     def _from_client(self, data: bytes, what: str) -> tuple[Any, bytes]:
         source = _Origin.PYTHON if data.startswith(ENVELOPE_OPENING) else _Origin.ANYONE

@@ -1,6 +1,7 @@
 """Rebuilds a value that was accepted once, although its validators would now refuse it.
 
-They still run, since they may convert the value, but one that raises is passed over.
+They still run, since they may convert the value, but one that raises is passed over. It may have
+left its work half done, so verdicts.py uses such a value only if it equals the accepted one.
 """
 
 from collections.abc import Callable
@@ -11,27 +12,25 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from stoker.errors import BadRequest
-
 T = TypeVar("T")
 
 LENIENT = ContextVar("stoker.lenient", default=False)
+_RAISED: ContextVar[bool] = ContextVar("stoker.raised", default=False)
 _PASSED_OVER = ("function-before", "function-after", "function-wrap")
 
 
 def leniently(read: Callable[[], T]) -> T:
-    token = LENIENT.set(True)
+    lenient, raised = LENIENT.set(True), _RAISED.set(False)
     try:
         return read()
     finally:
-        LENIENT.reset(token)
+        LENIENT.reset(lenient)
+        _RAISED.reset(raised)
 
 
-def as_accepted(read: Callable[..., T], *args: Any, **options: Any) -> T:
-    try:
-        return read(*args, **options)
-    except BadRequest:
-        return leniently(partial(read, *args, **options))
+def may_be_half_made() -> bool:
+    """Whether the read in progress has passed over a validator that raised."""
+    return _RAISED.get()
 
 
 def relaxed(schema: dict[str, Any]) -> dict[str, Any]:
@@ -55,6 +54,7 @@ def _validate(validator: Any, wraps: bool, value: Any, *more: Any) -> Any:
     try:
         return validator(value, *more)
     except Exception:
+        _RAISED.set(True)
         return more[0](value) if wraps else value
 
 
@@ -62,7 +62,7 @@ def _finish(hook: str, record: Any) -> Any:
     try:
         getattr(record, hook)(*[None] * (hook == "model_post_init"))
     except Exception:
-        return record
+        _RAISED.set(True)
     return record
 
 
@@ -76,5 +76,6 @@ def constructed(cls: type, make: Callable[[], Any]) -> Any:
             if frame.f_code.co_name in ("__init__", "__post_init__"):
                 record = frame.f_locals.get(frame.f_code.co_varnames[0])
                 if type(record) is cls:
+                    _RAISED.set(True)
                     return record
         raise

@@ -4,12 +4,15 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from enum import Enum, auto
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
-from stoker.errors import StokerError, error_for
+from xxhash import xxh3_64_intdigest
+
+from stoker.errors import BadRequest, StokerError, error_for
 from stoker.workflow.calls import Parked
 from stoker.workflow.decisions import Decisions, running_decisions
-from stoker.workflow.encoding.lenient import leniently
+from stoker.workflow.encoding.lenient import LENIENT, leniently, may_be_half_made
+from stoker.workflow.encoding.state_digest import StateDigest, state_digest
 from stoker.workflow.rules import EXACT_RULES, current_rules
 
 T = TypeVar("T")
@@ -18,8 +21,21 @@ T = TypeVar("T")
 class Source(Enum):
     OUTSIDE = auto()
     """A client or a model, or the agent's own code. This is the value's first check."""
-    CHECKED = auto()
-    """A call or a session's opener, whose check it has passed. That needs no record."""
+    RESULT = auto()
+    """A call, whose check it has passed. Only a refusal needs a record."""
+    ARGUMENT = auto()
+    """The agent's caller, whose check it has passed. A refusal ends the agent."""
+
+
+class Reading(NamedTuple):
+    """What one run of a type's validators has made."""
+
+    value: Any
+    exact: bytes
+    """The JSON from which copies are read."""
+    written: bytes = b""
+    """The value's own JSON, if it has any."""
+    state: StateDigest = StateDigest()
 
 
 def judged(what: str, source: Source, read: Callable[[], T], may_vary: bool = False) -> T:
@@ -36,10 +52,14 @@ def judged(what: str, source: Source, read: Callable[[], T], may_vary: bool = Fa
         try:
             return read()
         except StokerError as error:
-            if source is Source.CHECKED:
+            # Earlier releases recorded no verdict, so the agent may have seen either.
+            is_unknown = _run().replaying and current_rules() < EXACT_RULES
+            if source is Source.ARGUMENT or (source is Source.RESULT and not is_unknown):
                 with suppress(StokerError):
                     return leniently(read)
-            if _run().replaying and (source is Source.CHECKED or _may_have_expired(error)):
+            if _run().replaying and source is not Source.OUTSIDE:
+                _park(error)
+            if is_unknown and "should be in the future" in str(error):
                 _park(error)
             text = str(error).encode(errors="backslashreplace").decode()
             decisions.consult().refused[key] = error.code, text
@@ -64,18 +84,65 @@ def _follow(decisions: Decisions, key: int, read: Callable[[], T]) -> T:
         _park(error)
 
 
-def _may_have_expired(error: StokerError) -> bool:
-    """Earlier releases recorded no verdict, so a time that has passed may have been accepted."""
-    return current_rules() < EXACT_RULES and "should be in the future" in str(error)
+def as_at_first(
+    what: str,
+    shape: str,
+    read: Callable[[], Reading],
+    save: Callable[[Reading], bytes],
+    load: Callable[[bytes], Reading],
+) -> Callable[[], Reading]:
+    """Wrap `read` for `judged`, so that it gives the value that validators made in the first run.
+    A type with other fields has another `shape`, and is not compared."""
+    if (decisions := running_decisions()) is None:
+        return read
+    key = decisions.key(f"{what} {shape}")
+
+    def read_same() -> Reading:
+        found, first = read(), decisions.consult()
+        digests = {xxh3_64_intdigest(name.encode(), key): n for name, n in found.state.private}
+        digests[key] = xxh3_64_intdigest(found.written)
+        if key not in first.accepted:
+            require_whole(what)
+            first.accepted |= digests
+            if found.state.whole is not None:
+                first.states[key] = found.state.whole
+                if made := save(found):
+                    first.made[key] = made
+            return found
+        is_whole, state = not may_be_half_made(), first.states.get(key, -1)
+        differs = any(first.accepted.get(part, each) != each for part, each in digests.items())
+        if found.state.whole == state or (is_whole and not differs):
+            return found
+        if key in first.made:
+            with suppress(StokerError):
+                if (again := load(first.made[key])).state.whole == state:
+                    return again._replace(exact=found.exact)
+        if is_whole and current_rules() < EXACT_RULES:
+            return found  # Those rules let a validator make something else each time.
+        _park(f"the validators of {what} now make another value of it, or stop halfway")
+
+    return read_same
 
 
-def require_same(what: str, shape: str, digest: int) -> None:
-    """Park if validators make another value than at first. A type with other fields has another
-    `shape`, and is not compared."""
-    if (decisions := running_decisions()) is not None:
-        known = decisions.consult().accepted
-        if known.setdefault(decisions.key(f"{what} {shape}"), digest) != digest:
-            _park(f"the validators of {what} now make another value of it")
+def require_whole(what: str) -> None:
+    """For a value that there is nothing to compare with."""
+    if may_be_half_made():
+        raise BadRequest(f"a validator now refuses {what}")
+
+
+def as_accepted(what: str, state: int | None, size: int, read: Callable[[], T]) -> T:
+    """Another copy of a value that was accepted with this `state`, from JSON of this `size`."""
+
+    def read_same() -> T:
+        value = read()
+        if may_be_half_made() and (state is None or state_digest(value, size).whole != state):
+            _park(f"the validators of {what} now stop halfway")
+        return value
+
+    if not LENIENT.get():
+        with suppress(BadRequest):
+            return read()
+    return leniently(read_same)
 
 
 def _run() -> Any:
@@ -83,7 +150,10 @@ def _run() -> Any:
 
 
 def _park(why: object) -> NoReturn:
-    fix = "Restore its type, or give the changed code a new App version, then resume the session"
+    fix = (
+        "Make its type and validators read it as they did, or give changed code a new App version,"
+        " then resume the session"
+    )
     reason = Parked(f"a saved value cannot be read as it was: {why}. {fix}")
     _run().abandon_step(reason)
     raise reason
