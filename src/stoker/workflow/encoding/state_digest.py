@@ -1,17 +1,22 @@
 """A digest of all that a value holds, with the private attributes that its JSON leaves out."""
 
-import pickle
-from datetime import date, datetime, timedelta
+from collections import deque
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
+from enum import Enum
+from pathlib import PurePath
 from typing import Any, NamedTuple
+from uuid import UUID
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
+from stoker.workflow.encoding import records
 from stoker.workflow.encoding.values import Owned
 
 _SCALARS = frozenset({type(None), bool, int, float, str, Decimal, date, datetime, timedelta})
-_SPARE_BYTES = 1 << 18
-_GROWTH_MAX = 100
+_SHOWN_WHOLE = (bytes, bytearray, time, Enum, PurePath, UUID)
+_SPARE_PARTS = 10_000
+_PARTS_PER_BYTE = 10
 """A private attribute may lead to a huge table, so the work is bounded by the JSON's size."""
 
 
@@ -24,48 +29,46 @@ class StateDigest(NamedTuple):
 
 
 def state_digest(value: Any, json_bytes: int) -> StateDigest:
-    walker = _Walker(sink := _Sink(_SPARE_BYTES + _GROWTH_MAX * json_bytes))
-    try:
-        walker.dump(value)
-        whole = sink.hash.intdigest()
-    except Exception:  # A class's own `__reduce__` may raise anything.
-        whole = None
-    return StateDigest(whole, (*walker.private.items(),))
+    whole, left, is_comparable = xxh3_64(), [value], True
+    private: dict[str, int] = {}
+    room = _SPARE_PARTS + _PARTS_PER_BYTE * json_bytes
+    while left and room > 0:
+        part = left.pop()
+        try:
+            text, parts = _opened(part)
+            for name, each in _private_attributes(part).items() if parts else ():
+                if type(each) in _SCALARS:  # A sum does not depend on the order of a set's items.
+                    total = private.get(name, 0) + xxh3_64_intdigest(ascii(str(each)).encode())
+                    private[name] = total % (1 << 64)
+        except (TypeError, ValueError, AttributeError):
+            is_comparable = False
+            continue
+        whole.update(ascii((type(part).__name__, text, len(parts))).encode())
+        left += parts
+        room -= len(parts)
+    return StateDigest(
+        whole.intdigest() if is_comparable and not left else None, (*private.items(),)
+    )
 
 
-class _Sink:
-    def __init__(self, room: int) -> None:
-        self.hash, self._room = xxh3_64(), room
-
-    def write(self, data: Any) -> None:
-        self._room -= len(data)
-        if self._room < 0:
-            raise OverflowError
-        self.hash.update(data)
-
-
-class _Walker(pickle.Pickler):
-    """Its output is only hashed, and never loaded."""
-
-    def __init__(self, sink: _Sink) -> None:
-        super().__init__(sink, protocol=5)
-        self.fast = True  # Equal parts count the same, whether or not they are one object.
-        self.private: dict[str, int] = {}
-
-    def persistent_id(self, part: Any) -> str | None:
-        if type(part) in _SCALARS:
-            return None
-        if isinstance(part, type):
-            return part.__name__
-        if issubclass(type(part), Owned):
-            return type(part).__name__
-        if type(part) in (set, frozenset) and all(type(each) is str for each in part):
-            return repr(sorted(part))
-        for name, each in _private_attributes(part).items():
-            if type(each) in _SCALARS:  # A sum does not depend on the order of a set's items.
-                total = self.private.get(name, 0) + xxh3_64_intdigest(ascii(str(each)).encode())
-                self.private[name] = total % (1 << 64)
-        return None
+def _opened(part: Any) -> tuple[str, list[Any]]:
+    """Its own text, and the parts within it."""
+    kind = type(part)
+    if kind in _SCALARS or isinstance(part, _SHOWN_WHOLE) or kind.__module__ == "pydantic.networks":
+        return repr(part), []
+    if isinstance(part, Owned):
+        return "", []
+    if isinstance(part, dict):
+        return "", [*part, *part.values()]
+    if isinstance(part, set | frozenset):
+        return "", sorted(part, key=repr)
+    if isinstance(part, list | tuple | deque):
+        return "", [*part]
+    if (names := records.field_names(kind)) is None:
+        raise TypeError(f"a {kind.__name__} may hold more than can be seen")
+    held = {name: getattr(part, name) for name in names}
+    held |= getattr(part, "__dict__", {}) | _private_attributes(part)
+    return "", [held, getattr(part, "__pydantic_extra__", None)]
 
 
 def _private_attributes(part: Any) -> dict[str, Any]:
