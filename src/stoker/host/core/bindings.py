@@ -69,9 +69,8 @@ class Bindings:
         if session.turn is not None:
             session.turn.sandbox = binding.instance if binding else None
         if binding is not None and session.history.revoked:
-            # The wait starts after the commit, and starts again on each new owner's own clock.
-            wait_s = LEASE_WAIT_S + state.fleet.promises.grace_s(binding, state.now)
-            lease.timer = state.timers.set(state.now + wait_s, session)
+            over_s = state.fleet.promises.wait_ends_s(binding, state.now)
+            lease.timer = state.timers.set(over_s, session)
             if server := state.fleet.servers.get(binding.instance):
                 # A holder that cannot read its revocation may still hear us, and end the wait.
                 self._send_release(session, binding, server.node.member.address)

@@ -1,9 +1,11 @@
 """A host's side of `protocol.grace`: its promises to sandboxes, and the waits that they cost."""
 
+from collections import OrderedDict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from math import inf
 
+from stoker.limits import LEASE_WAIT_S
 from stoker.membership import EnrolledNode
 from stoker.protocol.bindings import Binding
 from stoker.protocol.grace import CLOCK_MARGIN, COUNTED_S, Contact, Counted, Moment
@@ -32,6 +34,8 @@ class Promises:
         self._nodes: dict[str, _Node] = {}
         """Each node's state, by its incarnation."""
         self._needed_s = -inf
+        self._waits: OrderedDict[tuple[str, str, int], float] = OrderedDict()
+        """When the wait ends for each revocation that this host has lately seen, oldest first."""
 
     def tick(
         self, host: str, members: Iterable[EnrolledNode], ledger_is_silent: bool, now: float
@@ -67,3 +71,12 @@ class Promises:
         """How long the holder of a binding that is revoked by now may last on others' promises."""
         node = self._nodes.get(binding.incarnation)
         return 0.0 if node and now < node.counted_s + COUNTED_S else CLOCK_MARGIN * binding.grace_s
+
+    def wait_ends_s(self, binding: Binding, now: float) -> float:
+        """For a binding whose revocation has committed. Each owner counts on its own clock, from
+        when it first saw that, even if the shard has been away since."""
+        waits = self._waits
+        while waits and next(iter(waits.values())) + COUNTED_S < now:
+            waits.popitem(last=False)
+        key = binding.session, binding.incarnation, binding.fence
+        return max(now, waits.setdefault(key, now + LEASE_WAIT_S + self.grace_s(binding, now)))
