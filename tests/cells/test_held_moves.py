@@ -70,3 +70,30 @@ def test_directories_count_in_a_shards_size():
     row = SimpleNamespace(blob_bytes=5, files=[name_blob(0, "f", bytes(100))])
     shard = SimpleNamespace(rows=["s"], sessions=[], row_of={"s": row}.get)
     assert exporter._blob_bytes(shard) == 105
+
+
+@in_virtual_time
+async def test_a_pool_that_only_a_third_cell_has_holds_no_shard():
+    async with first_cell(shards=1) as c:
+        await add(c, 1, 0)
+        for host in c.hosts.values():
+            host._rt.fleet.pools.add("elsewhere")
+        await c.growth.replan({0: 0, 1: 1})
+        await asyncio.sleep(30)
+        assert c.counters()["shards_sealed"]
+
+
+@in_virtual_time
+async def test_a_shard_keeps_its_sandboxes_while_one_object_is_unsaved():
+    async with first_cell(shards=1) as c:
+        await add(c, 1, 0)
+        await turn(await c.user.open("counter"), 1)
+        (shard,) = (it for host in c.hosts.values() for it in host._rt.shards.values())
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr("stoker.host.core.state.SessionState.unbound", False)
+            patch.setattr("stoker.host.core.unsaved.holds_its_sandbox", lambda *_, **__: True)
+            await c.growth.replan({0: 0, 1: 1})
+            for _ in range(40):
+                await asyncio.sleep(0.1)
+                assert not shard.state.leaving
+        assert await counts(c) == [0, 1]

@@ -278,7 +278,8 @@ async def _models(
     """The model servers. Stand-ins serve for the length of the block."""
     in_file = carry_over.real_models_of(earlier)
     models = options.models or [each for each in in_file if each.pool in pools]
-    for_gateway = [] if options.models else [each for each in in_file if each.pool not in pools]
+    unused = [] if options.models else [each for each in in_file if each.pool not in pools]
+    for_gateway = [each for each in unused if await _can_open(each, say)]
     if models or not pools:
         await _check_models(models, pools)
         models = models + for_gateway
@@ -301,6 +302,15 @@ async def _models(
     fleet = FleetSpec([Served(each.name, carry_over.port_if_free(each.url)) for each in standins])
     async with serving(fleet) as served:
         yield [replace(each, url=served[each.name]) for each in standins] + for_gateway
+
+
+async def _can_open(unused: InstanceConfig, say: Say) -> bool:
+    try:
+        await open_engine(unused).close()
+    except ConfigError as error:
+        say(f"The app does not use {unused.pool}={unused.url}, which is left out: {error}.")
+        return False
+    return True
 
 
 async def _check_models(models: Sequence[InstanceConfig], pools: list[str]) -> None:

@@ -74,6 +74,8 @@ class FleetHealth:
         self.nodes: dict[str, NodeState] = {}
         """The node at each address."""
         self.pools: set[str] = set()
+        self.added_here: set[str] = set()
+        """The pools of the servers that were added in this cell, with or without an instance."""
         self.slots: Counter[str] = Counter()
         """The slots of all the instances in the membership, by pool."""
         self.promises = Promises()

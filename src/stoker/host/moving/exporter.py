@@ -12,6 +12,7 @@ from functools import partial
 from stoker.blobs.names import parse_name
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
+from stoker.host.core import unsaved
 from stoker.host.core.events import ReleaseSandbox
 from stoker.host.moving.intents import Intents
 from stoker.host.moving.plan import CellPlan
@@ -154,7 +155,7 @@ class Exporter:
 
     async def _movable(self, shards: list[Shard], target: TargetCell) -> list[Shard]:
         """Pick the shards whose sessions would run in the other cell as here. Raises if none."""
-        target.require_pools(self._rt.fleet.pools)
+        target.require_pools({*self._rt.fleet.slots, *self._rt.fleet.added_here})
         causes = {shard: await self._obstacle(shard, target) for shard in shards}
         if causes and all(causes.values()):
             raise Unfit(causes[shards[0]])
@@ -164,7 +165,15 @@ class Exporter:
         for id in list(shard.unreadable):
             if (await self._ctx.ledger.read([Range.prefix(binding_key(f"{id}~"))]))[0]:
                 return f"session {id} cannot be read, and so cannot give its sandbox up"
-        return shard.damage or self._lacking(shard, target)
+        return shard.damage or self._lacking(shard, target) or self._saving(shard)
+
+    def _saving(self, shard: Shard) -> str:
+        """A retry may be long, and the shard's other sessions need their sandboxes meanwhile."""
+        now = self._rt.now()
+        for id, session in shard.sessions.items():
+            if not session.unbound and unsaved.holds_its_sandbox(session, now, is_wanted=True):
+                return f"session {id} has yet to save an object whose call failed"
+        return ""
 
     def _lacking(self, shard: Shard, target: TargetCell) -> str:
         lacking = target.lacks(self._app_versions)

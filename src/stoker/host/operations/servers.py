@@ -74,6 +74,7 @@ class ServerAdmin:
         pools = {it.config.pool for it in self._membership.servers.values()}
         self._fleet.expect_pools(pools, self._now())
         here = {it.config.pool for it in self._own().values()}
+        self._fleet.added_here = set(here)
         here |= {it.pool for member in self._membership.members.values() for it in member.instances}
         self._ctx.warnings.pop("pools", None)
         if lacking := ", ".join(sorted(pools - here)):

@@ -118,7 +118,10 @@ class EtcdProcess:
         return asyncio.get_running_loop().time() - self._advanced_at < _LATELY_S
 
     def hear_objection(self, name: str) -> None:
-        """See `rivals`."""
+        """See `rivals`. Once a second voter has joined, the rescue stands: an objector may then
+        be a former bearer of that voter's name."""
+        if not self._folder.read_stamp().alone:
+            return
         self._objectors.add(name)
         members = self._ledger.members
         if sum(each.name in self._objectors for each in members) > len(members) // 2:

@@ -1,0 +1,28 @@
+"""When the old majority's objections stop a member that was started alone."""
+
+import pytest
+
+from stoker.config import LedgerConfig, LedgerMember
+from stoker.ledger.supervisor.etcd_process import EtcdProcess, MemberSetting
+from stoker.ledger.supervisor.folder import MemberFolder
+
+
+def first_of_three(folder, membership=None):
+    members = [
+        LedgerMember(name=name, client="127.0.0.1:1", peer="127.0.0.1:2", supervisor="127.0.0.1:3")
+        for name in "abc"
+    ]
+    setting = MemberSetting(LedgerConfig(members=members), members[0], folder, None)
+    return EtcdProcess(setting, membership, None, 10)
+
+
+@pytest.mark.parametrize("still_alone", [True, False])
+async def test_a_rescuer_gives_way_only_while_it_is_the_one_voter(tmp_path, still_alone):
+    folder = MemberFolder(tmp_path)
+    folder.data.mkdir(parents=True, exist_ok=True)
+    folder.amend_stamp(alone=True)
+    run = first_of_three(folder)
+    folder.amend_stamp(alone=still_alone)
+    for name in "bc":
+        run.hear_objection(name)
+    assert run.overruled == run.stopped == still_alone
