@@ -91,6 +91,14 @@ def test_an_inner_field_is_refused_rather_than_dropped(path, body, cause):
         read(path, **body)
 
 
+def test_a_file_may_ask_only_for_the_default_detail():
+    file = {"type": "input_file", "file_data": "data:application/pdf;base64,AAAA"}
+    plain = read(RESPONSES, input=[user([file])]).messages
+    assert read(RESPONSES, input=[user([file | {"detail": "auto"}])]).messages == plain
+    with pytest.raises(BadRequest, match="detail"):
+        read(RESPONSES, input=[user([file | {"detail": "high"}])])
+
+
 def test_a_failed_result_is_marked():
     assert b"Error:" in read(MESSAGES, messages=[user([RESULT | {"status": "failed"}])]).messages[0]
 

@@ -57,6 +57,7 @@ class _InputImage(Struct, tag="input_image"):
 class _InputFile(Struct, tag="input_file"):
     file_data: str
     filename: str | None = None
+    detail: Literal["auto"] | None = None
     file_id: None = None
     file_url: None = None
 
