@@ -69,7 +69,7 @@ class Bindings:
         if session.turn is not None:
             session.turn.sandbox = binding.instance if binding else None
         if binding is not None and session.history.revoked:
-            over_s = state.fleet.promises.wait_ends_s(binding, state.now)
+            over_s = state.fleet.promises.wait_ends_s(binding, LEASE_WAIT_S, state.now)
             lease.timer = state.timers.set(over_s, session)
             if server := state.fleet.servers.get(binding.instance):
                 # A holder that cannot read its revocation may still hear us, and end the wait.

@@ -5,7 +5,6 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from math import inf
 
-from stoker.limits import LEASE_WAIT_S
 from stoker.membership import EnrolledNode
 from stoker.protocol.bindings import Binding
 from stoker.protocol.grace import CLOCK_MARGIN, COUNTED_S, Contact, Counted, Moment
@@ -72,11 +71,11 @@ class Promises:
         node = self._nodes.get(binding.incarnation)
         return 0.0 if node and now < node.counted_s + COUNTED_S else CLOCK_MARGIN * binding.grace_s
 
-    def wait_ends_s(self, binding: Binding, now: float) -> float:
+    def wait_ends_s(self, binding: Binding, lease_wait_s: float, now: float) -> float:
         """For a binding whose revocation has committed. Each owner counts on its own clock, from
         when it first saw that, even if the shard has been away since."""
         waits = self._waits
         while waits and next(iter(waits.values())) + COUNTED_S < now:
             waits.popitem(last=False)
         key = binding.session, binding.incarnation, binding.fence
-        return max(now, waits.setdefault(key, now + LEASE_WAIT_S + self.grace_s(binding, now)))
+        return max(now, waits.setdefault(key, now + lease_wait_s + self.grace_s(binding, now)))
