@@ -8,6 +8,6 @@
 
 **Fix.** `RaftMembership.promote` first asks the member's blob server. The plain `caught_up` would never hold after a start alone, since it waits for members that are lost. So only members that have a seat are awaited.
 
-**Cost.** A rejoin takes as long as copying the blobs, and a member with no room for them never votes. A member that keeps its etcd data and loses only its blobs still resumes and votes, though it is not `running`.
+**Cost.** A rejoin takes as long as copying the blobs, and a member with no room for them never votes. A member that keeps its etcd data and loses only its blobs has [its own entry](a-member-voted-after-losing-only-its-blobs.md).
 
 **Test.** `tests/ledger/test_majorities.py::test_an_empty_member_votes_only_once_it_has_the_blobs`.

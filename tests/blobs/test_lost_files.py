@@ -62,3 +62,13 @@ async def test_an_error_in_reading_a_folder_is_no_absence(tmp_path, monkeypatch)
     with pytest.raises(BlobsUnavailable, match="output error") as failure:
         await store.get([NAME])
     assert not isinstance(failure.value, BlobMissing)
+
+
+@simulated
+async def test_a_rotten_file_is_no_copy_when_a_member_is_replaced():
+    store, written = await stored(rig := Rig(), 100)
+    ((name, data),) = written.items()
+    await asyncio.sleep(COMPARE_EVERY_S)
+    rig.members[0].disk.write(name, bytes(100))
+    await store.await_copies()
+    assert rig.members[0].disk.read(name) == data

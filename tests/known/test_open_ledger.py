@@ -12,8 +12,6 @@ from stoker.host.shards.tombstones import DAY_S, Tombstones
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.sqlite import SqliteLedger
 from stoker.protocol import stored
-from tests.blobs import test_store
-from tests.blobs.trial import Rig
 from tests.host.rig import blobs, crash_hosts, simulated, turn
 from tests.host.test_directories import SIZE, begin, file_bytes
 from tests.host.test_history_in_blobs import LARGE, SWEPT_S, failing, owner, watched
@@ -29,16 +27,6 @@ async def succeeds(call):
         await asyncio.wait_for(call, 100)
         return True
     return False
-
-
-@known("members compare names and sizes, and read their files only once a day")
-@test_store.simulated
-async def test_a_rotten_file_is_no_copy_when_a_member_is_replaced():
-    store, written = await test_store.stored(rig := Rig(), 100)
-    ((name, data),) = written.items()
-    rig.members[0].disk.write(name, bytes(100))
-    await store.await_copies()
-    assert rig.members[0].disk.read(name) == data
 
 
 @known("only defragmenting lifts the alarm without restarting every member")

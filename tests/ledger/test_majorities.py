@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import signal
 from contextlib import aclosing, suppress
 from copy import deepcopy
@@ -58,6 +59,17 @@ async def test_an_empty_member_votes_only_once_it_has_the_blobs(trio, until):
     assert [each.id for each in await trio.seats() if each.is_learner] == [seat]
     for server in paused:
         server.resume()
+    await trio.copy_of(C)
+    assert on_disk(trio, C) == blobs
+
+
+async def test_a_member_that_has_lost_only_its_blobs_votes_only_once_it_has_them(trio, until):
+    await all_run(trio, until)
+    blobs, seat = await store(trio, "confirmed"), await trio.member_id(C)
+    trio.crash(C)
+    shutil.rmtree(trio.data / C / "blobs", ignore_errors=True)
+    trio.start(C)
+    assert await trio.member_id(C) != seat
     await trio.copy_of(C)
     assert on_disk(trio, C) == blobs
 

@@ -44,6 +44,8 @@ class MemberState(Struct, frozen=True):
     awaited: list[str] = []
     """Members that it has not copied from, while they could hold all that its disk has lost."""
     writes: int = 0
+    scrubbing: bool = False
+    """It has been asked to check every file, and has not finished."""
 
     @property
     def caught_up(self) -> bool:

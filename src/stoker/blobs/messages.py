@@ -39,6 +39,8 @@ class Pin(BlobMessage):
 class DescribeBlobs(BlobMessage, tag="Describe"):
     hurry: bool = False
     """Also compare with the other members soon."""
+    scrub: bool = False
+    """Also read and check every file, as fast as the disk allows."""
 
 
 class CompareBlobs(BlobMessage, tag="Compare"):

@@ -150,7 +150,10 @@ class QuorumBlobs:
         return BlobSpace(used_bytes, used_bytes + max(0, rooms[self._majority - 1]))
 
     async def members(self, hurry: bool = False) -> dict[str, MemberState | None]:
-        attempts = self._attempt_all(partial(ask, request=DescribeBlobs(hurry)))
+        return await self._states(DescribeBlobs(hurry))
+
+    async def _states(self, request: DescribeBlobs) -> dict[str, MemberState | None]:
+        attempts = self._attempt_all(partial(ask, request=request))
         await asyncio.wait(attempts, timeout=4 * _GRACE_S)
         states: dict[str, MemberState | None] = dict.fromkeys(sorted(attempts.values()))
         for attempt, name in attempts.items():
@@ -169,20 +172,8 @@ class QuorumBlobs:
         """Return once a majority has copied all that the members have now. A member that is about
         to be replaced is no longer in this list, but the others still copy from it. If it runs,
         `leaving` names it, and the others must not be waiting for what it holds."""
-        before = await self.members()
-        while True:
-            states = await self.members(hurry=True)
-            up = {name: state for name, state in states.items() if state}
-            for name, state in up.items():
-                if not (first := before[name]) or first.incarnation != state.incarnation:
-                    before[name] = state
-            if all(
-                up[name].rounds >= first.rounds + 2  # The first may have begun too early.
-                for name, first in before.items()
-                if first and name in up
-            ):
-                break
-            await asyncio.sleep(_GRACE_S)
+        states = await self._scrub_and_compare()
+        up = {name: state for name, state in states.items() if state}
         if waiting := [name for name, state in up.items() if leaving in state.awaited]:
             raise BlobsUnavailable(
                 f"the old {leaving} may have the only copy of some blobs, and "
@@ -195,6 +186,25 @@ class QuorumBlobs:
                 f"{', '.join(name for name in states if name not in whole)} cannot copy the blobs, "
                 "which would leave some on no majority. See `stoker ledger members`"
             )
+
+    async def _scrub_and_compare(self) -> dict[str, MemberState | None]:
+        """Wait until each member that answers has read all its files, since a rotten one is no
+        copy, and has then copied what it could."""
+        asked: set[str] = set()  # Both are by incarnation, since a restart forgets the damage.
+        scrubbed_at: dict[str, int] = {}
+        scrub = True
+        while True:
+            states = await self._states(DescribeBlobs(hurry=True, scrub=scrub))
+            up = {state.incarnation: state for state in states.values() if state}
+            asked.update(up if scrub else ())
+            scrub = not asked.issuperset(up)
+            for server, state in up.items():
+                if server in asked and not state.scrubbing:
+                    scrubbed_at.setdefault(server, state.rounds)
+            # The first round after that may have begun too early.
+            if all(it.rounds >= scrubbed_at.get(key, it.rounds) + 2 for key, it in up.items()):
+                return states
+            await asyncio.sleep(_GRACE_S)
 
     async def _from_majority(
         self, call: _Call, size: int = 0, grace_s: float = 0.0

@@ -69,6 +69,7 @@ class BlobServer:
         self._pinned_until = 0.0
         self._compare_soon = asyncio.Event()
         self._scrub_soon = asyncio.Event()
+        self._scrubs_asked = self._scrubs_answered = 0
         self._rounds = self._copied = 0
         self._lacking: set[str] = set()
         self._unheard = [peer.name for peer in peers]
@@ -115,6 +116,9 @@ class BlobServer:
             case DescribeBlobs():
                 if request.hurry:
                     self._compare_soon.set()
+                if request.scrub:
+                    self._scrubs_asked += 1
+                    self._scrub_soon.set()
                 return BlobAnswer(state=await offload(self._state))
             case CompareBlobs():
                 compare = partial(store.differences, request.digests, request.start)
@@ -136,6 +140,7 @@ class BlobServer:
             copied=self._copied,
             damaged=damage,
             writes=self._store.writes,
+            scrubbing=self._scrubs_answered < self._scrubs_asked,
             # With this member they would make a majority, which may have confirmed a blob alone.
             awaited=uncopied if 2 * len(uncopied) >= len(self._peers) else [],
         )
@@ -214,12 +219,22 @@ class BlobServer:
         """At the start too, since the disk may have been through anything."""
         while True:
             self._scrub_soon.clear()
-            for batch in batches(await self._offload(self._store.names)):
-                sizes = list(map(len, (await self.answer(Get(batch))).blobs.values()))
+            await self._scrub()
+            await _wait(self._scrub_soon, SCRUB_EVERY_S)
+
+    async def _scrub(self) -> None:
+        asked = self._scrubs_asked
+        for batch in batches(await self._offload(self._store.names)):
+            while (answer := await self.answer(Get(batch))).error:  # noqa: ASYNC110
+                await asyncio.sleep(_RETRY_S)  # It is short of memory or descriptors.
+            if self._scrubs_asked > asked:  # The next one starts from the first file.
+                return
+            if self._scrubs_answered == asked:  # Nobody waits for it.
+                sizes = list(map(len, answer.blobs.values()))
                 await asyncio.sleep(
                     sum(sizes) / _SCRUB_BYTES_PER_S + len(sizes) / _SCRUB_BLOBS_PER_S
                 )
-            await _wait(self._scrub_soon, SCRUB_EVERY_S)
+        self._scrubs_answered = asked
 
     async def _keep_erasing(self) -> None:
         while True:

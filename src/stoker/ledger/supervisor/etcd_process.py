@@ -18,6 +18,7 @@ from stoker.ledger.history import mark_term
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Log, NotYet, SupervisorReport, starters
+from stoker.ledger.supervisor.blob_counter import BlobCounter
 from stoker.ledger.supervisor.blob_process import BlobProcess, BlobSpec
 from stoker.ledger.supervisor.comparison import DataVerdict, examine
 from stoker.ledger.supervisor.folder import MemberFolder, OpenLog
@@ -43,6 +44,7 @@ _OPENING_S = 4.0
 _CHECK_GAP_S = 2.0
 _ALERT_GAP_S = 30.0
 _LATELY_S = 30.0
+_COUNT_EVERY_S = 5.0
 _SLOWEST_LOAD_BYTES_PER_S = 20e6
 
 
@@ -142,6 +144,7 @@ class EtcdProcess:
             partial(self._await_exit, etcd),
             partial(self._tend, version, maintenance),
             self.blob_server.run,
+            self._keep_counting_blob_folder,
             self._keep_checking,
             self._keep_abreast,
             self._time_commits,
@@ -205,14 +208,19 @@ class EtcdProcess:
         self._over.set()
 
     async def _tend(self, version: Version, maintenance: Maintenance) -> None:
-        membership = self._membership
+        membership, clock = self._membership, asyncio.get_running_loop().time
+        last_asked_at = -math.inf
         while True:
+            asked_at = clock()
             # etcd answers only once it has committed its own arrival.
             if (status := await membership.own.status()) is None:
                 await asyncio.sleep(POLL_S)
                 continue
-            if not self._status or status.raft_index > self._status.raft_index:
-                self._advanced_at = asyncio.get_running_loop().time()
+            if not self._status:
+                self._advanced_at = asked_at
+            elif status.raft_index > self._status.raft_index:
+                self._advanced_at = last_asked_at  # The member may have been frozen since.
+            last_asked_at = asked_at
             self._status, self._silent_s, self._listening = status, 0.0, True
             header, term, index = status.header, status.raft_term, status.raft_applied_index
             labelled = await self._label(version, status)
@@ -269,6 +277,22 @@ class EtcdProcess:
         if voters == count:
             folder.amend_stamp(members=count)
             self._stamped = True
+
+    async def _keep_counting_blob_folder(self) -> None:
+        """A folder that is behind stays so until its blobs have been copied."""
+        counter = BlobCounter(self._folder)
+        hurry = partial(self._membership.ledger.blobs.hurry, self._member.name)
+        await self._votes.wait()
+        while True:
+            with contextlib.suppress(OSError, Unavailable):
+                if behind := counter.is_behind():
+                    before = await hurry()
+                    await asyncio.sleep(_CHECK_GAP_S)
+                    after = await hurry()
+                    behind = after.rounds <= before.rounds or not after.caught_up
+                if not behind:
+                    await asyncio.to_thread(counter.advance)
+            await asyncio.sleep(_COUNT_EVERY_S)
 
     async def _keep_checking(self) -> None:
         """At the start, when anyone sees damage, and now and then while the member follows."""

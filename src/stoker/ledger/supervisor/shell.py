@@ -29,6 +29,7 @@ from stoker.ledger.supervisor.admission import (
     rescuers,
     without_majority,
 )
+from stoker.ledger.supervisor.blob_counter import BlobCounter
 from stoker.ledger.supervisor.etcd_process import MAINTENANCE_S, POLL_S, EtcdProcess, MemberSetting
 from stoker.ledger.supervisor.folder import MemberFolder
 from stoker.ledger.supervisor.member import check_ports, coarsen_timers, etcd_command, url
@@ -69,6 +70,7 @@ class Supervisor:
         self._tls = tls
         self._setting = MemberSetting(ledger, member, self._folder, tls)
         self._witnesses = Witnesses(self._setting)
+        self._blob_counter = BlobCounter(self._folder)
         self._rivals = Rivals(self._setting)
         self._peer_url = url(member.peer, tls)
         self._fingerprint: object = None
@@ -248,7 +250,8 @@ class Supervisor:
         counted = self._folder.read_stamp().members
         if wait := self._miscounted({} if counted else await self._gather()):
             return wait
-        me = SupervisorReport(self._log, unfit=self._distrusted or self._wrong)
+        unfit = self._distrusted or self._wrong or self._blob_counter.is_behind()
+        me = SupervisorReport(self._log, unfit=unfit)
         verdict = after_barrier(me, barrier)
         if verdict is not StartMode.RESUME and me.log and not me.unfit:
             verdicts = [after_barrier(me, each) for each in await membership.second_opinions()]
@@ -320,7 +323,9 @@ class Supervisor:
         # The barrier has failed, so a majority that is said to run cannot commit without it.
         stuck = None in gathered.values() or majority_runs(gathered)
         fit = (me := gathered[name]) and not me.unfit
-        if stuck and fit and (stop := self._witnesses.at_hand(gathered)):
+        # A member that is away may have the only other copy of the blobs that this one has lost.
+        whole = fit and not self._blob_counter.is_behind()
+        if stuck and whole and (stop := self._witnesses.at_hand(gathered)):
             self._vouching = True
             return StartMode.RESUME if await self._witnesses.vouch(stop) else verdict
         if fit and verdict is not StartMode.FOUND and await self._has_partner(membership, gathered):
