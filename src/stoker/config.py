@@ -109,6 +109,8 @@ class TenantConfig(_Table, kw_only=True):
     tokens_per_day: TokenBudget | None = None
     tokens_per_month: TokenBudget | None = None
     """Both count prompts and output. Once either is used up, the tenant starts nothing new."""
+    token_made_at: Annotated[float, Meta(ge=0, le=2**33)] = 0.0
+    """The Unix time at which `stoker token` made the token. It replaces any from before then."""
 
 
 class ClusterConfig(_Table, kw_only=True):

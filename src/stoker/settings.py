@@ -11,9 +11,10 @@ from msgspec.structs import replace
 
 from stoker.config import InstanceConfig, TenantConfig
 from stoker.errors import Unauthorized
-from stoker.ledger.replica import Replica
+from stoker.ledger.replica import Replica, newer
 from stoker.ledger.tentative import standing
 from stoker.protocol import stored
+from stoker.protocol.cells import TableEntry
 from stoker.protocol.requests import Credential
 
 TENANT = "tenant/"
@@ -58,15 +59,36 @@ class Tenants(dict[str, TenantConfig]):
         self.catch_up: Callable[[], Awaitable[None]] | None = None
         """A host sets this. It brings the table up to date, or raises `Unavailable`."""
         self._in_file = in_file
-        self._entries: dict[str, bytes] = {}
+        self._stored: Mapping[str, TableEntry] = {}
+        self._heard: dict[str, TableEntry] = {}
+        """Settings that another host has told it of, and that it has yet to read in its ledger."""
+        self._entries: dict[str, TableEntry] = {}
+        self._replaced: dict[str, TableEntry] = {}
+        """The entries that do not count, because `stoker token` made their tenant's token later."""
         self.has_tokens = any(each.token_sha256 for each in in_file.values())
         """Only the file decides that, since a node hides its files from tools as it starts."""
         self._rebuild()
 
     def follow(self, settings: Replica) -> None:
-        if (entries := standing(settings, TENANT)) != self._entries:
+        self._stored = settings.entries
+        self.hear({})
+
+    def hear(self, settings: Mapping[str, TableEntry]) -> None:
+        """Apply settings that are stored in some ledger, even if this node cannot reach one."""
+        self._heard = newer(self._heard | newer(settings, self._heard), self._stored)
+        if (entries := standing({**self._stored, **self._heard}, TENANT)) != self._entries:
             self._entries = entries
             self._rebuild()
+
+    def revocations_due(self) -> dict[str, TableEntry]:
+        """Return the settings that end each token which the file's has replaced. Without them, it
+        would work again if the file lost that tenant."""
+        none = stored.encode("")
+        return {
+            TENANT + key: TableEntry(entry.at_us + 1, none)
+            for key, entry in self._replaced.items()
+            if key.endswith("/token_sha256") and entry.value != none
+        }
 
     def verify(self, credential: Credential | None) -> None:
         """Raise unless the token has, as of now, the rights that it was accepted with."""
@@ -77,13 +99,17 @@ class Tenants(dict[str, TenantConfig]):
             raise Unauthorized("the bearer token is not known, or has lost its rights")
 
     def _rebuild(self) -> None:
-        for table in (self, self.weights, self.by_digest):
+        for table in (self, self.weights, self.by_digest, self._replaced):
             table.clear()
         self.update(self._in_file)
-        for key, value in self._entries.items():
+        for key, entry in self._entries.items():
             name, _, field = key.rpartition("/")
-            change: dict[str, Any] = {field: stored.decode(value, object)} if field else {}
-            self[name] = replace(self.get(name) or TenantConfig(), **change)
+            tenant = self.get(name) or TenantConfig()
+            if field in ("token_sha256", "operator") and entry.at_us < tenant.token_made_at * 1e6:
+                self._replaced[key] = entry
+                continue
+            change: dict[str, Any] = {field: stored.decode(entry.value, object)} if field else {}
+            self[name] = replace(tenant, **change)
         self.weights |= {name: it.weight for name, it in self.items() if it.weight != 1}
         self.by_digest |= {it.token_sha256.lower(): n for n, it in self.items() if it.token_sha256}
 

@@ -3,8 +3,8 @@ import asyncio
 import pytest
 
 from stoker.config import TenantConfig
-from stoker.errors import Conflict
-from stoker.membership import Membership
+from stoker.errors import Conflict, Unavailable
+from stoker.membership import EnrolledNode, Membership
 from stoker.protocol.operations import SetTenant, TenantChange
 from stoker.protocol.requests import Drain
 from stoker.settings import Tenants
@@ -46,3 +46,19 @@ async def test_waiting_for_a_drain_does_not_start_it_again():
         await c.user.drain("box", undo=True)
         with pytest.raises(Conflict, match="undone"):
             await c.user.drain_remaining("box")
+
+
+@in_virtual_time
+async def test_a_cell_that_still_lists_a_node_that_has_left_does_not_answer_for_it():
+    async with first_cell(shards=2) as c:
+        await add(c, 1)
+        await counts(c)
+        name = next(it.name for it in c.config.of_cell(1).nodes if it.instances)
+        await Membership(c.stores[0], "old").enrol(EnrolledNode(name, "instances", "x:1", "old"))
+        await c.hosts["host-0"].ask(Drain(name))
+        await (membership := Membership(c.stores[1], "")).refresh()
+        assert name in membership.draining
+        with c.faulty("pause", "node", [it.name for it in c.config.of_cell(1).nodes]):
+            with pytest.raises(Unavailable, match="cell 1"):
+                await c.hosts["host-0"].ask(Drain(name))
+            await c.hosts["host-0"].ask(Drain("box"))

@@ -3,6 +3,7 @@
 import asyncio
 from hashlib import sha256
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -11,6 +12,7 @@ from stoker.config import TenantConfig
 from stoker.errors import Unauthorized, Unavailable
 from stoker.protocol import operations as op
 from stoker.protocol import requests as rq
+from stoker.sim.ledger import LEDGER
 from tests.cells.test_one_cluster import cell_of, cell_that_serves, chat, counters, losing
 from tests.host.rig import reach, simulated
 
@@ -41,8 +43,33 @@ async def send(host, token, request):
 
 
 async def change_without_cell_1(c, change):
-    with pytest.raises(Unavailable, match="the change is stored, and cell 1"):
+    """No host of cell 1 hears of the change."""
+    with (
+        patch.object(c.hosts["host-0"].cells, "ask_all", AsyncMock()),
+        pytest.raises(Unavailable, match="the change is stored, and cell 1"),
+    ):
         await send(c.hosts["host-0"], "kept", op.SetTenant("ended", op.TenantChange(**change)))
+
+
+@two_cells
+async def test_a_revocation_reaches_the_hosts_of_a_cell_that_has_no_ledger(c):
+    await asyncio.sleep(5)
+    with losing(c, "ledger", 1):
+        with pytest.raises(Unavailable, match="the change is stored"):
+            await c.hosts["host-0"].ask(op.SetTenant("ended", op.TenantChange(token_sha256="")))
+        for host in c.hosts.values():
+            with pytest.raises(Unauthorized):
+                await send(host, "ended", chat("s", "hello", 0))
+            await send(host, "kept", chat("s", "hello", 0))
+
+
+@simulated(hosts=2, tenants=OPERATORS)
+async def test_a_revocation_reaches_a_host_that_is_cut_off_from_the_ledger(c):
+    with c.network.cut(["host-1"], [LEDGER]):
+        await asyncio.sleep(60)
+        await c.hosts["host-0"].ask(op.SetTenant("ended", op.TenantChange(token_sha256="")))
+        with pytest.raises(Unauthorized):
+            await send(c.hosts["host-1"], "ended", chat("s", "hello", 0))
 
 
 @endings
@@ -124,3 +151,23 @@ async def test_what_an_ended_token_changed_in_a_cell_that_was_cut_off_is_undone(
         del host.cells._compare_with
     await asyncio.sleep(5)
     assert all(host._ctx.tenants == expected for host in c.hosts.values())
+
+
+@pytest.mark.parametrize("earlier", ["b" * 64, ""], ids=["issued", "revoked"])
+@simulated(hosts=2, tenants=OPERATORS)
+async def test_the_latest_token_counts_whether_the_file_or_a_command_gave_it(c, earlier):
+    async def restart_with(**tenants):
+        c.config.tenants = OPERATORS | tenants
+        await c.fault("kill", "host", list(c.hosts), 0.3)
+        await asyncio.sleep(15)
+        return c.hosts["host-0"]._ctx.tenants
+
+    await c.hosts["host-0"].ask(op.SetTenant("ops", op.TenantChange(token_sha256=earlier)))
+    ahead = c.hosts["host-0"]._ctx.wall() + 3600
+    new = TenantConfig(token_sha256="c" * 64, operator=True, token_made_at=ahead)
+    assert (await restart_with(ops=new))["ops"] == new
+    assert not (await restart_with())["ops"].token_sha256, "the old one must not come back"
+    tenants = await restart_with(ops=new)
+    assert tenants["ops"] == new
+    await c.hosts["host-0"].ask(op.SetTenant("ops", op.TenantChange(token_sha256="")))
+    assert not tenants["ops"].token_sha256

@@ -152,7 +152,7 @@ async def test_a_token_that_is_revoked_while_nothing_runs_is_not_in_a_backup(
     admin.add_tenant(file, "stays", False)
     await ready(first := run("dev", "d"))
     await first.stop()
-    file.write_text(re.sub(r"\[tenants.leaves]\n.*\n", "", file.read_text()))
+    file.write_text(re.sub(r"\[tenants.leaves]\n(token_.*\n)+", "", file.read_text()))
     await ended(stoker("backup", str(file), "saved"))
     await ready(run("dev", "copy", "--restore", "saved"))
     assert list(parse_config(tmp_path / "copy/cluster.toml").tenants) == ["stays"]

@@ -1,6 +1,7 @@
 """A token is checked where it is used, against the ledger."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -33,7 +34,8 @@ async def test_a_host_that_missed_a_revocation_asks_the_ledger(c, asked):
     session = await c.user.open("mirror", id="s")
     other, owner = sorted(c.hosts.values(), key=lambda host: 0 in host.shards)
     refresh, owner._membership.refresh = owner._membership.refresh, lambda: asyncio.sleep(0.1)
-    await send(other, "kept", op.SetTenant("ended", op.TenantChange(token_sha256="")))
+    with patch.object(owner._ctx.tenants, "hear"):
+        await send(other, "kept", op.SetTenant("ended", op.TenantChange(token_sha256="")))
     owner._membership.refresh = refresh
     with pytest.raises(Unauthorized, match="lost its rights"):
         await send(owner, "ended", asked)

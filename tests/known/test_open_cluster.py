@@ -10,15 +10,10 @@ from msgspec.structs import replace
 from stoker import sim
 from stoker.cluster.configuration.starter import spread
 from stoker.cluster.configuration.validation import validate
-from stoker.config import InstanceConfig, TenantConfig
+from stoker.config import InstanceConfig
 from stoker.errors import ConfigError, StokerError
 from stoker.gateway.ids import spare_ids
-from stoker.ledger.memory import MemoryLedger
-from stoker.membership import EnrolledNode, Membership
-from stoker.protocol import stored
-from stoker.protocol.requests import Drain
-from stoker.settings import Tenants
-from tests.cells.test_growing import add, counts, first_cell
+from tests.cells.test_growing import add, first_cell
 from tests.cells.test_retiring import three_ledgers
 from tests.host.rig import turn
 
@@ -54,15 +49,6 @@ def test_a_cell_that_has_lost_a_blob_can_be_retired():
     assert sim.run(main()) == {0}
 
 
-@open_bug("a token that was set by command outranks the file's")
-async def test_a_token_that_is_added_to_the_file_works():
-    await (membership := Membership(MemoryLedger(), "test")).change_settings(
-        {"tenant/ops/token_sha256": stored.encode("old")}, 1
-    )
-    (tenants := Tenants({"ops": TenantConfig(token_sha256="new")})).follow(membership.settings)
-    assert "new" in tenants.by_digest
-
-
 @open_bug("spare ids depend on the count of shards")
 def test_a_spare_id_is_the_same_with_more_shards():
     assert [*islice(spare_ids("chat:a:b", 2), 3)] == [*islice(spare_ids("chat:a:b", 64), 3)]
@@ -77,20 +63,3 @@ def test_a_file_may_not_list_one_server_twice_in_a_pool():
     except ConfigError:
         return
     raise AssertionError("it was accepted")
-
-
-@open_bug("the cell that a node has left still has it enrolled, and answers for it")
-def test_a_drain_reaches_a_node_that_its_last_cell_has_not_forgotten():
-    async def main():
-        async with first_cell(shards=2) as c:
-            await add(c, 1)
-            await counts(c)
-            name = next(it.name for it in c.config.of_cell(1).nodes if it.instances)
-            await Membership(c.stores[0], "old").enrol(
-                EnrolledNode(name, "instances", "x:1", "old")
-            )
-            await c.hosts["host-0"].ask(Drain(name))
-            await (membership := Membership(c.stores[1], "")).refresh()
-            return name in membership.draining
-
-    assert sim.run(main())

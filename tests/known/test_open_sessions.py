@@ -10,7 +10,7 @@ from stoker.errors import StokerError, Unavailable
 from stoker.host.storage import history
 from stoker.protocol import operations as op
 from tests.cells import test_tokens as tokens
-from tests.cells.test_one_cluster import cell_of, chat, losing
+from tests.cells.test_one_cluster import cell_of, chat
 from tests.host import test_closing
 from tests.host.rig import crash_hosts, reach_state, simulated, turn
 from tests.known.test_sessions import known
@@ -19,11 +19,11 @@ from tests.page import test_history as timelines
 endless_replays = test_closing.endless_replays
 
 
-@known("a host with no ledger cannot learn of a revocation, and must serve unstored calls")
+@known("a cell cannot tell a cut from the loss of the others, which it must outlive")
 @tokens.two_cells
 async def test_a_cut_off_cell_refuses_a_revoked_token(c):
     served = False
-    with losing(c, "ledger", 1):
+    with c.network.cut(*([it.name for it in c.config.of_cell(n).nodes] for n in (0, 1))):
         with suppress(Unavailable):
             await c.hosts["host-0"].ask(op.SetTenant("ended", op.TenantChange(token_sha256="")))
         with suppress(StokerError):

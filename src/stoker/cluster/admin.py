@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
@@ -220,7 +221,8 @@ def add_tenant(path: Path, name: str, operator: bool) -> str:
     if len(config.tenants) == 1:
         check_tenants_may_share_import(config)
     token, digest = new_token()
-    _append(path, {"tenants": {name: TenantConfig(token_sha256=digest, operator=operator)}})
+    tenant = TenantConfig(token_sha256=digest, operator=operator, token_made_at=time.time())
+    _append(path, {"tenants": {name: tenant}})
     return token
 
 

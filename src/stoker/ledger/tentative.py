@@ -4,11 +4,11 @@ Such a change stands only if what it relied on had not been changed there alread
 the table itself, so all cells come to the same verdict. See journal/tokens-at-use.md.
 """
 
+from collections.abc import Mapping
 from typing import ClassVar
 
 from msgspec import Struct
 
-from stoker.ledger.replica import Replica
 from stoker.protocol import stored
 from stoker.protocol.cells import TableEntry
 
@@ -24,18 +24,18 @@ class TentativeChange(Struct, frozen=True):
     wrote: dict[str, bytes | None]
 
 
-def standing(table: Replica, prefix: str) -> dict[str, bytes]:
-    """As `Replica.under`, but as if the changes that do not stand had never been made."""
+def standing(table: Mapping[str, TableEntry], prefix: str) -> dict[str, TableEntry]:
+    """Return the entries under a prefix, as if the changes that do not stand were never made."""
     void: set[tuple[str, TableEntry]] = set()
     sound: dict[str, list[TableEntry]] = {}
-    noted = (entry for name, entry in table.entries.items() if name.startswith(TENTATIVE))
+    noted = (entry for name, entry in table.items() if name.startswith(TENTATIVE))
     for note in sorted(noted):
         change = stored.decode(note.value, TentativeChange)
         is_void = any(
             (name, seen) in void
             or any(
                 seen.at_us < other.at_us < note.at_us and other.value != seen.value
-                for other in (*sound.get(name, ()), table.entries.get(name, ABSENT))
+                for other in (*sound.get(name, ()), table.get(name, ABSENT))
                 if (name, other) not in void
             )
             for name, seen in change.relied_on.items()
@@ -46,11 +46,9 @@ def standing(table: Replica, prefix: str) -> dict[str, bytes]:
                 void.add((name, entry))
             versions = (change.replaced[name], entry)
             sound.setdefault(name, []).extend(it for it in versions if (name, it) not in void)
-    undone = {
-        name: max(sound[name], default=ABSENT) for name, it in void if table.entries.get(name) == it
-    }
+    undone = {name: max(sound[name], default=ABSENT) for name, it in void if table.get(name) == it}
     return {
-        name.removeprefix(prefix): entry.value
-        for name, entry in (table.entries | undone).items()
+        name.removeprefix(prefix): entry
+        for name, entry in {**table, **undone}.items()
         if entry.value and name.startswith(prefix)
     }

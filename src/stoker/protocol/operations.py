@@ -3,9 +3,10 @@
 from datetime import date
 from typing import Annotated, Literal
 
-from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from stoker.config import InstanceConfig, TokenBudget, Weight
+from stoker.protocol.cells import TableEntry
 from stoker.protocol.steps import Wire
 
 
@@ -114,6 +115,8 @@ class CatchUp(Wire):
     """Between hosts: read the settings now, so that a change holds once it has been answered."""
 
     whole_cell: bool
+    settings: dict[str, TableEntry] = field(default_factory=dict)
+    """Those of the tenant that has changed, for a host that cannot read them."""
 
 
 OfTenants = ReadTenants | SetTenant | RemoveTenant

@@ -409,6 +409,8 @@ class Drained(Struct, tag=True, tag_field="type", omit_defaults=True):
     remaining: int
     """Shards, steps and bindings that it still holds. Ask again until this is 0."""
     shards: list[int] = []
+    running: bool = False
+    """Only between cells: the cell that answers hears from the node."""
 
 
 class Oversize(Struct, tag=True, tag_field="type"):

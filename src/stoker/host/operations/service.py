@@ -80,8 +80,9 @@ class Operations:
     async def answer(self, request: Question) -> op.OperationReply:
         """Answer for this cell."""
         if isinstance(request, op.CatchUp):
-            hosts = self._peers.others() if request.whole_cell else ()
-            asking = (self._forwarder.ask(host.address, op.CatchUp(False)) for host in hosts)
+            self._ctx.tenants.hear(request.settings)
+            hosts = self._other_hosts() if request.whole_cell else ()
+            asking = (self._forwarder.ask(it, replace(request, whole_cell=False)) for it in hosts)
             await asyncio.gather(self._membership.refresh(), *asking, return_exceptions=True)
             return op.TenantList([])
         assert isinstance(request, op.Operation)
@@ -110,11 +111,19 @@ class Operations:
             )
         with _as_host(), suppress(TimeoutError):
             missed, catch_up = await self._cells.spread(), op.CatchUp(whole_cell=True)
+            if isinstance(request, op.OfTenants):
+                catch_up = replace(catch_up, settings=self._tenants.settings_of(request.name))
             async with asyncio.timeout(CATCH_UP_S):
                 await asyncio.gather(self.answer(catch_up), self._cells.ask_all(catch_up))
         if missed and isinstance(request, op.OfTenants):
             raise Unavailable(f"the change is stored, and cell {missed[0]} gets it when it answers")
         return reply
+
+    def _other_hosts(self) -> list[str]:
+        """List their addresses. One that has lost the ledger has no heartbeat, but still serves."""
+        enrolled = (it for it in self._membership.members.values() if it.role == "host")
+        addresses = {it.address for it in enrolled} | {it.address for it in self._peers.others()}
+        return sorted(addresses - {self._ctx.endpoint.address})
 
     async def _ask_cells(self, request: op.Operation, whole: bool) -> list[object]:
         asking = self._cells.ask_all(request, ANSWER_WAIT_S if whole else CELLS_WAIT_S)
@@ -150,6 +159,10 @@ class Operations:
             group.create_task(self._repeat(direct.flush, lambda: True))
             for work in (adder.add_up, self._servers.look_up_names, self._servers.place):
                 group.create_task(self._repeat(work, self._leads))
+            group.create_task(self._repeat(self._end_replaced_tokens, lambda: True))
+
+    async def _end_replaced_tokens(self) -> None:
+        await self._membership.settings.merge(self._ctx.tenants.revocations_due())
 
     async def _keep_counters(self) -> None:
         while True:

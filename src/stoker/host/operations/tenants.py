@@ -10,6 +10,7 @@ from stoker.host.core.fleet import FleetHealth
 from stoker.ledger.tentative import ABSENT, TENTATIVE, TentativeChange, standing
 from stoker.membership import Membership
 from stoker.protocol import stored
+from stoker.protocol.cells import TableEntry
 from stoker.protocol.operations import (
     OfTenants,
     ReadTenants,
@@ -45,8 +46,15 @@ class TenantAdmin:
                 changes |= self._note_of(changes)
             if not CALLER_WAITS.get()():
                 raise Unavailable("the request's sender has left")
-            if not changes or await membership.change_settings(changes, self._ctx.wall(), guard):
+            # The change must outrank the file's token, even one from a clock that is ahead.
+            at = max(self._ctx.wall(), self._tenants.get(name, TenantConfig()).token_made_at + 1e-3)
+            if not changes or await membership.change_settings(changes, at, guard):
                 return TenantList([self._view(name)] if name in self._tenants else [])
+
+    def settings_of(self, name: str) -> dict[str, TableEntry]:
+        """Return a tenant's entries, with the notes that say which of them stand."""
+        entries, prefixes = self._membership.settings.entries, (f"{TENANT}{name}/", TENTATIVE)
+        return {key: entry for key, entry in entries.items() if key.startswith(prefixes)}
 
     def _note_of(self, changes: dict[str, bytes | None]) -> dict[str, bytes]:
         entries, relied_on = self._membership.settings.entries, {}
@@ -78,7 +86,7 @@ class TenantAdmin:
             return {}
         await self._check(name, TenantConfig())
         gone = dict.fromkeys(
-            prefix + field for field in standing(self._membership.settings, prefix)
+            prefix + field for field in standing(self._membership.settings.entries, prefix)
         )
         if tenant.private_cache:
             gone[REMOVED_PRIVATE + name] = stored.encode(True)

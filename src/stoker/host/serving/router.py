@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, Conflict, NotFound, Stale, StokerError, Unavailable
-from stoker.host.cluster.cells import Cells
+from stoker.host.cluster.cells import ANSWER_WAIT_S, Cells
 from stoker.host.cluster.peers import Peers
 from stoker.host.runtime import Runtime
 from stoker.host.serving import overview
@@ -22,7 +22,7 @@ from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.ownership import Ownership
 from stoker.ledger.interface import Health
 from stoker.limits import NAME_CHARS_MAX
-from stoker.membership import Membership
+from stoker.membership import EnrolledNode, Membership
 from stoker.protocol import requests as rq
 from stoker.protocol.cells import Compare
 from stoker.protocol.direct import Called, CallFor
@@ -32,6 +32,8 @@ from stoker.protocol.sharding import id_in, shard_of
 OWNER_WAIT_S = 5.0
 """How long a request waits for its shard to have an owner that serves."""
 GATHER_WAIT_S = 1.5
+SECOND_OPINION_S = 2.0
+"""How long the drain of a node that runs in this cell waits for the other cells."""
 LIST_ROUND_SESSIONS = 500
 """The most that a host sends at once of a listing by id."""
 RETRY_S = 0.02
@@ -120,7 +122,8 @@ class RequestRouter:
                 return await self._stats_of_cell(request)
             case rq.Drain():
                 await self._set_draining(request)
-                return overview.merge_drains(request, *await self._gather(request))
+                drained = overview.merge_drains(request, *await self._gather(request))
+                return replace(drained, running=self._runs_here(request.name))
             case rq.Forget():
                 return await self._forget(request.name)
         assert isinstance(request, rq.SessionRequest)
@@ -277,18 +280,20 @@ class RequestRouter:
         return stats
 
     async def _ask_its_cell(self, request: rq.Drain | rq.Forget) -> rq.Reply:
-        """Whichever has the node or instance. A cell that it has left may still have its drain."""
+        """Whichever has the node or instance. A cell that it has left may still list it, and for
+        a moment believe that it runs there, so a drain goes to every cell."""
         own: rq.Reply | StokerError
         try:
             own = await self._answer_for_cell(request)
-            if isinstance(request, rq.Forget) or self._is_of_this_cell(request.name):
+            if isinstance(request, rq.Forget):
                 return own
         except (NotFound, Unavailable) as error:
             own = error
-        best = max([own, *(await self._cells.ask_all(request)).values()], key=_tells_most)
+        wait_s = SECOND_OPINION_S if self._runs_here(request.name) else ANSWER_WAIT_S
+        best = max([own, *(await self._cells.ask_all(request, wait_s)).values()], key=_tells_most)
         if isinstance(best, StokerError):
             raise best
-        return best
+        return replace(best, running=False)
 
     async def _ask_cells(self, request: rq.Request) -> dict[int, rq.Reply | StokerError]:
         """Each cell's answer, this one's first."""
@@ -314,13 +319,11 @@ class RequestRouter:
             return None
 
     async def _forget(self, name: str) -> rq.Drained:
-        membership, nodes = self._membership, self._rt.fleet.nodes
+        membership = self._membership
         await membership.refresh()
         self._ctx.tenants.verify(rq.CREDENTIAL.get())
         if (member := membership.members.get(name)) is not None:
-            node = nodes.get(member.address)
-            heard = node is not None and (node.heard or node.reports(self._rt.now()))
-            if heard or member.incarnation in self._peers.hosts:
+            if self._is_heard(member):
                 raise Conflict(f"{name} is still running: drain it and stop it first")
         elif name not in membership.draining or name in {
             *self._rt.fleet.servers,
@@ -330,9 +333,25 @@ class RequestRouter:
         await membership.forget(name)
         return rq.Drained(0)
 
+    def _is_heard(self, member: EnrolledNode) -> bool:
+        node = self._rt.fleet.nodes.get(member.address)
+        heard = node is not None and (node.heard or node.reports(self._rt.now()))
+        return heard or member.incarnation in self._peers.hosts
+
+    def _runs_here(self, name: str) -> bool:
+        return self._was_added_here(name) or any(
+            self._is_heard(member)
+            for member in self._membership.members.values()
+            if name in (member.name, *(instance.name for instance in member.instances))
+        )
+
+    def _was_added_here(self, name: str) -> bool:
+        server = self._membership.servers.get(name)
+        return server is not None and server.cell == self._ctx.node.cell
+
     def _is_of_this_cell(self, name: str) -> bool:
-        added = (n for n, it in self._membership.servers.items() if it.cell == self._ctx.node.cell)
-        return name in {*self._membership.members, *self._rt.fleet.servers, *added}
+        listed = name in self._membership.members or name in self._rt.fleet.servers
+        return listed or self._was_added_here(name)
 
     async def _set_draining(self, request: rq.Drain) -> None:
         membership, name = self._membership, request.name
@@ -346,7 +365,9 @@ class RequestRouter:
             await membership.set_draining(name, not request.undo)
 
 
-def _tells_most(answer: rq.Reply | StokerError) -> tuple[int, bool]:
-    """Rank the cells' answers about one node."""
-    remaining = answer.remaining if isinstance(answer, rq.Drained) else -1
-    return remaining, not isinstance(answer, NotFound)
+def _tells_most(answer: rq.Reply | StokerError) -> tuple[int, int]:
+    """Rank the cells' answers about one node. If no cell hears from it, it may be at work in one
+    that failed to answer."""
+    if isinstance(answer, rq.Drained):
+        return (3 if answer.running or answer.remaining else 1), answer.remaining
+    return (0 if isinstance(answer, NotFound) else 2), 0
