@@ -136,11 +136,13 @@ class Membership:
     async def enrol(self, member: EnrolledNode) -> None:
         await self._change([], Put(MEMBERS + member.name.encode(), stored.encode(member)))
 
-    async def set_draining(self, name: str, draining: bool) -> None:
+    async def set_draining(
+        self, name: str, draining: bool, still_wanted: Callable[[], bool] = lambda: True
+    ) -> None:
         """Guarded, so that a request that timed out cannot land after its own undoing."""
         key = DRAINING + name.encode()
         write = Put(key, stored.encode(name)) if draining else Range.key(key)
-        while not await self._change([Guard(VERSION, self.version)], write):
+        while still_wanted() and not await self._change([Guard(VERSION, self.version)], write):
             await self.refresh()
         await self.refresh()
 

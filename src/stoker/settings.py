@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
+from xxhash import xxh3_64_digest
 
 from stoker.config import InstanceConfig, TenantConfig
 from stoker.errors import Unauthorized
@@ -24,6 +25,10 @@ REMOVED_PRIVATE = "private/"
 """Then the name of a tenant that had `private_cache` when it was removed. Its sessions go on."""
 SERVER, PLACEMENT = "server/", "placement/"
 """Then the name of an `AddedServer`, or that of an instance with a `InstancePlacement`."""
+
+RECEIPTS = "receipts/"
+"""Then what an operator has changed. It holds digests of the last few requests that did so."""
+RECEIPTS_KEPT = 16
 
 DNS_SCHEME = "dns+"
 
@@ -46,6 +51,16 @@ class InstancePlacement(Struct, frozen=True):
 
 def decoded(settings: Replica, prefix: str, kind: type[T]) -> dict[str, T]:
     return {name: stored.decode(value, kind) for name, value in settings.under(prefix).items()}
+
+
+def receipt_for(settings: Replica, subject: str, request_id: str) -> dict[str, bytes] | None:
+    """Return the setting that marks a request as done, or None if it has been done already.
+    A late copy of a request would otherwise undo the changes that have followed it."""
+    if not request_id:
+        return {}
+    name, digest = RECEIPTS + subject, xxh3_64_digest(request_id.encode())
+    done = stored.decode(entry.value, list[bytes]) if (entry := settings.entries.get(name)) else []
+    return None if digest in done else {name: stored.encode([*done, digest][-RECEIPTS_KEPT:])}
 
 
 class Tenants(dict[str, TenantConfig]):

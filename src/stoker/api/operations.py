@@ -8,7 +8,7 @@ from stoker.api import queries
 from stoker.api.access import CALLER
 from stoker.api.checks import check_name, check_unambiguous, decode_body
 from stoker.api.exchange import read_body
-from stoker.api.routes import ROUTES, _ask_once, _route, _survey
+from stoker.api.routes import ROUTES, _ask_once, _operate, _route, _survey
 from stoker.config import InstanceConfig
 from stoker.errors import TooLarge
 from stoker.protocol import operations as op
@@ -49,13 +49,13 @@ async def list_tenants(request: web.Request, query: queries.Query) -> web.Stream
 async def set_tenant(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Add a tenant, or change the settings that are given."""
     change = await _settings(request, op.TenantChange)
-    return await _ask_once(request, op.SetTenant(_tenant(request), change))
+    return await _operate(request, op.SetTenant(_tenant(request), change))
 
 
 @_route("DELETE /v1/tenants/{name}", queries.Query, op.TenantList, for_operators=True)
 async def remove_tenant(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Forget a tenant's token and settings. Its sessions and its usage stay."""
-    return await _ask_once(request, op.RemoveTenant(_tenant(request)))
+    return await _operate(request, op.RemoveTenant(_tenant(request)))
 
 
 @_route("GET /v1/servers", queries.Query, op.ServerList, for_operators=True)
@@ -68,10 +68,10 @@ async def list_servers(request: web.Request, query: queries.Query) -> web.Stream
 async def add_server(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Add a model server, or replace the added one of that name.
     A `url` like dns+http://vllm:8000 stands for a server at each address of that name."""
-    return await _ask_once(request, op.AddServer(await _settings(request, InstanceConfig)))
+    return await _operate(request, op.AddServer(await _settings(request, InstanceConfig)))
 
 
 @_route("DELETE /v1/servers/{name}", queries.Query, op.ServerList, for_operators=True)
 async def remove_server(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Give an added server no more work. It leaves the list once it has finished what it has."""
-    return await _ask_once(request, op.RemoveServer(request.match_info["name"]))
+    return await _operate(request, op.RemoveServer(request.match_info["name"]))

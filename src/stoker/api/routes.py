@@ -44,6 +44,7 @@ from stoker.errors import NotFound, StokerError
 from stoker.observe.overview import Overview
 from stoker.observe.watch import OverviewCache
 from stoker.protocol import requests
+from stoker.protocol.operations import REQUEST_ID_HEADER
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.protocol.pinning import Poll, generation_in, poll_one_session
 from stoker.protocol.sharding import OWNED_HEADER, OWNER_HEADER, encode_owned, shard_of
@@ -188,6 +189,12 @@ async def _encode(request: web.Request, answer: requests.Reply) -> bytes:
         packed = msgspec.msgpack.encode(answer)
         return await request.app[PARSERS].call(request[ROOM].tenant, bodies.encode_timeline, packed)
     return msgspec.json.encode(bodies.present(answer))
+
+
+async def _operate(request: web.Request, change: requests.OperatorChange) -> web.StreamResponse:
+    if request_id := request.headers.get(REQUEST_ID_HEADER):
+        change.request_id = check_name("request's id", request_id)
+    return await _ask_once(request, change)
 
 
 async def _ask_once(request: web.Request, question: requests.Request) -> web.StreamResponse:
@@ -395,7 +402,7 @@ async def get_stats(request: web.Request, query: queries.Query) -> web.StreamRes
 @_route("PUT /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
 async def start_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Stop giving work to a node or an instance."""
-    return await _ask_once(request, requests.Drain(request.match_info["name"]))
+    return await _operate(request, requests.Drain(request.match_info["name"]))
 
 
 @_route("GET /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
@@ -407,7 +414,7 @@ async def read_drain(request: web.Request, query: queries.Query) -> web.StreamRe
 @_route("DELETE /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
 async def end_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Give work to a node or an instance again."""
-    return await _ask_once(request, requests.Drain(request.match_info["name"], undo=True))
+    return await _operate(request, requests.Drain(request.match_info["name"], undo=True))
 
 
 @_route("DELETE /v1/nodes/{name}", queries.Query, requests.Drained, for_operators=True)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import secrets
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
@@ -257,6 +258,8 @@ class AsyncClient(OperatorMethods):
 
     async def _ask(self, request: requests.Request, kind: type[B], doubt: Doubt | None = None) -> B:
         wait_s = request.wait_s if isinstance(request, _Poll) else 0.0
+        if isinstance(request, requests.OperatorChange):
+            request = replace(request, request_id=secrets.token_hex(16))
 
         async def once(link: HostLink) -> B:
             nonlocal request

@@ -9,6 +9,9 @@ from stoker.config import InstanceConfig, TokenBudget, Weight
 from stoker.protocol.cells import TableEntry
 from stoker.protocol.steps import Wire
 
+REQUEST_ID_HEADER = "Stoker-Request-Id"
+"""It carries a change's `request_id`, which all its copies share. Only one of them takes effect."""
+
 
 class ReadUsage(Wire):
     """Replies with `UsageReport`. Days are in UTC, and both ends count. By default, this month."""
@@ -59,10 +62,12 @@ class ReadTenants(Wire):
 class SetTenant(Wire):
     name: str
     change: TenantChange
+    request_id: str = ""
 
 
 class RemoveTenant(Wire):
     name: str
+    request_id: str = ""
 
 
 class TenantView(Struct):
@@ -87,10 +92,12 @@ class AddServer(Wire):
     """It replaces an added server of the same name, once that has finished its requests."""
 
     config: InstanceConfig
+    request_id: str = ""
 
 
 class RemoveServer(Wire):
     name: str
+    request_id: str = ""
 
 
 class Carried(Struct):

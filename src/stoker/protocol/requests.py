@@ -10,7 +10,15 @@ from stoker.config import NodeConfig
 from stoker.protocol.cells import Compare, Compared
 from stoker.protocol.deltas import Delta, Reasoning, ToolDelta
 from stoker.protocol.direct import Called, CallFor
-from stoker.protocol.operations import CatchUp, Operation, OperationReply
+from stoker.protocol.operations import (
+    AddServer,
+    CatchUp,
+    Operation,
+    OperationReply,
+    RemoveServer,
+    RemoveTenant,
+    SetTenant,
+)
 from stoker.protocol.outcomes import Failure, OutcomeStatus, Timing
 from stoker.protocol.signals import Directive, Load, Summary
 from stoker.protocol.steps import Wire
@@ -192,6 +200,7 @@ class Drain(Wire):
     undo: bool = False
     only_ask: bool = False
     """Change nothing, and raise `Conflict` unless it drains already."""
+    request_id: str = ""
 
 
 class Forget(Wire):
@@ -424,6 +433,7 @@ OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
     | DropEvents | ReadMessages | ReadChats | ReadQuestions
 )  # fmt: skip
+OperatorChange = SetTenant | RemoveTenant | AddServer | RemoveServer | Drain
 Request = OfSession | ListSessions | ReadStats | Drain | Forget | Operation | CatchUp
 Reply = (
     SessionStatus | Events | TimelineReply | SessionGeneration | SessionList | ClusterStats

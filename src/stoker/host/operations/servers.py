@@ -29,7 +29,15 @@ from stoker.protocol.operations import (
     ServerList,
     ServerView,
 )
-from stoker.settings import DNS_SCHEME, PLACEMENT, SERVER, AddedServer, InstancePlacement, server_of
+from stoker.settings import (
+    DNS_SCHEME,
+    PLACEMENT,
+    SERVER,
+    AddedServer,
+    InstancePlacement,
+    receipt_for,
+    server_of,
+)
 
 LOOK_UP_S = 5.0
 TAKE_UP_S = 8.0
@@ -89,10 +97,16 @@ class ServerAdmin:
         """Answer a request about this cell's servers."""
         if isinstance(request, ReadServers):
             return ServerList([*map(self._view, self._own().values())])
+        name = request.config.name if isinstance(request, AddServer) else request.name
         while True:  # Another host may change what the checks have read.
             unchanged = self._membership.settings_guard()
+            receipt = receipt_for(self._membership.settings, SERVER + name, request.request_id)
+            if receipt is None:
+                if name not in self._own():
+                    raise NotFound(f"the change was made, and the server {name!r} is gone")
+                return ServerList([self._view(self._own()[name])])
             server = await self._checked(request)
-            value = {SERVER + server.config.name: stored.encode(server)}
+            value = {SERVER + name: stored.encode(server), **receipt}
             if await self._membership.change_settings(value, self._ctx.wall(), unchanged):
                 return ServerList([self._view(server)])
 

@@ -20,7 +20,7 @@ from stoker.protocol.operations import (
     TenantView,
 )
 from stoker.protocol.requests import CALLER_WAITS, CREDENTIAL
-from stoker.settings import REMOVED_PRIVATE, TENANT
+from stoker.settings import REMOVED_PRIVATE, TENANT, receipt_for
 
 TENANTS_MAX = 5000
 """Every node reads them all whenever a setting changes."""
@@ -41,9 +41,13 @@ class TenantAdmin:
         while True:
             guard = membership.settings_guard()  # The checks read other tenants' settings too.
             self._tenants.verify(CREDENTIAL.get())
-            changes = await self._changes_for(request)
+            receipt = receipt_for(membership.settings, TENANT + name, request.request_id)
+            if receipt is None and isinstance(request, SetTenant) and name not in self._tenants:
+                raise Conflict(f"the change was made, and {name} has been removed since")
+            changes = {} if receipt is None else await self._changes_for(request)
             if changes and tentative:
                 changes |= self._note_of(changes)
+            changes |= receipt or {}
             if not CALLER_WAITS.get()():
                 raise Unavailable("the request's sender has left")
             # The change must outrank the file's token, even one from a clock that is ahead.

@@ -4,6 +4,7 @@ import asyncio
 import re
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import cast
 
 import msgspec
@@ -28,6 +29,7 @@ from stoker.protocol.cells import Compare
 from stoker.protocol.direct import Called, CallFor
 from stoker.protocol.pinning import Change, Poll, generation_in, pin_change, poll_one_session
 from stoker.protocol.sharding import id_in, shard_of
+from stoker.settings import receipt_for
 
 OWNER_WAIT_S = 5.0
 """How long a request waits for its shard to have an owner that serves."""
@@ -359,10 +361,16 @@ class RequestRouter:
         self._ctx.tenants.verify(rq.CREDENTIAL.get())
         if not (self._is_of_this_cell(name) or name in membership.draining):
             raise NotFound(f"there is no node or instance named {name!r}")
-        if request.only_ask and name not in membership.draining:
-            raise Conflict(f"{name} is not draining: its drain has been undone")
+        if request.only_ask:
+            if name not in membership.draining:
+                raise Conflict(f"{name} is not draining: its drain has been undone")
+            return
+        subject = f"drain/{self._ctx.node.cell}/{name}"
+        receipt = partial(receipt_for, membership.settings, subject, request.request_id)
         if request.undo or name not in membership.draining:
-            await membership.set_draining(name, not request.undo)
+            await membership.set_draining(name, not request.undo, lambda: receipt() is not None)
+        if setting := receipt():
+            await membership.change_settings(setting, self._ctx.wall())
 
 
 def _tells_most(answer: rq.Reply | StokerError) -> tuple[int, int]:
