@@ -21,7 +21,8 @@ def alarmed():
     with reserve_port() as reserved, ExitStack() as stack:
 
         def start(deadline):
-            command = ["sh", "-c", "exec 3<&0; cat <&3 & cat"]
+            # A shell that waited for `cat` could see it die, and exit before its own signal came.
+            command = ["sh", "-c", "exec 3<&0; cat <&3 & exec cat"]
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
             group = stack.enter_context(subprocess.Popen(command, process_group=0, **pipes))
             made = Alarm(reserved.getsockname()[1], group.pid, deadline)
