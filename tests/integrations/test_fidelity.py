@@ -2,6 +2,7 @@
 
 import builtins
 import copy
+import errno
 from typing import Annotated
 
 import agents
@@ -138,7 +139,7 @@ def test_a_tool_s_own_exception_class_is_caught(rehearse, way):
 
     @own.tool
     def charge() -> str:
-        raise Expired(year=2020)
+        raise Expired(year=[2020])
 
     @own.tool
     def file(receipt: str) -> str:
@@ -161,6 +162,50 @@ def test_a_tool_s_own_exception_class_is_caught(rehearse, way):
             return error.kind
 
     assert rehearse(own, main).result == "Expired"
+
+
+def test_a_tool_exception_is_not_taken_for_the_result(play):
+    async def main():
+        with pytest.raises(ToolException, match="declined"):
+            await Graph.integration.tool(look_up).ainvoke({"topic": "a"})
+        return "raised"
+
+    assert play(Graph, main, tools=failing(ToolException("declined"))).result == "raised"
+
+
+class ApiError(Exception):
+    status, code, key, body = 500, "unknown", None, None
+
+
+def api_error(**attributes):
+    vars(error := ApiError("rate_limit: slow down")).update(attributes)
+    return error
+
+
+@pytest.mark.parametrize(
+    ("error", "kept", "lost"),
+    [
+        (OSError(errno.ENOSPC, "full", "/a"), ["errno", "strerror", "filename", "filename2"], []),
+        (SyntaxError("bad", ("a.py", 3, 1, "secret")), ["msg", "lineno", "filename"], []),
+        (api_error(status=429, code="rate_limit", after=1.5), ["status", "code", "after"], []),
+        (api_error(key="secret", body={"a": "secret"}, kind=1), ["status"], ["key", "body"]),
+        (api_error(status=float("nan"), code=10**30), [], ["status", "code"]),
+    ],
+)
+def test_an_error_s_attribute_is_kept_or_says_that_it_is_lost(play, error, kept, lost):
+    async def main():
+        try:
+            await look_up("a")
+        except type(error) as caught:
+            for name in lost:
+                with pytest.raises(AttributeError, match=f"but not its `{name}`"):
+                    getattr(caught, name)
+            assert describe(caught).attributes == describe(error).attributes
+            return [caught.kind, *(getattr(copy.copy(caught), name) for name in kept)]
+
+    expected = [type(error).__name__, *(getattr(error, name) for name in kept)]
+    assert play(Graph, main, tools=failing(error)).result == expected
+    assert "secret" not in repr(describe(error).attributes)
 
 
 def test_every_built_in_error_can_join_a_failure():

@@ -1,6 +1,5 @@
 """Open bugs of the frameworks' integrations and of MCP connections."""
 
-import errno
 import socket
 import subprocess
 import sys
@@ -29,20 +28,6 @@ def test_a_global_does_not_reach_another_tenant(rehearse):
 
     rehearse(app, chat, tenant="acme", crash=False)
     assert "acme" not in rehearse(app, chat, tenant="zenith", crash=False).result
-
-
-@known("a failure keeps no attributes, so one that its class defines has the default")
-def test_a_tool_s_error_keeps_its_errno(play):  # noqa: F811
-    from tests.integrations.app import Graph, look_up
-    from tests.integrations.test_fidelity import failing
-
-    async def main():
-        try:
-            await look_up("a")
-        except OSError as error:
-            return error.errno
-
-    assert play(Graph, main, tools=failing(OSError(errno.ENOSPC, "full"))).result == errno.ENOSPC
 
 
 @known("Python has no audit event for a write to a file that is already open")

@@ -49,7 +49,7 @@ from stoker.integrations.tools import Offerable, describe, names_class, stop_if_
 from stoker.protocol.deltas import reasoning_of
 from stoker.workflow.chats import Model
 from stoker.workflow.failures import CallFailed
-from stoker.workflow.rules import EXACT_RULES, current_rules
+from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
 from stoker.workflow.verbs import uuid
 
 __all__ = ["durable", "model", "tool"]
@@ -96,8 +96,15 @@ def tool(offered: Offerable, **options: Any) -> BaseTool:
     As with LangGraph's own tools, the model may fix its arguments, and a failure is raised."""
     name, description, schema = describe(offered, _is_injected)
     options["tells_failures"] = bool(options.get("handle_tool_error"))
-    options = {"name": name, "description": description, "handle_tool_error": True, **options}
+    options = {"name": name, "description": description, "handle_tool_error": _tell, **options}
     return _LangChainTool(offered=offered, args_schema=schema, **options)
+
+
+def _tell(error: ToolException) -> str:
+    """Only of bad arguments. A failed call is a `ToolException` too, if the tool raised one."""
+    if isinstance(error, CallFailed) and is_upgraded():
+        raise error
+    return str(error.args[0])
 
 
 def _is_injected(hint: Any) -> bool:

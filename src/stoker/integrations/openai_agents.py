@@ -20,7 +20,7 @@ from stoker.workflow.chats import Model
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.messages import ToolCall
 from stoker.workflow.replay.loop import IO_GUARD
-from stoker.workflow.rules import EXACT_RULES, current_rules
+from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
 
 __all__ = ["durable", "model", "tool"]
 
@@ -89,7 +89,7 @@ class _Invoker(_FailureHandlingFunctionToolInvoker):
 
     def prepare_arguments(self, input: str, tool_name: str) -> PreparedFunctionArguments | None:
         """None lets the policy decide. Anything else makes the SDK ask a person."""
-        if current_rules() < EXACT_RULES or self._arrives_unchanged(ToolCall("", tool_name, input)):
+        if not is_upgraded() or self._arrives_unchanged(ToolCall("", tool_name, input)):
             return None
         return PreparedFunctionArguments(self, input, [], {}, unchanged=False)
 

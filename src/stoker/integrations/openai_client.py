@@ -18,7 +18,7 @@ from stoker.integrations.chats import ChatAnswer, Fields
 from stoker.integrations.scope import ask
 from stoker.workflow.chats import Model
 from stoker.workflow.failures import CallFailed
-from stoker.workflow.rules import EXACT_RULES, current_rules
+from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
 from stoker.workflow.verbs import now
 
 _NOT_OPTIONS = frozenset(
@@ -65,6 +65,7 @@ class ChatClient(openai.AsyncOpenAI):
             if name not in _NOT_OPTIONS
             and not isinstance(value, openai.Omit | openai.NotGiven | None)
         }
+        is_upgraded()  # Recorded ahead of the reply, whose own step may first run in a replay.
         answer = await self._ask(list(messages), options)
         head = {"id": answer.id, "created": int(now().timestamp()), "model": self._pool.pool}
         if stream:

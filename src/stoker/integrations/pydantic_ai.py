@@ -32,9 +32,10 @@ from stoker.integrations.tools import (
 )
 from stoker.workflow.chats import Model
 from stoker.workflow.encoding.signatures import _own_copy
+from stoker.workflow.encoding.state_digest import state_digest
 from stoker.workflow.failures import CallFailed, also
 from stoker.workflow.replay.run import WorkflowRun, current
-from stoker.workflow.rules import EXACT_RULES, current_rules
+from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
 
 __all__ = ["dump_messages", "durable", "model", "tool"]
 
@@ -105,38 +106,52 @@ def model(pool: Model, **options: Any) -> OpenAIChatModel:
     return _Model(pool, options)
 
 
+class _Argument:
+    """What the model wrote for a parameter, and the value that hooks are shown for it."""
+
+    def __init__(self, name: str, written: Any, shown: Any) -> None:
+        self.name, self.written, self._size = name, deepcopy(written), len(repr(written))
+        self._shown, self._copy = shown, deepcopy(shown)
+        self._state = state_digest(shown, self._size).whole
+
+    def gives(self, value: Any) -> bool:
+        """Equality is not enough, since it ignores a time's zone and which fields are set."""
+        if self._state is None:
+            return value is self._shown and bool(value == self._copy)
+        return state_digest(value, self._size).whole == self._state
+
+
 class _Arguments:
     """Hooks and approvals see a tool's arguments completed. The tool is sent them as the model
     wrote them, since its sandbox completes them too, and a validator must apply only once."""
 
     def __init__(self, offered: Offerable) -> None:
         self._offered, self._defaults = offered, defaults_of(offered)
-        self._unsent = WeakKeyDictionary[WorkflowRun, list[tuple[str, Any, Any]]]()
-        """Each argument's name, its completed value, and what the model wrote."""
+        self._unsent = WeakKeyDictionary[WorkflowRun, list[_Argument]]()
+        """Those of denied calls stay here too."""
 
     def complete(self, written: dict[str, Any]) -> dict[str, Any]:
-        if current_rules() < EXACT_RULES:
-            return written
         try:
-            given = completed(self._offered, written)
+            given = completed(self._offered, written) if is_upgraded() else written
         except BadRequest as error:
             raise ModelRetry(str(error)) from error
         unsent = self._unsent.setdefault(current("a tool"), [])
-        unsent += [(name, deepcopy(given[name]), deepcopy(written[name])) for name in written]
+        unsent += [_Argument(name, written[name], given[name]) for name in written]
         return given | _own_copy({name: given[name] for name in given if name not in written})
 
     def to_send(self, given: dict[str, Any]) -> dict[str, Any]:
         """A value that a hook has changed is sent as it is, if it would arrive so."""
-        if current_rules() < EXACT_RULES:
-            return given
         unsent, sent = self._unsent.get(current("a tool"), []), {}
         changed = {}
         for name, value in given.items():
-            same = (n for n, each in enumerate(unsent) if each[:2] == (name, value))
-            if (place := next(same, None)) is not None:
-                sent[name] = unsent.pop(place)[2]
+            same = (each for each in reversed(unsent) if each.name == name and each.gives(value))
+            if (argument := next(same, None)) is not None:
+                unsent.remove(argument)
+                sent[name] = argument.written
             elif name not in self._defaults or not _is_same(value, self._defaults[name]):
                 sent[name] = changed[name] = value
+        if not is_upgraded():
+            return given
         if changed:
             self._check_arrival(sent, changed)
         return sent
@@ -164,7 +179,11 @@ class _Arguments:
 
 
 def _is_same(value: Any, default: Any) -> bool:
-    return value is default or (type(value) is type(default) and value == default)
+    if value is default:
+        return True
+    size = len(repr(default))
+    is_equal = type(value) is type(default) and value == default
+    return is_equal and state_digest(value, size).whole == state_digest(default, size).whole
 
 
 def tool(offered: Offerable, **options: Any) -> pydantic_ai.Tool[Any]:

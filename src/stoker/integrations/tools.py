@@ -4,13 +4,15 @@ import asyncio
 import inspect
 import re
 from collections.abc import Awaitable, Callable
-from typing import Any, NoReturn, Protocol, get_origin, get_type_hints
+from typing import Any, NoReturn, Protocol, cast, get_origin, get_type_hints
 
 from stoker.errors import ConfigError
+from stoker.workflow.app import App
 from stoker.workflow.encoding.writing import is_plain
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.handles import BoundTool, Tool
 from stoker.workflow.replay.loop import IO_GUARD
+from stoker.workflow.replay.run import current
 from stoker.workflow.rules import EXACT_RULES, current_rules
 
 _REFUSALS = "BadRequest", "ConfigError", "NotFound", "TooLarge"
@@ -63,7 +65,7 @@ def stop_if_refused(error: Exception) -> None:
     """Fails the agent if Stoker has refused a call, as for a result that cannot be stored. The tool
     may have done its work, so a model must not be told that it failed, and try again."""
     applies = IO_GUARD.get() and current_rules() >= EXACT_RULES
-    if applies and isinstance(error, CallFailed) and _is_refusal(error):
+    if applies and isinstance(error, CallFailed) and _is_refusal(error) and not _is_a_models(error):
         asyncio.get_running_loop().call_soon(_raise, error)  # No framework can catch a callback's.
         raise error
 
@@ -77,6 +79,12 @@ def _is_refusal(error: CallFailed) -> bool:
     if error._classes or error.kind not in _REFUSALS or error.message.startswith("the argument"):
         return False
     return all("/stoker/workflow/" in file for file in _TRACED_FILE.findall(error.traceback)[-1:])
+
+
+def _is_a_models(error: CallFailed) -> bool:
+    """Whether a model call failed, here or in a child agent. It has had no effect to repeat."""
+    pools = cast(App, current("a tool").app).pools
+    return error.call in pools or any(f"CallFailed: {it} failed" in error.traceback for it in pools)
 
 
 def _remarks(parameter: inspect.Parameter) -> dict[str, Any]:

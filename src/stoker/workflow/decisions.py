@@ -1,9 +1,10 @@
 """What a step of an agent decides by anything but its journal, so that replays can follow it.
 
-There are two such things. A value's validators may read the real clock, and reference counts tell
-when an async generator has been dropped. A step that consults either reports a `Decision`, which
-the host stores ahead of all that the step leads to. So a step up to the last stored one follows
-its record, and any later step is free to decide. See journal/recorded-decisions.md.
+A value's validators may read the real clock, reference counts tell when an async generator has been
+dropped, and an older session changes releases at some step. A step that consults any of these
+reports a `Decision`, which the host stores ahead of all that the step leads to. So a step up to the
+last stored one follows its record, and any later step is free to decide. See
+journal/recorded-decisions.md.
 """
 
 from __future__ import annotations
@@ -32,17 +33,23 @@ class Decision(Struct, omit_defaults=True):
     """For the keys of `accepted`: digests that also cover what JSON leaves out."""
     made: dict[int, bytes] = {}
     """For the keys of `accepted`: the values themselves, if small and changed by being read."""
+    upgraded: bool = False
+    """No release before `rules.EXACT_RULES` has run this step, or any later one."""
 
 
 class Decisions:
     """Those of one run."""
 
-    __slots__ = ("_counts", "_last", "_stored", "current", "is_fixed", "is_in_use", "is_judging")
+    __slots__ = (
+        "_counts", "_is_upgraded", "_last", "_stored", "current", "is_fixed", "is_in_use",
+        "is_judging",
+    )  # fmt: skip
 
     def __init__(self, stored: Iterable[tuple[int, bytes]] = ()) -> None:
         self._stored = dict(stored)
         self._last = max(self._stored, default=-1)
         self._counts: dict[str, int] = {}
+        self._is_upgraded = False
         self.current: Decision | None = None
         self.is_in_use = bool(self._stored)
         """Most runs never decide anything, and their steps need not call this at all."""
@@ -61,6 +68,14 @@ class Decisions:
         """The step's decision. From now on the step must be stored, even if that stays empty."""
         self.current, self.is_in_use = self.current or Decision(), True
         return self.current
+
+    def is_past_upgrade(self, replaying: bool) -> bool:
+        """Whether a run of earlier rules has passed the steps that its own release may have run."""
+        if not self._is_upgraded:
+            if not (self.is_fixed or replaying):
+                self.consult().upgraded = True
+            self._is_upgraded = self.current is not None and self.current.upgraded
+        return self._is_upgraded
 
     def key(self, what: str) -> int:
         """Name a value by what it is, and by how many such the step has read."""

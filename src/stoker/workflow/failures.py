@@ -6,7 +6,9 @@ import re
 import traceback
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import cache
+from functools import lru_cache
+from itertools import islice
+from types import MemberDescriptorType
 from typing import Any, NoReturn
 
 import msgspec
@@ -19,6 +21,9 @@ _TRACED_LINE = re.compile(r'^[ |]+File "(.+)", line (\d+)', re.MULTILINE)
 _LINES_NAMED = 3
 _SIGNALS = StokerError, StopIteration, StopAsyncIteration
 """Raised again in an agent, these would say something of the agent, and not of its call."""
+_ATTRIBUTES_MAX, _ATTRIBUTE_CHARS_MAX = 32, 256
+
+Plain = str | int | float | bool | None
 
 
 class CallFailed(Exception):
@@ -35,6 +40,8 @@ class CallFailed(Exception):
         self.message = message
         self.traceback = traceback
         self._classes: tuple[str, ...] = ()
+        self._attributes: dict[str, Plain] = {}
+        self._left_out: tuple[str, ...] = ()
         self._looks = [0]
         """How often the agent has asked for it, or for that of a call which failed with it."""
 
@@ -49,11 +56,16 @@ class Raised(Failure, omit_defaults=True):
     """The full names of the exception's class and of its bases. Stoker's own failures have none."""
     in_clean_up: bool = False
     """It is a child agent's, and came after that had been cancelled."""
+    attributes: dict[str, Plain] = msgspec.field(default_factory=dict)
+    """Those of the exception's attributes that are safe to store."""
+    left_out: tuple[str, ...] = ()
+    """The names of the others for which its class has a default, which would be a wrong value."""
 
 
 def call_failed(call: str, failure: Raised) -> CallFailed:
     error = CallFailed(call, failure.kind, failure.message, failure.traceback)
     error._classes = failure.classes
+    error._attributes, error._left_out = failure.attributes, failure.left_out
     return error
 
 
@@ -85,30 +97,45 @@ def _full_name(kind: type) -> str:
 
 def also(kinds: tuple[type, ...], error: CallFailed) -> CallFailed:
     """The same failure, as an instance of `kinds` too."""
-    return _as(_joined(kinds), error)
+    return _as(_joined(kinds, error._left_out), error)
 
 
 def twin(error: CallFailed) -> CallFailed:
     """The same failure, for another call to raise."""
+    return _as(type(error), _plain(error))
+
+
+def _plain(error: CallFailed) -> CallFailed:
     plain = CallFailed(error.call, error.kind, error.message, error.traceback)
     plain._classes, plain._looks = error._classes, error._looks
-    return _as(type(error), plain)
+    plain._attributes, plain._left_out = error._attributes, error._left_out
+    return plain
+
+
+def _native(kind: Any) -> Any:
+    """The built-in class whose layout it has."""
+    while kind.__module__ != "builtins":
+        kind = kind.__base__
+    return kind
 
 
 def _as(kind: Any, error: CallFailed) -> CallFailed:
-    native = kind
-    while native.__module__ != "builtins":
-        native = native.__base__
-    same: CallFailed = native.__new__(kind)  # The constructors of its bases do not agree.
+    same: CallFailed = _native(kind).__new__(kind)  # The constructors of its bases do not agree.
     object.__setattr__(same, "args", error.args)
     vars(same).update(vars(error))
+    for name, value in error._attributes.items() if kind is not CallFailed else ():
+        if isinstance(slot := getattr(kind, name, None), MemberDescriptorType):
+            with suppress(AttributeError, TypeError):  # The names and values come from a sandbox.
+                slot.__set__(same, value)
+        elif _is_free(name):
+            vars(same)[name] = value
     return same
 
 
-@cache
-def _joined(kinds: tuple[type, ...]) -> type:
+@lru_cache(1024)
+def _joined(kinds: tuple[type, ...], left_out: tuple[str, ...] = ()) -> type:
     def reduce(error: CallFailed) -> tuple[object, ...]:
-        return also, (kinds, CallFailed(*error.args)), vars(error)
+        return also, (kinds, _plain(error)), vars(error)
 
     def missing(error: CallFailed, name: str) -> NoReturn:
         raise AttributeError(
@@ -117,7 +144,39 @@ def _joined(kinds: tuple[type, ...]) -> type:
         )
 
     members = {"__reduce__": reduce, "__getattr__": missing, "__repr__": CallFailed.__repr__}
-    return type("CallFailed", (CallFailed, *kinds), members)
+    hidden = {name: property() for name in left_out if _is_free(name)}  # They go to `missing`.
+    return type("CallFailed", (CallFailed, *kinds), hidden | members)
+
+
+def _is_free(name: str) -> bool:
+    """Whether it is public, and no attribute of every `CallFailed`."""
+    return not name.startswith("_") and not hasattr(CallFailed("", "", ""), name)
+
+
+def _attributes_of(error: BaseException, message: str) -> tuple[dict[str, Plain], tuple[str, ...]]:
+    """Attributes often hold credentials, so text is kept only if the message shows it anyway."""
+    kind, found = type(error), dict(vars(error))
+    for name in dir(kind):
+        if isinstance(slot := getattr(kind, name, None), MemberDescriptorType):
+            with suppress(AttributeError):
+                if (value := slot.__get__(error)) is not None:
+                    found[name] = value
+    kept, left_out = {}, []
+    names = (name for name in found if _is_free(name) and len(name) <= _ATTRIBUTE_CHARS_MAX)
+    for name in islice(filter(str.isidentifier, names), _ATTRIBUTES_MAX):
+        if _is_safe(found[name], message):
+            kept[name] = found[name]
+        elif hasattr(kind, name) and not hasattr(_native(kind), name):
+            left_out.append(name)  # Python itself reads those of its own classes, to print them.
+    return kept, tuple(left_out)
+
+
+def _is_safe(value: object, message: str) -> bool:
+    if type(value) is str:
+        return len(value) <= _ATTRIBUTE_CHARS_MAX and value in message
+    if type(value) is int or type(value) is float:
+        return -(2**63) < value < 2**63
+    return value is None or type(value) is bool
 
 
 def _storable(text: str) -> str:
@@ -140,11 +199,13 @@ def describe(error: BaseException) -> Raised:
         error = error.exceptions[0]
     if isinstance(error, CallFailed):
         trace = error.traceback + trace
-        return Raised(error.kind, _storable(error.message), _storable(trace), error._classes)
+        texts = _storable(error.message), _storable(trace)
+        return Raised(error.kind, *texts, error._classes, False, error._attributes, error._left_out)
     try:
-        message = str(error)
+        message = _storable(str(error))
     except Exception:
         message = "(its message cannot be printed)"
     classes = [each for each in type(error).__mro__ if issubclass(each, Exception)]
     names = () if isinstance(error, _SIGNALS) else tuple(map(_full_name, classes))
-    return Raised(type(error).__name__, _storable(message), _storable(trace), names)
+    attributes = _attributes_of(error, message) if names else ({}, ())
+    return Raised(type(error).__name__, message, _storable(trace), names, False, *attributes)

@@ -11,6 +11,7 @@ from contextvars import ContextVar
 from typing import NoReturn
 
 from stoker.workflow.calls import LOOP_RULES, Parked
+from stoker.workflow.decisions import running_decisions
 
 CONTRACT_RULES = 4
 """The first rules with today's contracts for objects, values, messages and cancellation."""
@@ -25,6 +26,14 @@ follow = _RULES.set
 def current_rules() -> int:
     """Return the rules of the nearest `following`, else of the running agent, else the newest."""
     return _RULES.get() or getattr(asyncio._get_running_loop(), "rules", LOOP_RULES)
+
+
+def is_upgraded() -> bool:
+    """For a fix of `EXACT_RULES` that is too grave to leave out of older sessions. There it holds
+    from the first new step that asks, which is recorded for the replays."""
+    if current_rules() >= EXACT_RULES or (decisions := running_decisions()) is None:
+        return True
+    return decisions.is_past_upgrade(getattr(asyncio.get_running_loop(), "replaying", False))
 
 
 @contextmanager

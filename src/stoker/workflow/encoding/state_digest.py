@@ -68,7 +68,8 @@ def _opened(part: Any) -> tuple[str, list[Any]]:
         raise TypeError(f"a {kind.__name__} may hold more than can be seen")
     held = {name: getattr(part, name) for name in names}
     held |= getattr(part, "__dict__", {}) | _private_attributes(part)
-    return "", [held, getattr(part, "__pydantic_extra__", None)]
+    given = " ".join(sorted(getattr(part, "__pydantic_fields_set__", ())))
+    return given, [held, getattr(part, "__pydantic_extra__", None)]
 
 
 def _private_attributes(part: Any) -> dict[str, Any]:
