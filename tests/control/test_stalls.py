@@ -444,3 +444,48 @@ def test_a_slice_that_hangs_delays_its_call_no_longer_than_a_request_would(sign_
     hung = []
     monkeypatch.setattr(Server, "complete", complete)
     on_fleet(2, main)
+
+
+def stream_slowly(monkeypatch, first_s, pieces, last_s=0.0, unstreamed_s=0.0):
+    """Returns a list of the streams that were allowed to end."""
+
+    async def slowly(self, completion, complete=Server.complete):
+        if completion.on_text:
+            await asyncio.sleep(first_s)
+            for _ in range(pieces):
+                completion.on_text("x")
+                await asyncio.sleep(1)
+            await asyncio.sleep(last_s)
+            ended.append(completion)
+        elif completion.chat != "canary":
+            await asyncio.sleep(unstreamed_s)
+        return await complete(self, completion)
+
+    ended = []
+    monkeypatch.setattr(Server, "complete", slowly)
+    return ended
+
+
+@pytest.mark.parametrize("falls_silent", [False, True])
+def test_a_server_that_fails_its_probes_may_finish_a_flowing_stream(falls_silent, monkeypatch):
+    async def main(fleet):
+        old = asyncio.create_task(fleet.ask(stream=True))
+        await asyncio.sleep(3)
+        fleet[0].describe = lambda: asyncio.sleep(0)
+        await asyncio.sleep(7)
+        new = asyncio.create_task(fleet.ask(0.1))
+        await asyncio.sleep(40)
+        assert bool(ended) == old.done() == (not falls_silent)
+        assert ("m0", "0.1") not in fleet.requests
+        del fleet[0].describe
+        assert (await old)[0] == (await new)[0] == "ok"
+
+    ended = stream_slowly(monkeypatch, 0, 30, last_s=12 * falls_silent)
+    on_fleet(1, main)
+
+
+@pytest.mark.parametrize("size", [1])
+def test_a_copy_does_not_end_a_healthy_stream(size, monkeypatch):
+    ended = stream_slowly(monkeypatch, 25, 40, unstreamed_s=25)
+    on_fleet(size, lambda fleet: fleet.ask(stream=True))
+    assert ended

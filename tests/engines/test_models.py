@@ -7,7 +7,7 @@ from aiohttp import web
 
 from stoker.engines import probing
 from stoker.protocol.outcomes import OutcomeStatus, Retry
-from tests.engines.mock import ask, engine_on, failure, never, said
+from tests.engines.mock import DONE, ask, delta, engine_on, failure, never, said, streamed
 
 
 def listing(owner, *ids, adapters=()):
@@ -235,3 +235,43 @@ async def test_a_server_that_replies_during_a_slow_probe_is_not_taken_for_paused
         assert await engine.describe() == mock.instance
         assert await engine.describe() is None and engine.unresponsive
         assert asking.cancel()
+
+
+@pytest.mark.parametrize("status", [403, 429])
+@pytest.mark.parametrize("echoes", [False, True])
+async def test_a_server_that_takes_any_name_may_not_withhold_its_list(status, echoes, monkeypatch):
+    async def answer(request):
+        return web.json_response(said() | {"model": (await request.json())["model"] * echoes})
+
+    monkeypatch.setattr(probing, "HOLD_S", 0.02)
+    async with engine_on(answer, pages=listing("local", "p")) as (engine, mock):
+        await ask(engine)
+        mock.pages["/v1/models"] = (status, "not now")
+        assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
+        assert await engine.describe() is None and "list of models" in engine.trouble(0)
+        mock.pages |= listing("local", "p")
+        assert await engine.describe() and (await ask(engine)).status is OutcomeStatus.OK
+
+
+@pytest.mark.parametrize("status", [403, 429])
+async def test_a_server_that_chooses_by_name_may_withhold_its_list(status):
+    async with engine_on(by_name("p"), pages=listing("local", "p")) as (engine, mock):
+        mock.pages["/v1/models"] = (status, "not now")
+        assert (await ask(engine)).status is OutcomeStatus.OK and await engine.describe()
+
+
+@pytest.mark.parametrize("owner", ["local", "sglang"])
+async def test_a_list_that_was_read_during_a_stream_vouches_for_it(owner, monkeypatch):
+    async def last_list(request):
+        mock.pages["/v1/models"] = (503, "shutting down")
+        draining.set()
+        return web.json_response(listing(owner, "p")["/v1/models"])
+
+    monkeypatch.setattr(probing, "HOLD_S", 0.1)
+    draining = asyncio.Event()
+    answer = streamed(delta(content="a"), draining, delta("stop", content="b"), DONE)
+    async with engine_on(answer, pages=listing(owner, "p")) as (engine, mock):
+        mock.pages["/v1/models"] = last_list
+        result = await asyncio.wait_for(ask(engine, on_text=[].append), 10)
+        assert result.status is OutcomeStatus.OK
+        assert failure(await ask(engine, on_text=[].append)) == ("EngineDown", Retry.FREE)

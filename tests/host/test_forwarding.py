@@ -10,6 +10,7 @@ import pytest
 from stoker.host.serving.forwarding import HUGE_BYTES, Forwarder
 from stoker.host.serving.service import ShardMoved
 from stoker.protocol import requests as rq
+from stoker.protocol.direct import CallFor, DirectCall
 from stoker.protocol.messages import Message
 
 
@@ -153,3 +154,16 @@ async def test_a_request_ends_once_its_asker_has_left_or_died(dies):
         hosts.receive(hosts.wire.popleft())
     await settle()
     assert not hosts.serving
+
+
+@pytest.mark.parametrize(
+    ("is_dead", "periods", "goes_on"), [(False, 100, True), (False, 210, False), (True, 40, False)]
+)
+async def test_a_call_outlasts_a_pause_of_its_asker(pair, is_dead, periods, goes_on):
+    pair.owner._endpoint.refused = lambda _: is_dead
+    pair.ask(CallFor(DirectCall("t", "", "", "m", [b"{}"], b"{}", [], 0, None), 1))
+    await pair.deliver()
+    for _ in range(periods):
+        pair.owner.chase({}, stalled=False)
+    await settle()
+    assert bool(pair.serving) == goes_on

@@ -12,7 +12,6 @@ from stoker.host.core.direct import UNSERVED_S, DirectSteps
 from stoker.host.serving.homes import Homes, Keys
 from stoker.protocol import operations as op
 from stoker.protocol.direct import DirectCall, Home
-from stoker.protocol.outcomes import OK
 from stoker.protocol.transcript import Transcript
 from tests.cells.test_one_cluster import chat, names_in
 from tests.control.test_stalls import Server, on_fleet
@@ -71,16 +70,6 @@ async def test_a_request_is_billed_once_though_cells_are_cut_apart(c, monkeypatc
     with c.network.cut(names_in(c, 0), names_in(c, 1)):
         results = await asking
     assert len(billed) == len(results)
-
-
-@known("a cell is chosen with no regard to its model servers")
-@simulated(cells=2, shards=12)
-async def test_no_request_fails_in_a_cell_that_has_lost_its_servers(c):
-    for node in c.config.nodes:
-        if node.cell == 1 and any(each.pool == "model" for each in node.instances):
-            c.kill(node.name)
-    await asyncio.sleep(10)
-    assert {result.status for result in await (await ask_both_cells(c))} == {OK}
 
 
 @known("only requests with no key have the limit")

@@ -48,6 +48,8 @@ FAILURE_PROBE_S = 0.1
 GATHER_S = 0.01
 """After a stream's first piece, the pieces of all streams leave together at multiples of this. Each
 write wakes a host, which costs more than the pieces do. See journal/gateway-direct-calls.md."""
+FLOWING_S = 5.0
+"""A stream that had a piece so lately is left to finish on a server that fails its probes."""
 WARM_TIMEOUT_S = 120.0
 IDLE_SIGN_S = 60.0
 """How long a stuck server that has no requests left may take over a sign of work."""
@@ -105,6 +107,8 @@ class EngineDriver:
         self._sign: asyncio.Task[None] | None = None
         self._count: asyncio.Task[None] | None = None
         self._up = self._gathering = False
+        self._finishing = False
+        """It would be down, but its streams still flow, as when it shuts down gracefully."""
         self._warming = 0
         """How many slices and refreshes the server owes a reply."""
         self._probed_s = self._stays_until_s = self._hung_s = -inf
@@ -133,6 +137,10 @@ class EngineDriver:
         reply: Awaitable[Result]
         if self._has_hung(run, 0.0):
             reply, sent_s = asyncio.sleep(0, self._hung()), now
+        elif self._finishing:
+            refusal = failed("EngineDown", f"{self._name} takes no new requests", Retry.FREE)
+            refusal.timing.attempts = 0
+            reply, sent_s = asyncio.sleep(0, refusal), inf
         elif suspicion.crashes and self._soundness and self._soundness.is_out(now):
             # It might crash the engine again before any canary had shown that it was back.
             reply, sent_s = asyncio.sleep(0, self._held_back()), inf
@@ -318,6 +326,9 @@ class EngineDriver:
             self._stalls.on_output(request.silence, True, now)
             is_first = not request.heard
             request.heard |= bool(text)
+            if text and request.copy is not None:  # If that ended first, it would cut this stream.
+                request.copy.cancel()
+                request.copy = None
         if text:
             self._board.controllers[self._name].on_text(run, text)
             if is_first:
@@ -407,6 +418,8 @@ class EngineDriver:
             up = self._stalls.excuses_probe(self._now())
         elif not up and self._remote is not None and self._remote.answering:
             up = self._up and bool(self._requests)  # If it has died, they will show it.
+        self._finishing = instance is None and self._is_finishing()
+        up |= self._finishing
         if instance is not None:
             stored.encode(instance)  # If it cannot be enrolled, this driver ends, and not the node.
             controller = self._board.equip(instance, self._now())
@@ -418,6 +431,12 @@ class EngineDriver:
             self._changed(self._name)
         if not up:
             self._stalls.on_down(unresponsive)
+
+    def _is_finishing(self) -> bool:
+        remote, since_s = self._remote, self._now() - FLOWING_S
+        if remote is None or remote.unresponsive or remote.answering or not self._up:
+            return False
+        return any(r.heard and r.silence.since_s > since_s for r in self._requests.values())
 
     def _give_up_requests(self) -> None:
         """Their connections may stay silent long after the engine is back. A host that is cut off
@@ -446,7 +465,7 @@ class EngineDriver:
         """
         assert self._remote is not None and self._soundness is not None
         stuck = self._stalls.stuck(now)
-        shunned = self._remote.shunned(now) or self._soundness.ejected(now)
+        shunned = self._finishing or self._remote.shunned(now) or self._soundness.ejected(now)
         was = controller.serving, controller.refusing
         if not (stuck or shunned) and was == (True, False):
             return

@@ -5,6 +5,8 @@ It is a future and some callbacks: a task for each request cost a fifth of a con
 
 import asyncio
 from collections.abc import Coroutine
+from functools import partial
+from math import inf
 from typing import Any, Protocol
 
 import msgspec
@@ -86,10 +88,11 @@ class Adapter(Protocol):
         """Raises `EngineError` unless a prompt with a salt may go now."""
 
     async def confirm(
-        self, completion: Completion, sent_name: str, named: str, result: Result
+        self, completion: Completion, sent_name: str, named: str, result: Result, begun_s: float
     ) -> None:
         """Raises unless the reply is the pool's model's. Removes what the model did not write."""
 
+    async def reread_list(self, since_s: float) -> None: ...
     def takes_tenants(self) -> bool: ...
     async def post(self, path: str, body: object) -> bytes: ...
     def salts(self, quirks: frozenset[str]) -> bool: ...
@@ -103,9 +106,27 @@ class ChatCall(asyncio.Future[Result]):
     """Cancelling it aborts the request. It may take several, and each has the whole timeout."""
 
     __slots__ = (
-        "_adapter", "_answer", "_bytes", "_check", "_completion", "_doubts", "_exchange", "_first",
-        "_irregular", "_named", "_quirks", "_repairs", "_reply", "_roots", "_salted", "_sent_name",
-        "_suspected", "_timer", "_waits",
+        "_adapter",
+        "_answer",
+        "_begun_s",
+        "_bytes",
+        "_check",
+        "_completion",
+        "_doubts",
+        "_exchange",
+        "_first",
+        "_irregular",
+        "_listing",
+        "_named",
+        "_quirks",
+        "_repairs",
+        "_reply",
+        "_roots",
+        "_salted",
+        "_sent_name",
+        "_suspected",
+        "_timer",
+        "_waits",
     )  # fmt: skip
 
     def start(self, adapter: Adapter, completion: Completion, now: float) -> None:
@@ -120,6 +141,7 @@ class ChatCall(asyncio.Future[Result]):
         """A reply that nothing proves whole, while a second is asked for."""
         self._exchange: Exchange | None = None
         self._check: asyncio.Task[None] | None = None
+        self._listing: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._send(bool(completion.on_text) and adapter.may_stream(completion.options, now), now)
 
@@ -131,6 +153,8 @@ class ChatCall(asyncio.Future[Result]):
     def _send(self, stream: bool, now: float) -> None:
         completion, adapter = self._completion, self._adapter
         self._reply = None
+        self._begun_s = inf
+        """When its stream began, if the list of models must vouch for it."""
         if stream:
             self._reply = ReplyReader(completion, adapter.endings.unknown, adapter.evidence)
         self._stop_timer()
@@ -162,8 +186,23 @@ class ChatCall(asyncio.Future[Result]):
         self._start_timer()
         self._sent_name = adapter.model_name
         self._salted = not completion.cache_salt or adapter.salts(self._quirks)
-        self._exchange = Exchange(self._on_outcome, reply.feed_events if reply else None)
+        feed = None
+        if reply:
+            feed = partial(self._feed, reply) if adapter.doubts_model else reply.feed_events
+        self._exchange = Exchange(self._on_outcome, feed)
         self._bytes = adapter.send(self._exchange, completion, self._quirks, self._roots[0], now)
+
+    def _feed(self, reply: ReplyReader, data: bytes) -> None:
+        """Read the list as a stream begins. A server that shuts down may refuse it by the end."""
+        reply.feed_events(data)
+        if self._begun_s == inf and reply.begun and not self.done():
+            self._begun_s = self.get_loop().time()
+            self._stop_listing()
+            self._listing = asyncio.create_task(self._adapter.reread_list(self._begun_s))
+
+    def _stop_listing(self) -> None:
+        if self._listing:
+            self._listing.cancel()
 
     def _wait_for(self, check: Coroutine[Any, Any, None]) -> None:
         self._check = asyncio.create_task(check)
@@ -280,7 +319,9 @@ class ChatCall(asyncio.Future[Result]):
         """Another model may have taken the server's address since it was last probed."""
         self._start_timer()
         try:
-            await self._adapter.confirm(self._completion, self._sent_name, self._named, result)
+            await self._adapter.confirm(
+                self._completion, self._sent_name, self._named, result, self._begun_s
+            )
         except (EngineError, ReplyTooLarge, OSError) as error:
             self._fail(ENGINE_DOWN, error, Retry.FREE)
         else:
@@ -405,6 +446,7 @@ class ChatCall(asyncio.Future[Result]):
             self.set_result(result)
 
     def _stop(self) -> None:
+        self._stop_listing()
         self._stop_timer()
         if self._check:
             self._check.cancel()

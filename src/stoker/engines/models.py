@@ -49,6 +49,10 @@ class _Models(msgspec.Struct):
     data: list[ServedModel]
 
 
+class _Named(msgspec.Struct):
+    model: str = ""
+
+
 class WrongModel(EngineError):
     def __init__(self, why: str) -> None:
         super().__init__(ENGINE_DOWN, why, Retry.FREE)
@@ -120,6 +124,13 @@ class ModelCheck:
             "the pool's model, or set `model` (--model-name) to the name that it lists"
         )
 
+    async def means_its_name(self, named: str) -> bool:
+        """Whether it refuses a made-up name, or answers as `named` even then."""
+        reply = await self._ask_for_a_made_up_name()
+        with suppress(msgspec.DecodeError):
+            return reply is None or msgspec.json.decode(reply, type=_Named).model == named != ""
+        return False
+
     async def _serves_by_name(self) -> bool:
         """Only an answer between two refusals shows it: a server may refuse all for a while."""
         if not self._has_served:  # A proxy may have its own name for a vLLM's model.
@@ -141,13 +152,16 @@ class ModelCheck:
         return True
 
     async def _refuses_a_made_up_name(self) -> bool:
+        return await self._ask_for_a_made_up_name() is None
+
+    async def _ask_for_a_made_up_name(self) -> bytes | None:
+        """Its reply, or None if it refuses."""
         try:
-            await self._chat(model=MADE_UP_NAME)
-            return False
+            return await self._chat(model=MADE_UP_NAME)
         except EngineError as error:
             if error.status not in _REFUSES_NAME:
                 raise self._unproven(error) from None
-        return True
+        return None
 
     def _unproven(self, error: EngineError) -> WrongModel:
         return WrongModel(f"it does not list {self._wanted!r}: {error}")

@@ -46,6 +46,8 @@ HEALTH_TIMEOUT_S = 2.0
 PROGRESS_S = 1.0
 HOLD_S = 10.0
 """How long a reply waits for a list of models that fails, before it is asked for again."""
+LIMITED_HOLDS = 7
+"""It waits so many times as long for a list that says 429, to outlast a limit by the minute."""
 VERSION_S = 4.0
 """A version that is older than this is read again at the next probe."""
 HEALTH = "health"
@@ -105,6 +107,12 @@ class ProbedServer:
         """When a reply last began to wait for that list."""
         self._confirmed_name = ""
         """The `model` of the last reply that was found to be the pool's model's."""
+        self._reread_s = self._vouched_s = -inf
+        """When `reread_list` last began a reading, and the last one that showed the right model."""
+        self._by_name_s = -inf
+        """When a request for a made-up model last showed that its replies' names can be trusted."""
+        self._took_any_name = False
+        """It has answered for a made-up model, so only its list shows what it serves."""
         self._key = os.environ.get(config.api_key_env, "").strip()
         if config.api_key_env and not self._key:
             raise ConfigError(f"{config.name}: the variable {config.api_key_env} is not set")
@@ -212,11 +220,23 @@ class ProbedServer:
             return True
         return self._owner == VLLM and bool(vllm_takes_salt(self._version, self._weights))
 
-    async def _check_model(self, sent_name: str, named: str) -> None:
+    async def reread_list(self, since_s: float) -> None:
+        """Read its list of models, unless a reading has begun since then."""
+        async with self._model_lock:
+            if self._reread_s <= since_s:
+                began_s = asyncio.get_running_loop().time()
+                with suppress(TimeoutError):
+                    page = await self._read_list()
+                    if page and listed_in(page) is not None and not self._model.in_doubt:
+                        self._vouched_s = began_s
+                self._reread_s = began_s
+
+    async def _check_model(self, sent_name: str, named: str, begun_s: float) -> None:
         """Raises unless a list that was asked for after a reply shows that it is the model's.
 
         `named` is the reply's `model`. Those who wait together share the next reading. A list that
-        is only slow may be queued behind chats, so it is waited for as a reply is.
+        is only slow may be queued behind chats, so it is waited for as a reply is. If it fails, one
+        will do that was asked for after `begun_s`, since no stream changes its model midway.
         """
         now, model = asyncio.get_running_loop().time, self._model
         asked_s = self._held_s = now()
@@ -229,9 +249,13 @@ class ProbedServer:
                     if (page and listed_in(page) is not None) or not model.has_listed:
                         self._model_s = began_s
                         break
-                    if page and is_usual and self._may_withhold(page):
+                    if self._vouched_s > begun_s:
                         break
-                    if now() >= asked_s + HOLD_S:
+                    may_stand = page and is_usual and self._may_withhold(page)
+                    if may_stand and await self._name_shows_model(named, asked_s):
+                        break
+                    holds = LIMITED_HOLDS if page and page.status == 429 else 1
+                    if now() >= asked_s + holds * HOLD_S:
                         raise WrongModel("its list of models cannot be read")
                 if not model.has_listed:
                     break
@@ -246,7 +270,21 @@ class ProbedServer:
 
     def _may_withhold(self, page: HttpResponse) -> bool:
         """The last list stands for a server that is not known to answer to any name."""
-        return page.status in _WITHHELD and not (self.ignores_names or self._model.in_doubt)
+        needs_list = self.ignores_names or self._took_any_name or self._model.in_doubt
+        return page.status in _WITHHELD and not needs_list
+
+    async def _name_shows_model(self, named: str, since_s: float) -> bool:
+        """A reply that only repeats the request's name shows nothing, if any name would do."""
+        if named not in ("", self._model.name) or self._by_name_s > since_s:
+            return True
+        began_s = asyncio.get_running_loop().time()
+        with suppress(WrongModel, ReplyTooLarge, OSError):
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                if await self._model.means_its_name(named):
+                    self._by_name_s = began_s
+                    return True
+            self._took_any_name = True
+        return False
 
     async def _read_list(self) -> HttpResponse | None:
         async with asyncio.timeout(PROBE_TIMEOUT_S):

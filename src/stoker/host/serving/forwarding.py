@@ -29,7 +29,9 @@ CHASES_ABROAD_MAX = 3
 """For a host of another cell, whose heartbeats cannot be seen. Any of its peers can take its
 place."""
 SILENT_PERIODS_MAX = 33
-"""An asker that has sent no chase for about 10 s is taken for dead, and its polls and calls end."""
+"""An asker that has sent no chase for about 10 s loses its polls, and its calls if it has died."""
+PAUSED_PERIODS_MAX = 200
+"""A stream cannot be asked for again, so an asker that may be only paused keeps calls for 60 s."""
 STRETCH_S = 0.00005
 """About what a forwarded request costs its owner each time that it runs."""
 LARGE_BYTES = MIB // 4
@@ -97,6 +99,8 @@ class Forwarder:
         self._serving: set[int] = set()
         self._polls: defaultdict[str, dict[int, asyncio.Timeout]] = defaultdict(dict)
         """The long polls being served, by their asker's address and their id."""
+        self._calls: set[int] = set()
+        """Which of those are model calls."""
         self._windows: WeakValueDictionary[Hashable, _ReplyWindow] = WeakValueDictionary()
         # The loop's clock stands still within a turn, but keeps a simulation repeatable.
         clock, slice_s = asyncio.get_running_loop().time, SLICE_S if shared else SLICE_MAX_S
@@ -181,8 +185,14 @@ class Forwarder:
     def _end_polls_of_dead_askers(self) -> None:
         for address, polls in self._polls.items():
             self._silent_periods[address] = self._silent_periods[address] + 1 if polls else 0
-            while polls and self._silent_periods[address] > SILENT_PERIODS_MAX:
-                polls.popitem()[1].reschedule(0)
+            if (periods := self._silent_periods[address]) <= SILENT_PERIODS_MAX:
+                continue
+            is_gone = periods > PAUSED_PERIODS_MAX
+            for id in list(polls):
+                if is_gone or id not in self._calls or self._endpoint.refused(address):
+                    polls.pop(id).reschedule(0)
+            if polls:  # This ends nothing there, but only a try to connect can be refused.
+                self._endpoint.send(address, Chase([], 0))
 
     def on_told(self, address: str, told: Told) -> None:
         if (peer := self._peers.get(address)) is not None:
@@ -242,6 +252,8 @@ class Forwarder:
         polls = isinstance(request, rq.Describe | rq.ReadEvents) and request.wait_s
         if not (polls or isinstance(request, CallFor)):
             return await serve(request)
+        if not polls:
+            self._calls.add(ask.id)
         try:
             async with asyncio.timeout(None) as self._polls[address][ask.id]:
                 return await serve(request)
@@ -249,6 +261,7 @@ class Forwarder:
             raise ShardMoved("the poll was given up") from None
         finally:
             self._polls[address].pop(ask.id, None)
+            self._calls.discard(ask.id)
 
 
 def _told(ask: Forwarded, reply: Answer) -> Told:

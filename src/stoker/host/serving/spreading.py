@@ -5,11 +5,13 @@ its opening messages. Many chats may open alike, so a host passes over a cell th
 clearly more than its share of that host's calls. Nothing here can change an answer.
 """
 
+import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import count
 
+from msgspec import json
 from msgspec.structs import replace
 from xxhash import xxh3_64
 
@@ -19,10 +21,12 @@ from stoker.host.cluster.cells import Cells
 from stoker.host.serving.service import ShardMoved
 from stoker.protocol.deltas import Delta
 from stoker.protocol.direct import Called, CallFor, DirectCall, Listener, Streamed
-from stoker.protocol.outcomes import Result
+from stoker.protocol.outcomes import OK, Failure, Result
 
 SHARE_SLACK, CALLS_SLACK = 1.25, 16
 CELLS_TRIED = 8
+PASS_OVER_S = 300.0
+"""How long a cell gets no calls for a pool, once it has found no server for one."""
 
 Call = Callable[[DirectCall], Awaitable[Result]]
 
@@ -33,6 +37,7 @@ class Spreader:
         self._cells = cells
         self._call_here = call_here
         self._under_way = Counter[int]()
+        self._passed_over_until_s: dict[tuple[int, str], float] = {}
         self._listeners: dict[int, Listener] = {}
         self._serials = count(xxh3_64(ctx.incarnation.encode()).intdigest() >> 16)
 
@@ -43,7 +48,10 @@ class Spreader:
         try:
             with suppress(Unavailable, ShardMoved):
                 if self._cells.is_other(cell):
-                    return await self._call_in(cell, call)
+                    if not _found_no_server(result := await self._call_in(cell, call)):
+                        return result
+                    now = asyncio.get_running_loop().time()
+                    self._passed_over_until_s[cell, call.pool] = now + PASS_OVER_S
             return await self._call_here(call)
         finally:
             self._under_way[cell] -= 1
@@ -71,10 +79,15 @@ class Spreader:
         for _ in range(CELLS_TRIED):
             cell = atlas.hints.get(name.intdigest() % shards, self._ctx.node.cell)
             fair = self._under_way.total() * atlas.shard_counts[cell] / shards
-            if self._under_way[cell] < SHARE_SLACK * fair + CALLS_SLACK and self._cells.is_up(cell):
+            has_room = self._under_way[cell] < SHARE_SLACK * fair + CALLS_SLACK
+            if has_room and self._may_serve(cell, call.pool):
                 return cell
             name.update(b".")
         return self._ctx.node.cell
+
+    def _may_serve(self, cell: int, pool: str) -> bool:
+        now = asyncio.get_running_loop().time()
+        return self._cells.is_up(cell) and now >= self._passed_over_until_s.get((cell, pool), now)
 
     async def _call_in(self, cell: int, call: DirectCall) -> Result:
         # A header's bytes that are not UTF-8 arrive as surrogates, which no message can hold.
@@ -93,3 +106,7 @@ class Spreader:
             self._listeners.pop(request.serial, None)
         assert isinstance(reply, Called)
         return reply.result
+
+
+def _found_no_server(result: Result) -> bool:
+    return result.status is not OK and json.decode(result.value, type=Failure).kind == "Unavailable"
