@@ -198,3 +198,17 @@ async def test_no_sum_is_wrong_while_cells_come_and_go(c, seed):
             await asyncio.sleep(rng.uniform(0.5, 8))
         await asyncio.sleep(rng.uniform(0, 3))
     await counting
+
+
+@simulated(cells=2, shards=12)
+async def test_a_session_header_that_is_not_utf_8_reaches_any_cell(c, monkeypatch):
+    async def encoded(self, cell, request, *rest, **options):
+        msgspec.msgpack.encode(request)  # The simulated network does not.
+        return await ask(self, cell, request, *rest, **options)
+
+    host = c.hosts["host-0"]
+    ask = type(host.cells).ask
+    monkeypatch.setattr(type(host.cells), "ask", encoded)
+    await reach(lambda: len(host.cells.atlas.cards) == 2, 5)
+    for n in range(8):
+        assert (await host.direct.call(chat(f"caf\udce9{n}", "hello", 1))).finish_reason

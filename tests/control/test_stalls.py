@@ -484,8 +484,7 @@ def test_a_server_that_fails_its_probes_may_finish_a_flowing_stream(falls_silent
     on_fleet(1, main)
 
 
-@pytest.mark.parametrize("size", [1])
-def test_a_copy_does_not_end_a_healthy_stream(size, monkeypatch):
+def test_a_copy_does_not_end_a_healthy_stream(monkeypatch):
     ended = stream_slowly(monkeypatch, 25, 40, unstreamed_s=25)
-    on_fleet(size, lambda fleet: fleet.ask(stream=True))
+    on_fleet(1, lambda fleet: fleet.ask(stream=True))
     assert ended

@@ -11,6 +11,7 @@ from stoker import sim
 from stoker.errors import Conflict
 from stoker.gateway import agent, intake
 from stoker.gateway.relay import RequestRelay
+from stoker.host.core.direct import UNSERVED_S
 from stoker.limits import VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
 from tests.gateway.rig import asker, cluster
@@ -308,5 +309,18 @@ def test_a_session_that_fails_under_a_waiting_request_ends_it_at_once(monkeypatc
         for request in asyncio.create_task(c.ask(say("next"))), waiting:
             with pytest.raises(Conflict, match="failed"):
                 await asyncio.wait_for(request, 2)
+
+    run(scenario)
+
+
+def test_a_keyed_request_ends_while_there_is_no_server():
+    async def scenario(c):
+        for node in c.running.config.nodes:
+            if node.instances:
+                c.running.kill(node.name)
+        asking = asyncio.create_task(c.ask(say("a"), "k"))
+        await asyncio.sleep(UNSERVED_S - 1)
+        assert not asking.done()
+        assert (await asyncio.wait_for(asking, UNSERVED_S)).kind == "Unavailable"
 
     run(scenario)

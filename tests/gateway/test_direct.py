@@ -272,3 +272,14 @@ async def test_the_ids_of_real_agents_are_read(gateway, monkeypatch):
                 model="coder", messages=[user("a")], extra_headers=headers, extra_body=body
             )
             assert (seen[-1].session, seen[-1].agent) == ("s", name)
+
+
+def test_a_request_ends_while_its_servers_are_down_and_their_nodes_are_up(monkeypatch):
+    async def scenario(c):
+        await c.ask("a")
+        monkeypatch.setattr(Parrot, "describe", lambda _: asyncio.sleep(0))
+        await asyncio.sleep(10)
+        result = await asyncio.wait_for(c.ask("hang"), UNSERVED_S + 30)
+        assert json.loads(result.value)["kind"] == "Unavailable"
+
+    run(scenario)

@@ -8,7 +8,8 @@ import pytest
 from stoker.config import InstanceConfig
 from stoker.errors import Refused
 from stoker.gateway import calls, relay
-from stoker.host.core.direct import UNSERVED_S, DirectSteps
+from stoker.gateway.orders import Answered
+from stoker.host.core.direct import DirectSteps
 from stoker.host.serving.homes import Homes, Keys
 from stoker.protocol import operations as op
 from stoker.protocol.direct import DirectCall, Home
@@ -70,19 +71,6 @@ async def test_a_request_is_billed_once_though_cells_are_cut_apart(c, monkeypatc
     with c.network.cut(names_in(c, 0), names_in(c, 1)):
         results = await asking
     assert len(billed) == len(results)
-
-
-@known("only requests with no key have the limit")
-def test_a_keyed_request_ends_while_there_is_no_server():
-    async def scenario(c):
-        for node in c.running.config.nodes:
-            if node.instances:
-                c.running.kill(node.name)
-        asking = asyncio.create_task(c.ask(keyed.say("a"), "k"))
-        await asyncio.sleep(2 * UNSERVED_S)
-        assert asking.done()
-
-    keyed.run(scenario)
 
 
 @known("a session under rules 3 stores its answers as it always did")
@@ -178,3 +166,27 @@ async def test_an_answered_request_is_billed_though_its_host_dies(c):
     c.kill("host-0")
     await asyncio.sleep(30)
     assert sum(row.steps for row in (await c.hosts["host-1"].ask(op.ReadUsage(None))).rows) == 8
+
+
+@known("a host passes over only other cells that have no server")
+@simulated(cells=2, shards=12)
+async def test_no_request_fails_at_a_host_whose_own_cell_has_lost_its_servers(c):
+    for node in c.config.nodes:
+        if node.cell == 0 and any(each.pool == "model" for each in node.instances):
+            c.kill(node.name)
+    await asyncio.sleep(10)
+    assert all(result.finish_reason for result in await (await ask_both_cells(c)))
+
+
+@known("every reply stays as an event, even once its key is forgotten")
+def test_a_session_of_finished_calls_never_fills(monkeypatch):
+    async def scenario(c):
+        for n in range(20):
+            asking = c.ask(keyed.say("longer"), f"k{n}", patience_s=30)
+            (outcome,) = await asyncio.gather(asking, return_exceptions=True)
+            assert isinstance(outcome, Answered), (n, outcome)
+
+    monkeypatch.setattr("stoker.host.serving.service.SESSION_BYTES_MAX", 500_000)
+    monkeypatch.setattr("stoker.gateway.agent.HISTORY_BYTES", 50_000)
+    monkeypatch.setattr(calls, "BUSY_KEYS_MAX", 3)
+    keyed.run(scenario)

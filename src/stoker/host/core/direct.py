@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.effects import AnswerCaller, Outbox
 from stoker.host.core.events import CallerLeft, DirectCalled
+from stoker.host.core.proposals import Proposals
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import (
     HELD,
@@ -44,14 +45,22 @@ def root_of(pool: str) -> str:
 
 
 class DirectSteps:
-    def __init__(self, state: HostState, outbox: Outbox, dispatch: Dispatch, salts: Salts) -> None:
+    def __init__(
+        self,
+        state: HostState,
+        outbox: Outbox,
+        dispatch: Dispatch,
+        salts: Salts,
+        proposals: Proposals,
+    ) -> None:
+        self._proposals = proposals
         self._state = state
         self._outbox = outbox
         self._dispatch = dispatch
         self._salts = salts
         self._numbers = count()
-        self._unserved_s: dict[DirectCaller, float] = {}
-        """For how long each call under way has been seen to have no server."""
+        self._unserved_s: dict[StepState, float] = {}
+        """For how long each gateway call, with a key or not, has been seen to have no server."""
         self._checked_s = -inf
 
     def begin(self, event: DirectCalled) -> None:
@@ -77,7 +86,6 @@ class DirectSteps:
             info, FutureState(agent, call, Span(ROOT, 0, "model", pool, (), wall), now)
         )
         caller.step, step.chat = step, event.chat_name
-        self._unserved_s[caller] = 0.0
         self._dispatch.submit(step)
         self._dispatch.flush()
 
@@ -104,14 +112,17 @@ class DirectSteps:
         if now < self._checked_s + CHECK_S:
             return
         self._checked_s = now
-        for caller, unserved_s in list(self._unserved_s.items()):
-            if caller.step is not None and self._is_served(caller.step):
-                self._unserved_s[caller] = 0.0
-            elif unserved_s < UNSERVED_S:
-                self._unserved_s[caller] += CHECK_S
-            else:
-                message = f"this host has reached no server of the model for {UNSERVED_S:g} s"
-                self.fail(caller, message)
+        self._unserved_s = {
+            step: self._unserved_s.get(step, 0.0) + CHECK_S
+            for step in self._state.steps.values()
+            if step.chat and step.session.is_gateway and not self._is_served(step)
+        }
+        message = f"this host has reached no server of the model for {UNSERVED_S:g} s"
+        for step in [step for step, for_s in self._unserved_s.items() if for_s > UNSERVED_S]:
+            if step.session.caller is not None:
+                self.fail(step.session.caller, message)
+            elif step.phase is UNPLACED:
+                self._proposals.resolve(step, failed("Unavailable", message))
 
     def _is_served(self, step: StepState) -> bool:
         server = self._state.fleet.servers.get(step.instance or "")
@@ -124,7 +135,6 @@ class DirectSteps:
             return
         if step.phase is not OVER:
             self._dispatch.finish(step, drop=True)
-        del self._unserved_s[caller]
         caller.instance = step.instance
         state.chats.pop(step.chat or "", None)
         finished = result is not None and result.status is OK

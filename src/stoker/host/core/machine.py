@@ -63,7 +63,7 @@ class HostCore:
         self._sessions = sessions = SessionHandler(
             state, outbox, proposals, bindings, turns, calls, agents, salts
         )
-        self._direct = direct = DirectSteps(state, outbox, dispatch, salts)
+        self._direct = direct = DirectSteps(state, outbox, dispatch, salts, proposals)
         self._handlers: dict[type, Callable[[Any], None]] = {
             ev.ShardTaken: self._on_shard_taken,
             ev.ShardRead: self._on_shard_read,
