@@ -212,3 +212,15 @@ def test_a_model_s_refused_request_in_a_sub_agent_is_told_to_the_model():
     assert b"An error occurred" in bytes(run.out[2].chat.transcript.messages[-1])
     run.say(2, "sorry", finish_reason="stop")
     assert run.result == "sorry"
+
+
+def test_a_reply_may_hold_what_openai_s_types_do_not_list():
+    model = Sdk.integration.model(driver.model)
+
+    @Sdk.integration.durable
+    async def main():
+        return (await agents.Runner.run(agents.Agent("a", model=model), "?")).final_output
+
+    run, notes = driver.Driver(main), [{"type": "file", "file": {"name": "a.pdf"}}]
+    run.answer(0, {"role": "assistant", "content": "x", "annotations": notes}, finish_reason="stop")
+    assert run.result == "x"

@@ -74,7 +74,7 @@ class ChatClient(openai.AsyncOpenAI):
         message = reply.message | {"content": reply.content or None}
         choice = {"index": 0, "message": message, "finish_reason": reply.finish_reason}
         body = {"object": "chat.completion", "choices": [choice], "usage": _usage(answer)}
-        return ChatCompletion.model_validate(head | body)
+        return ChatCompletion.construct(None, **head, **body)  # As leniently as OpenAI's client.
 
     async def _ask(self, messages: list[Fields], options: Fields) -> ChatAnswer:
         """A framework's `timeout` covers the wait for a server too, so that a fallback is tried."""
@@ -102,7 +102,7 @@ def _chunks(head: Fields, answer: ChatAnswer) -> Iterator[ChatCompletionChunk]:
     def chunk(delta: Fields, reason: str | None = None, **rest: Any) -> ChatCompletionChunk:
         choices = [{"index": 0, "delta": delta, "finish_reason": reason}]
         body = {"object": "chat.completion.chunk", "choices": choices}
-        return ChatCompletionChunk.model_validate(head | body | rest)
+        return ChatCompletionChunk.construct(None, **head, **body, **rest)
 
     first = dict(answer.reply.message)
     first.pop("content", None)
