@@ -277,6 +277,9 @@ async def test_the_ids_of_real_agents_are_read(gateway, monkeypatch):
 def test_a_request_ends_while_its_servers_are_down_and_their_nodes_are_up(monkeypatch):
     async def scenario(c):
         await c.ask("a")
+        fleet = c.cluster.hosts["host-0"]._rt.fleet
+        # A node that also has a sandbox goes on reporting.
+        monkeypatch.setattr(type(fleet.servers["m0"].node), "reports", lambda *_: True)
         monkeypatch.setattr(Parrot, "describe", lambda _: asyncio.sleep(0))
         await asyncio.sleep(10)
         result = await asyncio.wait_for(c.ask("hang"), UNSERVED_S + 30)
