@@ -17,15 +17,6 @@ from tests.workflow.driver import Driver, echo, model, other
 from tests.workflow.processes import nodes, source, write
 
 
-@open_bug("only a session's row says that it had no call in flight")
-@simulated()
-async def test_a_failure_behind_a_clean_up_parks_a_session_that_has_just_had_a_turn(c):
-    session = await waiting_session(c)
-    await deploy(c, release("behind a clean-up"))
-    await asyncio.sleep(20)
-    assert (await session.status()).state == "parked"
-
-
 @open_bug("a halt names only its host's code")
 @simulated()
 async def test_a_rollback_of_sandboxes_alone_lifts_their_refusal(c):
