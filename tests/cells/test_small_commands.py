@@ -62,3 +62,23 @@ async def test_a_cell_that_still_lists_a_node_that_has_left_does_not_answer_for_
             with pytest.raises(Unavailable, match="cell 1"):
                 await c.hosts["host-0"].ask(Drain(name))
             await c.hosts["host-0"].ask(Drain("box"))
+
+
+@in_virtual_time
+async def test_a_new_token_does_not_renew_a_promotion_that_another_cell_may_have_undone():
+    async with first_cell(
+        tenants={"boss": TenantConfig(token_sha256="a" * 64, operator=True)}
+    ) as c:
+        await add(c, 1)
+        await counts(c)
+        membership, promotions = Membership(c.stores[0], ""), []
+        for change in {"token_sha256": "b" * 64, "operator": True}, {"token_sha256": "c" * 64}:
+            await c.hosts["host-0"].ask(SetTenant("ops", TenantChange(**change)))
+            await asyncio.sleep(5)
+            await membership.refresh()
+            promotions += [
+                it
+                for key, it in membership.settings.entries.items()
+                if key.endswith("ops/operator")
+            ]
+        assert promotions[0] == promotions[1]

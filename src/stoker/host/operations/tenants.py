@@ -77,9 +77,13 @@ class TenantAdmin:
             await self._check(name, replace(self._tenants.get(name) or TenantConfig(), **fields))
             if not fields and name not in self._tenants:
                 fields = {"": None}
-            if fields.get("token_sha256") and name not in self._ctx.cluster.tenants:
+            # A promotion is never written again, since another cell may have undone it.
+            is_operator = self._tenants.get(name, TenantConfig()).operator
+            if fields.get("token_sha256") and not (
+                is_operator or name in self._ctx.cluster.tenants
+            ):
                 # A table that the file gains later must not make this token an operator's.
-                fields.setdefault("operator", self._tenants.get(name, TenantConfig()).operator)
+                fields.setdefault("operator", False)
             return {prefix + field: stored.encode(value) for field, value in fields.items()}
         if name in self._ctx.cluster.tenants:
             raise Conflict(
