@@ -259,8 +259,7 @@ class SessionHandler:
             self._review(session, tree, finished=False)
             self._adopt(session, tree)
             if session.history.opened.code != self._state.code and not session.is_gateway:
-                rested_at = None if session.turn else tree.rested_at
-                self._proposals.propose(session, Replayed(self._state.code, rested_at))
+                self._proposals.propose(session, Replayed(self._state.code))
         elif not tree.steps:
             self._review(session, tree, finished=True)
 
