@@ -144,3 +144,15 @@ def test_a_cell_joins_a_cluster_whose_founders_have_all_gone(tmp_path, monkeypat
 
     monkeypatch.setattr("stoker.cluster.data.joining.check_free", lambda *_: None)
     assert sim.run(main()).cluster == "ours"
+
+
+@in_virtual_time
+async def test_a_cell_that_has_lost_its_disks_can_be_retired_unless_it_was_given_shards():
+    _, ledgers, admin = await three_ledgers()
+    ledgers[2].items.clear()
+    await admin.retire(2, print)
+    await admin.replan({1: 100})
+    ledgers[1].items.clear()
+    with pytest.raises(ConfigError, match="kept sessions there"):
+        await admin.retire(1, print)
+    assert (await admin.survey()).retired == {2}

@@ -79,9 +79,10 @@ async def test_an_id_that_was_taken_before_it_was_reserved_blocks_nobody(gateway
 
 
 @pytest.mark.parametrize("taken", [1, 2])
-async def test_a_session_that_an_earlier_release_gave_a_spare_id_is_found(gateway, taken):
+@pytest.mark.parametrize("shards", [1, 4], ids=["restored into more shards", "upgraded"])
+async def test_a_session_that_an_earlier_release_gave_a_spare_id_is_found(gateway, taken, shards):
     name = session_id(CALLERS[0])
-    *others, own = name, *islice(spare_ids(name, 4), taken)
+    *others, own = name, *islice(spare_ids(name, shards), taken)
     async with mocked(said("one")) as mock, gateway(mock.url) as cluster:
         for id in others:
             await cluster.host.ask(rq.Open(id, "bob", "idle", b"{}"))

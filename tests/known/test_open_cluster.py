@@ -11,27 +11,14 @@ from stoker import sim
 from stoker.cluster.configuration.starter import spread
 from stoker.cluster.configuration.validation import validate
 from stoker.config import InstanceConfig
-from stoker.errors import ConfigError, StokerError
+from stoker.errors import ConfigError
 from stoker.gateway.ids import spare_ids
 from tests.cells.test_growing import add, first_cell
-from tests.cells.test_retiring import three_ledgers
 from tests.host.rig import turn
 
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_bug("a retirement needs the cell's own ledger")
-def test_an_empty_cell_that_has_lost_its_disks_can_be_retired():
-    async def main():
-        _, ledgers, admin = await three_ledgers()
-        ledgers[2].items.clear()
-        with suppress(StokerError):
-            await admin.retire(2, print)
-        assert (await admin.survey()).retired == {2}
-
-    sim.run(main())
 
 
 @open_bug("a damaged shard never moves")
@@ -49,7 +36,7 @@ def test_a_cell_that_has_lost_a_blob_can_be_retired():
     assert sim.run(main()) == {0}
 
 
-@open_bug("spare ids depend on the count of shards")
+@open_bug("only the first spare id is tried once the id is free, and it depends on the shards")
 def test_a_spare_id_is_the_same_with_more_shards():
     assert [*islice(spare_ids("chat:a:b", 2), 3)] == [*islice(spare_ids("chat:a:b", 64), 3)]
 

@@ -14,7 +14,6 @@ from tests.cells.test_one_cluster import cell_of, chat
 from tests.host import test_closing
 from tests.host.rig import crash_hosts, reach_state, simulated, turn
 from tests.known.test_sessions import known
-from tests.page import test_history as timelines
 
 endless_replays = test_closing.endless_replays
 
@@ -68,15 +67,6 @@ async def test_a_close_during_a_stalled_replay_keeps_the_true_count(c, endless_r
     endless_replays.append(True)
     await crash_hosts(c)
     assert (await session.close()).unread == 0
-
-
-@known("an agent's loop does not report what its tasks await, or when its function returns")
-def test_the_winner_of_a_race_is_on_the_path_when_the_loser_outlasts_the_return():
-    async def story(c):
-        await (session := await c.user.open("job", {"how": "winner returns"})).result()
-        return await session.timeline()
-
-    assert timelines.path(timelines.play(story)) == ["work"]
 
 
 @known("a halt does not store the failures that its session held")

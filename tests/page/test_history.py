@@ -359,3 +359,11 @@ async def test_a_frozen_host_or_a_hidden_tab_is_not_shown_as_live(rig, page):
     await expect(link).to_have_text("Out of date: no answer yet")
     flowing.set()
     await expect(link).to_have_text("Live")
+
+
+def test_the_winner_of_a_race_is_on_the_path_when_the_loser_outlasts_the_return():
+    async def story(c):
+        await (session := await c.user.open("job", {"how": "winner returns"})).result()
+        return await session.timeline()
+
+    assert path(play(story)) == ["work"]

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from stoker.cluster.data.admission import admit, mixed
 from stoker.cluster.data.ledgers import open_ledgers
-from stoker.cluster.data.retirement import close_cell, dismiss, hand_over_usage
+from stoker.cluster.data.retirement import close_cell, dismiss, dismiss_lost, hand_over_usage
 from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.config import SANDBOX_POOL, ClusterConfig
 from stoker.errors import ConfigError, Conflict, Unavailable
@@ -82,6 +82,11 @@ async def _store_plan(ledger: Ledger, cell: int, entry: TableEntry) -> None:
         plan, retirement = (Guard(key, found.get(key)) for key in (PLAN_KEY, RETIREMENT_KEY))
         settings = Membership(ledger, secrets.token_hex(6)).settings
         await settings.put_if(plan, {PLAN_SETTING: entry}, retirement)
+
+
+def _require_answers(survey: Survey) -> None:
+    for cell in survey.silent:
+        raise Unavailable(f"the ledger of cell {cell} does not answer, so nothing was changed")
 
 
 def _require_one_cluster(cells: Mapping[int, Cell]) -> None:
@@ -156,13 +161,15 @@ class CellAdmin:
         return survey
 
     async def retire(self, cell: int, say: Callable[[str], None]) -> None:
-        if cell in (await self.survey()).retired:
+        if cell in (survey := await self.survey()).retired:
             if (
                 isinstance(found := cell in self._ledgers and await self._look(cell), Cell)
                 and found.shards
             ):
                 raise Conflict(f"cell {cell} still has shards: add it, and then retire it again")
             return
+        if cell in self._ledgers and cell not in (*survey.cells, *survey.silent):
+            return await self._retire_lost(cell, say)
         await self.replan({cell: 0})
         await self.wait(say)
         await asyncio.sleep(SETTLE_S)
@@ -177,6 +184,18 @@ class CellAdmin:
         await with_retries(partial(hand_over_usage, ledger, cell, heir, retirement), HAND_OVER_S)
         others = [each for each in live.values() if each is not ledger]
         await with_retries(partial(dismiss, ledger, cell, others, retirement))
+
+    async def _retire_lost(self, cell: int, say: Callable[[str], None]) -> None:
+        """Its ledger is empty. That costs no session if the other cells hold every shard."""
+        survey = await self.survey()
+        if not any(str(cell) in other.atlas for other in survey.cells.values()):
+            raise ConfigError(f"cell {cell} is not part of the cluster: see `stoker cell add`")
+        held = set[int]().union(*(other.shards for other in survey.cells.values()))
+        _require_answers(survey)
+        if len(held) < self._config.shards or survey.misplaced():
+            raise mixed(cell, "is empty, and this cluster kept sessions there")
+        await with_retries(partial(dismiss_lost, cell, [self._ledgers[n] for n in survey.cells]))
+        say(f"The ledger of cell {cell} is empty, so the usage that it had counted is lost.")
 
     async def survey(self) -> Survey:
         looks = await asyncio.gather(*map(self._look, self._ledgers))
@@ -223,8 +242,7 @@ class CellAdmin:
 
     async def _whole_survey(self) -> Survey:
         survey = await self.survey()
-        for cell in survey.silent:
-            raise Unavailable(f"the ledger of cell {cell} does not answer, so nothing was changed")
+        _require_answers(survey)
         held = sum(len(cell.shards) for cell in survey.cells.values())
         if set(survey.plan.cells) - {*survey.cells} if survey.plan else held < self._config.shards:
             raise ConfigError("some shards are in none of the file's cells: use one that has all")

@@ -5,7 +5,7 @@ import secrets
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 from hashlib import sha256
-from itertools import count
+from itertools import count, islice
 from typing import Any, NamedTuple
 
 from stoker.api.checks import check_name
@@ -16,6 +16,7 @@ from stoker.protocol.pinning import Change, pin_change
 from stoker.protocol.sharding import shard_of
 
 PREFIX = "chat:"
+SPARE_IDS = 4
 _HASHED = re.compile(rf"{PREFIX}[0-9a-f]{{32}}")
 
 
@@ -46,6 +47,13 @@ def spare_ids(id: str, shards: int) -> Iterator[str]:
     shard, so that finding a session needs only one host to be within reach."""
     shard, ids = shard_of(id, shards), (PREFIX + hashed(f"{id} {number}") for number in count())
     return (spare for spare in ids if shard_of(spare, shards) == shard)
+
+
+def every_spare_id(id: str, shards: int) -> Iterator[str]:
+    """A restore may have multiplied the shards, so any divisor of their count may have been it."""
+    for earlier in range(1, shards + 1):
+        if shards % earlier == 0:
+            yield from islice(spare_ids(id, earlier), SPARE_IDS)
 
 
 class GuardedSessions:

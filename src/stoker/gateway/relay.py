@@ -4,7 +4,7 @@ import asyncio
 import codecs
 import sys
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import Context
 from itertools import chain, islice
@@ -19,7 +19,7 @@ from stoker.errors import Conflict, Gone, NotFound, Refused, StokerError, TooLar
 from stoker.gateway import echoes
 from stoker.gateway.bodies import ChatRequest
 from stoker.gateway.followers import Follower, Waiter, ask_with_retries, decode_notice
-from stoker.gateway.ids import ClientIdentity, hashed, session_id, spare_ids
+from stoker.gateway.ids import ClientIdentity, every_spare_id, hashed, session_id, spare_ids
 from stoker.gateway.orders import (
     AGENT,
     Abort,
@@ -48,7 +48,6 @@ call that began at once has been aborted by the time that its client hears of it
 PART_BYTES = MIB
 LONG_BYTES = 128 << 10
 """A longer request is freed as soon as the agent has it, which costs an event."""
-SPARE_IDS = 4
 TICKETS_MAX = 100_000
 
 
@@ -194,15 +193,19 @@ class RequestRelay:
     async def _session_of(self, who: ClientIdentity, chat: ChatRequest) -> rq.SessionStatus:
         """Find or open the session. Each request asks again, since it may have been deleted."""
         name, under_way = session_id(who), bool(chat.replies)
-        if found := await self._find(name, who, spares=int(len(self._tenants) > 1)):
+        likeliest = islice(spare_ids(name, self._shards), int(len(self._tenants) > 1))
+        if found := await self._find(name, who, likeliest):
             return found
         with suppress(Conflict):
             return await self._open(name, who.tenant, under_way, exclusive=True)
-        found = await self._find(name, who, SPARE_IDS)  # Another tenant has the id.
+        # Another tenant has the id.
+        found = await self._find(name, who, every_spare_id(name, self._shards))
         return found or await self._open(name, who.tenant, under_way, exclusive=False)
 
-    async def _find(self, name: str, who: ClientIdentity, spares: int) -> rq.SessionStatus | None:
-        for session in chain([name], islice(spare_ids(name, self._shards), spares)):
+    async def _find(
+        self, name: str, who: ClientIdentity, spares: Iterable[str]
+    ) -> rq.SessionStatus | None:
+        for session in chain([name], spares):
             with suppress(NotFound):
                 status = (await self._read(session, who.tenant, sys.maxsize)).status
                 if status.agent != AGENT:

@@ -198,6 +198,9 @@ class AgentRun(Protocol):
     def unhandled(self) -> Sequence[Failure] | None:
         """The oldest failures that it has not handled. None if they are as when last asked."""
 
+    def has_returned(self) -> bool:
+        """Whether the agent's function has its whole result, though other calls may run on."""
+
     def is_plain(self) -> bool:
         """Whether every release that replays its journal so far is sure to have the same calls
         out. It is, unless a message went back or was read outside the agent's own task, a failure

@@ -6,7 +6,7 @@ See journal/cell-identity.md.
 import asyncio
 import secrets
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime
 
 from stoker.errors import Conflict, Unavailable
@@ -27,16 +27,22 @@ from stoker.settings import PLACEMENT, SERVER
 _UNDONE = "another command has changed the cells meanwhile, so this one stays. Run it again"
 
 
-async def close_cell(ledgers: Mapping[int, Ledger], cell: int, plan: TableEntry) -> bytes:
-    """Bar shards from a cell, if its plan is still the one given. Returns the retirement."""
-    ledger, at_us = ledgers[cell], time.time_ns() // 1000
-    for atlas in map(Atlas, ledgers.values()):
+async def _new_mark(cell: int, ledgers: Iterable[Ledger]) -> TableEntry:
+    """Make an entry that marks the cell as retired, and that outranks any in these ledgers."""
+    at_us = time.time_ns() // 1000
+    for atlas in map(Atlas, ledgers):
         await atlas.refresh()
         if last := atlas.table.entries.get(retired_entry(cell)):
             at_us = max(at_us, last.at_us + 1)
+    return TableEntry(at_us, b"yes")
+
+
+async def close_cell(ledgers: Mapping[int, Ledger], cell: int, plan: TableEntry) -> bytes:
+    """Bar shards from a cell, if its plan is still the one given. Returns the retirement."""
+    ledger, mark = ledgers[cell], await _new_mark(cell, ledgers.values())
     value = await read_key(ledger, PLAN_KEY)
     if value and stored.decode(value, TableEntry) == plan:
-        put = Put(RETIREMENT_KEY, stored.encode(TableEntry(at_us, b"yes")))
+        put = Put(RETIREMENT_KEY, stored.encode(mark))
         await ledger.txn([Guard(PLAN_KEY, value), Guard(RETIREMENT_KEY, None)], [put])
     if (retirement := await read_key(ledger, RETIREMENT_KEY)) is None:
         raise Conflict(_UNDONE)
@@ -80,12 +86,22 @@ async def _batches(ledger: Ledger, prefix: bytes) -> list[list[Put]]:
 async def dismiss(ledger: Ledger, cell: int, others: Iterable[Ledger], retirement: bytes) -> None:
     """Have the other cells forget this one and its servers. If it has been added again meanwhile,
     that has written a later entry, which this one cannot undo."""
-    await (own := Membership(ledger, "")).refresh()
+    await _forget(ledger, cell, others, stored.decode(retirement, TableEntry))
+    if await read_key(ledger, RETIREMENT_KEY) != retirement:
+        raise Conflict(_UNDONE)
+
+
+async def dismiss_lost(cell: int, others: Sequence[Ledger]) -> None:
+    """Have the other cells forget one whose own ledger has been lost."""
+    await _forget(others[0], cell, others, await _new_mark(cell, others))
+
+
+async def _forget(source: Ledger, cell: int, others: Iterable[Ledger], mark: TableEntry) -> None:
+    """The settings in `source` say which servers the cell had."""
+    await (own := Membership(source, "")).refresh()
     names = [SERVER + name for name, it in own.servers.items() if it.cell == cell]
     names += [PLACEMENT + name for name, it in own.placements.items() if it.cell == cell]
     removals = {name: TableEntry(own.settings.entries[name].at_us + 1, b"") for name in names}
     for other in others:
         await Membership(other, secrets.token_hex(6)).settings.merge(removals)
-        await Atlas(other).table.merge({retired_entry(cell): stored.decode(retirement, TableEntry)})
-    if await read_key(ledger, RETIREMENT_KEY) != retirement:
-        raise Conflict(_UNDONE)
+        await Atlas(other).table.merge({retired_entry(cell): mark})

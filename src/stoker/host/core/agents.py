@@ -235,6 +235,8 @@ class Agents:
             return
         agent.unfed -= 1
         tree.unfed -= 1
+        if ran.returned:
+            _note_return(agent)
         if agent.queued and not agent.is_behind:
             self._proposals.release_queued(agent)
         if ran.unread or ran.unhandled is not None or agent.session.holding:
@@ -359,6 +361,8 @@ class Agents:
         tree.ends.pop(agent, None)
         agent.ending = True
         restarts = ended.status is OutcomeStatus.RESTARTED
+        if ended.status is OK and agent.end_cause is not None:
+            agent.cause = agent.end_cause
         _mark(agent, RESTART if restarts else END, _end_index(ended.next_index), at)
         if restarts or agent.caller is not None:
             self._turns.timelines.store_agent(agent)
@@ -487,6 +491,14 @@ def _mark(agent: AgentState, kind: str, index: int, at: float) -> None:
             Span(agent.start.agent, index, kind, kind, (), at, at, at, OK, cause=agent.cause)
         )
         agent.spans.append(spans[-1])
+
+
+def _note_return(agent: AgentState) -> None:
+    if agent.end_cause is None:
+        earlier = (n for n, future in agent.futures.items() if future.span.cause != agent.cause)
+        agent.left_behind = frozenset(earlier)
+    if agent.cause not in agent.left_behind:
+        agent.end_cause = agent.cause
 
 
 def _note_loose_ends(agent: AgentState, ran: AgentRan) -> None:

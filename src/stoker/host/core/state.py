@@ -382,6 +382,10 @@ class AgentState(AgentTask):
     cause: int = 0
     cause_at: float = 0.0
     """The index and the time of the last entry that it has had."""
+    end_cause: int | None = None
+    """The index of the entry at which its function returned, or of a call that followed from it."""
+    left_behind: frozenset[int] = frozenset()
+    """The earlier calls that were still open then, such as the losers of a race."""
     cancels: int = 0
     """How many cancellations are in its journal, or on the way there."""
     cancels_heard: int = 0

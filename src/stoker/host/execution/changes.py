@@ -64,7 +64,7 @@ class Reporter:
         ran = wire.Ran(
             self._job, self._changes, self._calls,
             entry is not None, accepted, [*event.cancels], ended, event.more,
-            event.unhandled, event.plain, event.unread, event.decided,
+            event.unhandled, event.plain, event.unread, event.decided, event.returned,
         )  # fmt: skip
         self._changes, self._calls, self._size = [], [], 0
         self._send(ran)

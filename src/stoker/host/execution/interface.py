@@ -70,6 +70,8 @@ class AgentRan(Struct, gc=False):
     """`AgentRun.unread`."""
     decided: tuple[int, bytes] | None = None
     """In the first piece: the number of the step, and its `AgentRun.decision`."""
+    returned: bool = False
+    """`AgentRun.has_returned`."""
 
 
 class AgentParked(Struct, gc=False):

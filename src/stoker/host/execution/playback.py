@@ -71,7 +71,7 @@ class Playback:
         run.calls = []
         self.calls_made += len(calls)
         plain = self.task.start.loop_rules >= CONTRACT_RULES or run.is_plain()
-        news = run.unhandled(), plain, run.unread, decided
+        news = run.unhandled(), plain, run.unread, decided, run.has_returned()
         self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended, False, *news))
         return self.fed < self._stretch
 

@@ -299,7 +299,7 @@ class RemoteRun:
         ended = None if part.ended is None else RunEnded(*part.ended)
         if part.decided is not None:
             add_decision(self._decided, *part.decided)
-        news = part.more, part.unhandled, part.plain, part.unread, part.decided
+        news = part.more, part.unhandled, part.plain, part.unread, part.decided, part.returned
         self._emit(AgentRan(self.task, entry, calls, part.cancels, ended, *news))
 
     def _park(self, reason: Parked) -> None:

@@ -122,6 +122,7 @@ class Ran(RanPart, tag=1):
     plain: bool
     unread: int
     decided: tuple[int, bytes] | None
+    returned: bool
 
 
 class FetchJournal(_Wire, tag=2):

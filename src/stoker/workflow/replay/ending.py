@@ -89,6 +89,10 @@ class Ending:
     def has_returned(self) -> bool:
         return self.status in _RETURNS
 
+    @property
+    def has_result(self) -> bool:
+        return self.status is OutcomeStatus.OK and all(map(is_done, self._holes))
+
     def settle(
         self, status: OutcomeStatus, value: bytes = b"null", holes: Sequence[Future[Any]] = ()
     ) -> None:
