@@ -4,14 +4,17 @@ Whoever catches one must first discard the state that it may have left half chan
 journal/containing-errors.md.
 """
 
+import asyncio
 import logging
 from collections import Counter
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 logger = logging.getLogger(__name__)
 
 LOG_MARK = "internal error in"
 """Tests and the audit fail if a node's log has this."""
+RESTART_S = 2.0
 
 
 @dataclass(slots=True)
@@ -33,3 +36,13 @@ class InternalErrors:
         warning = f"{self.node} had an {LOG_MARK} {part}, so {consequence}. Its log has the cause."
         self.warnings[f"error in {part}"] = warning
         return warning
+
+    async def keep_running(self, part: str, run: Callable[[], Awaitable[None]]) -> None:
+        """Run a background task, and start it again after an error. It must be one that works
+        from what the ledger holds, and that may be stopped at any point."""
+        while True:
+            try:
+                return await run()
+            except Exception:
+                self.report(part, "it starts that work again")
+            await asyncio.sleep(RESTART_S)

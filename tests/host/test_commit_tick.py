@@ -1,12 +1,12 @@
 """When the group commit goes, on a virtual clock."""
 
 import asyncio
-from collections import Counter
 from contextlib import asynccontextmanager
 
 import pytest
 
 from stoker import sim
+from stoker.containment import InternalErrors
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head, Posted, head_key
@@ -34,7 +34,7 @@ async def committing(tick, takes_s, after_commit=lambda post: None):
     ledger, head = SlowLedger(), Head(1, "a", 1)
     ledger.apply([], [Put(head_key(0), stored.encode(head))])
     committer = Committer(
-        ledger, Counter(), tick, lambda: tick.left_s(now()), lambda: after_commit(post)
+        ledger, InternalErrors(), tick, lambda: tick.left_s(now()), lambda: after_commit(post)
     )
     log, task = ShardLog(0, head, committer.wake), asyncio.create_task(committer.run())
     yield post, began

@@ -9,12 +9,20 @@ import pytest
 import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
+from stoker.host.cluster.atlas import Atlas
 from stoker.host.core.agents import Agents
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import CallHandler
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.proposals import Proposals
+from stoker.host.moving.exporter import Exporter
+from stoker.host.operations.deploy_watch import DeployWatch
 from stoker.host.operations.totals import Adder
+from stoker.host.shards.compaction import Compactor
+from stoker.host.shards.manager import ShardManager
+from stoker.host.shards.space import SpaceMonitor
+from stoker.host.storage.log import ShardLog
+from stoker.host.storage.uptime import Uptime
 from stoker.policy.default.dispatcher import HostDispatcher
 from stoker.policy.default.planner import GlobalPlanner
 from stoker.policy.default.sandboxes import SandboxScheduler
@@ -139,3 +147,49 @@ async def test_an_error_in_adding_up_usage_costs_one_round(c, monkeypatch, inter
     await asyncio.sleep(120)
     assert_shown(c, internal_errors, "Adder.add_up")
     assert [row.steps for row in (await c.hosts["host-0"].ask(op.ReadUsage())).rows] == [1]
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "part"),
+    [
+        (ShardLog, "_build", "a shard"),
+        (ShardManager, "tick", "a shard"),
+        (ShardManager, "_expire", "a shard"),
+        (Compactor, "_replace_row", "a shard"),
+        (Compactor, "_trims", "a shard"),
+        (DeployWatch, "_warn", "checking a deploy"),
+        (Exporter, "_misplaced", "moving shards"),
+        (Atlas, "refresh", "comparing with other cells"),
+        (SpaceMonitor, "_until_due", "counting space"),
+        (Uptime, "_advance", "counting uptime"),
+    ],
+)
+@simulated(hosts=1)
+async def test_an_error_in_the_background_ends_no_host_and_loses_nothing(
+    c, monkeypatch, internal_errors, owner, name, part
+):
+    host, session = c.hosts["host-0"], await c.user.open("counter")
+    await session.send(1)
+    assert (await session.next_event()).value == 1
+    plant(monkeypatch, owner, name)
+    for total in range(2, 8):
+        await session.send(1)
+        assert (await session.next_event()).value == total
+        await asyncio.sleep(40)
+    assert c.hosts["host-0"] is host
+    assert_shown(c, internal_errors, part)
+    await crash_hosts(c)
+    await session.send(1)
+    assert (await session.next_event()).value == 8
+
+
+@simulated(hosts=1)
+async def test_a_compaction_that_always_raises_stops_no_session(c, monkeypatch, internal_errors):
+    monkeypatch.setattr(Compactor, "_replace_row", None)
+    session = await c.user.open("counter")
+    for total in range(1, 8):
+        await session.send(1)
+        assert (await session.next_event()).value == total
+        await asyncio.sleep(70)
+    assert len(internal_errors) > 1
+    internal_errors.clear()

@@ -1,7 +1,6 @@
 """The log's commits, applied to a ledger, read back as exactly the records that were confirmed."""
 
 import asyncio
-from collections import Counter
 from functools import partial
 from itertools import pairwise
 from random import Random
@@ -10,6 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from stoker.containment import InternalErrors
 from stoker.host.storage import chunks
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.history import weight
@@ -217,7 +217,10 @@ async def test_shards_share_a_transactions_room(shards, records):
         if sum(id == "heavy" for id, _ in confirmed) == shards * records:
             done.set()
 
-    committer, logs = Committer(ledger, Counter(), CommitTick(0.01), lambda: 0, after_commit), []
+    committer, logs = (
+        Committer(ledger, InternalErrors(), CommitTick(0.01), lambda: 0, after_commit),
+        [],
+    )
     for shard in range(shards):
         ledger.apply([], [Put(head_key(shard), stored.encode(Head(1, "a", 1)))])
         logs.append(ShardLog(shard, Head(1, "a", 1), committer.wake))

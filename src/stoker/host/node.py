@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Callable, Container, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import cast
@@ -151,16 +151,13 @@ class Host:
                 self._spawn(self._owned_shards.reconciler.ask())
                 self._spawn(self._owned_shards.reconciler.read())
                 self._spawn(self._membership.keep(self._member))
-                self._spawn(self._presence.retire_drained(self._peers.monitor))
                 self._spawn(self._maintenance.run(self._owned_shards.managers))
-                self._spawn(self._router.watch_hosts())
                 self._spawn(self._operations.run())
                 self._spawn(self._owned_shards.takeovers.replayer.run())
                 self._spawn(self._ownership.run())
-                self._spawn(self.cells.run())
                 self._spawn(self._authority.run())
-                for moving in (self._exporter, self._cleanup):
-                    self._spawn(moving.run(partial(plan_in, self._membership.settings)))
+                for part, run in self._chores().items():
+                    self._spawn(self._ctx.errors.keep_running(part, run))
                 try:
                     await self._tick()
                 finally:
@@ -169,6 +166,16 @@ class Host:
             self._running = False
             self._owned_shards.stop_all()
             self._rt.stop()
+
+    def _chores(self) -> dict[str, Callable[[], Awaitable[None]]]:
+        plan, monitor = partial(plan_in, self._membership.settings), self._peers.monitor
+        return {
+            "retiring drained nodes": partial(self._presence.retire_drained, monitor),
+            "watching the other hosts": self._router.watch_hosts,
+            "comparing with other cells": self.cells.run,
+            "moving shards": partial(self._exporter.run, plan),
+            "cleaning up after moves": partial(self._cleanup.run, plan),
+        }
 
     async def ask(self, request: rq.Request) -> rq.Reply:
         if not self._running:

@@ -154,7 +154,8 @@ class Operations:
         direct = DirectBiller(ctx.ledger, ctx.node.name, ctx.incarnation, unbilled)
         adder = Adder(ctx.ledger, ctx.node.cell, self._today)
         async with asyncio.TaskGroup() as group:
-            group.create_task(DeployWatch(self._rt, ctx.node.name).run())
+            watch = DeployWatch(self._rt, ctx.node.name)
+            group.create_task(ctx.errors.keep_running("checking a deploy", watch.run))
             group.create_task(self._keep_counters())
             group.create_task(self._repeat(direct.flush, lambda: True))
             for work in (adder.add_up, self._servers.look_up_names, self._servers.place):

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping
+from functools import partial
 from itertools import count
 from typing import Protocol
 
@@ -37,7 +38,7 @@ class ShardMaintenance:
         self.uptime = Uptime(ctx.ledger, ctx.wall)
         self.moving = asyncio.Lock()
         """Held by the shard that is moving a session of an earlier format to blobs."""
-        self._warnings = ctx.warnings
+        self._warnings, self._errors = ctx.warnings, ctx.errors
         self._billed_s = 0.0
 
     def turn_to_bill(self, now: float) -> float:
@@ -47,9 +48,11 @@ class ShardMaintenance:
     async def run(self, managers: Mapping[int, Tended]) -> None:
         """`managers` are those of the shards that the host has, now and later."""
         async with asyncio.TaskGroup() as group:
-            for part in (self.space, self.blobs.put, self.blobs.delete):
+            for part in (self.blobs.put, self.blobs.delete):
                 group.create_task(part.run())
-            group.create_task(self.uptime.run(lambda: bool(managers)))
+            count_uptime = partial(self.uptime.run, lambda: bool(managers))
+            group.create_task(self._errors.keep_running("counting uptime", count_uptime))
+            group.create_task(self._errors.keep_running("counting space", self.space.run))
             rested_s = 0.0
             for serial in count():
                 await asyncio.sleep(TICK_S - rested_s)
@@ -62,7 +65,10 @@ class ShardMaintenance:
         for turn, manager in enumerate(managers, serial):
             if (turn % period and not manager.shard.sessions) or not manager.shard.owned:
                 continue
-            manager.tick(now(), self.space.quotas.pressed)
+            try:
+                manager.tick(now(), self.space.quotas.pressed)
+            except Exception:
+                manager.shard.log.fail(self._errors)
             trouble = manager.blobs.trouble or trouble
             if (busy := busy + bool(manager.shard.sessions)) > BUSY_SHARDS_AT_ONCE:
                 await asyncio.sleep(rest_s := TICK_S * BUSY_SHARDS_AT_ONCE / len(managers))

@@ -38,7 +38,7 @@ class OwnedShards:
         self.managers: dict[int, ShardManager] = {}
         self._commit_tick = CommitTick(ctx.cluster.tick_s)
         self.committer = Committer(
-            ctx.ledger, ctx.counters, self._commit_tick, self._pause_s, runtime.after_commit
+            ctx.ledger, ctx.errors, self._commit_tick, self._pause_s, runtime.after_commit
         )
         self.reconciler = Reconciler(runtime)
         self.takeovers = Takeovers(
@@ -95,9 +95,23 @@ class OwnedShards:
         log = self._logs[shard] = ShardLog(shard, head, self.committer.wake)
         log.on_lost = partial(self._stop, shard)
         owned = self._rt.take_shard(log)
-        manager = ShardManager(self._rt, owned, self._ctx.ledger, self._spawn, self._maintenance)
+        spawn = partial(self._spawn_for, log)
+        manager = ShardManager(self._rt, owned, self._ctx.ledger, spawn, self._maintenance)
         self.managers[shard] = manager
-        self._tasks[shard] = self._spawn(manager.run())
+        self._tasks[shard] = spawn(manager.run())
+
+    def _spawn_for(self, log: ShardLog, work: Coroutine[None, None, None]) -> asyncio.Future[None]:
+        """Start a task whose error costs only its shard."""
+
+        async def contained() -> None:
+            try:
+                await work
+            except Exception:
+                log.fail(self._ctx.errors)
+
+        task = self._spawn(contained())
+        task.add_done_callback(lambda _: work.close())  # It may be cancelled before it begins.
+        return task
 
     def give_up(self, shard: int) -> None:
         if shard in self.managers:

@@ -61,7 +61,10 @@ class SpaceMonitor:
         return all_read or asyncio.get_running_loop().time() > self._informed_s
 
     async def run(self) -> None:
-        self._informed_s = asyncio.get_running_loop().time() + FIRST_READINGS_S
+        self._informed_s = min(
+            self._informed_s, asyncio.get_running_loop().time() + FIRST_READINGS_S
+        )
+        self._stale.clear()
         async with asyncio.TaskGroup() as group:
             group.create_task(self._publish())
             for read, gap_s in self._readers.items():

@@ -1,11 +1,12 @@
 """Group commit: one round at a time for all of a host's shards in one ledger cluster."""
 
 import asyncio
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable
 from contextvars import copy_context
 from operator import attrgetter
 
+from stoker.containment import InternalErrors
 from stoker.host.storage.log import ROOM_BYTES, Commit, ShardLog
 from stoker.host.storage.owner_versions import new_versions
 from stoker.ledger.interface import (
@@ -33,7 +34,7 @@ class Committer:
     def __init__(
         self,
         ledger: Ledger,
-        counters: Counter[str],
+        errors: InternalErrors,
         tick: CommitTick,
         pause_s: Callable[[], float],
         after_commit: Callable[[], None],
@@ -41,7 +42,7 @@ class Committer:
         """`pause_s` gives the time until the next tick, or 0 if commits are not to wait for it."""
         self.latencies_s: deque[float] = deque(maxlen=1000)
         self._ledger = ledger
-        self._counters = counters
+        self._errors, self._counters = errors, errors.counters
         self._tick = tick
         self._pause_s = pause_s
         self._after_commit = after_commit
@@ -112,7 +113,11 @@ class Committer:
             if size >= ROOM_BYTES and log.can_wait:
                 continue  # It keeps its place for the next round.
             if log.pending:
-                commit = log.next_commit(room)
+                try:
+                    commit = log.next_commit(room)
+                except Exception:
+                    log.fail(self._errors)
+                    continue
                 needed = max(len(commit.writes) + (not commit.head.owner), len(commit.guards))
                 size, ops = size + commit.size, ops + needed
                 if batches[0] and size > TXN_BYTES_MAX * 0.9:
@@ -135,17 +140,22 @@ class Committer:
         if let_go := [(log.shard, commit.head) for log, commit in batch if not commit.head.owner]:
             writes += new_versions(let_go)
         try:
-            if (await self._ledger.txn(guards, writes)).ok:
-                self._counters["commits"] += 1
-                for log, _ in batch:
-                    log.committed()
-                return True
-            found = await self._ledger.read([Range.key(guard.key) for guard in guards])
+            ok = (await self._ledger.txn(guards, writes)).ok
+            found = [] if ok else await self._ledger.read([Range.key(it.key) for it in guards])
         except LedgerUnavailable:
             # If this attempt lands after all, the next one's guard fails and its keys tell.
             self._counters["commits_unanswered"] += 1
             await asyncio.sleep(RETRY_S)
             return False
+        except Exception:
+            for log, _ in batch:
+                log.fail(self._errors)
+            return False
+        if ok:
+            self._counters["commits"] += 1
+            for log, _ in batch:
+                log.committed()
+            return True
         values = (items[0][1] if items else None for items in found)
         for log, commit in batch:
             fate = commit.fate([next(values) for _ in commit.guards])

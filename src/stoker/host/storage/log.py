@@ -10,6 +10,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from stoker.containment import InternalErrors
 from stoker.host.storage import packing
 from stoker.host.storage.blobs import size_of
 from stoker.host.storage.files import files_in
@@ -321,6 +322,12 @@ class ShardLog:
             self.gone = True
             self._background_writes.clear()
             self.on_lost()
+
+    def fail(self, errors: InternalErrors) -> None:
+        """Call this while handling an error in the shard's commit or upkeep. The host forgets the
+        shard, as a crash would, and then takes it again from what the ledger holds."""
+        errors.report("a shard", "it read that shard from the ledger again")
+        self.lost()
 
     def _restore_large(self, items: list[Item], weights: list[int]) -> None:
         """Put each large record in the place of its stub."""
