@@ -3,12 +3,15 @@
 These tests are about safety and progress. How long the pauses are is for `benchmarks/`.
 """
 
+import subprocess
+import sys
 from functools import partial
 
 import pytest
 
 from stoker.bench.faults.privacy import namespace_prefix
 from stoker.errors import ConfigError
+from stoker.net import ports
 from tests.faults import playing, storm
 from tests.faults.playing import EVERY, fault
 from tests.needs import cannot_run
@@ -25,6 +28,17 @@ def namespaces():
 @pytest.fixture
 def play(etcd, tmp_path):
     return partial(playing.play, tmp_path)
+
+
+def test_no_connection_in_a_nodes_namespace_takes_a_port_that_was_chosen_for_it(namespaces):
+    script = (
+        "import subprocess\n"
+        "from stoker.bench.faults.network import NamespaceNetwork\n"
+        "(network := NamespaceNetwork(['a'])).open()\n"
+        "subprocess.run([*network.prefix('a'), 'cat', '/proc/sys/net/ipv4/ip_local_port_range'])\n"
+    )
+    lowest, _ = subprocess.check_output([*namespace_prefix(), sys.executable, "-c", script]).split()
+    assert int(lowest) >= ports._BLOCKS.stop
 
 
 def test_nodes_are_killed_and_paused(play):

@@ -281,3 +281,19 @@ async def test_a_large_record_that_comes_while_its_host_stops_raises_nothing(c):
     await asyncio.sleep(0)
     assert host._group._aborting and state.shard.owned
     host._rt.handle(Post(state, "late", b'"%b"' % LARGE.encode(), 1))
+
+
+@simulated(shards=1)
+async def test_a_session_that_cannot_be_fetched_prevents_no_others_deletion(c):
+    breaches = await watched(c)
+    kept, deleted = [await c.user.open("mirror") for _ in range(2)]
+    await turn(kept, LARGE)
+    with failing("get"):
+        await crash_hosts(c)
+        await asyncio.wait_for(deleted.delete(), 100)
+    await crash_hosts(c)
+    await turn(kept, "again")
+    with pytest.raises(stoker.NotFound):
+        await deleted.status()
+    await asyncio.sleep(SWEPT_S)
+    assert not breaches

@@ -38,16 +38,15 @@ async def test_an_etcd_that_can_lose_a_copy_as_it_defragments_is_not_asked_to(tm
     assert member.size == 2 * QUOTA
 
 
-@known("a shard deletes nothing until all its sessions are read, and never an unreadable one")
-@pytest.mark.parametrize(("error", "which"), [(BlobsUnavailable, 1), (BlobMissing, 0)])
+@known("a session must be read and closed before it is deleted")
 @simulated(shards=1)
-async def test_a_blob_that_cannot_be_read_prevents_no_deletion(c, error, which):
+async def test_a_blob_that_cannot_be_read_prevents_no_deletion(c):
     await watched(c)
     sessions = [await c.user.open("mirror") for _ in range(2)]
     await turn(sessions[0], LARGE)
-    with failing("get", error):
+    with failing("get", BlobMissing):
         await crash_hosts(c)
-        assert await succeeds(sessions[which].delete())
+        assert await succeeds(sessions[0].delete())
 
 
 @known("heartbeats go through any one member, and say nothing of the blob store")

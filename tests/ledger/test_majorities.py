@@ -74,6 +74,17 @@ async def test_a_member_that_has_lost_only_its_blobs_votes_only_once_it_has_them
     assert on_disk(trio, C) == blobs
 
 
+async def test_a_member_that_has_lost_its_blobs_holds_up_no_replacement(trio, until):
+    await all_run(trio, until)
+    blobs = await store(trio, "confirmed")
+    trio.crash(B)
+    shutil.rmtree(trio.data / B / "blobs", ignore_errors=True)
+    trio.config = with_new_addresses(trio, C)
+    trio.start(B)
+    await trio.copy_of(B)
+    await until(lambda: on_disk(trio, B) == blobs)
+
+
 async def test_a_learner_whose_removal_is_on_its_way_never_votes(make_members, until, monkeypatch):
     class Held(Exception):
         pass

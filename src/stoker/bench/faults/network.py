@@ -23,8 +23,6 @@ _SETTINGS = {"conf/all/route_localnet": "1"} | {
     for devices in ("all", "default")
     for name in ("rp_filter", "arp_ignore", "arp_filter")
 }
-# Below the range that listening ports are drawn from, in the hub.
-_SPOKE_SETTINGS = _SETTINGS | {"ip_local_port_range": "10000 32000"}
 
 
 class NamespaceNetwork:
@@ -40,7 +38,7 @@ class NamespaceNetwork:
         require_own_namespaces()
         for key, value in (_SETTINGS | {"ip_forward": "1"}).items():
             Path("/proc/sys/net/ipv4", key).write_text(value)
-        settings = (f"echo {v} > /proc/sys/net/ipv4/{k}" for k, v in _SPOKE_SETTINGS.items())
+        settings = (f"echo {v} > /proc/sys/net/ipv4/{k}" for k, v in _SETTINGS.items())
         # Each holder keeps its namespace alive until its input closes, as it does if we die.
         holder = [program("unshare"), "--net", "sh", "-ec", f"{'; '.join(settings)}; echo; cat"]
         for name in self.addresses:

@@ -25,7 +25,7 @@ from stoker.host.runtime import Runtime
 from stoker.host.shards.compaction import Compactor, commit_background_writes
 from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.expiry import due_s, is_idle
-from stoker.host.shards.maintenance import ShardMaintenance
+from stoker.host.shards.maintenance import TICK_S, ShardMaintenance
 from stoker.host.shards.recovery import RETRY_S, Recovery, Unreadable
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of, names_of
@@ -251,7 +251,18 @@ class ShardManager:
             rows, lambda row: bool(row.wake_at or row.binding), gap_s=0
         ):
             self._set_alarm(id, row)
-        await self.recovery.replayed.wait()
+        await self._await_replay()
+
+    async def _await_replay(self) -> None:
+        """A session that cannot be fetched holds up compaction, but no other's deletion."""
+        while not self.recovery.replayed.is_set():
+            try:
+                async with asyncio.timeout(TICK_S):
+                    await self.recovery.replayed.wait()
+            except TimeoutError:
+                if self.shard.backlog.unfetched and not self.shard.backlog.begun:
+                    await self._delete_doomed()
+                    await self._write_bars()
 
     # Passes
 

@@ -250,7 +250,9 @@ class Supervisor:
         counted = self._folder.read_stamp().members
         if wait := self._miscounted({} if counted else await self._gather()):
             return wait
-        unfit = self._distrusted or self._wrong or self._blob_counter.is_behind()
+        # Nobody can rejoin until a replacement is done, and that may need this member's vote.
+        lacks_blobs = self._blob_counter.is_behind() and not barrier.unseated
+        unfit = self._distrusted or self._wrong or lacks_blobs
         me = SupervisorReport(self._log, unfit=unfit)
         verdict = after_barrier(me, barrier)
         if verdict is not StartMode.RESUME and me.log and not me.unfit:
