@@ -1,18 +1,14 @@
-"""Open bugs that an ordinary edit of an app shows, and one by which calls starve."""
+"""Open bugs that an ordinary edit of an app shows."""
 
 import asyncio
-from collections import deque
 
 import pytest
 
 import stoker
-from stoker.policy.default.slots import Slots
-from stoker.protocol.signals import Length
 from tests.host.rig import simulated, turn
 from tests.host.test_changed_code import chatting, waiting_session
 from tests.host.test_shipping import deploy
 from tests.known.test_open_agents import open_bug
-from tests.policy.test_starvation import call
 from tests.workflow.processes import nodes, source, write
 
 
@@ -96,24 +92,3 @@ async def test_new_code_does_not_act_in_a_session_that_has_just_begun_to_wait(c,
     await asyncio.sleep(20)
     status = await session.status()
     assert (status.state, status.events) in [("parked", 1), ("waiting", 1)]
-
-
-@open_bug("no starved call is let ahead while an earlier one runs")
-def test_a_long_call_that_was_let_ahead_starves_no_other():
-    slots, running = Slots(8, {}), deque()
-    build, other = call("build", "t", Length.LONG), call("other", "t", Length.LONG)
-    arrivals = {5: build, 8: other}
-    for n in range(12):
-        slots.wait(call(str(n), "t", Length.SHORT), 0)
-    for now in range(1, 100):
-        slots.review(now)
-        if now in arrivals:
-            slots.wait(arrivals[now], now)
-        while job := slots.next(now):
-            if job is not build:  # It runs for the whole test.
-                running.append(job)
-        if other in running:
-            break
-        slots.release(done := running.popleft(), 1)
-        slots.wait(call(done.session, "t", Length.SHORT), now - 1)
-    assert now - 8 <= 30

@@ -106,6 +106,7 @@ def test_methods_with_no_sandbox_keep_out_only_their_own_kind_until_one_is_back(
     host.dispatcher.instance_up(host.instances[-1], host.now)
     for method in methods:
         host.send(method)
+    host.teach("tool", 0.0, 1, "other")
     host.wait(6)
     assert host.knock(root="other") == 0
 
@@ -114,7 +115,7 @@ def test_a_host_that_knows_no_instance_yet_does_not_let_in_the_whole_line():
     assert 0 < Host(models=0, sandboxes=0).knock(80) < 9
 
 
-@pytest.mark.parametrize(("root", "admitted"), [("builder", 0), ("unseen", 0), ("talker", 1)])
+@pytest.mark.parametrize(("root", "admitted"), [("builder", 0), ("unseen", 1), ("talker", 1)])
 def test_a_full_pool_refuses_only_the_sessions_that_may_use_it(root, admitted):
     host = small_fleet()
     host.call(host.agent(host.turn(root="talker")))
@@ -122,3 +123,15 @@ def test_a_full_pool_refuses_only_the_sessions_that_may_use_it(root, admitted):
         host.call(host.agent(host.turn(root="builder")), "tool")
     host.limit(9)
     assert host.knock(root=root, tenant="newcomer") == admitted
+
+
+@pytest.mark.parametrize("models", [0, 1])
+def test_an_unseen_agent_gets_one_session_to_show_its_pools_if_any_has_room(models):
+    host = Host(models=models, sandboxes=1)
+    for _ in range(40):
+        host.call(host.agent(), "tool")
+    host.wait(10)
+    assert host.knock(50, root="unseen") == models
+    host.call(host.agent(host.turn(root="unseen")), "tool")
+    host.wait(10)
+    assert not host.knock(50, root="unseen")

@@ -114,10 +114,31 @@ def test_a_turn_that_has_cut_in_goes_back_in_line_at_a_long_step():
         assert step.instance is None
 
 
-def test_stalled_turns_never_take_a_pool_over_a_tenth_past_its_limit():
+def test_stalled_turns_take_a_pool_over_a_tenth_past_its_limit_only_once_overdue():
     host, _ = starving(20)
     assert len(pass_time(host, 301, 10)) == 1
+    assert not pass_time(host, 10, 10)
+    overdue = pass_time(host, 10, 10)
+    assert len(overdue) == len({step.agent.turn for step in overdue}) == 19
     assert not pass_time(host, 100, 10)
+
+
+@pytest.mark.parametrize("has_long_steps", [True, False])
+def test_in_a_thrashing_pool_a_running_agent_waits_at_a_long_step_if_it_has_any(has_long_steps):
+    host = Host()
+    agent = host.agent()
+    for _ in range(20):
+        host.finish(host.call(agent, "look"), 0.5)
+        host.finish(host.call(agent, "build"), 4 if has_long_steps else 0.5)
+    host.wait(5)
+    for _ in range(10):
+        host.call(host.agent(), "look")
+    host.limit(6, cache_fill=2.0, pressure=2.0, fair_share=5.0)
+    step = host.call(agent, "look")
+    assert bool(step.instance) is has_long_steps
+    if has_long_steps:
+        host.finish(step)
+        assert not host.call(agent, "build").instance
 
 
 def test_no_session_is_admitted_past_a_stalled_turn_however_long_it_has_waited():

@@ -43,6 +43,9 @@ class KeyedHeap(Generic[Item]):
             self._heap.clear()
         return found
 
+    def key(self, item: Item) -> float:
+        return self._live[item][0]
+
     def peek(self) -> tuple[float, Item]:
         heap, live = self._heap, self._live
         while live.get(heap[0][2]) is not heap[0]:

@@ -136,6 +136,8 @@ class Tally(Struct):
     floors: Histogram = field(default_factory=Histogram)
     waits: dict[str, Histogram] = {}
     """Between a chat's steps, by what it waited for."""
+    widest: float = 0.0
+    """The largest term of `width`."""
 
 
 class Wait(Struct, array_like=True, frozen=True):

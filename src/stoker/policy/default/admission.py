@@ -33,7 +33,7 @@ OPENS_AT = 1.2
 """Once there is a line it moves only under the limit, or under this if some turns are brief, since
 minutes in line would ruin those."""
 TURNS_MIN = 3
-"""So many may always work. Even on one slot, their equal steps take under 3x."""
+"""So many may always work in a pool. Even on one slot, their equal steps take under 3x."""
 PLENTY = 1 / 3
 """While so much of a pool is spare, no host is held to its share of it."""
 PLACES_UNPLANNED = 8.0
@@ -87,6 +87,8 @@ class AdmissionPolicy:
         self._waiters: deque[float] = deque(maxlen=WAITERS_MAX)
         """When the last requests were told to wait a moment."""
         self._pools: OrderedDict[tuple[str, str], frozenset[str]] = OrderedDict()
+        self._tried_s: OrderedDict[str, float] = OrderedDict()
+        """When a session was last admitted of each root agent whose pools were unknown."""
         self._entrances: defaultdict[tuple[frozenset[str], str], Entrance] = defaultdict(Entrance)
         self._thinking: OrderedDict[str, float] = OrderedDict()
         self._usual: dict[Line, Average] = {}
@@ -117,7 +119,9 @@ class AdmissionPolicy:
         first = first and entrance.ahead_until_s.get(tenant, 0) <= now
         ticket = now - waited_s - first * HEAD_START_S
         ahead = bisect_left(entrance.tickets, ticket)
-        if ahead < places or now > entrance.full_s + LAPSE_S:
+        if ahead < places or now > entrance.full_s + LAPSE_S or self._may_try(tenant, root, now):
+            if ("", root) not in self._pools:
+                remember(self._tried_s, root, now, USERS_MAX)
             entrance.opening.append((now, waited_s))
             for use in self._uses(pools):
                 use.line(tenant).moved_s = now if contended else use.line(tenant).moved_s
@@ -184,6 +188,12 @@ class AdmissionPolicy:
         for (pools, flood), entrance in self._entrances.items():
             if entrance.tickets and (uses := self._uses(pools)):
                 self._reserve(entrance, uses, flood, now)
+
+    def _may_try(self, tenant: str, root: str, now: float) -> bool:
+        """Only a session can show which pools its agent uses, so one goes if any pool has room."""
+        if ("", root) in self._pools or now < self._tried_s.get(root, -inf) + TYPING_S:
+            return False
+        return any(self._places(p, tenant, root, False, False) > 0 for p in self._limiter.pools)
 
     def _may_wait(self, entrance: Entrance, waited_s: float, now: float) -> bool:
         """Whether a request that finds no place stays on the host, and is not yet refused."""
@@ -256,7 +266,8 @@ class AdmissionPolicy:
             for (owner, other_root), methods in self.methods.items():
                 if other_root != root and use.line(owner) is line:
                     load -= methods
-        few = max(TURNS_MIN * self._share, 1.0) - self._turns - opening - typing / 2
+        turns = min(self._turns, sum(each.wanting for each in use.lines()) if use else inf)
+        few = max(TURNS_MIN * self._share, 1.0) - turns - opening - typing / 2
         return max(limit - 0.5 - load, few)
 
     def _is_modest(self, tenant: str, pools: frozenset[str]) -> bool:

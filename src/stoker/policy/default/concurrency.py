@@ -43,6 +43,10 @@ BRIEF_S = 10.0
 STALL_S, STALLED = 300.0, 1e6
 """A turn that has had no step for so long has this place in line, before all other turns and all
 new sessions. It cuts in with one agent. Forcing whole turns past the limit made caches thrash."""
+OVERDUE_S = 20.0
+"""A stalled turn that has found no room in this time cuts in all the same."""
+LONG_SHARE = 0.1
+"""Where this share of a kind's steps is long, a running agent soon comes to one to wait at."""
 WIDE = 32
 """A turn is let in whole, up to so many agents. Each further one waits for room."""
 SANDBOX_TOLERANCE = 1.5
@@ -78,11 +82,6 @@ class Line:
     def level(self) -> float:
         """The slowdown of the turn that goes next."""
         return -self.held.peek()[0] if self.held else 0.0
-
-    @property
-    def is_behind(self) -> bool:
-        """Even stalled turns find no room, so the admitted sessions alone ask for too much."""
-        return self.level >= STALLED + STALL_S
 
     def allow(self, allowance: Allowance, share: float) -> None:
         """Spare room is divided by shards, and a shortage by demand, so waits are the same on
@@ -222,12 +221,12 @@ class ConcurrencyLimiter:
             if (taken >= use.tolerance * line.limit or line.held) and (
                 agent.held
                 or self._must_wait(step, use, line)
-                or self._owes_wait(step, line)
+                or self._owes_wait(step)
                 or self._can_wait(step, use, now)
             ):
                 if not line.held:
                     line.moved_s = now
-                if turn.running or not turn.held:
+                if not turn.held:
                     turn.stalled_s = now
                 if turn.steps:
                     turn.booked = 0
@@ -289,9 +288,9 @@ class ConcurrencyLimiter:
         self.wanting += more[1]
         for pool in turn.pools:
             self.pools[pool].count(turn.tenant, *more)
-        if (width := turn.running + len(turn.held)) > turn.widest:
+        if (width := min(turn.running + len(turn.held), WIDE)) > turn.widest:
             turn.tally.width += width - turn.widest
-            turn.widest = width
+            turn.widest, turn.tally.widest = width, max(turn.tally.widest, width)
 
     def release(self, now: float) -> Iterator[StepInfo]:
         for use in self.pools.values():
@@ -303,11 +302,11 @@ class ConcurrencyLimiter:
                     turn = line.held.peek()[1].agent.notes.turn
                     due_s = line.moved_s + trickle_s * min(turn.booked or 1, WIDE)
                     stalled = line.level >= STALLED
-                    margin = MARGIN if stalled and not line.is_behind else 1.0
-                    room = margin * use.tolerance * line.limit
-                    if line.running + line.reserved >= room and now < due_s:
+                    room = (MARGIN if stalled else 1.0) * use.tolerance * line.limit
+                    overdue = line.level >= STALLED + OVERDUE_S
+                    if not overdue and line.running + line.reserved >= room and now < due_s:
                         break
-                    line.moved_s, turn.cut_in = now, stalled
+                    line.moved_s, turn.stalled_s, turn.cut_in = now, now, stalled
                     yield from self._let_go(turn, now)
 
     def _let_go(self, turn: TurnProgress, now: float) -> Iterator[StepInfo]:
@@ -329,16 +328,18 @@ class ConcurrencyLimiter:
         if not greedy or line.running <= MARGIN * line.limit:
             return False
         if turn.steps or turn.running or step.agent.turn.recovered:
-            return plan.cache_fill > 1 + THRASHING * self._risk(step) and plan.pressure > MARGIN
+            risk = self._risk(step)
+            if risk >= 0.5 and step.agent.steps_done and _has_longer_steps(step):
+                return False
+            return plan.cache_fill > 1 + THRASHING * risk and plan.pressure > MARGIN
         harmful = plan.cache_fill > CACHES_AT_STAKE or (plan.cached and not turn.table.floor_s)
         cold = not (step.home and plan.paced)  # A warm chat may need only a moment.
         return harmful and cold and line.running > OVERSHOOT * line.limit
 
-    def _owes_wait(self, step: StepInfo, line: Line) -> bool:
-        """A turn that cut in goes back in line at its long steps. While the line is behind it keeps
-        one agent running, since it could not count on cutting in again."""
+    def _owes_wait(self, step: StepInfo) -> bool:
+        """A turn that cut in goes back in line at its long steps."""
         agent: AgentProgress = step.agent.notes
-        if not agent.turn.cut_in or (line.is_behind and agent.turn.running <= agent.running):
+        if not agent.turn.cut_in:
             return False
         kind, risk = self._kind(agent.turn), self._risk(step)
         if risk >= 0.5 or risk > kind.credit:
@@ -387,9 +388,7 @@ class ConcurrencyLimiter:
         turn: TurnProgress = step.agent.notes.turn
         slowdown = turn.slowdown(use.plan.slowness * self._kind(turn).exposure, self._reorder_s)
         slowdown *= self._weights.get(turn.tenant, 1.0)
-        if turn.running:
-            turn.stalled_s = self._reorder_s
-        elif (over_s := self._reorder_s - turn.stalled_s - STALL_S) > 0:
+        if (over_s := self._reorder_s - turn.stalled_s - STALL_S) > 0:
             slowdown = STALLED + over_s
         use.line(turn.tenant).held.put(step, -slowdown)
 
@@ -400,3 +399,12 @@ class ConcurrencyLimiter:
         step.agent.notes.held -= 1
         self._parked -= bool(step.agent.notes.chat)
         self.recount(turn)
+
+
+def _has_longer_steps(step: StepInfo) -> bool:
+    """Such steps are mostly short, and its kind often takes long ones. The host's own tally says
+    so, since a turn that was among the first of its kind has no table."""
+    tally, name = step.agent.notes.turn.tally, step.notes.name
+    if not step.length and 2 * tally.short.get(name, 0.0) < tally.steps.get(name, 0.0):
+        return False
+    return bool(sum(tally.short.values()) < (1 - LONG_SHARE) * sum(tally.steps.values()))

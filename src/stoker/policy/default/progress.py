@@ -38,7 +38,7 @@ class TurnProgress:
     counted: tuple[float, float] = (0.0, 0.0)
     let_in_s: float = 0.0
     stalled_s: float = 0.0
-    """While it is held: when it last had a step."""
+    """While it is held: since when none of its held steps has been let go."""
     cut_in: bool = False
     """It was let go only because it had stalled, so it still owes its wait."""
     held_at: int = 0

@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import islice, takewhile
 from math import ceil, exp, inf
 
 from stoker.policy.default import SHORT_S
@@ -29,8 +29,8 @@ RETURN_S = 600.0
 OVERRUN_S = 2 * SHORT_S
 """A call that has run this long no longer counts as short, whatever it was taken for."""
 STARVED_S = 10.0
-"""Calls that have waited this long go in order of arrival, whatever else waits. They have only one
-slot for that, for half of the time, so that a backlog cannot take the others' shares."""
+"""Calls that have waited this long are let ahead of all others, one at a time. The next follows
+after twice the time that the last one ran, or after this long if that is sooner."""
 TENANTS_TRIED = 32
 """For a kept slot that the first in line may not have."""
 _SHORT, _LONG = Length.SHORT, Length.LONG
@@ -43,10 +43,14 @@ class _Party:
     name: str
     parent: _Party | None
     quarter: float
-    """A quarter of the slots, times its weight."""
+    """A quarter of the slots. A tenant's is scaled by its weight over the heaviest one's."""
+    weight: float = 1.0
     calls: int = 0
     held: int = 0
     served_s: float = -inf
+    passed_s: float = -inf
+    """When one of its calls was last let ahead."""
+    setback_s: dict[bool, float] = field(default_factory=dict)
     waiting: dict[bool, KeyedHeap[_Party | Job]] = field(default_factory=dict)
     """Its members that wait, by whether they do so with short calls."""
 
@@ -68,13 +72,25 @@ class _Party:
                 del self.waiting[short]
                 self.parent.waiting[short].discard(self)
                 continue
-            due_s, quarters = line.peek()[0], self.held / self.quarter
+            (due_s, member), quarters = line.peek(), self.held / self.quarter
+            if isinstance(member, _Party):
+                due_s -= member.setback_s[short]  # A session's counts only within its tenant.
             if quarters <= 1 and not short and self.first(short).hint.length is _LONG:
                 quarters = 1.0  # Among those who ask for little, long calls go by slack alone.
             else:
                 due_s = max(due_s, self.served_s)  # A backlog that is being served does not age.
-            self.parent.put(short, self, due_s + SETBACK_S * quarters)
+            if isinstance(member, _Party):
+                quarters += max(quarters - 1, 0.0)  # Or age alone soon takes it past its share.
+            self.setback_s[short] = SETBACK_S * quarters
+            self.parent.put(short, self, due_s + self.setback_s[short])
         self.parent.reorder()
+
+    def place(self, short: bool) -> tuple[float, bool]:
+        """Orders a tenant's first short call and its first other call."""
+        assert self.parent
+        session = self.waiting[short].peek()[1]
+        assert isinstance(session, _Party)
+        return self.parent.waiting[short].key(self) + session.setback_s[short], not short
 
 
 class Slots:
@@ -85,12 +101,14 @@ class Slots:
         self._all = _Party("", None, count / 4)
         self._tenants: dict[str, _Party] = {}
         self._sessions: dict[str, _Party] = {}
-        self._quarters = 0.0
-        """The sum of the tenants' own. Weights count only in relation to each other."""
+        self._weight = self._heaviest = 0.0
+        """The sum and the greatest of the tenants' weights, which count only in relation."""
         self._since_s: OrderedDict[Job, float] = OrderedDict()
         """When each waiting call came, oldest first."""
-        self._passer: Job | None = None
-        """The running call that was let ahead for its age."""
+        self._starved: list[Job] = []
+        """The waiting calls that are next to be let ahead for their age."""
+        self._passers: dict[Job, float] = {}
+        """The running calls that were let ahead, and when."""
         self._passed_s = self._may_pass_s = -inf
         self._short_waiting: dict[Job, None] = {}
         self._short_running: dict[Job, float] = {}
@@ -122,21 +140,29 @@ class Slots:
         """Give a slot to a call that waits, if any may have one."""
         if not (self.free and self.queued):
             return None
-        oldest, since_s = next(iter(self._since_s.items()))
-        if now > max(since_s + STARVED_S, self._may_pass_s) and self.has_room(oldest):
-            self._passer, self._passed_s, self._may_pass_s = oldest, now, inf
-            return self._start(oldest, now)
-        firsts = [
-            (line.peek()[0], not short, self._all.first(short))
-            for short, line in self._all.waiting.items()
-            if line
-        ]
-        for _, _, job in sorted(firsts):
-            if self.has_room(job):
+        first = self._first_with_room()
+        for job in self._starved if now > self._may_pass_s else ():
+            if job in self._since_s and self.has_room(job) and self._may_pass(job, first):
+                self._passers[job] = self._passed_s = self._sessions[job.session].passed_s = now
+                self._starved, self._may_pass_s = [], now + STARVED_S
                 return self._start(job, now)
+        return self._start(first, now) if first else None
+
+    def _first_with_room(self) -> Job | None:
+        lines = self._all.waiting
+        for _, long in sorted(
+            (lines[short].peek()[0], not short) for short in lines if lines[short]
+        ):
+            tenant = lines[not long].peek()[1]
+            assert isinstance(tenant, _Party)
+            if not self.has_room(tenant.first(not long)):
+                continue
+            for short in sorted(tenant.waiting, key=tenant.place):
+                if self.has_room(job := tenant.first(short)):
+                    return job
         for tenant in islice(reversed(self._tenants.values()), TENANTS_TRIED):
             if tenant.waiting.get(False) and self.has_room(job := tenant.first(False)):
-                return self._start(job, now)
+                return job
         return None
 
     def _start(self, job: Job, now: float) -> Job:
@@ -146,8 +172,8 @@ class Slots:
 
     def release(self, job: Job, service_s: float | None) -> None:
         self.free += 1
-        if job is self._passer:
-            self._passer, self._may_pass_s = None, 2 * self._now - self._passed_s
+        if self._passers.pop(job, None) == self._passed_s:
+            self._may_pass_s = min(self._may_pass_s, 2 * self._now - self._passed_s)
         self._short_running.pop(job, None)
         if service_s is not None and service_s <= SHORT_S:
             if not job.hint.length and self._short_peak < FIRST_CALLS:
@@ -169,7 +195,7 @@ class Slots:
         kept = min(max(ceil(self._short_peak - 0.5), expected), self._count // 4)
         tenant, session = self._tenants.get(job.hint.tenant), self._sessions.get(job.session)
         if len(self._tenants) > 1:
-            if not tenant or tenant.calls * self._quarters <= self._count * tenant.quarter + 1e-6:
+            if not tenant or tenant.calls <= self._share(tenant) + 1e-6:
                 kept = kept // 2 if job.hint.length is _LONG else 0
         elif not (session and session.held) and len(self._sessions) <= self._count:
             modest = self.queued <= self._count // 2 + 1
@@ -186,14 +212,56 @@ class Slots:
             del running[job]
         faded = self._short_peak * exp((self._now - now) / PEAK_S)
         self._short_peak, self._now = max(faded, len(running) + len(self._short_waiting)), now
+        self._starved = []
+        if self.queued:
+            self._scale(max(tenant.weight for tenant in self._tenants.values()))
+            self._find_starved(now)
+
+    def _find_starved(self, now: float) -> None:
+        """One call for each tenant and length, so that those that may not pass hide no others."""
+        oldest: dict[tuple[str, Length], Job] = {}
+        starved = takewhile(lambda job: now > self._since_s[job] + STARVED_S, self._since_s)
+        for job in sorted(starved, key=self._unserved_since):
+            oldest.setdefault((job.hint.tenant, job.hint.length), job)
+        self._starved = list(islice(oldest.values(), TENANTS_TRIED))
+
+    def _may_pass(self, job: Job, first: Job | None) -> bool:
+        """While a call that was let ahead runs, a long call passes only its own tenant's long
+        calls, unless those have under two slots or half of its share. Otherwise a backlog of
+        them would take every slot."""
+        name = job.hint.tenant
+        if not self._passers or job.hint.length is _SHORT or first is None:
+            return True
+        if first.hint.tenant == name and first.hint.length is not _SHORT:
+            return True
+        tenant = self._sessions[job.session].parent
+        assert tenant
+        short = sum(each.hint.tenant == name for each in self._short_running)
+        return tenant.held - short < max(self._share(tenant) / 2, 2)
+
+    def _unserved_since(self, job: Job) -> float:
+        """Sessions take turns at passing, so that one's backlog does not stand before the rest."""
+        return max(self._since_s[job], self._sessions[job.session].passed_s)
+
+    def _share(self, tenant: _Party) -> float:
+        return self._count * tenant.weight / max(self._weight, tenant.weight)
+
+    def _scale(self, heaviest: float) -> None:
+        if heaviest != self._heaviest:
+            self._heaviest = heaviest
+            for tenant in self._tenants.values():
+                tenant.quarter = self._all.quarter * (tenant.weight / heaviest)
+                tenant.reorder()
 
     def _enter(self, job: Job) -> _Party:
         if (session := self._sessions.get(job.session)) is None:
             name, quarter = job.hint.tenant, self._all.quarter
             if (tenant := self._tenants.get(name)) is None:
-                tenant = _Party(name, self._all, quarter * self._weights.get(name, 1.0))
+                weight = self._weights.get(name, 1.0)
+                self._scale(max(self._heaviest, weight))
+                tenant = _Party(name, self._all, quarter * (weight / self._heaviest), weight)
                 self._tenants[name] = tenant
-                self._quarters += tenant.quarter
+                self._weight += weight
             session = self._sessions[job.session] = _Party(job.session, tenant, quarter)
         assert session.parent
         session.calls += 1
@@ -226,5 +294,5 @@ class Slots:
             if not party.calls:
                 del parties[party.name]
         if not session.parent.calls:
-            self._quarters -= session.parent.quarter
+            self._weight -= session.parent.weight
         return session

@@ -86,7 +86,8 @@ def tabulate(tallies: Iterable[Tally]) -> Table:
         steps=sum(total.steps.values()) / turns,
         short_steps=sum(total.short.values()) / turns,
         short={name: total.short[name] / steps for name, steps in total.steps.items()},
-        width=max(total.width / begun, 1.0),
+        # The widest turn is left out, since one job says little about the next.
+        width=max((total.width - total.widest) / max(begun - 1, 1.0), 1.0),
         pools=tuple(pool for pool, used in total.pools.items() if used >= POOL_SHARE * begun),
         floor_s=total.floors.quantile(LOW_QUANTILE),
         waits={
@@ -102,6 +103,7 @@ def _add(total: Tally, tally: Tally, weight: float) -> None:
     for name, steps in tally.steps.items():
         count_steps(total, name, weight * steps, weight * tally.short[name])
     total.width += weight * tally.width
+    total.widest = max(total.widest, tally.widest)
     total.floors.merge(tally.floors, weight)
     for pool, used in tally.pools.items():
         total.pools[pool] = total.pools.get(pool, 0.0) + weight * used
