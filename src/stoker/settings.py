@@ -32,6 +32,9 @@ RECEIPTS_KEPT = 16
 
 DNS_SCHEME = "dns+"
 
+_NO_RIGHTS = {"token_sha256": stored.encode(""), "operator": stored.encode(False)}
+"""The fields that `stoker token` replaces, each with the value that grants nothing."""
+
 T = TypeVar("T")
 
 
@@ -96,13 +99,12 @@ class Tenants(dict[str, TenantConfig]):
             self._rebuild()
 
     def revocations_due(self) -> dict[str, TableEntry]:
-        """Return the settings that end each token which the file's has replaced. Without them, it
-        would work again if the file lost that tenant."""
-        none = stored.encode("")
+        """Return the settings that end each token and promotion which the file's token has
+        replaced. Without them, those would count again if the file lost that tenant."""
         return {
             TENANT + key: TableEntry(entry.at_us + 1, none)
             for key, entry in self._replaced.items()
-            if key.endswith("/token_sha256") and entry.value != none
+            if entry.value != (none := _NO_RIGHTS[key.rpartition("/")[2]])
         }
 
     def verify(self, credential: Credential | None) -> None:
@@ -120,7 +122,7 @@ class Tenants(dict[str, TenantConfig]):
         for key, entry in self._entries.items():
             name, _, field = key.rpartition("/")
             tenant = self.get(name) or TenantConfig()
-            if field in ("token_sha256", "operator") and entry.at_us < tenant.token_made_at * 1e6:
+            if field in _NO_RIGHTS and entry.at_us < tenant.token_made_at * 1e6:
                 self._replaced[key] = entry
                 continue
             change: dict[str, Any] = {field: stored.decode(entry.value, object)} if field else {}

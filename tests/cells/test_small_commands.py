@@ -9,6 +9,7 @@ from stoker.protocol.operations import SetTenant, TenantChange
 from stoker.protocol.requests import Drain
 from stoker.settings import Tenants
 from tests.cells.test_growing import add, counts, first_cell, in_virtual_time
+from tests.host.rig import simulated
 
 
 @in_virtual_time
@@ -82,3 +83,13 @@ async def test_a_new_token_does_not_renew_a_promotion_that_another_cell_may_have
                 if key.endswith("ops/operator")
             ]
         assert promotions[0] == promotions[1]
+
+
+@simulated(cells=2, shards=8)
+async def test_a_global_controller_is_drained_while_another_cell_is_down(c):
+    names = [it.name for it in c.config.of_cell(0).nodes if it.role == "global"]
+    with c.faulty("kill", "node", [it.name for it in c.config.of_cell(1).nodes]):
+        for name in names:
+            for undo in (False, True):
+                assert (await c.hosts["host-0"].ask(Drain(name, undo=undo))).remaining == 0
+    assert names

@@ -162,11 +162,12 @@ async def test_the_latest_token_counts_whether_the_file_or_a_command_gave_it(c, 
         await asyncio.sleep(15)
         return c.hosts["host-0"]._ctx.tenants
 
-    await c.hosts["host-0"].ask(op.SetTenant("ops", op.TenantChange(token_sha256=earlier)))
+    promotion = op.TenantChange(token_sha256=earlier, operator=True)
+    await c.hosts["host-0"].ask(op.SetTenant("ops", promotion))
     ahead = c.hosts["host-0"]._ctx.wall() + 3600
     new = TenantConfig(token_sha256="c" * 64, operator=True, token_made_at=ahead)
     assert (await restart_with(ops=new))["ops"] == new
-    assert not (await restart_with())["ops"].token_sha256, "the old one must not come back"
+    assert (await restart_with())["ops"] == TenantConfig(), "the old rights must not come back"
     tenants = await restart_with(ops=new)
     assert tenants["ops"] == new
     await c.hosts["host-0"].ask(op.SetTenant("ops", op.TenantChange(token_sha256="")))

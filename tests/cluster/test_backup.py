@@ -1,14 +1,18 @@
+from itertools import count
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from stoker.blobs.names import name_blob
+from stoker.cluster.data import backup
 from stoker.cluster.data.backup import back_up, load, restore
 from stoker.cluster.data.served_with import SERVED_WITH_KEY, record_served_with
 from stoker.cluster.data.shape import check_shape
 from stoker.config import ClusterConfig, LedgerConfig
 from stoker.errors import ConfigError
-from stoker.host.storage.records import Piece, log_key
+from stoker.host.storage.records import Piece, head_key, log_key
+from stoker.ledger.channel import EtcdError
 from stoker.ledger.checksums import seal
 from stoker.ledger.interface import TXN_BYTES_MAX, Put
 from stoker.ledger.memory import MemoryLedger
@@ -200,3 +204,28 @@ async def test_a_lost_blob_costs_neither_the_other_sessions_backup_nor_the_earli
         await back_up(ledgers, 8, path)
     assert load(path)[1].blobs.items == named
     assert set(load(tmp_path / "backup.incomplete")[1].blobs.items) == named.keys() - {lost}
+
+
+@pytest.mark.parametrize("compacted_try", range(4))
+async def test_the_rest_is_saved_whichever_try_is_compacted(tmp_path, monkeypatch, compacted_try):
+    ledgers, named = await with_blobs()
+    del ledgers[0].blobs.items[min(named)]
+    tries, pages = count(), backup._pages
+
+    def compacted_once(*args):
+        if next(tries) == compacted_try:
+            raise EtcdError("member", "etcdserver: mvcc: required revision has been compacted")
+        return pages(*args)
+
+    monkeypatch.setattr(backup, "_pages", compacted_once)
+    with pytest.raises(ConfigError, match=r"backup\.incomplete"):
+        await back_up(ledgers, 8, tmp_path / "backup")
+    assert len(load(tmp_path / "backup.incomplete")[1].blobs.items) == len(named) - 1
+
+
+async def test_a_damaged_head_is_named_by_a_restore_into_more_shards(tmp_path):
+    await check_shape(ledgers := fresh(), 8)
+    ledgers[0].apply([], [Put(head_key(2), b"damaged")])
+    await back_up(ledgers, 8, path := tmp_path / "backup")
+    with pytest.raises(ConfigError, match=r"shard 2 .* only with `shards = 8`"):
+        await restore(fresh(), replace(EIGHT, shards=16), path)

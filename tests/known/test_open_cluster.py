@@ -13,6 +13,7 @@ from stoker.cluster.configuration.validation import validate
 from stoker.config import InstanceConfig
 from stoker.errors import ConfigError
 from stoker.gateway.ids import spare_ids
+from stoker.observe.logs import redact
 from tests.cells.test_growing import add, first_cell
 from tests.host.rig import turn
 
@@ -50,3 +51,8 @@ def test_a_file_may_not_list_one_server_twice_in_a_pool():
     except ConfigError:
         return
     raise AssertionError("it was accepted")
+
+
+@open_bug("the same text is also a server's address and a path")
+def test_a_web_password_that_reads_as_a_port_and_a_path_is_blanked():
+    assert "abcd" not in redact("http://me:1234/abcd@proxy")

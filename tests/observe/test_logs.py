@@ -55,6 +55,8 @@ def test_credentials_are_blanked_in_both_formats():
         "http://shop?user=ann@example.com",
         "http://[::1]:4873/@scope/package",
         "http://a:80,http://b/@ann",
+        '{"url":"redis://cache:6379/0","user":"ann@example.com"}',
+        "postgres://db:5432/shop?user=ann@example.com",
     ],
 )
 def test_a_url_and_a_later_at_sign_are_no_credentials(text):
@@ -64,7 +66,10 @@ def test_a_url_and_a_later_at_sign_are_no_credentials(text):
 
 @pytest.mark.parametrize(
     "secret",
-    ["token", ":pw", "me:1234", "me:a/b", "me:12a/b", "me:a@b/c", "me@corp:pw", "me:1#a',\"?b=c"],
+    [
+        *("token", ":pw", "me:1234", "me:a/b", "me:12a/b", "me:a@b/c", "me@corp:pw"),
+        *("me:1#a',\"?b=c", "me:1234/abcd", "me:a://b", 'me:a","b'),
+    ],
 )
 def test_only_the_credentials_of_a_url_are_blanked(secret):
     for line in ('{"url":"db://%s@db:1/0","user":"ann@example.com"}', "db://%s@db/0?user=ann@x"):

@@ -13,12 +13,17 @@ _STANDARD = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 # With no space after it, a URL still ends where another URL or another quoted string follows.
 _IN_URL = r"""(?!://|"[,:)\]}][^\s"@]{0,64}"|'[,:)\]}][^\s'@]{0,64}')"""
 _USER = rf"(?![\[@])(?:{_IN_URL}[^\s/?:]){{0,512}}"
-_PORT = r"\d{1,5}(?:/|\?\w+=)"
-# A password may hold / and @, but an @ in the query of a URL that has had one is not its end.
-_PASSWORD = rf"(?:{_IN_URL}[^\s@]){{0,2048}}+(?:{_IN_URL}(?!\?\w+=)\S){{0,512}}"
+_PORT = r"\d{1,5}(?!\w)"
+# Only on the web is a path with an @ common, and no web client takes a password that holds a /.
+_WEB = r"(?:(?<=http://)|(?<=https://)|(?<=ws://)|(?<=wss://))"
+_NO_LOGIN = rf"{_WEB}{_USER}:\d{{1,5}}/|{_USER}:\d{{1,5}}(?:/[^\s@?]{{0,512}})?\?\w+="
+# Up to its first @, a password may hold anything, unless it could be the port that ends a URL.
+_TO_FIRST_AT = rf"(?:(?={_PORT})(?:{_IN_URL}[^\s@]){{0,2048}}+|(?!{_PORT})[^\s@]{{0,2048}}+)"
+# It may hold more of them, but an @ in the query of a URL that has had one is not its end.
+_PASSWORD = rf"{_TO_FIRST_AT}(?:{_IN_URL}(?!\?\w+=)\S){{0,512}}"
 # Libraries quote the header or URL that they could not use, credentials and all.
 _CREDENTIAL = re.compile(
-    rf"(?i)(?<=bearer )[\w.~+/=-]{{8,}}|(?<=://){_USER}(?::(?!{_PORT}){_PASSWORD})?(?=@)"
+    rf"(?i)(?<=bearer )[\w.~+/=-]{{8,}}|(?<=://)(?!{_NO_LOGIN}){_USER}(?::{_PASSWORD})?(?=@)"
 )
 
 

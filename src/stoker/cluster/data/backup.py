@@ -85,22 +85,26 @@ async def back_up(
 ) -> int:
     """Save each ledger as it was at one moment, while it runs. Returns the number of keys."""
     attempt = partial(_back_up, ledgers, shards, token_digests)
-    gone: set[str] = set()
-    for _ in range(_TRIES - 1):
+    gone, lost, setbacks = set[str](), set[str](), 0
+    while True:
+        target = path.with_name(f"{path.name}{_INCOMPLETE}") if lost else path
         try:
-            return await attempt(path)
+            keys = await attempt(target, lost)
+            break
         except EtcdError as error:
-            if "compacted" not in str(error):
+            if "compacted" not in str(error) or (setbacks := setbacks + 1) == _TRIES:
                 raise
         except BlobsGone as error:
-            if lost := gone & error.names:  # A later moment names them too, so none was deleted.
-                await attempt(rest := path.with_name(f"{path.name}{_INCOMPLETE}"), lost)
-                raise ConfigError(
-                    f"{BlobsGone(lost)}, so their sessions cannot be read. Everything else is "
-                    f"saved in {rest}. Keep your earlier backups, which may have those sessions"
-                ) from None
-            gone = error.names
-    return await attempt(path)
+            again = gone & error.names  # A later moment names them too, so they were not deleted.
+            if not again and gone and (setbacks := setbacks + 1) == _TRIES:
+                raise
+            gone, lost = error.names, lost | again
+    if lost:
+        raise ConfigError(
+            f"{BlobsGone(lost)}, so their sessions cannot be read. Everything else is "
+            f"saved in {target}. Keep your earlier backups, which may have those sessions"
+        )
+    return keys
 
 
 async def _back_up(
@@ -108,7 +112,7 @@ async def _back_up(
     shards: int,
     digests: list[str] | None,
     path: Path,
-    lost: Set[str] = frozenset(),
+    lost: Set[str],
 ) -> int:
     shapes = await _shapes(ledgers, shards)
     keys, names = 0, [dict[str, None]() for _ in ledgers]

@@ -6,6 +6,7 @@ one's head, and so its epoch, sequence numbers, uptime and cell.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from itertools import chain, groupby
 from math import ceil
@@ -110,11 +111,11 @@ class _Splitter:
             self._shape.shards,
             partial(born_in, self._shape.position, self._shape.ledgers),
         )
-        heads = dict.fromkeys(born(count), _NEW) | {
-            int(key[len(HEADS) :]): stored.decode(value, Head)
-            for key, value in read()
-            if key.startswith(HEADS)
-        }
+        heads = dict.fromkeys(born(count), _NEW)
+        for key, value in read():
+            if key.startswith(HEADS):
+                with self._refusing_damage(number := int(key[len(HEADS) :])):
+                    heads[number] = stored.decode(value, Head)
         needed = (n for n in range(self._shards) if n % count in heads or n in born(self._shards))
         yield [(head_key(n), stored.encode(heads.get(n % count, _ELSEWHERE))) for n in needed]
         for (kind, shard), items in groupby(read(), _kind_and_shard):
@@ -125,13 +126,18 @@ class _Splitter:
                     if not key.startswith((HEADS, INTENTS))
                 ]
             elif heads[shard].state == "open":
-                try:
+                with self._refusing_damage(shard):
                     yield list(self._split_shard(kind, shard, list(items)))
-                except (DecodeError, LookupError) as error:
-                    raise ConfigError(
-                        f"shard {shard} has a session that cannot be read ({error!r}), so this "
-                        f"backup can be restored only with `shards = {count}`"
-                    ) from None
+
+    @contextmanager
+    def _refusing_damage(self, shard: int) -> Iterator[None]:
+        try:
+            yield
+        except (DecodeError, LookupError, ConfigError) as error:
+            raise ConfigError(
+                f"shard {shard} has data that cannot be read ({error}), so this "
+                f"backup can be restored only with `shards = {self._shape.shards}`"
+            ) from None
 
     def _plan(self, value: bytes) -> bytes:
         plan = stored.decode((entry := stored.decode(value, TableEntry)).value, CellPlan)

@@ -341,8 +341,9 @@ class RequestRouter:
         return heard or member.incarnation in self._peers.hosts
 
     def _runs_here(self, name: str) -> bool:
+        """A global controller that stands by is silent, but it has no work to drain anywhere."""
         return self._was_added_here(name) or any(
-            self._is_heard(member)
+            self._is_heard(member) or member.role == "global"
             for member in self._membership.members.values()
             if name in (member.name, *(instance.name for instance in member.instances))
         )
