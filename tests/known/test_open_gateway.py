@@ -9,12 +9,11 @@ from stoker.config import InstanceConfig
 from stoker.errors import Refused
 from stoker.gateway import calls, relay
 from stoker.gateway.orders import Answered
-from stoker.host.core.direct import DirectSteps
 from stoker.host.serving.homes import Homes, Keys
 from stoker.protocol import operations as op
 from stoker.protocol.direct import DirectCall, Home
 from stoker.protocol.transcript import Transcript
-from tests.cells.test_one_cluster import chat, names_in
+from tests.cells.test_one_cluster import chat
 from tests.control.test_stalls import Server, on_fleet
 from tests.engines.mock import mocked, said
 from tests.gateway import conftest
@@ -23,7 +22,7 @@ from tests.gateway import test_direct as unkeyed
 from tests.gateway.test_apis import RESPONSES
 from tests.gateway.test_exactness import answer, events
 from tests.gateway.test_gateway import user
-from tests.host.rig import Parrot, reach, simulated
+from tests.host.rig import Parrot, simulated
 
 gateway = conftest.gateway
 
@@ -48,29 +47,6 @@ def test_a_conversation_that_leaves_out_replies_keeps_its_server():
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-async def ask_both_cells(c):
-    host = c.hosts["host-0"]
-    await reach(lambda: len(host.cells.atlas.cards) == 2, 5)
-    return asyncio.gather(*(host.direct.call(chat(f"s{n}", "hello", 1)) for n in range(6)))
-
-
-@known("each cell counts the attempt that it made")
-@simulated(cells=2, shards=12)
-async def test_a_request_is_billed_once_though_cells_are_cut_apart(c, monkeypatch):
-    async def slow(self, completion, complete=Parrot.complete):
-        await asyncio.sleep(10)
-        return await complete(self, completion)
-
-    billed, bill = [], DirectSteps.answer
-    monkeypatch.setattr(Parrot, "complete", slow)
-    monkeypatch.setattr(DirectSteps, "answer", lambda *args: billed.append(bill(*args)))
-    asking = await ask_both_cells(c)
-    await asyncio.sleep(5)
-    with c.network.cut(names_in(c, 0), names_in(c, 1)):
-        results = await asking
-    assert len(billed) == len(results)
 
 
 @known("a session under rules 3 stores its answers as it always did")
@@ -166,16 +142,6 @@ async def test_an_answered_request_is_billed_though_its_host_dies(c):
     c.kill("host-0")
     await asyncio.sleep(30)
     assert sum(row.steps for row in (await c.hosts["host-1"].ask(op.ReadUsage(None))).rows) == 8
-
-
-@known("a host passes over only other cells that have no server")
-@simulated(cells=2, shards=12)
-async def test_no_request_fails_at_a_host_whose_own_cell_has_lost_its_servers(c):
-    for node in c.config.nodes:
-        if node.cell == 0 and any(each.pool == "model" for each in node.instances):
-            c.kill(node.name)
-    await asyncio.sleep(10)
-    assert all(result.finish_reason for result in await (await ask_both_cells(c)))
 
 
 @known("every reply stays as an event, even once its key is forgotten")

@@ -40,7 +40,7 @@ from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
 __all__ = ["dump_messages", "durable", "model", "tool"]
 
 FALLBACK_AFTER_S = 600.0
-"""With no `timeout` anywhere. OpenAI's own client waits as long for a reply."""
+"""For a queue or a hung server, with no `timeout` anywhere. OpenAI's own client waits as long."""
 
 _STAMPS = "conversation_id", "duration", "request_timestamp", "run_id", "timestamp"
 _FOR_THE_MODEL = {"ModelRetry": ModelRetry, "ToolFailed": ToolFailed}

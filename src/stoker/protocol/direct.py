@@ -37,7 +37,7 @@ class DirectCall(Struct, gc=False):
 
 
 class CallFor(Wire):
-    """Make this call for a host of another cell. Replies with `Called`."""
+    """Make this call for a host of another cell, which bills it. Replies with `Called`."""
 
     call: DirectCall
     serial: int
@@ -57,7 +57,8 @@ class Streamed(Wire):
 
 
 class Called(Struct, tag=True, tag_field="type"):
-    result: Result
+    result: Result | None
+    """None: this cell has no server for the call now, and has not begun it."""
 
 
 class Home(Struct, array_like=True, gc=False, frozen=True):

@@ -20,6 +20,8 @@ KNOWN_LOOP_RULES = range(1, LOOP_RULES + 1)
 """The rules that this release can replay."""
 UNREAD = "$unread"
 """A key beside a restart's arguments. It holds committed messages that nobody read."""
+HAS_FALLBACK = "$has_fallback"
+"""An option by which an integration sets `Call.has_fallback`. It is no part of the request."""
 OF_A_TIMEOUT = b'{"timeout":true}'
 """The arguments of a sleep that is for any other timer than `asyncio.sleep`."""
 
@@ -92,6 +94,8 @@ class Call(Struct, array_like=True, eq=False, gc=False):
     """Once its object has been passed to a child: the object's maker, and its number there."""
     keeps: bool = False
     """Its object keeps what a failed call did, so a retry or a save follows a failure."""
+    has_fallback: bool = False
+    """Another model can answer instead, so it does not wait long for a server."""
 
 
 class Trial(NamedTuple):

@@ -20,7 +20,7 @@ from stoker.limits import CHAT_BYTES_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
-from stoker.workflow.calls import Call, CallKind, ChatState, MessagesDropped, Parked
+from stoker.workflow.calls import HAS_FALLBACK, Call, CallKind, ChatState, MessagesDropped, Parked
 from stoker.workflow.encoding import union_orders
 from stoker.workflow.encoding import values as earlier
 from stoker.workflow.encoding.checked import checked_codec
@@ -485,7 +485,9 @@ class Chat(Owned):
     def _ask(self, parts: Sequence[Any], returns: Any, options: dict[str, Any]) -> Future[Any]:
         model = self._model
         holes: list[Future[Any]] = []
+        has_fallback = False
         if options:
+            has_fallback = options.pop(HAS_FALLBACK, False)
             retries, timeout = options.pop("retries", KEEP), options.pop("timeout", KEEP)
             model = model._with(retries, timeout, options.pop("duration", KEEP), options)
         if "model" in model._options and is_checked():
@@ -496,6 +498,7 @@ class Chat(Owned):
         call = Call(
             -1, _MODEL, model.pool, data, 0, 0.0, (), retries, timeout_s, state, None, length
         )
+        call.has_fallback = has_fallback
         work = _Ask(call, holes, self._call_queue)
         work.drafts, work.log, work.returns = draft(parts, holes), self._log, returns
         work.marked = marked

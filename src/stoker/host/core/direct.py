@@ -39,6 +39,11 @@ UNSERVED_S = 60.0
 """A call that has found no server for this long fails, since another host may reach one."""
 
 
+def no_server() -> Result:
+    said = f"this host has reached no server of the model for {UNSERVED_S:g} s"
+    return failed("Unavailable", said)
+
+
 def root_of(pool: str) -> str:
     """The name under which the policy learns about these sessions."""
     return f"{GATEWAY_AGENT} {pool}"
@@ -96,8 +101,6 @@ class DirectSteps:
         result = step.result
         if result.cache_shared:  # This would tell one tenant what another has asked.
             result.timing = replace(result.timing, cached_tokens=-1)
-        if pool := self._state.billed_pool(step):
-            step.session.shard.unbilled.count(step.session.tenant, pool, result.timing)
         self._end(caller, result)
 
     def leave(self, event: CallerLeft) -> None:
@@ -117,12 +120,11 @@ class DirectSteps:
             for step in self._state.steps.values()
             if step.chat and step.session.is_gateway and not self._is_served(step)
         }
-        message = f"this host has reached no server of the model for {UNSERVED_S:g} s"
         for step in [step for step, for_s in self._unserved_s.items() if for_s > UNSERVED_S]:
             if step.session.caller is not None:
-                self.fail(step.session.caller, message)
+                self._end(step.session.caller, no_server())
             elif step.phase is UNPLACED:
-                self._proposals.resolve(step, failed("Unavailable", message))
+                self._proposals.resolve(step, no_server())
 
     def _is_served(self, step: StepState) -> bool:
         server = self._state.fleet.servers.get(step.instance or "")

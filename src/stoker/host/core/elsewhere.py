@@ -78,15 +78,20 @@ def awaits_longer(step: StepState, servers: Mapping[str, InstanceState]) -> bool
 def patience_s(step: StepState) -> float:
     """How long a call may wait for a sound server."""
     call = step.future.call
+    if call.has_fallback:
+        return DOWN_MIN_S
     return inf if call.timeout_s is None else call.timeout_s * (call.retries + 1)
 
 
 def has_waited_out(step: StepState, state: HostState) -> bool:
     """Asked at each tick of a step that has no server. Only the time counts in which controllers
-    say that its servers are down. A rate limit, or the loss of a node, fails no call."""
+    say that its servers are down. A rate limit, or the loss of a node, fails only a call that has
+    a fallback."""
     if step.chat is None or (limit_s := patience_s(step)) == inf:
         return False
     fleet, now = state.fleet, state.now
+    if step.future.call.has_fallback:
+        return findings(step).wait(now) >= limit_s
     servers = [it for it in fleet.servers.values() if it.instance.pool == step.pool]
     nodes = [it.node for it in servers]
     if not servers:  # A server that has yet to answer is in the file alone.

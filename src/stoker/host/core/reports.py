@@ -167,7 +167,10 @@ class StepReports:
     def _on_failure(self, step: StepState, done: Done, result: Result) -> None:
         held_back = not result.timing.attempts
         step.held_back += held_back
-        if result.retry is Retry.FREE:
+        gives_up = result.retry is Retry.FREE and step.future.call.has_fallback
+        if gives_up and findings(step).wait(self._state.now) >= patience_s(step):
+            self._accept(step, done, result)
+        elif result.retry is Retry.FREE:
             self._dispatch.drop(done.instance, done.key, done.shard)
             self._counters["retries_free"] += 1
             step.suspicion = result.suspicion or step.suspicion

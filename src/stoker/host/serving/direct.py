@@ -37,12 +37,12 @@ class DirectService:
         admission: AdmissionControl,
         peers: Callable[[], Collection[str]],
         draining: Callable[[], bool],
-        spreader: Callable[[Call], Spreader],
+        spreader: Callable[[Call, Callable[[str], bool]], Spreader],
         budgets: Budgets,
     ) -> None:
         """`peers` gives the addresses of the cell's other hosts."""
         self.homes = Homes()
-        self.spreader = spreader(self._call_here)
+        self.spreader = spreader(self._call_here, runtime.fleet.serves)
         self._rt = runtime
         self._admission = admission
         self._peers = peers
@@ -74,8 +74,12 @@ class DirectService:
             self._rt.gateway_requests -= 1
 
     async def call(self, call: DirectCall) -> Result:
+        """Only the host that answers the client bills, since the call may be made in two cells."""
         self._refuse_if_draining()
-        return await self.spreader.call(call)
+        result = await self.spreader.call(call)
+        if result.timing.instance:
+            self._rt.private_shard.unbilled.count(call.tenant, call.pool, result.timing)
+        return result
 
     def _refuse_if_draining(self) -> None:
         if self._draining() and self._peers():

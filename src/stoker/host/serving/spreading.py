@@ -2,7 +2,8 @@
 
 So a call goes to the cell that would have a session of its name: the client's id for it, or else
 its opening messages. Many chats may open alike, so a host passes over a cell that already has
-clearly more than its share of that host's calls. Nothing here can change an answer.
+clearly more than its share of that host's calls, or has no server. Nothing here can change an
+answer.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from xxhash import xxh3_64
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.cluster.cells import Cells
+from stoker.host.core.direct import UNSERVED_S, no_server
 from stoker.host.serving.service import ShardMoved
 from stoker.protocol.deltas import Delta
 from stoker.protocol.direct import Called, CallFor, DirectCall, Listener, Streamed
@@ -25,14 +27,19 @@ from stoker.protocol.outcomes import OK, Failure, Result
 
 SHARE_SLACK, CALLS_SLACK = 1.25, 16
 CELLS_TRIED = 8
+OFFER_GAP_S = 1.0
 PASS_OVER_S = 300.0
-"""How long a cell gets no calls for a pool, once it has found no server for one."""
+"""How long a cell gets no calls for a pool, once one has waited there in vain."""
 
 Call = Callable[[DirectCall], Awaitable[Result]]
 
 
 class Spreader:
-    def __init__(self, ctx: NodeContext, cells: Cells, call_here: Call) -> None:
+    def __init__(
+        self, ctx: NodeContext, cells: Cells, call_here: Call, serves: Callable[[str], bool]
+    ) -> None:
+        """`serves` tells whether this host reaches a server of a pool."""
+        self._serves = serves
         self._ctx = ctx
         self._cells = cells
         self._call_here = call_here
@@ -46,22 +53,41 @@ class Spreader:
             return await self._call_here(call)
         self._under_way[cell := self._choose(call)] += 1
         try:
-            with suppress(Unavailable, ShardMoved):
-                if self._cells.is_other(cell):
-                    if not _found_no_server(result := await self._call_in(cell, call)):
-                        return result
-                    now = asyncio.get_running_loop().time()
-                    self._passed_over_until_s[cell, call.pool] = now + PASS_OVER_S
-            return await self._call_here(call)
+            return await self._call_where_served(call, cell)
         finally:
             self._under_way[cell] -= 1
+
+    async def _call_where_served(self, call: DirectCall, chosen: int) -> Result:
+        """Offer the call to one cell after another, until one has a server or the time is up."""
+        now, own = asyncio.get_running_loop().time, self._ctx.node.cell
+        give_up_s, has_failed = now() + UNSERVED_S, False
+        while True:
+            for cell in list(dict.fromkeys([chosen, own, *self._cells.others()]))[:CELLS_TRIED]:
+                if cell != own and not self._may_serve(cell, call.pool):
+                    continue
+                if (result := await self._offer(cell, call)) is None:
+                    continue
+                if has_failed or not _found_no_server(result):
+                    return result
+                has_failed = True  # It took the call, and then had no sound server for a minute.
+                self._passed_over_until_s[cell, call.pool] = now() + PASS_OVER_S
+            if now() >= give_up_s:
+                return no_server()
+            await asyncio.sleep(OFFER_GAP_S)
+
+    async def _offer(self, cell: int, call: DirectCall) -> Result | None:
+        if not self._cells.is_other(cell):
+            return await self._call_here(call) if self._serves(call.pool) else None
+        with suppress(Unavailable, ShardMoved):
+            return await self._call_in(cell, call)
+        return None
 
     async def answer(self, request: CallFor) -> Called:
         def stream(offset: int, text: Delta) -> None:
             self._ctx.endpoint.send(request.stream_to, Streamed(request.serial, offset, text))
 
         call = replace(request.call, listener=stream if request.stream_to else None)
-        return Called(await self._call_here(call))
+        return Called(await self._offer(self._ctx.node.cell, call))
 
     def on_streamed(self, piece: Streamed) -> None:
         if listener := self._listeners.get(piece.serial):
@@ -89,7 +115,7 @@ class Spreader:
         now = asyncio.get_running_loop().time()
         return self._cells.is_up(cell) and now >= self._passed_over_until_s.get((cell, pool), now)
 
-    async def _call_in(self, cell: int, call: DirectCall) -> Result:
+    async def _call_in(self, cell: int, call: DirectCall) -> Result | None:
         # A header's bytes that are not UTF-8 arrive as surrogates, which no message can hold.
         session, agent = (
             id.encode(errors="backslashreplace").decode() for id in (call.session, call.agent)

@@ -1,0 +1,15 @@
+# A fallback with no timeout waited ten minutes
+
+**Who found it.** A tester of the fix that lets calls wait for a sound server.
+
+**How it showed.** `FallbackModel` used its second model after 600 s if the first pool answered 500. Release 0.5.0 did so at once.
+
+**Cause.** The only limit was a timer in the agent. It covers the reply too, so it cannot be short.
+
+**Fix.** A call says that it has a fallback (`Call.has_fallback`). The host, which knows why the call waits, fails it after 5 s with no server, or of refusals. The failure is an ordinary entry of the journal, so sessions of any rules get it.
+
+**What lost.** A shorter timer would have failed long replies and queued calls.
+
+**Cost.** A restart of over 5 s sends calls to the fallback, as it does outside Stoker.
+
+**Test.** `tests/integrations/test_fallbacks.py`. It replaces an expected failure that stubbed out the host, and so could not see this fix.

@@ -1,0 +1,47 @@
+"""A model that has a fallback does not wait long for a server, on a simulated cluster."""
+
+import pydantic_ai
+import pytest
+from pydantic_ai.models.fallback import FallbackModel
+from pydantic_ai.models.test import TestModel as Canned
+
+import stoker
+from stoker.integrations.pydantic_ai import durable, model
+from stoker.protocol.outcomes import Retry
+from tests.control import test_stalls
+from tests.control.test_soundness import fails
+from tests.control.test_stalls import on_fleet
+
+app = stoker.App("stalls")
+desk = pydantic_ai.Agent(
+    FallbackModel(model(app.model("model")), Canned(custom_output_text="second"))
+)
+
+
+@app.agent
+@durable
+async def ask(text: str) -> str:
+    return (await desk.run(text)).output
+
+
+OUTAGES = {
+    "down": {"answering": True},
+    "500": {"takes": fails("EngineError", Retry.COUNTED)},
+    "503": {"refuses": ("Overloaded", "busy", None)},
+    "429": {"refuses": ("Overloaded", "busy", 3000)},
+}
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("outage", OUTAGES)
+def test_a_fallback_is_used_within_seconds_and_only_in_an_outage(monkeypatch, size, outage):
+    async def main(fleet):
+        assert (await fleet.ask(100))[0] == "ok"
+        for server in fleet:
+            vars(server).update(OUTAGES[outage])
+        await fleet.warnings(after_s=10)
+        result, took_s = await fleet.ask()
+        assert result == "second" and took_s < 10
+
+    monkeypatch.setattr(test_stalls, "app", app)
+    on_fleet(size, main)
