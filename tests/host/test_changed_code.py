@@ -1,11 +1,14 @@
 """A deploy ends no session: it parks, and a rollback brings it back."""
 
 import asyncio
+import random
+from dataclasses import replace
 
 import pytest
 
 import stoker
 from stoker.workflow.calls import Parked
+from stoker.workflow.encoding.signatures import Signature
 from tests.host.rig import reach_state, simulated, turn
 from tests.host.test_shipping import deploy
 
@@ -32,6 +35,8 @@ def release(flaw=""):
                 await work(0)
         if flaw == "return":
             return
+        if flaw == "a call":
+            await work(0)
         while True:
             if flaw == "failure":
                 raise KeyError(flaw)
@@ -63,8 +68,11 @@ async def waiting_session(c):
 
 @pytest.mark.parametrize(
     ("flaw", "quiet_s"),
-    [("failure", 1), ("failure", 200), ("return", 200), ("behind a clean-up", 200), ("refusal", 1)],
-)
+    [
+        ("failure", 1), ("failure", 200), ("return", 3), ("return", 200), ("a call", 3),
+        ("behind a clean-up", 0), ("behind a clean-up", 200), ("refusal", 1),
+    ],
+)  # fmt: skip
 @simulated()
 async def test_a_waiting_session_parks_until_the_rollback(c, flaw, quiet_s):
     session = await waiting_session(c)
@@ -91,6 +99,70 @@ async def test_working_sessions_park_until_the_rollback(c):
         assert "KeyError" in (await broken.status()).error.message
     await deploy(c, release())
     assert (await session.next_event()).value == await parent.result() == 60
+
+
+@simulated()
+async def test_a_working_session_parks_only_for_an_exception_that_is_new(c):
+    def release(code, settings):
+        app = stoker.App("rig")
+        app.code = code
+
+        @app.tool
+        async def work(seconds: int) -> int:
+            await asyncio.sleep(seconds)
+            return seconds
+
+        @app.agent
+        async def main() -> int:
+            try:
+                return int("many")
+            except ValueError:
+                try:
+                    return await work(settings["seconds"])
+                finally:
+                    await work(0)
+
+        return app
+
+    await deploy(c, release("first", {"seconds": 100}))
+    session = await c.user.open("main")
+    await asyncio.sleep(2)
+    await deploy(c, release("harmless", {"seconds": 100}))
+    await asyncio.sleep(10)
+    assert (await session.status()).state == "working"
+    await deploy(c, release("broken", {}))
+    await reach_state(session, "parked")
+    assert "KeyError" in (await session.status()).error.message
+    await deploy(c, release("mended", {"seconds": 100}))
+    assert await session.result() == 100
+
+
+@pytest.mark.parametrize("seed", range(8))
+@simulated()
+async def test_no_run_of_deploys_and_rollbacks_changes_what_a_session_says(c, seed):
+    rng, session = random.Random(seed), await waiting_session(c)
+    flaws = ["harmless", "also harmless", "failure", "return", "a call", "behind a clean-up"]
+    for number in range(1, 4):
+        await asyncio.sleep(rng.choice([3, 3, 200]))
+        for flaw in rng.choices(flaws, k=3):
+            await deploy(c, release(flaw))
+            await asyncio.sleep(rng.choice([0, 10]))
+        await deploy(c, release())
+        assert await turn(session, number) == number
+        assert (await session.status()).events == number + 1
+
+
+@pytest.mark.parametrize("other", [lambda: 0, lambda seconds, more: 0])
+@simulated()
+async def test_a_sandbox_with_other_parameters_fails_no_call(c, other):
+    session = await waiting_session(c)
+    routine = c.app.routines["work"]
+    c.app.routines["work"] = replace(routine, signature=Signature("work", other))
+    await session.send(1)
+    await asyncio.sleep(20)
+    assert (await session.status()).state == "working"
+    c.app.routines["work"] = routine
+    assert (await session.next_event()).value == 1
 
 
 @simulated()

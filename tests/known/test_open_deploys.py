@@ -7,8 +7,9 @@ from contextlib import suppress
 
 import stoker
 from stoker.integrations.chats import _named
-from stoker.workflow.calls import Parked
+from stoker.workflow.calls import Parked, Trial
 from stoker.workflow.objects.graph import stored
+from stoker.workflow.trials import why_changed
 from tests.host.rig import reach_state, simulated
 from tests.host.test_changed_code import release, waiting_session
 from tests.host.test_shipping import deploy
@@ -17,13 +18,24 @@ from tests.workflow.driver import Driver, echo, model, other
 from tests.workflow.processes import nodes, source, write
 
 
-@open_bug("only a session's row says that it had no call in flight")
+@open_bug("a session's rest is stored a second after its turn")
 @simulated()
-async def test_a_failure_behind_a_clean_up_parks_a_session_that_has_just_had_a_turn(c):
+async def test_a_deploy_straight_after_a_turn_ends_no_session(c):
     session = await waiting_session(c)
-    await deploy(c, release("behind a clean-up"))
+    await deploy(c, release("return"))
     await asyncio.sleep(20)
     assert (await session.status()).state == "parked"
+
+
+@open_bug("only a call that the failing task makes itself shows what it is handling")
+def test_a_failure_behind_a_sleeping_clean_up_is_seen():
+    async def main():
+        try:
+            raise KeyError
+        finally:
+            await asyncio.sleep(1)
+
+    assert why_changed(Driver(main, replaying=True).run, Trial(is_new_code=True, at_rest=False))
 
 
 @open_bug("a halt names only its host's code")

@@ -6,7 +6,7 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
-from stoker.errors import NotFound
+from stoker.errors import BadRequest, NotFound
 from stoker.protocol.outcomes import (
     Holds,
     OutcomeStatus,
@@ -24,7 +24,7 @@ from stoker.workflow.calls import LOOP_RULES, Parked
 from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.rules import current_rules, follow
 from stoker.workflow.showing import SINK, Throttled
-from stoker.workflow.tooling import Step, find_routine, result_of, run_as
+from stoker.workflow.tooling import Routine, Step, find_routine, result_of, run_as
 
 
 def _step_of(run: Run, invoke: Invoke) -> Step:
@@ -104,4 +104,15 @@ async def execute(
             OutcomeStatus.OK, value, timing, state=await routine.snapshot(instance), holds=holds
         )
     except BaseException as error:
+        if type(error) is BadRequest and _is_for_other_code(routine, invoke, prepare):
+            return failed("BadRequest", str(error), Retry.FREE)
         return result_of(error)
+
+
+def _is_for_other_code(routine: Routine, invoke: Invoke, prepare: Prepare) -> bool:
+    """The host's code took these names, so a deploy is under way if this code does not."""
+    if not routine.signature.fits_names(invoke.args):
+        return True
+    target, constructor = invoke.target, routine.constructor
+    is_new = prepare not in (Prepare.REUSE, Prepare.RESTORE)
+    return bool(is_new and target and constructor and not constructor.fits_names(target.init_args))

@@ -5,7 +5,7 @@ where the earlier code went on. Hosts, `stoker status` and `stoker upgrade check
 """
 
 from stoker.protocol.outcomes import OutcomeStatus
-from stoker.workflow.calls import CallKind, Trial
+from stoker.workflow.calls import FROM_THE_USER, CallKind, Trial
 from stoker.workflow.failures import located
 from stoker.workflow.replay.futures import describe_call
 from stoker.workflow.replay.run import WorkflowRun
@@ -31,7 +31,11 @@ def _changed_outcome(run: WorkflowRun, trial: Trial) -> str:
         return "end" if trial.at_rest and ended.status is not OutcomeStatus.RESTARTED else ""
     if run.ending.failure and trial.is_new_code:
         return f"fail with {located(run.ending.failure)}"
-    # A failure may be waiting behind a `finally`. Earlier rules put off some calls of their own.
+    for work in run.pending.open.values():
+        if work.held_failure and work.call.kind not in FROM_THE_USER:
+            call = describe_call(work.call.kind, work.call.name)
+            return f"start {call} because of a new error, {located(work.held_failure)}"
+    # Earlier rules put off some calls of their own.
     if trial.at_rest and trial.is_new_code and run.rules >= CONTRACT_RULES:
         for work in run.pending.open.values():
             if work.started >= 0 and work.call.kind in _WORK:

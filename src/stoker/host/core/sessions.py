@@ -259,7 +259,8 @@ class SessionHandler:
             self._review(session, tree, finished=False)
             self._adopt(session, tree)
             if session.history.opened.code != self._state.code and not session.is_gateway:
-                self._proposals.propose(session, Replayed(self._state.code))
+                rested_at = None if session.turn else tree.rested_at
+                self._proposals.propose(session, Replayed(self._state.code, rested_at))
         elif not tree.steps:
             self._review(session, tree, finished=True)
 

@@ -49,7 +49,8 @@ class Timelines:
             for span in agent.spans
         )
         if stopped or any(news):
-            self._store(session, _take(agents), through, session.turn_age(self._state.now))
+            at_rest = not (stopped or session.turn or session.unsettled or tree.busy)
+            self._store(session, _take(agents), through, session.turn_age(self._state.now), at_rest)
 
     def store_agent(self, agent: AgentState) -> None:
         if self._may_store(agent.session):
@@ -60,14 +61,19 @@ class Timelines:
         return session.shard.owned and not (session.finishing or paused)
 
     def _store(
-        self, session: SessionState, spans: list[Span], through: float = 0.0, turn_s: float = 0.0
+        self,
+        session: SessionState,
+        spans: list[Span],
+        through: float = 0.0,
+        turn_s: float = 0.0,
+        at_rest: bool = False,
     ) -> None:
         state = self._state
         runs = [spans[at : at + SPANS_A_RECORD] for at in range(0, len(spans), SPANS_A_RECORD)]
         for run in runs:
             since, now = min(span.ready_at for span in run), session.wall(state.now, state.wall)
             # The compressor's result keeps its worst-case allocation, so keep an exact copy.
-            record = Traced(since, now, bytes(memoryview(pack(run))), 0.0, 0, turn_s)
+            record = Traced(since, now, bytes(memoryview(pack(run))), 0.0, 0, turn_s, at_rest)
             if is_large(record):  # Long names, or long lists of dependencies.
                 runs += (run[::2], run[1::2]) if len(run) > 1 else ()
                 continue

@@ -366,6 +366,8 @@ class History(Struct):
         self.traces.append(record)
         self.size += weight(record)
         self.traced_through = record.through or self.traced_through
+        if record.at_rest and record.through:
+            self.rested_at = record.through
         if record.turn_s and record.turn == self.turns:
             self.turn_s = record.turn_s
         self.traces_bytes += weight(record)

@@ -224,7 +224,7 @@ class Replayed(_Record, tag=22):
     code: str
     """The digest of the code that last ran it. Empty before format 5."""
     rested_at: float | None = None
-    """If it parked as it woke from waiting, its `History.updated_at` then."""
+    """If it woke from waiting and has done no work since, its `History.updated_at` then."""
 
 
 class Spilled(_Record, tag=15):
@@ -257,6 +257,8 @@ class Traced(_Record, tag=19):
     turn: int
     turn_s: float
     """Unless 0: the length so far of the turn with that number."""
+    at_rest: bool = False
+    """As of `through`, the session was waiting, with no call in flight."""
 
 
 Record = (

@@ -160,6 +160,13 @@ class Signature:
     def _fill(self, parts: list[bytes], values: list[bytes]) -> bytes:
         return self._join(fill_each(parts, values, self._args_what))
 
+    def fits_names(self, data: bytes) -> bool:
+        """Whether these arguments all have parameters, and none that is required is missing."""
+        try:
+            return {*self._required} <= split_object(data, self.name).keys() <= {*self._names}
+        except BadRequest:  # No other signature would take them either.
+            return True
+
     def decode(self, data: bytes) -> dict[str, Any]:
         """The arguments of a tool or a method."""
         fields, given = split_object(data, self.name), {}

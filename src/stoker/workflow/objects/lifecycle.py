@@ -183,7 +183,7 @@ class Lifecycle:
                 if self._adopt:
                     return ""
                 self._convert(found, unknown)
-            for each in unknown.lost:
+            for each in unknown.lost_in_reach:
                 each._refuse()
         except Exception as error:
             return str(error) or repr(error)

@@ -15,6 +15,7 @@ from stoker.workflow.objects.graph import fitting, hashing, layouts, stored
 from stoker.workflow.objects.graph.layouts import ABSENT, BY_NAME
 from stoker.workflow.objects.graph.lost import Lost
 from stoker.workflow.objects.graph.names import Finder
+from stoker.workflow.objects.graph.records import fields_of
 from stoker.workflow.objects.graph.stored import Graph, GraphNode, pairs
 from stoker.workflow.objects.graph.unknown import Carried, UnknownParts
 from stoker.workflow.objects.graph.writer import digest_of
@@ -44,7 +45,29 @@ class GraphReader:
             made = zip(self._graph.nodes, self.made, strict=True)
             spare_from_finalizers(value for node, value in made if node.kind in BY_NAME)
         self._unknown.lost += (value for value in self.made if type(value) is Lost)
+        if self._unknown.lost:
+            self._unknown.lost_in_reach += (it for it in self._in_reach() if type(it) is Lost)
         return {name: self._value(value) for name, value in self._graph.values.items()}
+
+    def _in_reach(self) -> list[Any]:
+        """Return the values that the code can come to without a field that a deploy has removed."""
+        waiting, seen = [*self._graph.values.values()], set[int]()
+        while waiting:
+            if type(part := waiting.pop()) is list and part[0] not in seen:
+                seen.add(part[0])
+                waiting += self._present_parts(self._graph.nodes[part[0]], self.made[part[0]])
+        return [self.made[number] for number in sorted(seen)]
+
+    def _present_parts(self, node: GraphNode, value: Any) -> list[Any]:
+        items, removed = node.items, list[str]()
+        if node.cls is not None and type(value) is not Lost:
+            then = [*self._saved_fields(node), *(node.carried or ())]
+            names = layouts.tuple_fields(type(value))
+            removed = [name for name in then if name not in (names or fields_of(type(value)))]
+            if names and removed:
+                items = [item for name, item in zip(then, items, strict=True) if name in names]
+        attributes = (part for name, part in pairs(node.attributes) if name not in removed)
+        return [node.cls, node.space, *items, *attributes]
 
     def _make_all(self) -> None:
         """Where a key leads back to its own set, only hashing it shows which parts it needs. A set

@@ -20,6 +20,8 @@ class Carried(NamedTuple):
 @dataclass(slots=True)
 class UnknownParts:
     lost: list[Lost] = field(default_factory=list)
+    lost_in_reach: list[Lost] = field(default_factory=list)
+    """Those that something other than a removed field leads to."""
     _fields: dict[int, tuple[Any, dict[str, Carried]]] = field(default_factory=dict)
     """By the `id` of each record, which is held so that no other value gets that id."""
 

@@ -1,0 +1,13 @@
+# A deploy ended a session that had just had a turn
+
+**Who found it.** A tester of the earlier fix. The second cause was found by reading.
+
+**How it showed.** New code returned, or made a new call, in a waiting session. It did not park, and `stoker upgrade check` did not list it.
+
+**Cause.** Only a compacted row said that a session was at rest. Any later record put the row out of date, even the one that a harmless deploy writes.
+
+**Fix.** The timeline's record, which is already stored a second after each turn, now says whether the session is at rest. The record of a harmless deploy keeps that fact.
+
+**Cost.** One byte a turn, and no new record. For about a second after a turn, and while its tenant is paused, a session is still judged as a working one. A record of its own at each turn's end would narrow that gap but not close it, since a host can die first.
+
+**Test.** The cases that wait 3 s in `tests/host/test_changed_code.py`, and the seeded runs of deploys and rollbacks there.
