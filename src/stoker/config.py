@@ -112,6 +112,10 @@ class TenantConfig(_Table, kw_only=True):
     token_made_at: Annotated[float, Meta(ge=0, le=2**33)] = 0.0
     """The Unix time at which `stoker token` made the token. It replaces any from before then."""
 
+    @property
+    def has_budget(self) -> bool:
+        return self.tokens_per_day is not None or self.tokens_per_month is not None
+
 
 class ClusterConfig(_Table, kw_only=True):
     """The whole file."""

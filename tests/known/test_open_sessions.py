@@ -3,14 +3,12 @@
 import asyncio
 import time
 from contextlib import suppress
-from random import Random
 
-import stoker
 from stoker.errors import StokerError, Unavailable
 from stoker.host.storage import history
 from stoker.protocol import operations as op
 from tests.cells import test_tokens as tokens
-from tests.cells.test_one_cluster import cell_of, chat
+from tests.cells.test_one_cluster import chat
 from tests.host import test_closing
 from tests.host.rig import crash_hosts, reach_state, simulated, turn
 from tests.known.test_sessions import known
@@ -29,22 +27,6 @@ async def test_a_cut_off_cell_refuses_a_revoked_token(c):
             await tokens.send(c.hosts["host-0.1"], "ended", chat("s", "hello", 0))
             served = True
     assert not served
-
-
-@known("a cell that is down has the only record of what was spent in it")
-@simulated(cells=2, shards=8)
-async def test_a_budget_that_was_spent_in_a_lost_cell_holds(c):
-    ids = {cell_of(c, id): id for id in map(str, range(99))}
-    user, opened = stoker.AsyncClient(c.sessions()[0], rng=Random(0)), None
-    await turn(await user.open("talker", id=ids[1], tenant="a"), "hi")
-    await asyncio.sleep(10)
-    await user.set_tenant("a", tokens_per_month=1)
-    with (
-        c.faulty("kill", "node", [it.name for it in c.config.of_cell(1).nodes]),
-        suppress(StokerError),
-    ):
-        opened = await user.open("talker", id=ids[0], tenant="a")
-    assert opened is None
 
 
 @known("a session that drops events keeps a bounded number of message ids")

@@ -124,6 +124,7 @@ class CatchUp(Wire):
     whole_cell: bool
     settings: dict[str, TableEntry] = field(default_factory=dict)
     """Those of the tenant that has changed, for a host that cannot read them."""
+    tenant: str = ""
 
 
 OfTenants = ReadTenants | SetTenant | RemoveTenant

@@ -9,6 +9,7 @@ from datetime import date
 from math import inf
 
 from stoker.errors import Unavailable
+from stoker.host.operations.usage_copies import tokens_by_day
 from stoker.protocol.operations import Used
 from stoker.settings import Tenants
 
@@ -43,7 +44,7 @@ class Budgets:
     async def refusal(self, name: str) -> str:
         """Empty unless the tenant has used up a budget."""
         tenant = self._tenants.get(name)
-        if tenant is None or (tenant.tokens_per_day is None and tenant.tokens_per_month is None):
+        if tenant is None or not tenant.has_budget:
             return ""
         by_day, today = await self._tokens_by_day(name), self._today()
         for period, since, budget in (
@@ -74,11 +75,7 @@ class Budgets:
                 with suppress(Unavailable, TimeoutError):
                     rows = await asyncio.wait_for(self._read_month(name), WAIT_S)
                     # Usage only grows, so a lower total lacks some cell's part.
-                    by_day = Counter[date]()
-                    for row in rows:
-                        assert row.day is not None
-                        by_day[row.day] += row.prompt_tokens + row.output_tokens
-                    reading.by_day |= by_day
+                    reading.by_day |= tokens_by_day(rows)
                     failed = False
                 reading.read_s, reading.failed = now(), failed
         return reading.by_day

@@ -1,7 +1,7 @@
 """Answers operators' requests, and does the background work behind them."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from datetime import UTC, date, datetime
 
@@ -9,13 +9,14 @@ from msgspec.structs import replace
 
 from stoker.context import NodeContext
 from stoker.errors import StokerError, Unavailable
-from stoker.host.cluster.cells import ANSWER_WAIT_S, Cells
+from stoker.host.cluster.cells import Cells
 from stoker.host.cluster.peers import Peers
 from stoker.host.operations.budgets import CELLS_WAIT_S, Budgets
 from stoker.host.operations.deploy_watch import DeployWatch
 from stoker.host.operations.servers import ServerAdmin
 from stoker.host.operations.tenants import TenantAdmin
 from stoker.host.operations.totals import Adder, DirectBiller, read_totals, summed
+from stoker.host.operations.usage_copies import UsageCopies
 from stoker.host.runtime import Runtime
 from stoker.host.serving.forwarding import Forwarder
 from stoker.membership import Membership
@@ -37,6 +38,10 @@ def _as_host() -> Iterator[None]:
         CREDENTIAL.reset(before)
 
 
+def _sum(parts: list[object]) -> list[op.Used]:
+    return summed([row for part in parts if isinstance(part, op.UsageReport) for row in part.rows])
+
+
 class Operations:
     def __init__(
         self,
@@ -56,6 +61,7 @@ class Operations:
         self._forwarder = forwarder
         self._tenants = TenantAdmin(ctx, membership, runtime.fleet)
         self._servers = ServerAdmin(ctx, membership, runtime.fleet)
+        self._copies = UsageCopies(ctx.ledger, ctx.tenants, self._month_elsewhere)
         self._changing = asyncio.Lock()
 
     # Requests
@@ -63,10 +69,10 @@ class Operations:
     async def ask(self, request: op.Operation) -> op.OperationReply:
         """Answer for the whole cluster."""
         if isinstance(request, op.ReadUsage):
-            return await self._read_usage(request, whole=True)
+            return await self._read_usage(request)
         await self._membership.refresh()
         if isinstance(request, op.ReadServers):
-            parts = await self._ask_cells(request, whole=True)
+            parts = await self._ask_cells(request)
             found = (it for part in parts if type(part) is op.ServerList for it in part.servers)
             return op.ServerList(sorted(found, key=lambda server: server.config.name))
         if isinstance(request, op.AddServer | op.RemoveServer):
@@ -82,8 +88,12 @@ class Operations:
         if isinstance(request, op.CatchUp):
             self._ctx.tenants.hear(request.settings)
             hosts = self._other_hosts() if request.whole_cell else ()
+            for_cell = request.whole_cell and self._cells.others()
             asking = (self._forwarder.ask(it, replace(request, whole_cell=False)) for it in hosts)
-            await asyncio.gather(self._membership.refresh(), *asking, return_exceptions=True)
+            copying = [self._copies.renew(request.tenant)] if for_cell else []
+            await asyncio.gather(
+                self._membership.refresh(), *asking, *copying, return_exceptions=True
+            )
             return op.TenantList([])
         assert isinstance(request, op.Operation)
         if isinstance(request, op.ReadUsage):
@@ -112,7 +122,7 @@ class Operations:
         with _as_host(), suppress(TimeoutError):
             missed, catch_up = await self._cells.spread(), op.CatchUp(whole_cell=True)
             if isinstance(request, op.OfTenants):
-                catch_up = replace(catch_up, settings=self._tenants.settings_of(request.name))
+                catch_up = op.CatchUp(True, self._tenants.settings_of(request.name), request.name)
             async with asyncio.timeout(CATCH_UP_S):
                 await asyncio.gather(self.answer(catch_up), self._cells.ask_all(catch_up))
         if missed and isinstance(request, op.OfTenants):
@@ -125,24 +135,32 @@ class Operations:
         addresses = {it.address for it in enrolled} | {it.address for it in self._peers.others()}
         return sorted(addresses - {self._ctx.endpoint.address})
 
-    async def _ask_cells(self, request: op.Operation, whole: bool) -> list[object]:
-        asking = self._cells.ask_all(request, ANSWER_WAIT_S if whole else CELLS_WAIT_S)
-        own, others = await asyncio.gather(self.answer(request), asking)
+    async def _ask_cells(self, request: op.Operation) -> list[object]:
+        own, others = await asyncio.gather(self.answer(request), self._cells.ask_all(request))
         for part in others.values():
-            if whole and isinstance(part, StokerError):
+            if isinstance(part, StokerError):
                 raise part
         return [own, *others.values()]
 
-    async def _read_usage(self, request: op.ReadUsage, whole: bool) -> op.UsageReport:
+    def _with_dates(self, request: op.ReadUsage) -> op.ReadUsage:
         until = request.until or self._today()
-        since = request.since or until.replace(day=1)
-        parts = await self._ask_cells(replace(request, since=since, until=until), whole)
-        rows = [row for part in parts if isinstance(part, op.UsageReport) for row in part.rows]
-        return op.UsageReport(since, until, summed(rows))
+        return replace(request, since=request.since or until.replace(day=1), until=until)
+
+    async def _read_usage(self, request: op.ReadUsage) -> op.UsageReport:
+        request = self._with_dates(request)
+        assert request.since and request.until
+        return op.UsageReport(request.since, request.until, _sum(await self._ask_cells(request)))
 
     async def _read_month(self, tenant: str) -> list[op.Used]:
+        request = self._with_dates(op.ReadUsage(tenant, by_day=True))
+        own, others = await asyncio.gather(self.answer(request), self._month_elsewhere(tenant))
+        silent = [cell for cell, part in others.items() if isinstance(part, StokerError)]
+        return _sum([own, *others.values()]) + await self._copies.rows(tenant, silent)
+
+    async def _month_elsewhere(self, tenant: str) -> Mapping[int, object]:
+        request = self._with_dates(op.ReadUsage(tenant, by_day=True))
         with _as_host():
-            return (await self._read_usage(op.ReadUsage(tenant, by_day=True), whole=False)).rows
+            return await self._cells.ask_all(request, CELLS_WAIT_S)
 
     def _today(self) -> date:
         return datetime.fromtimestamp(self._peers.wall(), UTC).date()
@@ -160,6 +178,7 @@ class Operations:
             group.create_task(self._repeat(direct.flush, lambda: True))
             for work in (adder.add_up, self._servers.look_up_names, self._servers.place):
                 group.create_task(self._repeat(work, self._leads))
+            group.create_task(self._repeat(self._copies.renew_next, self._leads_among_cells))
             group.create_task(self._repeat(self._end_replaced_tokens, lambda: True))
 
     async def _end_replaced_tokens(self) -> None:
@@ -182,6 +201,9 @@ class Operations:
         if not (leads := peers.confirmed and first == self._ctx.incarnation):
             self._servers.stand_down()
         return leads
+
+    def _leads_among_cells(self) -> bool:
+        return bool(self._cells.others()) and self._leads()
 
     async def _repeat(self, work: Callable[[], Awaitable[None]], due: Callable[[], bool]) -> None:
         while True:
