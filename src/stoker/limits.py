@@ -20,6 +20,8 @@ OPEN_QUESTIONS_MAX = 100
 NAME_CHARS_MAX = 128
 """Session ids, message ids and tenants."""
 RETRY_AFTER_MAX_S = 60.0
+PASSED_S = 30.0
+"""A refused session takes turns with those that first asked this much later, room or not."""
 
 LEASE_S = 3.5
 """A sandbox may serve its sessions for this long after it *sent* a read of its revocations."""

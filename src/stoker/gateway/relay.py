@@ -192,15 +192,15 @@ class RequestRelay:
 
     async def _session_of(self, who: ClientIdentity, chat: ChatRequest) -> rq.SessionStatus:
         """Find or open the session. Each request asks again, since it may have been deleted."""
-        name, under_way = session_id(who), bool(chat.replies)
+        name = session_id(who)
         likeliest = islice(spare_ids(name, self._shards), int(len(self._tenants) > 1))
         if found := await self._find(name, who, likeliest):
             return found
         with suppress(Conflict):
-            return await self._open(name, who.tenant, under_way, exclusive=True)
+            return await self._open(name, who.tenant, chat, exclusive=True)
         # Another tenant has the id.
         found = await self._find(name, who, every_spare_id(name, self._shards))
-        return found or await self._open(name, who.tenant, under_way, exclusive=False)
+        return found or await self._open(name, who.tenant, chat, exclusive=False)
 
     async def _find(
         self, name: str, who: ClientIdentity, spares: Iterable[str]
@@ -214,10 +214,11 @@ class RequestRelay:
         return None
 
     async def _open(
-        self, name: str, tenant: str, under_way: bool, exclusive: bool
+        self, name: str, tenant: str, chat: ChatRequest, exclusive: bool
     ) -> rq.SessionStatus:
         opening = rq.Open(name, tenant, AGENT, self._args, self._tickets.get(name, ""))
-        opening.under_way, opening.exclusive = under_way, exclusive
+        opening.under_way, opening.exclusive = bool(chat.replies), exclusive
+        opening.pool = chat.pool
         try:
             status = await ask_with_retries(self._sessions, opening)
         except Refused as refusal:

@@ -12,6 +12,7 @@ from random import Random
 from typing import Any, NamedTuple, Protocol
 
 from stoker.protocol.outcomes import Result
+from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.protocol.signals import Advice, Directive, Hint, Instance, Length, Load, Summary
 from stoker.protocol.transcript import Transcript
 
@@ -24,6 +25,16 @@ class Setting:
     options: Mapping[str, float]
     weights: Mapping[str, float] = field(default_factory=dict)
     """Of the tenants whose weight is not 1."""
+
+
+def root_for(agent: str, pool: str) -> str:
+    """The `root` of a session that names its pool as it opens, as the gateway's do."""
+    return f"{agent} {pool}" if pool else agent
+
+
+def pool_named_by(root: str) -> str:
+    agent, _, pool = root.partition(" ")
+    return pool if agent == GATEWAY_AGENT else ""
 
 
 @dataclass(slots=True, eq=False)

@@ -84,6 +84,8 @@ class Open(SessionRequest):
     """Its gateway client has had replies that were not stored, so it is not refused for load."""
     over_budget: str = ""
     """Why its tenant may start nothing new, if so. The first host sets this too."""
+    pool: str = ""
+    """The model that its gateway client asks for. Only that pool's load can keep it out."""
 
 
 class Send(SessionRequest):

@@ -28,7 +28,7 @@ from stoker.host.core.state import (
 )
 from stoker.host.storage.history import History
 from stoker.host.storage.records import ROOT, Opened
-from stoker.policy.interface import AgentInfo, TurnInfo
+from stoker.policy.interface import AgentInfo, TurnInfo, root_for
 from stoker.protocol.outcomes import OK, Result, failed
 from stoker.protocol.requests import GATEWAY_AGENT, Span
 from stoker.workflow.calls import LOOP_RULES, Call, CallKind
@@ -46,7 +46,7 @@ def no_server() -> Result:
 
 def root_of(pool: str) -> str:
     """The name under which the policy learns about these sessions."""
-    return f"{GATEWAY_AGENT} {pool}"
+    return root_for(GATEWAY_AGENT, pool)
 
 
 class DirectSteps:
