@@ -49,7 +49,7 @@ async def by_openai(url, model, task, tool, stream):
             got = await client.responses.create(model=model, input=chat, tools=tools, stream=stream)
             got = [event async for event in got][-1].response if stream else got
             chat += got.output
-            if (call := got.output[-1]).type != "function_call":
+            if not (call := next((it for it in got.output if it.type == "function_call"), None)):
                 return got.output_text
             output = tool(**json.loads(call.arguments))
             chat.append({"type": "function_call_output", "call_id": call.call_id, "output": output})
@@ -98,8 +98,8 @@ async def by_pydantic_ai_as_anthropic(url, model, *rest):
     return await _pydantic_ai(f"anthropic:{model}", provider, *rest)
 
 
-async def by_langgraph(url, model, task, tool, stream):
-    llm = ChatOpenAI(model=model, base_url=f"{url}/v1", api_key=KEY, streaming=stream)
+async def by_langgraph(url, model, task, tool, stream, **options):
+    llm = ChatOpenAI(model=model, base_url=f"{url}/v1", api_key=KEY, streaming=stream, **options)
 
     async def think(state):
         return {"messages": [await llm.bind_tools([tool]).ainvoke(state["messages"])]}
@@ -109,12 +109,16 @@ async def by_langgraph(url, model, task, tool, stream):
     graph.add_conditional_edges("think", tools_condition)
     async with llm.root_async_client:
         with tracing_context(enabled=False):
-            return (await graph.compile().ainvoke({"messages": [task]}))["messages"][-1].content
+            return (await graph.compile().ainvoke({"messages": [task]}))["messages"][-1].text
+
+
+async def by_langgraph_as_responses(*args):
+    return await by_langgraph(*args, use_responses_api=True)
 
 
 CLIENTS = [
     by_openai, by_anthropic, by_agents_sdk, by_pydantic_ai, by_pydantic_ai_as_anthropic,
-    by_langgraph,
+    by_langgraph, by_langgraph_as_responses,
 ]  # fmt: skip
 
 

@@ -1,7 +1,7 @@
 import pytest
 
 from tests.engines.mock import DONE, delta, either, mocked, said, streamed
-from tests.gateway.clients import CLIENTS
+from tests.gateway.clients import CLIENTS, by_langgraph
 from tests.gateway.test_apis import calling
 from tests.gateway.test_gateway import CALL
 
@@ -23,3 +23,24 @@ async def test_a_real_client_finishes_a_task_with_a_tool(gateway, client):
             assert before == mock.chats[-2]["messages"]
             assert (asked["tool_calls"][0]["id"], told["tool_call_id"]) == ("c0", "c0")
             assert (told["content"], mock.chats[-1]["stream"]) == ("sum 5", stream)
+
+
+@pytest.mark.parametrize("thought", [{}, {"reasoning": "hm"}], ids=["signed", "also thought"])
+@pytest.mark.parametrize("client", [each for each in CLIENTS if each is not by_langgraph])
+async def test_reasoning_and_signatures_go_back_as_they_came(gateway, client, thought):
+    """Over chat completions, LangChain itself drops what OpenAI does not send."""
+
+    def add(a: int, b: int) -> str:
+        """Add two numbers."""
+        return f"sum {a + b}"
+
+    call = CALL | {"extra_content": {"google": {"thought_signature": "c2ln"}}}
+    pieces = delta(**thought), delta(tool_calls=[call | {"index": 0}]), delta("tool_calls"), DONE
+    first = either(streamed(*pieces), said(None, "tool_calls", tool_calls=[call], **thought))
+    async with mocked(*[first, said("It is 5.")] * 2) as mock, gateway(mock.url) as cluster:
+        url = str(cluster.client().base_url).removesuffix("/v1/")
+        for stream in (False, True):
+            await client(url, "coder", "2 + 3?", add, stream)
+            back = mock.chats[-1]["messages"][-2]
+            assert back["tool_calls"][0]["extra_content"] == call["extra_content"]
+            assert {name: back[name] for name in back if "reasoning" in name} == thought

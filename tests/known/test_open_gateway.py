@@ -19,18 +19,10 @@ from tests.engines.mock import mocked, said
 from tests.gateway import conftest
 from tests.gateway import test_busy_sessions as keyed
 from tests.gateway import test_direct as unkeyed
-from tests.gateway.test_apis import RESPONSES
-from tests.gateway.test_exactness import answer, events
 from tests.gateway.test_gateway import user
 from tests.host.rig import Parrot, simulated
 
 gateway = conftest.gateway
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LangChain reads only summaries")
-def test_streamed_reasoning_comes_as_a_summary_too():
-    sent = events(RESPONSES, answer(content="a", reasoning_content="hm"))
-    assert "response.reasoning_summary_text.delta" in [each["type"] for each in sent]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only replies mark earlier requests")

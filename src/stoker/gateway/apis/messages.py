@@ -358,6 +358,8 @@ class Messages(BlockWriter):
         return self._event("content_block_start", index=block.index, content_block=_block(block))
 
     def _more(self, block: Block, text: str) -> bytes:
+        if isinstance(block.first, Seal):
+            return b""
         if isinstance(block.first, str):
             return self._delta(block, {"type": "text_delta", "text": str(text)})
         if isinstance(block.first, Reasoning):

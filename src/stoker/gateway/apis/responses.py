@@ -22,7 +22,7 @@ from stoker.gateway.apis.reading import (
 )
 from stoker.gateway.apis.writing import Block, BlockWriter, RefusalText, tokens_made
 from stoker.gateway.orders import Answered, Failed
-from stoker.protocol.deltas import Reasoning, ToolDelta
+from stoker.protocol.deltas import REASONING_FIELDS, Reasoning, ToolDelta
 
 _STORED = ("previous_response_id", "conversation", "prompt")
 _ECHOED = {
@@ -33,6 +33,9 @@ _ECHOED = {
 """The request's fields that a response repeats, and their defaults."""
 _FREE_TEXT = {"type": "object", "properties": {"input": {"type": "string"}}, "required": ["input"]}
 """The parameters of the function that stands for a custom tool."""
+_SEAL_IN_ID = "_sealed_"
+"""Pydantic AI sends a reasoning item's id back, but `encrypted_content` only to OpenAI's models. So
+the id has the seal too. It drops an item with no `content`, so a seal has an empty text."""
 _CUT = {"length": "max_output_tokens", "content_filter": "content_filter"}
 
 
@@ -75,6 +78,7 @@ class _Thought(Struct):
 
 
 class _Reasoning(Struct, tag="reasoning"):
+    id: str | None = None
     summary: list[_Thought] | None = None
     content: list[_Thought] | None = None
     encrypted_content: str | None = None
@@ -219,7 +223,8 @@ def _messages(request: _ResponsesRequest, forgets_reasoning: bool) -> list[Json]
             if item.encrypted_content and not item.content:  # A summary cannot stand in for it.
                 chat.check_readable(item.encrypted_content)
             thoughts = [thought.text for thought in item.content or item.summary or ()]
-            chat.reason("".join(thoughts), item.encrypted_content)
+            in_id = (item.id or "").partition(_SEAL_IN_ID)[2]
+            chat.reason("".join(thoughts), item.encrypted_content or in_id)
     return chat.finish()
 
 
@@ -307,11 +312,23 @@ def _free_text(arguments: str) -> str:
 
 
 def _content(block: Block) -> Json:
-    if isinstance(block.first, Reasoning):
+    if isinstance(block.first, Reasoning | Seal):
         return {"type": "reasoning_text", "text": block.text}
     if isinstance(block.first, RefusalText):
         return {"type": "refusal", "refusal": block.text}
     return {"type": "output_text", "text": block.text, "annotations": []}
+
+
+def _summary(block: Block) -> Json:
+    """The whole reasoning again, for clients such as LangChain that stream only summaries."""
+    return {"type": "summary_text", "text": block.text}
+
+
+def _seal(block: Block) -> Seal | None:
+    first = block.first
+    if isinstance(first, Reasoning):
+        return Seal(first.field)
+    return first if isinstance(first, Seal) else None
 
 
 def _usage(answer: Answered) -> Json:
@@ -374,7 +391,8 @@ class Responses(BlockWriter):
 
     def _item_id(self, block: Block) -> str:
         prefix = {str: "msg", RefusalText: "msg", ToolDelta: "fc"}.get(type(block.first), "rs")
-        return f"{prefix}_{self._id}{block.index}"
+        id, seal = f"{prefix}_{self._id}{block.index}", _seal(block)
+        return id if seal in (None, Seal(REASONING_FIELDS[0])) else f"{id}{_SEAL_IN_ID}{seal}"
 
     def _item(self, block: Block, status: str) -> Json:
         """As far as it has been made."""
@@ -388,8 +406,12 @@ class Responses(BlockWriter):
         said: Json = item | {"content": [_content(block)] if block.texts else []}
         if isinstance(first, str):
             return said | {"type": "message", "role": "assistant"}
-        seal = first if isinstance(first, Seal) else Seal(first.field)
-        return said | {"type": "reasoning", "summary": [], "encrypted_content": str(seal)}
+        summary = [_summary(block)] if block.text else []
+        return said | {
+            "type": "reasoning",
+            "summary": summary,
+            "encrypted_content": str(_seal(block)),
+        }
 
     def _first(self) -> bytes:
         created = self._event("response.created", response=self._response("in_progress"))
@@ -398,8 +420,10 @@ class Responses(BlockWriter):
     def _open(self, block: Block) -> bytes:
         item = self._item(block, "in_progress")
         frames = self._event("response.output_item.added", output_index=block.index, item=item)
-        if isinstance(block.first, str | Reasoning):
+        if not isinstance(block.first, ToolDelta):
             frames += self._tell(block, "content_part.added", content_index=0, part=_content(block))
+        if isinstance(block.first, Reasoning):
+            frames += self._tell_summary(block, "part.added", part=_summary(block))
         return frames
 
     def _more(self, block: Block, text: str) -> bytes:
@@ -408,7 +432,8 @@ class Responses(BlockWriter):
         if isinstance(block.first, str):
             return self._tell(block, "output_text.delta", content_index=0, delta=text, logprobs=())
         if not isinstance(block.first, ToolDelta):
-            return self._tell(block, "reasoning_text.delta", content_index=0, delta=text)
+            frames = self._tell(block, "reasoning_text.delta", content_index=0, delta=text)
+            return frames + self._tell_summary(block, "text.delta", delta=text) if text else frames
         if self._tool(block.first)[0] == "custom":
             return b""
         return self._tell(block, "function_call_arguments.delta", delta=text)
@@ -425,6 +450,9 @@ class Responses(BlockWriter):
             said: Json = {"refusal": text} if "refusal" in part else {"text": text, "logprobs": ()}
             frames = self._tell(block, done, content_index=0, **said)
             frames += self._tell(block, "content_part.done", content_index=0, part=part)
+        for part in item.get("summary", ()):
+            frames += self._tell_summary(block, "text.done", text=text)
+            frames += self._tell_summary(block, "part.done", part=part)
         return frames + self._event(
             "response.output_item.done", output_index=block.index, item=item
         )
@@ -444,6 +472,9 @@ class Responses(BlockWriter):
     def _tell(self, block: Block, kind: str, **fields: object) -> bytes:
         id = self._item_id(block)
         return self._event(f"response.{kind}", item_id=id, output_index=block.index, **fields)
+
+    def _tell_summary(self, block: Block, kind: str, **fields: object) -> bytes:
+        return self._tell(block, f"reasoning_summary_{kind}", summary_index=0, **fields)
 
     def _event(self, kind: str, /, **fields: object) -> bytes:
         self._events += 1

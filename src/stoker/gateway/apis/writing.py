@@ -42,8 +42,10 @@ def tokens_made(answer: Answered) -> int:
     return len(msgspec.json.encode(answer.message)) // BYTES_PER_TOKEN_GUESS
 
 
-def _split(delta: Delta) -> tuple[str | int, str]:
+def _split(delta: Delta | Seal) -> tuple[str | int, str]:
     """Which part of the message it adds to, and what."""
+    if isinstance(delta, Seal):
+        return "seal", ""
     if isinstance(delta, str):
         return "refusal" if isinstance(delta, RefusalText) else "", delta
     if isinstance(delta, Reasoning):
@@ -152,8 +154,7 @@ class BlockWriter(ReplyWriter):
 
     def whole(self, answer: Answered, at: float) -> Json:
         for item in (*deltas_of(answer.message), *_last_items(answer.message)):
-            texts = [] if isinstance(item, Seal) else [_split(item)[1]]
-            self._blocks.append(Block(len(self._blocks), item, texts))
+            self._blocks.append(Block(len(self._blocks), item, [_split(item)[1]]))
         self._id = answer.id
         return self._document(answer, at)
 
@@ -169,18 +170,15 @@ class BlockWriter(ReplyWriter):
         must_stay_whole = self._part == "" or type(self._part) is int
         return not must_stay_whole or _split(delta)[0] == self._part
 
-    def _piece(self, delta: Delta) -> bytes:
+    def _piece(self, delta: Delta | Seal) -> bytes:
         part, text = _split(delta)
         frames = b"" if part == self._part else self._next_block(delta)
         self._part, block = part, self._blocks[-1]
         block.texts.append(text)
-        return frames + self._more(block, text) if text else frames
+        return frames + self._more(block, text) if text or isinstance(delta, Seal) else frames
 
     def _finish(self, answer: Answered) -> bytes:
-        frames = [
-            self._next_block(item) if isinstance(item, Seal) else self._piece(item)
-            for item in _last_items(answer.message)
-        ]
+        frames = map(self._piece, _last_items(answer.message))
         return b"".join([*frames, self._end_block(), self._last(answer)])
 
     def _begin(self) -> bytes:
