@@ -6,7 +6,7 @@
 
 **Cause.** Nothing checked that the disk could take the second file.
 
-**Fix.** A member defragments only with room for 1.25 times its live data, and logs what it needs otherwise. A copy that arrives during a defragmentation is still only made unlikely, and found by the comparison afterwards.
+**Fix.** A member defragments only with room for 1.25 times its live data, and logs what it needs otherwise.
 
 **Cost.** None.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The shard's task served deletions only once every session had been replayed.
 
-**Fix.** While a session waits for its blobs, the task serves deletions once a second.
+**Fix.** The task now begins once every session has been replayed or cannot be fetched. A compaction first copies the waiting sessions' records aside, as for one that cannot be read. The first fix served only deletions, so the log still grew.
 
-**Cost.** None. Compaction still waits, so blobs that the log names stay until then.
+**Cost.** The shard is not swept for garbage until every session has been fetched.
 
-**Test.** `tests/host/test_history_in_blobs.py::test_a_session_that_cannot_be_fetched_prevents_no_others_deletion`.
+**Test.** `tests/host/test_history_in_blobs.py::test_a_session_that_cannot_be_fetched_prevents_no_others_deletion`, and the test after it.

@@ -297,3 +297,37 @@ async def test_a_session_that_cannot_be_fetched_prevents_no_others_deletion(c):
         await deleted.status()
     await asyncio.sleep(SWEPT_S)
     assert not breaches
+
+
+@pytest.mark.parametrize("age_s", [0, COMPACTED_S])
+@pytest.mark.parametrize("is_taken_over", [False, True])
+@simulated(shards=1)
+async def test_a_session_that_cannot_be_fetched_lets_the_log_be_trimmed(c, age_s, is_taken_over):
+    breaches = await watched(c)
+    large, other = [await c.user.open("mirror") for _ in range(2)]
+    await turn(large, LARGE)
+    await asyncio.sleep(age_s)
+    await turn(large, "small")
+    with failing("get"):
+        await crash_hosts(c)
+        await turn(other, "hello")
+        await asyncio.sleep(SWEPT_S)
+        assert not stored(c, b"log/")
+        if is_taken_over:
+            await crash_hosts(c)
+    assert await turn(large, "again") == "again"
+    await asyncio.sleep(SWEPT_S)
+    await crash_hosts(c)
+    assert (await large.status()).events == 3 and await turn(large, "last") == "last"
+    assert not breaches and not stored(c, b"aside/")
+
+
+@simulated(shards=1)
+async def test_a_session_whose_blob_is_lost_can_be_deleted(c):
+    await watched(c)
+    await turn(session := await c.user.open("mirror"), LARGE)
+    with failing("get", BlobMissing):
+        await crash_hosts(c)
+        await session.delete()
+    await asyncio.sleep(SWEPT_S)
+    assert not blobs(c) and not await c.user.list()

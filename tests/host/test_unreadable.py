@@ -1,7 +1,8 @@
 """Stored data that cannot be read stops only its own session, and is all there once it can be."""
 
 import asyncio
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -17,11 +18,16 @@ from tests.host.rig import crash_hosts, reach, simulated, stored, turn
 COMPACTED_S = 200
 
 
+def overwrite(c, prefix, value):
+    """The first value under the prefix, which is deleted for None. Returns its key and value."""
+    key, sound = stored(c, prefix)[0]
+    c.ledgers[0].store.apply([], [Put(key, value) if value else Range.key(key)])
+    return key, sound
+
+
 @contextmanager
 def replaced(c, prefix, value):
-    """The first value under the prefix, which is deleted for None."""
-    store, (key, sound) = c.ledgers[0].store, stored(c, prefix)[0]
-    store.apply([], [Put(key, value) if value else Range.key(key)])
+    store, (key, sound) = c.ledgers[0].store, overwrite(c, prefix, value)
     yield
     assert store.items.get(key) == value, "the damaged value was overwritten"
     store.apply([], [Put(key, sound)])
@@ -53,10 +59,13 @@ def failing_to_decode(c):
         yield
 
 
+BAD_VALUES = {
+    "chunk": {"prefix": b"chunk/0000/bad/", "value": b"\x01\xc4\x03bad"},
+    "no chunk": {"prefix": b"chunk/0000/bad/", "value": None},
+    "row": {"prefix": b"row/0000/bad", "value": b"\x03\x01"},
+}
 DAMAGE = {
-    "chunk": lambda c: replaced(c, b"chunk/0000/bad/", b"\x01\xc4\x03bad"),
-    "no chunk": lambda c: replaced(c, b"chunk/0000/bad/", None),
-    "row": lambda c: replaced(c, b"row/0000/bad", b"\x03\x01"),
+    **{name: partial(replaced, **each) for name, each in BAD_VALUES.items()},
     "record": failing_to_decode,
     "bug": failing_to_apply,
 }
@@ -89,7 +98,7 @@ async def test_it_parks_alone_and_loses_nothing(c, monkeypatch, damage, held_in)
         for count in range(1, 4):  # Past both expiries, and through trims by several owners.
             await crash_hosts(c)
             assert await turn(good, 1) == count
-            for request in bad.send(1), bad.resume(), bad.cancel(), bad.delete():
+            for request in bad.send(1), bad.resume(), bad.cancel(), bad.close():
                 await refused(request)
             await refused(c.user.open("counter", id="bad"))
             (listed,) = await c.user.list(state="parked")
@@ -107,6 +116,34 @@ async def test_it_parks_alone_and_loses_nothing(c, monkeypatch, damage, held_in)
     assert not stored(c, b"aside/")
     await crash_hosts(c)
     assert await turn(bad, 100) == total + 200
+
+
+@pytest.mark.parametrize(
+    ("damage", "held_in", "trimmed"), [(*each, n % 2) for n, each in enumerate(CASES)]
+)
+@simulated(shards=1)
+async def test_it_can_be_deleted_and_leaves_nothing_behind(c, damage, held_in, trimmed):
+    bad = await c.user.open("counter", id="bad")
+    await turn(bad, 1)
+    if held_in != "log":
+        await asyncio.sleep(COMPACTED_S)
+    if held_in != "chunks":
+        await bad.send(10, id="last")
+        await bad.next_event()
+    if damage in BAD_VALUES:
+        overwrite(c, **BAD_VALUES[damage])
+    with nullcontext() if damage in BAD_VALUES else DAMAGE[damage](c):
+        await crash_hosts(c)
+        await asyncio.sleep(COMPACTED_S * trimmed)
+        await c.user.session("bad").delete()
+        await asyncio.sleep(60 * trimmed)
+        await crash_hosts(c)
+        assert not await c.user.list()
+        assert not any(shard.state.live for it in c.hosts.values() for shard in it.shards.values())
+        await asyncio.sleep(COMPACTED_S)
+        for prefix in b"row/", b"chunk/", b"aside/", b"log/", b"binding/", *[b"revoked/"] * trimmed:
+            assert not stored(c, prefix)
+        assert await turn(await c.user.open("counter", id="bad"), 5) == 5
 
 
 @pytest.mark.parametrize("parts", [1, 2])

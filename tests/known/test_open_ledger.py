@@ -6,16 +6,12 @@ from contextlib import suppress
 import pytest
 
 import stoker
-from stoker.blobs.interface import BlobMissing, BlobsUnavailable
+from stoker.blobs.interface import BlobsUnavailable
 from stoker.blobs.names import layer_prefix, name_blob
 from stoker.host.shards.tombstones import DAY_S, Tombstones
-from stoker.ledger.interface import LedgerUnavailable, Put, Range
-from stoker.ledger.sqlite import SqliteLedger
-from stoker.protocol import stored
 from tests.host.rig import blobs, crash_hosts, simulated, turn
 from tests.host.test_directories import SIZE, begin, file_bytes
-from tests.host.test_history_in_blobs import LARGE, SWEPT_S, failing, owner, watched
-from tests.ledger.test_maintenance import QUOTA, Member, maintenance_of
+from tests.host.test_history_in_blobs import LARGE, SWEPT_S, owner, watched
 
 
 def known(reason):
@@ -27,26 +23,6 @@ async def succeeds(call):
         await asyncio.wait_for(call, 100)
         return True
     return False
-
-
-@known("only defragmenting lifts the alarm without restarting every member")
-async def test_an_etcd_that_can_lose_a_copy_as_it_defragments_is_not_asked_to(tmp_path):
-    member = Member(False, 10, 10, {8})
-    member.size = 2 * QUOTA
-    (status := await member.status()).version = "3.5.16"
-    await maintenance_of(member, tmp_path).step(status)
-    assert member.size == 2 * QUOTA
-
-
-@known("a session must be read and closed before it is deleted")
-@simulated(shards=1)
-async def test_a_blob_that_cannot_be_read_prevents_no_deletion(c):
-    await watched(c)
-    sessions = [await c.user.open("mirror") for _ in range(2)]
-    await turn(sessions[0], LARGE)
-    with failing("get", BlobMissing):
-        await crash_hosts(c)
-        assert await succeeds(sessions[0].delete())
 
 
 @known("heartbeats go through any one member, and say nothing of the blob store")
@@ -95,19 +71,6 @@ async def test_a_cancelled_save_is_swept_while_its_session_works(c):
     blobs(c)[left := name_blob(0, layer_prefix(uid, shard.epoch, 1) + "0", b"")] = b""
     await asyncio.sleep(SWEPT_S)
     assert left not in blobs(c)
-
-
-@known("one failed checksum fails the read of the whole range")
-async def test_a_flipped_bit_in_a_file_ledger_leaves_the_other_rows_readable(tmp_path):
-    ledger = SqliteLedger(path := tmp_path / "ledger.sqlite")
-    await ledger.txn([], [Put(b"row/" + key, stored.encode(key * 9)) for key in (b"a", b"b")])
-    await ledger.close()
-    path.write_bytes(path.read_bytes().replace(b"a" * 9, b"c" + b"a" * 8))
-    ledger, rows = SqliteLedger(path), []
-    with suppress(LedgerUnavailable):
-        (rows,) = await ledger.read([Range.prefix(b"row/")])
-    await ledger.close()
-    assert b"row/b" in dict(rows)
 
 
 @known("each shard keeps its last 1,024 tombstones, whatever the quota")

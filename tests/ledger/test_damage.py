@@ -1,6 +1,7 @@
 """A damaged value is never returned, and a member whose data is wrong copies the ledger anew."""
 
 import asyncio
+import contextlib
 import re
 import signal
 import sqlite3
@@ -8,7 +9,10 @@ from contextlib import closing
 from functools import partial
 
 import pytest
+from msgspec import DecodeError
 
+from stoker.host.shards.reading import read_shards
+from stoker.host.storage.records import row_key
 from stoker.ledger.checksums import Damaged, seal, unseal
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import with_retries
@@ -178,3 +182,17 @@ async def test_a_member_whose_file_has_skipped_entries_copies_the_ledger(trio):
 )
 def test_checksums_outweigh_a_majority(sizes, damaged, verdict):
     assert judge(sizes, damaged, majority=2) is verdict
+
+
+async def test_a_flipped_bit_in_a_file_ledger_leaves_the_other_rows_readable(tmp_path):
+    ledger = SqliteLedger(path := tmp_path / "ledger.sqlite")
+    rows = {row_key(0, id): stored.encode(id * 9) for id in "abcd"}
+    await ledger.txn([], [Put(*each) for each in rows.items()])
+    await ledger.close()
+    path.write_bytes(path.read_bytes().replace(b"a" * 9, b"e" * 9).replace(b"c" * 9, b"e" * 9))
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((ledger := SqliteLedger(path)).close)
+        ((found,),) = (await read_shards(ledger, {0: [Range.prefix(b"row/")]}, 1)).values()
+    assert [rows[key] == value for key, value in found] == [False, True, False, True]
+    with pytest.raises(DecodeError):
+        stored.decode(found[0][1], object)

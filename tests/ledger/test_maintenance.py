@@ -18,7 +18,7 @@ QUOTA = 1000
 class Member:
     """Stands for a member's channel and for its ledger. `in_use` is what it last counted."""
 
-    in_touch = True
+    version = "3.5.23"
 
     def __init__(self, leads, live, in_use, alarms):
         self.leads, self.live, self.in_use, self.size = leads, live, in_use, in_use
@@ -28,6 +28,7 @@ class Member:
         return pb.StatusResponse(
             header=pb.Header(member_id=self.id),
             leader=7,
+            version=self.version,
             db_size=self.size,
             db_size_in_use=self.in_use,
             errors=["NOSPACE" for _ in self.alarms],
@@ -35,10 +36,6 @@ class Member:
 
     async def statuses(self):
         return [await member.status() for member in self.cluster]
-
-    async def commit_nothing(self):
-        if not self.in_touch:
-            raise LedgerUnavailable("no answer")
 
     async def look_up(self, key, default):
         return QUOTA
@@ -83,12 +80,15 @@ async def test_a_follower_with_a_higher_limit_does_not_keep_the_ledger_full(tmp_
     assert (leader.size, follower.size, alarms) == (10, 2 * QUOTA, set())
 
 
-async def test_a_member_that_may_be_sent_a_copy_does_not_defragment(tmp_path):
-    follower = Member(False, 10, 10, {8})
-    follower.size, follower.in_touch = 2 * QUOTA, False
-    with pytest.raises(LedgerUnavailable):
-        await maintenance_of(follower, tmp_path).step(await follower.status())
-    assert follower.size == 2 * QUOTA
+@pytest.mark.parametrize("version", ["3.4.23", "3.5.16", "3.5.22", "3.6.4"])
+async def test_an_etcd_that_can_lose_a_copy_as_it_defragments_restarts_instead(tmp_path, version):
+    member = Member(False, 10, 10, {8})
+    member.size, member.version = 2 * QUOTA, version
+    maintenance = maintenance_of(member, tmp_path)
+    for _ in range(5):
+        await maintenance.step(await member.status())
+    assert member.size == 2 * QUOTA
+    assert await maintenance.needs_restart(0, has_proof=False)
 
 
 async def test_pages_that_a_copy_pinned_do_not_put_off_the_next_compaction(tmp_path):

@@ -74,6 +74,25 @@ async def test_a_member_that_has_lost_only_its_blobs_votes_only_once_it_has_them
     assert on_disk(trio, C) == blobs
 
 
+async def test_a_member_that_loses_its_blobs_as_it_runs_gives_up_its_vote(trio, until):
+    await all_run(trio, until)
+    blobs, seat = await store(trio, "confirmed"), await trio.member_id(C)
+    await until((trio.data / C / "etcd/blob-counter").exists)
+    paused = [blob_server(trio, each) for each in (A, B)]
+    for server in paused:
+        server.suspend()
+    (trio.data / C / "blobs").rename(trio.data / "lost")
+
+    async def has_left():
+        return seat not in [each.id for each in await trio.seats()]
+
+    await until(has_left)
+    for server in paused:
+        server.resume()
+    await trio.copy_of(C)
+    assert on_disk(trio, C) == blobs
+
+
 async def test_a_member_that_has_lost_its_blobs_holds_up_no_replacement(trio, until):
     await all_run(trio, until)
     blobs = await store(trio, "confirmed")

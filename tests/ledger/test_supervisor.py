@@ -229,10 +229,12 @@ async def test_a_member_moves_to_another_address(trio, until):
     await assert_whole(trio, C)
 
 
-async def test_a_full_ledger_recovers_by_itself(make_members, until):
+@pytest.mark.parametrize("away", [(), (C,)])
+async def test_a_full_ledger_recovers_by_itself(make_members, until, away):
     trio = make_members(quota_bytes=16 << 20)
     await trio.bring_up()
     await trio.write(5)
+    trio.crash(*away)
 
     async def refused():
         try:

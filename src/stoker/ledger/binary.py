@@ -47,6 +47,12 @@ class Version(NamedTuple):
     def series(self) -> tuple[int, int]:
         return self.major, self.minor
 
+    @property
+    def defragments_safely(self) -> bool:
+        """While it runs. An earlier one puts its old file in the place of a copy that the leader
+        sent meanwhile."""
+        return self >= (3, 6, 5) or (3, 5, 23) <= self < (3, 6)
+
     def __str__(self) -> str:
         return f"{self.major}.{self.minor}.{self.patch}"
 

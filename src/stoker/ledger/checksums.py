@@ -3,13 +3,14 @@
 It covers the key too. Callers never see it, so their guards and backups deal in bare values.
 """
 
+from collections.abc import Sequence
 from typing import TypeVar
 
 import msgspec
 import xxhash
 
 from stoker.errors import ConfigError
-from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Range
 from stoker.protocol import stored
 
 T = TypeVar("T")
@@ -29,6 +30,26 @@ class Damaged(LedgerUnavailable):
             f"the ledger's value for {key.decode(errors='replace')!r} does not match its checksum, "
             "so the disk that it was read from is damaged"
         )
+        self.key = key
+
+
+async def read_past_damage(ledger: Ledger, ranges: Sequence[Range]) -> list[Items]:
+    """Like `Ledger.read`, for a caller that can set one value aside. A damaged value of which the
+    ledger has no other copy comes back as bytes that nothing decodes."""
+    try:
+        return await ledger.read(ranges)
+    except Damaged:
+        return [await _range_past_damage(ledger, span) for span in ranges]
+
+
+async def _range_past_damage(ledger: Ledger, span: Range) -> Items:
+    found: Items = []
+    while True:
+        try:
+            return found + (await ledger.read([span]))[0]
+        except Damaged as error:
+            found += *(await ledger.read([Range(span.start, error.key)]))[0], (error.key, _MARK)
+            span = Range(Range.key(error.key).end, span.end)
 
 
 def seal(key: bytes, value: bytes) -> bytes:

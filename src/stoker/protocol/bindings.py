@@ -5,9 +5,15 @@ A revocation is stored in the transaction that deletes the binding, and stays fo
 must read each binding again before it serves it.
 """
 
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from typing import ClassVar
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct
+
+from stoker.protocol import stored
+
+REVOCATIONS = b"revoked/"
 
 
 class Binding(Struct, array_like=True, frozen=True):
@@ -28,8 +34,15 @@ def binding_key(session: str) -> bytes:
 
 def revocations_prefix(incarnation: str) -> bytes:
     """One read of this prefix, in each ledger, renews the lease of all of a node's sandboxes."""
-    return f"revoked/{incarnation}/".encode()
+    return REVOCATIONS + f"{incarnation}/".encode()
 
 
 def revocation_key(binding: Binding) -> bytes:
     return revocations_prefix(binding.incarnation) + binding.session.encode()
+
+
+def decode_bindings(items: Iterable[tuple[bytes, bytes]]) -> Iterator[Binding]:
+    """Of either kind of key. Damaged ones are left out."""
+    for _, value in items:
+        with suppress(DecodeError):
+            yield stored.decode(value, Binding)

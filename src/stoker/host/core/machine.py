@@ -76,7 +76,7 @@ class HostCore:
             ev.Replay: lambda e: sessions.replay(e.session, e.whole),
             ev.ReadFailed: lambda e: sessions.park_unreadable(e.shard, e.id, e.error),
             ev.EvictRequested: lambda e: sessions.evict(e.session),
-            ev.Deleted: lambda e: sessions.delete(e.shard, e.id),
+            ev.Deleted: self._on_deleted,
             ev.Wake: lambda e: sessions.wake(e.session),
             ev.Post: lambda e: sessions.post(e.session, e.message_id, e.value, e.digest),
             ev.AnswerRequested: lambda e: calls.answer(e.future, e.question, e.value, e.digest),
@@ -264,6 +264,11 @@ class HostCore:
         session = cast(AgentState, parked.task).session
         if not session.finishing:
             self._sessions.park(session, parked.reason)
+
+    def _on_deleted(self, event: ev.Deleted) -> None:
+        if (unreadable := event.shard.unreadable.get(event.id)) is not None:
+            event.shard.live -= unreadable.is_live  # Any other session has ended first.
+        self._sessions.delete(event.shard, event.id)
 
     def _on_resume(self, event: ev.ResumeDeferred) -> None:
         self._advance(event.session, its_turn=True)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from stoker.errors import Conflict, GenerationRequired, Gone
+from stoker.errors import Conflict, GenerationRequired, Gone, NotFound
 from stoker.host.core.state import SessionState
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of, uid_of
@@ -29,6 +29,25 @@ def key_of(shard: Shard, request: rq.SessionRequest) -> str:
         return key
     found = shard.sessions.get(key) or shard.rows.get(key)  # None until it has been recovered.
     return key if request.generation and (found is None or is_meant(found, request)) else id
+
+
+def unreadable_key(shard: Shard, request: rq.SessionRequest) -> str | None:
+    """The key of the session that cannot be read, if the request means it and may delete it. If not
+    even its row can be read, it may be any tenant's, and only an operator may."""
+    if (key := key_of(shard, request)) not in shard.unreadable:
+        return None
+    row = shard.rows[key]
+    if request.tenant is not None and not (row.agent and row.tenant == request.tenant):
+        return None
+    require_unambiguous(shard, request)
+    if row.generation:
+        is_late = not is_meant(row, request)
+    else:
+        uid = uid_of(key, request.generation)
+        is_late = bool(request.generation) and shard.tombstones.was_deleted(uid)
+    if is_late:
+        raise NotFound(f"session {request.session!r} was deleted, and another now has its id")
+    return key
 
 
 def require_unambiguous(shard: Shard, request: rq.SessionRequest) -> None:

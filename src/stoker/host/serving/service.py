@@ -39,11 +39,12 @@ from stoker.host.serving.views import (
 from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.recovery import Unreadable
 from stoker.host.shards.shard import BARRIER, Shard
-from stoker.host.shards.tombstones import names_of, uid_of
+from stoker.host.shards.tombstones import UNKNOWN_GENERATION, names_of, uid_of
 from stoker.host.storage.history import answer_id, is_same_message, json_part, message_digest
 from stoker.host.storage.records import ENDINGS, ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
+from stoker.protocol.sharding import id_in
 from stoker.settings import Tenants
 from stoker.workflow.calls import LOOP_RULES, ChatState, Program
 from stoker.workflow.rules import CONTRACT_RULES
@@ -107,7 +108,7 @@ class SessionService:
         if isinstance(request, rq.ReadGeneration):
             return await self._generation(manager, request)
         if isinstance(request, rq.Close) and request.delete:
-            await self._bar_opening(manager, request)
+            return await self._close_and_delete(manager, request)
         shard, session = manager.shard, await self._session(manager, request)
         match request:
             case rq.Send() if request.question:
@@ -120,8 +121,7 @@ class SessionService:
                 await self._await_advancing_replay(shard, session)
                 self._change(events.CancelRequested(session))
             case rq.Close():
-                if not request.delete:
-                    await self._await_advancing_replay(shard, session)
+                await self._await_advancing_replay(shard, session)
                 self._change(events.CloseRequested(session))
             case rq.Resume():
                 await self._resume(shard, session)
@@ -143,8 +143,6 @@ class SessionService:
             return rq.Events(page, self._status(session))
         if isinstance(request, rq.ReadTimeline):
             return timeline_of(self._rt, session, request.turn)
-        if isinstance(request, rq.Close) and request.delete:
-            await self._delete(manager, session)
         return self._status(session)
 
     def _change(self, event: events.Event) -> None:
@@ -268,6 +266,10 @@ class SessionService:
         shard = manager.shard
         try:
             generation = naming.generation_in(await self._look_up(manager, request, load=False))
+        except Unreadable:
+            if naming.unreadable_key(shard, request) is None:
+                raise
+            generation = UNKNOWN_GENERATION
         except NotFound:
             if not request.opening:
                 raise
@@ -416,14 +418,31 @@ class SessionService:
             manager.bar([*names, uid], since)
             await self._barrier(shard, BARRIER)
 
-    async def _delete(self, manager: ShardManager, session: SessionState) -> None:
-        shard, deadline_s = manager.shard, self._rt.now() + DELETE_WAIT_S
+    async def _close_and_delete(self, manager: ShardManager, request: rq.Close) -> rq.SessionStatus:
+        try:
+            await self._bar_opening(manager, request)
+            session = await self._session(manager, request)
+        except Unreadable:
+            if (key := naming.unreadable_key(manager.shard, request)) is None:
+                raise
+            status = listed(self._rt, manager.shard, key, manager.shard.rows[key])
+            self._tenants.verify(rq.CREDENTIAL.get())
+            manager.delete_unreadable(key)
+            await self._await_deletion(manager, key, manager.shard.uid_of(key))
+            return status
+        self._change(events.CloseRequested(session))
+        await self._barrier(manager.shard, session.id)
         manager.delete(session)
-        while manager.is_deleting(session):
+        await self._await_deletion(manager, session.id, session.uid)
+        return self._status(session)
+
+    async def _await_deletion(self, manager: ShardManager, key: str, uid: str) -> None:
+        deadline_s = self._rt.now() + DELETE_WAIT_S
+        while manager.is_deleting(key, uid):
             if (left_s := deadline_s - self._rt.now()) <= 0:
-                raise Unavailable(f"session {session.name!r} is closed, and still being deleted")
-            await self._await_news(shard, session.id, left_s)
-        await self._barrier(shard, session.id)
+                raise Unavailable(f"session {id_in(key)!r} is closed, and still being deleted")
+            await self._await_news(manager.shard, key, left_s)
+        await self._barrier(manager.shard, key)
 
     async def _settle_if_parked(self, shard: Shard, session: SessionState) -> None:
         while session.parked and session.unsettled:

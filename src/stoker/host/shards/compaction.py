@@ -223,7 +223,10 @@ class Compactor:
         sessions = [session for session in shard.sessions.values() if session.opened]
         self._working_bytes = sum(s.history.size for s in sessions if s.turn is not None)
         through, sealed, log.grown_bytes = log.applied, self.usage.seal(), 0
-        copied = [id for id in self._copied if id not in shard.unreadable]
+        for id, unfetched in shard.backlog.sessions.items():
+            self.copy_aside(id, unfetched)
+        absent = shard.unreadable.keys() | shard.backlog.sessions.keys()
+        copied = [id for id in self._copied if id not in absent]
         trims = self._trims(through, copied)
         try:
             for session in sessions:
@@ -393,10 +396,10 @@ class Compactor:
         be named by something that is not in memory."""
         shard = self._shard
         damaged = any(found.damage for found in shard.unreadable.values())
-        if damaged or not shard.owned or self._copied or self.trimmed < first_seq(shard.epoch):
+        if damaged or shard.recovering or self._copied or self.trimmed < first_seq(shard.epoch):
             return 0
         rows = [*shard.rows.values(), *(session.row for session in shard.sessions.values())]
-        suspects = await self._blobs.suspects()
+        suspects = await self._blobs.suspects() if shard.owned else set[str]()
         if not shard.owned:
             return 0
         suspects -= self._files_under_way(suspects)
@@ -410,7 +413,7 @@ class Compactor:
         has no call open, a blob that was listed before is in an entry, or never will be."""
         shard, spared = self._shard, set[str]()
         start, rests = f"{shard.number}/{LAYER_KIND}", ("waiting", *ENDINGS)
-        if not (files := {name for name in listed if name.startswith(start)}) or shard.recovering:
+        if not (files := {name for name in listed if name.startswith(start)}):
             return files
         busy = [id for id, row in shard.rows.items() if row.state not in rests]
         for session in shard.sessions.values():

@@ -136,10 +136,11 @@ class Contents:
         if row is not None and seq <= row.through:
             self.weights[row.tenant] += size
             return size
-        if isinstance(logged, Raw) or (session and session.damage):
+        if isinstance(logged, Raw) or (session and session.damage and type(record) is not Purged):
             self._damaged(id, "one of its records cannot be decoded").unsorted.append((seq, logged))
             return size
         if type(record) in (Opened, Purged):  # Whatever had the id before has ended.
+            self.live -= bool(session or row) and (session or Stored(row)).is_live
             self.idle.pop(id, None)
             self.active.pop(id, None)
             row = session = None

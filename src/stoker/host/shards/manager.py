@@ -6,11 +6,13 @@ import logging
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import chain
 from math import inf
 
 from msgspec.structs import replace
 
 from stoker.errors import Unavailable
+from stoker.host.core.backlog import session_of
 from stoker.host.core.events import (
     CloseRequested,
     Deleted,
@@ -38,8 +40,12 @@ from stoker.host.storage.slicing import drive
 from stoker.host.storage.stored import Stored
 from stoker.host.storage.uptime import Uptime
 from stoker.host.storage.usage import packed_bytes
-from stoker.ledger.interface import Ledger, Range, Write
+from stoker.ledger.checksums import read_past_damage
+from stoker.ledger.interface import Ledger, Put, Range, Write
+from stoker.limits import LEASE_WAIT_S
+from stoker.protocol.bindings import REVOCATIONS, binding_key, decode_bindings, revocation_key
 from stoker.protocol.sharding import id_in
+from stoker.protocol.stored import encode
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +71,8 @@ SLICE_ROWS = 2000
 DELETES_AT_ONCE = 500
 DELETES_A_BACKGROUND_WRITE = 8
 """With their tombstone, they must fit in a commit's `SHARD_OPS_MAX` writes."""
+REVOCATION_KEPT_S = 10 * LEASE_WAIT_S
+"""Of a session that was deleted while it had a sandbox. It is far longer than any lease."""
 CLOSES_MAX = 1000
 """Of idle sessions, in one pass. Each stays in memory until the next."""
 
@@ -193,6 +201,11 @@ class ShardManager:
             self._doomed[id] = session.uid
             self._poked.set()
 
+    def delete_unreadable(self, id: str) -> None:
+        """Delete it as it is, since it cannot be closed. It is not loaded from now on."""
+        self._doomed[id] = self.shard.uid_of(id)
+        self._poked.set()
+
     def bar(self, names: list[str], generation: str) -> None:
         """Give an id a tombstone soon, unless it gets one that is later than this generation.
         A pass takes only a few, so ask until it has one."""
@@ -200,8 +213,8 @@ class ShardManager:
             self._barred[names[0], generation] = names
         self._poked.set()
 
-    def is_deleting(self, session: SessionState) -> bool:
-        return self._doomed.get(session.id) == session.uid
+    def is_deleting(self, id: str, uid: str) -> bool:
+        return self._doomed.get(id) == uid
 
     def _spill(self, spill: Spill) -> None:
         session, write = self.shard.sessions[spill.session], self._maintenance.spiller.write
@@ -237,6 +250,8 @@ class ShardManager:
                 self._rt.handle(ReadFailed(shard.state, id, error))
                 raise Unreadable(shard.unreadable[id].failure) from None
         else:
+            if id in self._doomed and id in shard.unreadable:
+                raise Unreadable(shard.unreadable[id].failure)
             if shard.owned and shard.rows.get(id) is row:
                 row.generation = generation_of(history.opened.uid)
                 self._rt.handle(Loaded(shard.state, id, history))
@@ -254,15 +269,13 @@ class ShardManager:
         await self._await_replay()
 
     async def _await_replay(self) -> None:
-        """A session that cannot be fetched holds up compaction, but no other's deletion."""
-        while not self.recovery.replayed.is_set():
-            try:
+        """Of all but the sessions whose blobs cannot be fetched, which must hold up no other."""
+        backlog = self.shard.backlog
+        while backlog.begun or not 0 < len(backlog.unfetched) == len(backlog.sessions):
+            with suppress(TimeoutError):
                 async with asyncio.timeout(TICK_S):
                     await self.recovery.replayed.wait()
-            except TimeoutError:
-                if self.shard.backlog.unfetched and not self.shard.backlog.begun:
-                    await self._delete_doomed()
-                    await self._write_bars()
+                    return
 
     # Passes
 
@@ -464,7 +477,13 @@ class ShardManager:
     async def _delete_doomed(self) -> None:
         """A session that still has a sandbox waits until it has given that up."""
         deletes: list[tuple[str, Row | None]] = []
+        for id in list(self._doomed) if self.shard.owned else ():
+            if id in self.shard.unreadable:
+                with self._putting_off():
+                    await self._delete_unreadable(id)
         for id in self._doomed if self.shard.owned else ():
+            if id in self.shard.unreadable:
+                continue
             if (session := self.shard.sessions.get(id)) is None:
                 deletes.append((id, self.shard.rows[id]))
             elif session.unbound:
@@ -475,6 +494,26 @@ class ShardManager:
                 await self._compactor.collect(can_wait=False)
             if self._space.quotas.pressed:
                 self._space.refresh()
+
+    async def _delete_unreadable(self, id: str) -> None:
+        """It cannot give its sandbox up, so the same commit revokes that. No later session has its
+        uid, so nothing need wait until the revocation has been seen."""
+        shard, bound = self.shard, Range.prefix(binding_key(f"{id}~"))
+        held = await read_past_damage(self._ledger, [bound, Range.prefix(REVOCATIONS)])
+        bindings = {it for it in decode_bindings(chain(*held)) if session_of(it.session) == id}
+        if not shard.owned:
+            return
+        self._compactor.bill()
+        row = shard.unreadable[id].row
+        # If its tenant is unknown, the tombstone must bar a late opening by any.
+        names = [] if shard.rows[id].agent else [id_in(id)]
+        deletion = self._deletion(shard.tombstones.count + 1, {id: row}, purge=True, barred=names)
+        deletion.writes.extend([bound, *(Put(revocation_key(it), encode(it)) for it in bindings)])
+        await commit_background_writes(shard.log, [deletion])
+        for binding in bindings:
+            over = BackgroundWrite([Range.key(revocation_key(binding))], 0)
+            end = partial(shard.log.add_background_write, over)
+            self._rt.clock.call_later(REVOCATION_KEPT_S + 2 * binding.grace_s, end)
 
     async def _write_bars(self) -> None:
         tombstones, barred, self._barred = self.shard.tombstones, self._barred, {}

@@ -4,6 +4,7 @@ from bisect import bisect_left
 from collections.abc import Mapping
 from itertools import groupby
 
+from stoker.ledger.checksums import read_past_damage
 from stoker.ledger.interface import Items, Ledger, Range
 
 
@@ -18,7 +19,7 @@ async def read_shards(
         for run in runs
         for kind, first in enumerate(ranges[run[0]])
     ]
-    pages = await ledger.read([span for _, _, span in spans])
+    pages = await read_past_damage(ledger, [span for _, _, span in spans])
     found: dict[int, list[Items]] = {shard: [] for shard in ranges}
     for (run, kind, _), items in zip(spans, pages, strict=True):
         for shard in run:

@@ -27,6 +27,8 @@ DAY_S = 86_400.0
 KEPT_S = 5 * RETRY_AFTER_MAX_S
 """A client that waits in line renews its generation well within this."""
 _RANDOM_DIGITS = 10
+UNKNOWN_GENERATION = "0" * _RANDOM_DIGITS
+"""Stands for that of a session whose row cannot be read, so that it can be named in a deletion."""
 
 
 class Tombstone(Struct, array_like=True, gc=False):

@@ -9,6 +9,7 @@ from stoker.errors import ConfigError
 from stoker.host.storage.chunks import chunks_of
 from stoker.host.storage.records import Piece, Row
 from stoker.host.storage.stored import Stored
+from stoker.ledger.checksums import read_past_damage
 from stoker.ledger.interface import Items, Ledger
 from stoker.ledger.retry import with_retries
 from stoker.protocol import stored
@@ -24,7 +25,7 @@ class SessionReader:
         blob, rebuilding the session raises: the blob is lost, or a newer owner has deleted it."""
         chunks: Items = []
         if found.row is not None and found.row.chunks:
-            (chunks,) = await self._ledger.read([chunks_of(self._shard, id)])
+            (chunks,) = await read_past_damage(self._ledger, [chunks_of(self._shard, id)])
         found.lacks = ""
         if names := found.blob_names():
             try:

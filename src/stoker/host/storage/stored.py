@@ -37,6 +37,12 @@ class Stored:
         """It must be fetched before it can be rebuilt."""
         return self.chunks is None
 
+    @property
+    def is_live(self) -> bool:
+        """Whether what can be read of it shows a session that has not ended."""
+        row = self.parked_row()
+        return bool(row.agent) and row.state not in ENDINGS
+
     def blob_names(self) -> list[str]:
         return list(chain(self.row.history_blobs() if self.row else (), spilled_in(self.tail)))
 

@@ -21,10 +21,22 @@ class BlobCounter:
     def advance(self) -> None:
         """It writes in place, which needs no room on the disk. Raises `OSError`."""
         number = max(_read(self._actual), _read(self._expected)) + 1
-        self._actual.parent.mkdir(0o700, exist_ok=True)
-        for path in (self._actual, self._expected):
-            with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600), "wb") as file:
-                file.write(number.to_bytes(8))
+        _write(self._actual, number)
+        _write(self._expected, number)
+
+    def is_writable(self) -> bool:
+        """A member whose blob disk is broken could never earn its vote back."""
+        try:
+            _write(self._actual, _read(self._actual))
+        except OSError:
+            return False
+        return True
+
+
+def _write(path: Path, number: int) -> None:
+    path.parent.mkdir(0o700, exist_ok=True)
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600), "wb") as file:
+        file.write(number.to_bytes(8))
 
 
 def _read(path: Path) -> int:

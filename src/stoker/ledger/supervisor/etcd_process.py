@@ -25,7 +25,7 @@ from stoker.ledger.supervisor.folder import MemberFolder, OpenLog
 from stoker.ledger.supervisor.leadership import Leadership
 from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.maintenance import Maintenance
-from stoker.ledger.supervisor.member import etcd_environment, url
+from stoker.ledger.supervisor.member import etcd_environment, file_bytes, url
 from stoker.ledger.supervisor.raft_membership import RaftMembership
 from stoker.ledger.supervisor.sockets import Sockets, sockets_of
 from stoker.ledger.supervisor.tail import Tail
@@ -245,7 +245,8 @@ class EtcdProcess:
                 await membership.record(index, clock_put(self._member.name, time.time()))
             except Unavailable as error:
                 log.debug("maintenance failed", extra={"cause": str(error)})
-            if await maintenance.needs_restart(self._ledger.members.index(self._member)):
+            position = self._ledger.members.index(self._member)
+            if await maintenance.needs_restart(position, self.checked and self._tail.is_followed):
                 return self._end("the ledger is full, and needs a restart with room to delete")
             await asyncio.sleep(MAINTENANCE_S)
 
@@ -292,7 +293,16 @@ class EtcdProcess:
                     behind = after.rounds <= before.rounds or not after.caught_up
                 if not behind:
                     await asyncio.to_thread(counter.advance)
+                elif await asyncio.to_thread(counter.is_writable) and await self._could_rejoin():
+                    return self._end("it has lost blobs, and must copy them before it votes again")
             await asyncio.sleep(_COUNT_EVERY_S)
+
+    async def _could_rejoin(self) -> bool:
+        """Whether every member has a seat and a vote, and the others can do without this one's."""
+        if not self.log or not await self._membership.is_complete():
+            return False
+        await self._membership.check_spare(self.log.member_id)
+        return True
 
     async def _keep_checking(self) -> None:
         """At the start, when anyone sees damage, and now and then while the member follows."""
@@ -416,8 +426,7 @@ class EtcdProcess:
 
     async def _watch(self) -> None:
         """Time is counted in steps, so that a pause of this process is not held against etcd."""
-        file = self._folder.data / "member/snap/db"
-        size = file.stat().st_size if file.exists() else 0
+        size = file_bytes(self._folder.data)
         limit_s = self._start_timeout_s + size / _SLOWEST_LOAD_BYTES_PER_S
         # Members that wait for each other must not all give way at once.
         turn_s = limit_s * (2 + self._ledger.members.index(self._member) / 2)

@@ -7,6 +7,7 @@ import shutil
 from pathlib import Path
 
 from stoker.config import LedgerConfig
+from stoker.ledger.binary import Version
 from stoker.ledger.channel import Channel
 from stoker.ledger.etcd import QUOTA_KEY, EtcdLedger
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
@@ -84,15 +85,14 @@ class Maintenance:
         # While the file is being copied to a member, what a pass frees still counts as in use.
         self._compacted_bytes = min(self._compacted_bytes, self._used_bytes)
         self._tight = full or is_tight(status.db_size_in_use, self._quota_bytes)
+        defragments = Version.parse(status.version).defragments_safely
+        least_size = status.db_size_in_use if defragments else status.db_size
         # The alarm comes and goes once some members have more room than others.
-        stuck = (full or self._stuck_steps) and status.db_size_in_use >= self._roomy_bytes
+        stuck = (full or self._stuck_steps) and least_size >= self._roomy_bytes
         self._stuck_steps = self._stuck_steps + 1 if stuck else 0
         # Freed pages are reused, so this is worth its pause only when writes have stopped anyway.
-        sparse = full and status.db_size_in_use < self._roomy_bytes <= status.db_size
+        sparse = full and least_size < self._roomy_bytes <= status.db_size
         if sparse and self._has_room_to_defragment():
-            # Before 3.5.23, it would put the old file in the place of a copy that came meanwhile.
-            # A member that is up to date is not sent one.
-            await self._own.commit_nothing()
             log.warning("the ledger is full: defragmenting", extra={"bytes": status.db_size})
             await self._own.call(
                 "Maintenance/Defragment", pb.Empty(), pb.Ack, _MAINTENANCE_TIMEOUT_S
@@ -106,20 +106,22 @@ class Maintenance:
             await self._ledger.txn([], [Put(QUOTA_KEY, stored.encode(self._quota_bytes))])
 
     def _has_room_to_defragment(self) -> bool:
-        """It writes a second file, and some releases of etcd panic if that fails."""
+        """It writes a second file."""
         needed = self._used_bytes * 5 // 4
         if not (fits := shutil.disk_usage(self._data).free > needed):
             log.error("the ledger is full, and shrinking its file needs %d bytes free", needed)
         return fits
 
-    async def needs_restart(self, position: int) -> bool:
-        """Whether live data has filled this member's file, so that nothing can even be deleted
-        until it starts again with a higher limit. `position` is its place among the members."""
+    async def needs_restart(self, position: int, has_proof: bool) -> bool:
+        """Whether this member's file is full and cannot shrink, so that nothing can even be deleted
+        until it starts again with a higher limit. `position` is its place among the members. With
+        proof of its stop, it does not need all the others in order to start again."""
         if self._stuck_steps < _STUCK_STEPS * (position + 1):
             return False
         has_space = shutil.disk_usage(self._data).free > self._used_bytes // 2
         statuses = await self._ledger.statuses()
-        return has_space and all(status and not status.is_learner for status in statuses)
+        all_vote = all(status and not status.is_learner for status in statuses)
+        return has_space and (has_proof or all_vote)
 
     async def _pad(self) -> None:
         calls = (self._own.commit_nothing(_TIMEOUT_S) for _ in range(_PADDING_AT_ONCE))
@@ -173,8 +175,8 @@ class Maintenance:
             log.warning("the ledger has room again")
         elif raisers and self._leading:
             log.error(
-                "the ledger is full. Its members will restart with more room, if all are up and "
-                "have the disk space. Then delete sessions, or raise quota_bytes"
+                "the ledger is full. Its members will restart with more room, if they have the "
+                "disk space. Then delete sessions, or raise quota_bytes"
             )
             await self._recount()
 

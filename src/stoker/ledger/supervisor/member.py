@@ -4,6 +4,7 @@ import contextlib
 import logging
 import os
 import platform
+import shutil
 import socket
 from collections.abc import Mapping
 from pathlib import Path
@@ -42,8 +43,12 @@ _GO = {
 def hard_quota_bytes(ledger: LedgerConfig, data: Path) -> int:
     """etcd refuses even our deletes at its quota. So it gets more than hosts are told of, and more
     than its file holds as it starts."""
+    return max(ledger.quota_bytes, file_bytes(data)) * 5 // 4
+
+
+def file_bytes(data: Path) -> int:
     file = data / "member/snap/db"
-    return max(ledger.quota_bytes, file.stat().st_size if file.exists() else 0) * 5 // 4
+    return file.stat().st_size if file.exists() else 0
 
 
 def url(address: str, tls: TlsConfig | None) -> str:
@@ -76,11 +81,23 @@ def etcd_command(
         *_TUNING,
     ]
     command += _renamed_tuning(version, _compaction_batch(shards))
+    command += _shrinking(version, ledger.quota_bytes, data)
     for side in ("", "peer-") if tls else ():
         assert tls is not None
         command += [f"--{side}cert-file={tls.cert}", f"--{side}key-file={tls.key}"]
         command += [f"--{side}trusted-ca-file={tls.ca}", f"--{side}client-cert-auth=true"]
     return command
+
+
+def _shrinking(version: Version, quota_bytes: int, data: Path) -> list[str]:
+    """An etcd that may not defragment as it runs does so as it starts, when no copy can arrive. It
+    panics without room for the second file. 3.4 has no such flag, and reuses its free pages."""
+    size = file_bytes(data)
+    if version.defragments_safely or version.series < (3, 5) or size <= quota_bytes:
+        return []
+    prefix = "--experimental-" if version.series < (3, 6) else "--"
+    flag = f"{prefix}bootstrap-defrag-threshold-megabytes={max(1, quota_bytes // 8 >> 20)}"
+    return [flag] if shutil.disk_usage(data).free > 2 * size else []
 
 
 def _compaction_batch(shards: int) -> int:

@@ -269,6 +269,11 @@ class RaftMembership:
             await self._move(self.own, listing.members[0], self._peer_url)
         return len(_voters(listing))
 
+    async def is_complete(self) -> bool:
+        """Whether the voters are exactly the members of the file."""
+        voters = _voters((await self._members())[1]).values()
+        return {each.peer_urls[0] for each in voters} == self._names.keys()
+
     async def check_spare(self, member_id: int) -> None:
         """Raise unless the other voters that are in touch make a majority without this one."""
         _, listing = await self._members()

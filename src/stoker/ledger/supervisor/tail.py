@@ -24,6 +24,10 @@ class Tail:
         self._listed_at = 0
         """When the folder had last changed, as the shared segment was seen to be its last."""
 
+    @property
+    def is_followed(self) -> bool:
+        return self._shared is not None
+
     def follow(self, pid: int) -> None:
         """Share etcd's descriptor of the last segment. Raises `OSError`.
 
