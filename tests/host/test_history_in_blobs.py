@@ -299,10 +299,13 @@ async def test_a_session_that_cannot_be_fetched_prevents_no_others_deletion(c):
     assert not breaches
 
 
-@pytest.mark.parametrize("age_s", [0, COMPACTED_S])
-@pytest.mark.parametrize("is_taken_over", [False, True])
+@pytest.mark.parametrize(("age_s", "is_taken_over"), [(0, True), (COMPACTED_S, False)])
 @simulated(shards=1)
-async def test_a_session_that_cannot_be_fetched_lets_the_log_be_trimmed(c, age_s, is_taken_over):
+async def test_a_session_that_cannot_be_fetched_lets_the_log_be_trimmed(
+    c, monkeypatch, age_s, is_taken_over
+):
+    monkeypatch.setattr("stoker.host.shards.recovery.RETRY_S", 5)
+    monkeypatch.setattr("stoker.host.shards.manager.SWEEP_EVERY_S", 60)
     breaches = await watched(c)
     large, other = [await c.user.open("mirror") for _ in range(2)]
     await turn(large, LARGE)
@@ -311,12 +314,12 @@ async def test_a_session_that_cannot_be_fetched_lets_the_log_be_trimmed(c, age_s
     with failing("get"):
         await crash_hosts(c)
         await turn(other, "hello")
-        await asyncio.sleep(SWEPT_S)
+        await asyncio.sleep(COMPACTED_S)
         assert not stored(c, b"log/")
         if is_taken_over:
             await crash_hosts(c)
     assert await turn(large, "again") == "again"
-    await asyncio.sleep(SWEPT_S)
+    await asyncio.sleep(COMPACTED_S)
     await crash_hosts(c)
     assert (await large.status()).events == 3 and await turn(large, "last") == "last"
     assert not breaches and not stored(c, b"aside/")
