@@ -1,10 +1,13 @@
 """What hosts do for durable directories and warm objects: blobs, quotas, backups and bindings."""
 
 import asyncio
+import errno
 import os
 import tempfile
 from dataclasses import replace
+from itertools import pairwise
 from random import Random
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -15,8 +18,10 @@ from stoker.host.core import proposals
 from stoker.host.storage.reader import blobs_needed
 from stoker.ledger.interface import Range
 from stoker.sandbox.directories import Directories
-from stoker.workspace import layers
+from stoker.workspace import layers, scanning
+from stoker.workspace.directory import DurableDirectory
 from tests.host.rig import blobs, crash_hosts, reach, reach_state, simulated, turn
+from tests.host.test_containment import plant
 from tests.host.test_history_in_blobs import COMPACTED_S, SWEPT_S, failing, owner, watched
 from tests.sim.custody import WatchedBlobs
 
@@ -231,3 +236,77 @@ async def test_saves_that_do_not_fit_hold_nothing_and_stop_nobody(c, monkeypatch
     await crash_sandboxes(c)
     assert await turn(first, "x") == ["w0x", 1]
     assert not breaches and not (await c.user.overview()).warnings
+
+
+def spoil_disks(monkeypatch, code, is_bad):
+    """Returns the sandboxes on which directories are asked for, in order."""
+    prepare, tried = Directories._prepare, []
+
+    async def prepare_or_fail(self, held, job, root):
+        tried.append(job.run.instance)
+        vars(held.files).pop("prepare", None)
+        if is_bad(job.run.instance):
+            held.files.prepare = AsyncMock(side_effect=OSError(code, "its disk is bad"))
+        await prepare(self, held, job, root)
+
+    monkeypatch.setattr(Directories, "_prepare", prepare_or_fail)
+    return tried
+
+
+@pytest.mark.parametrize("code", [errno.ENOSPC, errno.EROFS, errno.EIO])
+@simulated(shards=1)
+async def test_a_session_leaves_a_sandbox_whose_disk_is_bad(c, monkeypatch, code):
+    session, _ = await begin(c)
+    await turn(session, "a")
+    await crash_sandboxes(c)
+    tried = spoil_disks(monkeypatch, code, lambda name: name == tried[0])
+    async with asyncio.timeout(20):
+        assert (await turn(session, "b"))[0] == "ab"
+    assert len(set(tried)) == 2
+
+
+@simulated(shards=1)
+async def test_a_session_that_fits_nowhere_goes_wherever_room_is_made(c, monkeypatch):
+    session, _ = await begin(c)
+    roomy = set()
+    tried = spoil_disks(monkeypatch, errno.ENOSPC, lambda name: name not in roomy)
+    await session.send("a")
+    await asyncio.sleep(100)
+    assert sum(one != other for one, other in pairwise(tried)) < 10
+    roomy.add(next(name for name in tried if name != tried[-1]))
+    async with asyncio.timeout(40):
+        assert (await session.next_event()).value[0] == "a"
+
+
+@simulated(shards=1)
+async def test_a_session_parks_if_every_disk_is_read_only(c, monkeypatch):
+    session, _ = await begin(c)
+    tried = spoil_disks(monkeypatch, errno.EROFS, lambda name: True)
+    await session.send("a")
+    await reach_state(session, "parked")
+    assert len(tried) == len(set(tried)) == 2
+
+
+@pytest.mark.parametrize(
+    ("owner", "name"),
+    [(scanning, "times_show_writes"), (scanning, "Watcher"), (DurableDirectory, "_clear")],
+)
+@simulated(shards=1)
+async def test_a_disk_that_is_full_for_a_moment_only_delays_a_call(c, monkeypatch, owner, name):
+    session, _ = await begin(c)
+    with monkeypatch.context() as full:
+        full.setattr(owner, name, Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        await session.send("a")
+        await asyncio.sleep(5)
+    async with asyncio.timeout(20):
+        assert (await session.next_event()).value[0] == "a"
+
+
+@simulated(shards=1)
+async def test_an_error_in_copying_a_directory_hangs_no_call(c, monkeypatch, internal_errors):
+    session, _ = await begin(c)
+    await turn(session, "a")
+    plant(monkeypatch, DurableDirectory, "resume")
+    async with asyncio.timeout(20):
+        assert (await turn(session, "b"))[0] == "ab"
+    assert "planted" in internal_errors.pop()

@@ -2,7 +2,6 @@
 
 import asyncio
 import mimetypes
-import os
 import subprocess
 import tempfile
 from contextlib import suppress
@@ -72,22 +71,6 @@ async def test_a_failed_attempts_work_outlives_its_sandbox(c):
     await crash_sandboxes(c)
     await session.next_event()
     assert (await turn(session, "last")).count("retry") >= 10
-
-
-@open_bug("a save records no extended attributes")
-@simulated(shards=1)
-async def test_a_files_extended_attributes_outlive_its_sandbox(c):
-    await (session := await begin(c)).send("first")
-    await asyncio.sleep(2)
-    (c.path / "file").touch()
-    try:
-        os.setxattr(c.path / "file", "user.tag", b"kept")
-    except (AttributeError, OSError):
-        pytest.skip("this file system has no extended attributes")
-    await session.next_event()
-    await crash_sandboxes(c)
-    await turn(session, "last")
-    assert "user.tag" in os.listxattr(c.path / "file")
 
 
 @open_bug("each worker repeats an import that leaves something open")

@@ -1,20 +1,14 @@
 """Open bugs of workspaces and durable directories."""
 # ruff: noqa: F811
 
-import asyncio
-import errno
 import subprocess
 import sys
 from contextlib import suppress
-from unittest.mock import AsyncMock
 
 import pytest
 
 import stoker
-from stoker.sandbox.directories import Directories
 from stoker.workspace import files_main
-from tests.host.rig import simulated
-from tests.host.test_directories import begin
 from tests.needs import require_bubblewrap
 from tests.workspace.test_commands import workspace  # noqa: F401
 
@@ -67,25 +61,6 @@ def test_a_killed_write_leaves_no_draft(tmp_path):
     run = f"runpy.run_path({files_main.__file__!r}, run_name='__main__')"
     subprocess.run([sys.executable, "-c", kill + run, "write", tmp_path / "f", "1"], input=b"a")
     assert not list(tmp_path.glob(".stoker-*"))
-
-
-@known("nothing takes a sandbox with a bad disk out of service")
-@pytest.mark.parametrize("code", [errno.ENOSPC, errno.EROFS])
-@simulated(shards=1)
-async def test_a_session_leaves_a_sandbox_whose_disk_is_bad(c, monkeypatch, code):
-    prepare, tried = Directories._prepare, []
-
-    async def fail_on_the_first(self, held, job, root):
-        tried.append(job.run.instance)
-        if job.run.instance == tried[0]:
-            held.files.prepare = AsyncMock(side_effect=OSError(code, "its disk is bad"))
-        await prepare(self, held, job, root)
-
-    monkeypatch.setattr(Directories, "_prepare", fail_on_the_first)
-    session, _ = await begin(c)
-    await session.send("a")
-    await asyncio.sleep(120)
-    assert len(set(tried)) == 2
 
 
 @known("an interactive bash treats all errors of expansion alike")

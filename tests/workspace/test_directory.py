@@ -282,6 +282,7 @@ async def test_modes_that_keep_the_owner_out_are_no_obstacle():
         await (bench := Bench(base := tempfile.mkdtemp(dir="/var/tmp"))).undo()
         (inner := bench.path / "shut" / "read-only").mkdir(parents=True)
         (inner / "file").write_text("kept")
+        os.setxattr(inner / "file", "user.tag", b"kept")
         modes = {inner / "file": 0, inner: 0o555, inner.parent: 0}
         for path, mode in modes.items():
             path.chmod(mode)
@@ -292,6 +293,7 @@ async def test_modes_that_keep_the_owner_out_are_no_obstacle():
                 assert path.stat().st_mode & 0o777 == mode
                 path.chmod(0o700)
             assert (inner / "file").read_text() == "kept"
+            assert os.getxattr(inner / "file", "user.tag") == b"kept"
             (inner / "file").write_text("lost"), inner.chmod(0)
         await bench.files.remove()
         os.rmdir(base)

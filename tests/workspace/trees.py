@@ -19,7 +19,7 @@ def paths_in(top):
 
 
 def describe(top, sockets=True):
-    """By path: its mode, time and content, and the first name of its inode."""
+    """By path: its mode, time and content, the first name of its inode, and its attributes."""
     described, first_names = {}, {}
     for path in paths_in(top):
         found, name, content = os.lstat(path), path.removeprefix(os.fsencode(top)), None
@@ -29,7 +29,9 @@ def describe(top, sockets=True):
             content = os.readlink(path)
         if sockets or not stat.S_ISSOCK(found.st_mode):
             first = first_names.setdefault(found.st_ino, name)
-            described[name] = found.st_mode, found.st_mtime_ns, content, first
+            names = os.listxattr(path, follow_symlinks=False)
+            tags = {it: os.getxattr(path, it) for it in names if it.startswith("user.")}
+            described[name] = found.st_mode, found.st_mtime_ns, content, first, tags
     return described
 
 
@@ -80,6 +82,8 @@ def edit(top, rng):
         lambda: os.chmod(file, rng.choice([0o644, 0o755, 0o600, 0o444])),
         lambda: os.chmod(folder, rng.choice([0o700, 0o755, 0o1777, 0o555])),
         lambda: os.utime(old, ns=(0, rng.randrange(2 * 10**18)), follow_symlinks=False),
+        lambda: os.setxattr(rng.choice([file, folder]), f"user.{rng.choice('ab')}", data[:50]),
+        lambda: os.removexattr(rng.choice([file, folder]), "user.a"),
         lambda: os.mkfifo(new),
         lambda: _bind(folder),
     ]

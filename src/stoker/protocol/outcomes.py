@@ -118,7 +118,7 @@ class Result(Struct, array_like=True, gc=False):
     stop: str = ""
     """The call's stop string that ended the reply, if the engine named one."""
     unsound: bool = False
-    """The failure is its model server's own, and says nothing of the request."""
+    """The failure is its model server's or its sandbox's own, and says nothing of the request."""
     holds: Holds | None = None
 
     @property

@@ -156,7 +156,12 @@ class Directories:
     def _in_turn(self, held: _Held, work: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
         async def take_turn(lock: asyncio.Lock) -> None:
             async with lock:
-                await work()
+                try:
+                    await work()
+                except Exception:
+                    self._ctx.errors.report("copying a directory", "its call runs again")
+                    if held.job and held.copying is task:
+                        self._finish(held, held.job, self._displaced(held.job))
 
         lock = self._locks.setdefault(held.files.path, asyncio.Lock())
         self._tasks.add(task := asyncio.create_task(take_turn(lock)))
@@ -186,11 +191,14 @@ class Directories:
         why = f"the directory {job.directory} cannot be made on {job.run.instance}: {error}"
         if isinstance(error, OSError):
             why += ". Make room there, or set `directories` in the cluster's file"
-            self._ctx.warnings["directories"] = f"Calls wait or are parked, because {why}."
+            self._ctx.warnings["directories"] = f"Calls move, wait or are parked, because {why}."
         elif not isinstance(error, BlobMissing):
             log.error("%s", why, exc_info=error)
         may_pass = isinstance(error, OSError) and error.errno in _PASSING
-        return failed("Unavailable", why, Retry.FREE if may_pass else Retry.PARK)
+        result = failed("Unavailable", why, Retry.FREE if may_pass else Retry.PARK)
+        # A busy folder is still held by the object's last holder, and not a fault of the disk.
+        result.unsound = isinstance(error, OSError) and error.errno != EBUSY
+        return result
 
     async def _save(self, held: _Held, job: SandboxJob, result: Result) -> None:
         run, files, gap_s = job.run, held.files, ROOM_GAP_S

@@ -10,6 +10,7 @@ from zstandard import decompress
 
 from stoker.errors import TooLarge
 from stoker.workspace import layers
+from stoker.workspace.attributes import Attributes, attributes_of, set_attributes
 from stoker.workspace.disk import FILE, Cursor, PathChanged, open_in, split
 from stoker.workspace.layers import Extent, Item, Layer, Manifest, digest_of, find
 from stoker.workspace.scanning import FileStamp, ScannedTree
@@ -49,6 +50,13 @@ def _target(cursor: Cursor, path: bytes) -> bytes:
         raise PathChanged if error.errno == errno.EINVAL else error from None
 
 
+def _attributes(cursor: Cursor, path: bytes, stamp: FileStamp) -> Attributes:
+    if not (stat.S_ISREG(stamp.mode) or stat.S_ISDIR(stamp.mode)):
+        return ()
+    with _closing(open_in(*cursor.at(path), FILE)) as file:
+        return attributes_of(file)
+
+
 def differing(
     top: int, tree: ScannedTree, stack: Sequence[Layer], paths: Iterable[bytes]
 ) -> set[bytes]:
@@ -59,9 +67,13 @@ def differing(
         if item is None or stamp is None:
             return (item or stamp) is not None
         twin = tree.twins.get(path, b"")
-        if item != Item(stamp.mode, stamp.mtime_ns, stamp.size, item.content, twin):
+        if item != Item(
+            stamp.mode, stamp.mtime_ns, stamp.size, item.content, twin, item.attributes
+        ):
             return True
         with suppress(FileNotFoundError, TooLarge):
+            if item.attributes != _attributes(cursor, path, stamp):
+                return True
             if item.size:
                 return item.digests() != list(map(digest_of, _pieces(cursor, path, item.size)))
             return stat.S_ISLNK(item.mode) and item.content != _target(cursor, path)
@@ -80,7 +92,7 @@ class Packer:
         self._top, self._tree, self._below, self._max_bytes = top, tree, below, max_bytes
         self._known = [*(layer.manifest.pieces for layer in below), self.manifest.pieces]
         self._pack: list[bytes] = []
-        self._packs = self._filled = 0
+        self._packs = self._filled = self._attribute_bytes = 0
 
     def add(self, paths: Iterable[bytes]) -> Iterator[bytes]:
         """Yields each pack that fills. A path that is not as the scan saw it is `missed`."""
@@ -106,6 +118,11 @@ class Packer:
         twin = self._tree.twins.get(path, b"")
         if stat.S_ISLNK(stamp.mode):
             return Item(stamp.mode, stamp.mtime_ns, 0, _target(cursor, path), twin)
+        attributes = _attributes(cursor, path, stamp)
+        self._attribute_bytes += sum(len(name) + len(value) for name, value in attributes)
+        if self._attribute_bytes > layers.ATTRIBUTE_BYTES_MAX:
+            limit = f"{layers.ATTRIBUTE_BYTES_MAX:,} bytes"
+            raise TooLarge(f"the files' extended attributes hold over {limit}: exclude some")
         size, digests = 0, []
         for piece in _pieces(cursor, path, self._max_bytes) if stamp.size else ():
             size += len(piece)
@@ -116,7 +133,7 @@ class Packer:
                 self._filled += len(piece)
                 if self._filled >= layers.PACK_BYTES:
                     yield self._take_pack()
-        return Item(stamp.mode, stamp.mtime_ns, size, b"".join(digests), twin)
+        return Item(stamp.mode, stamp.mtime_ns, size, b"".join(digests), twin, attributes)
 
     def _take_pack(self) -> bytes:
         pack, self._pack, self._filled = b"".join(self._pack), [], 0
@@ -201,6 +218,7 @@ class Unpacker:
             for path, item in reversed(self._items.items()):
                 if not stat.S_ISLNK(item.mode):
                     with _closing(open_in(*cursor.at(path), FILE)) as opened:
+                        set_attributes(opened, item.attributes)
                         os.utime(opened, ns=(item.mtime_ns,) * 2)
                         os.fchmod(opened, stat.S_IMODE(item.mode))
 

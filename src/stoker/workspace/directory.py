@@ -206,10 +206,14 @@ class DurableDirectory:
     # The disk. These block.
 
     def _make_folder(self) -> None:
-        self._folder = OwnedFolder(os.path.dirname(self.path), self._lineage)
-        self._top = self._folder.descriptor
         self._dirty = {path for layer in self._stack for path in layer.manifest.items}
-        self._tree = ScannedTree(self._top, self._exclusion, len(self._dirty))
+        folder = OwnedFolder(os.path.dirname(self.path), self._lineage)
+        try:
+            self._tree = ScannedTree(folder.descriptor, self._exclusion, len(self._dirty))
+        except OSError:
+            folder.remove()
+            raise
+        self._folder, self._top = folder, folder.descriptor
         if not self._stack:
             os.mkdir(TOP, dir_fd=self._top)
 

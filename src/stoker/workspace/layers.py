@@ -14,10 +14,13 @@ from msgspec import Struct
 
 from stoker.limits import MIB
 from stoker.protocol import stored
+from stoker.workspace.attributes import Attributes
 
 PIECE_BYTES, PACK_BYTES = MIB, 16 * MIB
 INLINE_BYTES_MAX = MIB
 """A layer's last pack goes inside its manifest if it is no larger, so most calls write one blob."""
+ATTRIBUTE_BYTES_MAX = 64 * MIB
+"""Of the extended attributes in one layer, which its manifest holds."""
 DIGEST_BYTES = 20
 ITEM_BYTES = 2000
 """Saving a path costs about as much as saving this many bytes of it."""
@@ -35,6 +38,7 @@ class Item(Struct, array_like=True, frozen=True, gc=False):
     """The digests of a file's pieces, or the target of a link."""
     twin: bytes = b""
     """As in `Tree.twins`."""
+    attributes: Attributes = ()
 
     def digests(self) -> list[bytes]:
         starts = range(0, len(self.content) if self.size else 0, DIGEST_BYTES)
@@ -49,7 +53,7 @@ class Extent(Struct, array_like=True, frozen=True, gc=False):
 
 
 class Manifest(Struct, array_like=True, gc=False):
-    stored_format: ClassVar[int] = 4
+    stored_format: ClassVar[int] = 5
     below: list[str]
     """The manifests of the other layers, lowest first."""
     items: dict[bytes, Item | None] = {}

@@ -8,7 +8,7 @@ from operator import attrgetter
 from typing import Literal
 
 from stoker.config import SANDBOX_POOL
-from stoker.host.core import unsaved
+from stoker.host.core import shunning, unsaved
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.effects import Outbox, SendToNode
 from stoker.host.core.proposals import Proposals
@@ -114,7 +114,8 @@ class Bindings:
         if not server or server.lost or server.node.member.incarnation != binding.incarnation:
             self._revoke(session, binding)
             return
-        if lease.releasing or server.draining or leaving:
+        is_unfit = lease.shunned and shunning.in_place_of(binding.instance, session, self._state)
+        if lease.releasing or server.draining or leaving or is_unfit:
             self._state.leases_stuck[session] = None
             if unsaved.holds_its_sandbox(session, now, is_wanted=server.draining or leaving):
                 holds_back = leaving or self._holds_back(lease)
@@ -148,6 +149,8 @@ class Bindings:
         state = self._state
         for step in list(session.lease.waiting):
             if (server := self._dispatch.place(step)) is not None:
+                if better := shunning.in_place_of(server.instance.name, session, state):
+                    server = state.rng.choice(better)
                 name, node = server.instance.name, server.node.member
                 fence = session.history.fence + 1
                 binding = Binding(session.uid, name, node.incarnation, fence, node.grace_s)

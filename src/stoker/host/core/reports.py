@@ -10,6 +10,7 @@ from stoker.host.core.elsewhere import Next, findings, patience_s, rule_out
 from stoker.host.core.fetching import Fetcher
 from stoker.host.core.fleet import InstanceState
 from stoker.host.core.proposals import Proposals
+from stoker.host.core.shunning import shun
 from stoker.host.core.state import (
     NEW,
     SENT,
@@ -167,10 +168,11 @@ class StepReports:
     def _on_failure(self, step: StepState, done: Done, result: Result) -> None:
         held_back = not result.timing.attempts
         step.held_back += held_back
+        moves = step.stateful and result.unsound and shun(step.session, done.instance, self._state)
         gives_up = result.retry is Retry.FREE and step.future.call.has_fallback
         if gives_up and findings(step).wait(self._state.now) >= patience_s(step):
             self._accept(step, done, result)
-        elif result.retry is Retry.FREE:
+        elif result.retry is Retry.FREE or moves:
             self._dispatch.drop(done.instance, done.key, done.shard)
             self._counters["retries_free"] += 1
             step.suspicion = result.suspicion or step.suspicion

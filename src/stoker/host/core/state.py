@@ -199,6 +199,8 @@ class BindingState:
     """Those calls. Nothing is held back again until they have ended."""
     unsaved: dict[str, tuple[object, float]] = field(default_factory=dict)
     """For each object that holds what a failed attempt did: that attempt, and when it ended."""
+    shunned: dict[str, float] = field(default_factory=dict)
+    """The sandboxes that could not make a directory for it, and until when it avoids each."""
     timer: Timer[Timed] | None = None
 
 
