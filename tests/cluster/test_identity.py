@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import shutil
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -17,7 +19,7 @@ from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.host.cluster.standing import RETIREMENT_KEY
 from stoker.host.storage.records import Head
-from stoker.ledger.interface import Put
+from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.membership import LINEAGE, EnrolledNode, Membership
 from stoker.net import tcp
@@ -118,7 +120,8 @@ async def test_nodes_can_be_added_moved_and_started_on_a_new_ledger(file):
 
 async def test_a_cell_that_has_run_starts_without_the_others(file):
     config, ledgers = file("a", 2), fresh(2)
-    assert await start(config, ledgers, 1) == await start(config, [None, ledgers[1]], 1)
+    down = SimpleNamespace(read=AsyncMock(side_effect=LedgerUnavailable("it is down")))
+    assert await start(config, ledgers, 1) == await start(config, [down, ledgers[1]], 1)
 
 
 async def test_a_later_cell_waits_to_be_admitted_and_is_born_with_no_shards(file):

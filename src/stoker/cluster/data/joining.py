@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -19,8 +20,9 @@ from stoker.cluster.data.shape import (
     until_answered,
 )
 from stoker.config import ClusterConfig, NodeConfig
-from stoker.errors import ConfigError
+from stoker.errors import ConfigError, Unavailable
 from stoker.host.cluster.atlas import Atlas
+from stoker.host.moving.stale import drop_stale_shards
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Ledger, Put, Range, read_key
 from stoker.ledger.vetting import IDENTITY_KEY
@@ -33,6 +35,7 @@ log = logging.getLogger(__name__)
 
 
 _ADMISSION_POLL_S = 0.5
+_OTHER_CELL_WAIT_S = 2.0
 
 
 class Joined(NamedTuple):
@@ -46,7 +49,7 @@ async def join(
     ledgers: Sequence[Ledger],
     warnings: dict[str, str],
 ) -> Joined:
-    """Wait for the ledger of the nodes' cell. The others are used only at the cell's first start.
+    """Wait for the ledger of the nodes' cell. The others are needed only at its first start.
     Raises `ConfigError` if the nodes or a ledger belong to another cluster. Later trouble of that
     kind goes in `warnings`."""
     for node in nodes:  # One whose address is taken may be a stray, and must leave no trace.
@@ -76,9 +79,17 @@ async def join(
     await until_answered(partial(record_served_with, ledger, config, serves_clients))
     if serves_clients:
         await until_answered(partial(renew_format, ledger))
+        await asyncio.gather(*(_catch_up(ledger, it, n) for n, it in by_cell.items() if n != cell))
     for mark in marks:
         mark.set(identity.id)
     return Joined(identity.id, shape.ledgers)
+
+
+async def _catch_up(ledger: Ledger, other: Ledger, other_cell: int) -> None:
+    """Hosts exit when their ledger goes back in time, so each passes here before it serves again.
+    A cell must be able to start while another is down."""
+    with suppress(Unavailable, TimeoutError):
+        await asyncio.wait_for(drop_stale_shards(ledger, other, other_cell), _OTHER_CELL_WAIT_S)
 
 
 async def start_afresh(config: ClusterConfig, *ledgers: Ledger) -> None:

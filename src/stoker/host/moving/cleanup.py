@@ -11,10 +11,10 @@ from stoker.errors import Unavailable
 from stoker.host.cluster.peers import Peers
 from stoker.host.moving.exporter import OpenLedger
 from stoker.host.moving.plan import CellPlan
-from stoker.host.moving.transfer import SHARDS_MAX, ShardTransfer, clear, sweep
+from stoker.host.moving.transfer import SHARDS_MAX, ShardTransfer, clear, find_heads, sweep
 from stoker.host.runtime import Runtime
+from stoker.host.shards.heads import decode_head
 from stoker.host.storage.records import Head, HeadState
-from stoker.protocol import stored
 from stoker.protocol.steps import Departed
 
 LOOK_S = 0.25
@@ -112,7 +112,9 @@ class Cleanup:
         """It is safe even after the seal, since an import can begin again."""
         old = self._older("importing", ABANDON_AFTER_S).items()
         here = self._ctx.node.cell
-        unwanted = {n: stored.encode(head) for n, head in old if plan and plan.cells[n] != here}
+        heads = {n: head for n, head in old if plan and plan.cells[n] != here}
+        found = await find_heads(self._ctx.ledger, heads)
+        unwanted = {n: value for n, value in found.items() if decode_head(value) == heads[n]}
         await clear(self._ctx.ledger, unwanted)
         self._ctx.counters["imports_abandoned"] += len(unwanted)
 

@@ -27,7 +27,7 @@ from stoker.host.shards.heads import decode_head, read_heads
 from stoker.host.storage.log import ROOM_BYTES
 from stoker.host.storage.owner_versions import new_versions
 from stoker.host.storage.reader import blobs_needed
-from stoker.host.storage.records import Head, HeadState, first_seq, head_key, shard_prefixes
+from stoker.host.storage.records import Head, HeadState, head_key, shard_prefixes
 from stoker.host.storage.uptime import STEP_MAX_S, read_uptime
 from stoker.ledger.batching import in_batches
 from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range, Write
@@ -83,7 +83,9 @@ class ShardTransfer:
         absent = {n: found[n] for n in heads if found[n] is None or heads[n].state == "gone"}
         new = {n: _marked(heads[n], "importing", self._source_cell) for n in absent}
         await _write(self._target, absent, new)
-        values = {n: stored.encode(h) for n, h in (heads | new).items() if h.state == "importing"}
+        # An earlier release's head would not encode to the bytes that a guard must have.
+        values = {n: found[n] for n, head in heads.items() if head.state == "importing"}
+        values |= {n: stored.encode(head) for n, head in new.items()}
         if not values.items() <= self._importing.items():
             self._copied.clear()
         self._importing = {n: v for n, v in self._importing.items() if n not in epochs} | values
@@ -134,12 +136,15 @@ async def find_heads(ledger: Ledger, shards: Collection[int]) -> Found:
     return {shard: found.get(shard) for shard in shards}
 
 
-async def clear(ledger: Ledger, found: Found) -> None:
-    """Delete the keys of shards that have opened elsewhere, or whose import is given up."""
+async def clear(ledger: Ledger, found: Found, cell: int | None = None) -> None:
+    """Delete the keys of shards that have opened elsewhere, or whose import is given up.
+    `cell` is where they are, if their heads do not say."""
     shards = list(found)
     for start in range(0, len(shards), CLEAR_SHARDS):
         heads = {n: decode_head(found[n]) for n in shards[start : start + CLEAR_SHARDS]}
-        gone = {n: _marked(head, "gone", head.cell) for n, head in heads.items()}
+        gone = {
+            n: _marked(it, "gone", it.cell if cell is None else cell) for n, it in heads.items()
+        }
         await _write(ledger, {n: found[n] for n in heads}, gone, _ranges_of(heads))
 
 
@@ -157,14 +162,11 @@ async def sweep(ledger: Ledger, shards: Collection[int]) -> None:
 
 
 def _marked(head: Head, state: HeadState, cell: int | None) -> Head:
-    return replace(head, seq=head.seq + 1, state=state, cell=cell)
+    return replace(head, owner="", seq=head.seq + 1, state=state, cell=cell)
 
 
 def _opened(sealed: Head, shift_s: float) -> Head:
-    epoch, uptime_s = sealed.epoch + 1, sealed.uptime_s + shift_s
-    return replace(
-        sealed, epoch=epoch, seq=first_seq(epoch), uptime_s=uptime_s, state="open", cell=None
-    )
+    return replace(sealed.taken_by(""), uptime_s=sealed.uptime_s + shift_s, moves=sealed.moves + 1)
 
 
 def _ranges_of(shards: Iterable[int]) -> list[Range]:

@@ -293,10 +293,13 @@ class Head(Struct, array_like=True, frozen=True):
     state: HeadState = "open"
     cell: int | None = None
     """Unless it is open: the cell that the shard has left for, or is coming from."""
+    moves: int = 0
+    """How often it has opened in another cell."""
 
     def taken_by(self, owner: str) -> "Head":
         """Each epoch numbers its commits above all those of the epochs before."""
-        return Head(self.epoch + 1, owner, first_seq(self.epoch + 1), self.uptime_s, self.billed)
+        epoch = self.epoch + 1
+        return Head(epoch, owner, first_seq(epoch), self.uptime_s, self.billed, moves=self.moves)
 
 
 class Piece(Struct, array_like=True):

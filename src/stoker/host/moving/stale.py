@@ -1,0 +1,49 @@
+"""Copies of shards that a ledger has again because it was forced back to before they left it.
+
+A head counts its shard's moves. Only a seal lets the count rise, and nothing undoes a seal. So an
+open head is stale if an open one elsewhere has more. See journal/bugs/a-shard-is-in-two-cells.md.
+"""
+
+import logging
+from contextlib import suppress
+
+from msgspec import DecodeError
+
+from stoker.errors import ConfigError
+from stoker.host.moving.transfer import clear
+from stoker.host.shards.heads import decode_head
+from stoker.host.storage.records import HEADS, Head
+from stoker.ledger.interface import Items, Ledger, Range
+from stoker.ledger.vetting import IDENTITY_KEY
+
+log = logging.getLogger(__name__)
+
+_SPANS = (Range.key(IDENTITY_KEY), Range.prefix(HEADS))
+
+
+async def drop_stale_shards(ledger: Ledger, other: Ledger, other_cell: int) -> None:
+    """Delete this ledger's copies of the shards that have moved on to the other's cell.
+    Raises `Unavailable`."""
+    # Theirs are read first, since a shard that comes back meanwhile must not look stale.
+    their_cluster, their_items = await other.read(_SPANS)
+    our_cluster, our_items = await ledger.read(_SPANS)
+    theirs, values = _open_heads(their_items), dict(our_items)
+    stale = {
+        int(key[len(HEADS) :]): values[key]
+        for key, head in _open_heads(our_items).items()
+        if key in theirs and theirs[key].moves > head.moves
+    }
+    if stale and their_cluster == our_cluster:
+        await clear(ledger, stale, other_cell)
+        log.warning(
+            "this cell's ledger had gone back to before %d shards moved to cell %d, so its old "
+            "copies of them are deleted", len(stale), other_cell,
+        )  # fmt: skip
+
+
+def _open_heads(items: Items) -> dict[bytes, Head]:
+    heads = {}
+    for key, value in items:
+        with suppress(DecodeError, ConfigError):  # A damaged head shows nothing.
+            heads[key] = decode_head(value)
+    return {key: head for key, head in heads.items() if head.state == "open"}

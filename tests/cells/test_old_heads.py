@@ -1,0 +1,73 @@
+"""Moves that meet a head from before a forced start, or from before an upgrade."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from stoker import sim
+from stoker.cluster.data import joining
+from stoker.host.moving import cleanup
+from stoker.host.shards.heads import decode_head
+from stoker.host.storage.owner_versions import new_versions
+from stoker.host.storage.records import Head, head_key
+from stoker.ledger.interface import Put, Range
+from stoker.protocol import stored
+from tests.cells.test_growing import add, counts, first_cell
+from tests.host.rig import turn
+
+
+def state_in(c, cell):
+    return decode_head(c.stores[cell].items.get(head_key(0))).state
+
+
+@pytest.mark.parametrize("found", ["at the start", "later"])
+def test_a_ledger_that_is_forced_back_gives_up_a_shard_that_had_left(found, monkeypatch, tmp_path):
+    monkeypatch.setattr(joining, "check_free", lambda *_: None)
+
+    async def main():
+        async with first_cell(shards=1, data=str(tmp_path)) as c:
+            await add(c, 1, 0)
+            await turn(session := await c.user.open("counter"), 1)
+            old_disk = [Put(*item) for item in c.stores[0].items.items()]
+            await c.growth.replan({0: 0, 1: 1})
+            assert await counts(c) == [0, 1] and await turn(session, 1) == 2
+            with c.faulty("kill", "node", [it.name for it in c.config.of_cell(0).nodes]):
+                c.stores[0].apply([], [Range(b"\0", b"\xff")])
+                c.stores[0].apply([], old_disk)
+                if found == "at the start":
+                    for cell in (1, 0):
+                        await joining.join(c.config, c.config.of_cell(cell).nodes, c.stores, {})
+                    assert state_in(c, 0) == "gone"
+            await asyncio.sleep(30)
+            assert (state_in(c, 0), state_in(c, 1)) == ("gone", "open")
+            assert await turn(session, 1) == 3
+            await c.growth.replan({0: 1, 1: 0})
+            assert await counts(c) == [1, 0] and await turn(session, 1) == 4
+
+    sim.run(main())
+
+
+@pytest.mark.parametrize("is_wanted", [True, False])
+def test_an_import_that_an_earlier_release_began_is_finished_or_given_up(is_wanted, monkeypatch):
+    monkeypatch.setattr(cleanup, "ABANDON_AFTER_S", 5.0)
+    with monkeypatch.context() as patch:
+        patch.setattr(Head, "stored_format", 4)
+        stamp = stored.encode(Head(0, "", 0)).removesuffix(msgspec.msgpack.encode(Head(0, "", 0)))
+    old_head = stamp + msgspec.msgpack.encode([0, "", 1, 0.0, 0, "importing", 0])
+
+    async def main():
+        async with first_cell(shards=1) as c:
+            await turn(session := await c.user.open("counter"), 1)
+            await c.growth.add(1, 0)
+            c.stores[1].apply(
+                [], [Put(head_key(0), old_head), *new_versions([(0, Head(0, "", 1))])]
+            )
+            await add(c, 1, 0)
+            if is_wanted:
+                await c.growth.replan({0: 0, 1: 1})
+            await asyncio.sleep(30)
+            assert state_in(c, 1) == ("open" if is_wanted else "gone")
+            assert await turn(session, 1) == 2
+
+    sim.run(main())
