@@ -231,26 +231,28 @@ async def test_a_question_is_asked_again_only_if_its_type_changes(c):
         assert (await session.status()).events == events
 
 
-def chatting(words, version="1", previous=(), named=True, **was):
+def chatting(words, version="1", previous=(), named=True, formats=False, **was):
     app = stoker.App("rig", version, previous)
     app.code, model = words, app.model("model")
     system = app.prompt("system", words, **was) if named else words
 
     @app.agent
     async def main(chat: stoker.Chat | None = None) -> None:
-        chat = chat or model.chat(system=system)
+        chat = chat or model.chat(system=system.format(who="Ann") if formats else system)
         await stoker.receive()
         stoker.emit(str(chat.history()[0]["content"]))
         stoker.restart(chat)
 
+    app.check()
     return app
 
 
 @pytest.mark.parametrize(
     ("old", "new", "sent"),
     [
-        (chatting("Hi"), chatting("Hi {who}"), None),
-        (chatting("Hi"), chatting("Hi {who}", "2", [chatting("Hi")]), "Hi"),
+        (chatting("Hi"), chatting("Hi {who}", formats=True), None),
+        (chatting("Hi"), chatting("Hi {who}", "2", [chatting("Hi")], formats=True), "Hi"),
+        (chatting("Hi"), chatting("See /orders/{order_number}"), "See /orders/{order_number}"),
         (chatting("Say {x}"), chatting("Write {x}"), "Write {x}"),
         (chatting("Hi", named=False), chatting("Hello", was="Hi"), "Hello"),
     ],

@@ -4,11 +4,12 @@ from typing import Annotated
 
 import pydantic_ai
 import pytest
-from pydantic import AfterValidator, BaseModel
+from pydantic import AfterValidator, BaseModel, Field, SecretStr
 from pydantic_ai.capabilities import AbstractCapability
 
 import stoker
 from stoker.testing import tool_call
+from stoker.workflow.encoding.validated import MARK
 from tests.integrations.app import Pydantic
 
 Cents = Annotated[int, AfterValidator(lambda dollars: dollars * 100)]
@@ -65,15 +66,51 @@ def test_a_default_that_a_hook_changes_is_sent_and_not_kept(rehearse):
     assert (session.requests[1].text, mail()) == ("cc ['audit']", "cc []")
 
 
+class Login(BaseModel):
+    password: SecretStr
+    user: str = ""
+
+
+def log_in(login: Login) -> str:
+    return f"{login.user} {login.password.get_secret_value()}"
+
+
+def unlock(key: SecretStr) -> str:
+    return key.get_secret_value()
+
+
+def setting(argument, **fields):
+    return lambda given: [setattr(given[argument], *each) for each in fields.items()]
+
+
 @pytest.mark.parametrize(
-    ("function", "written", "change"),
+    ("function", "written", "change", "result"),
     [
-        (refund, {"amount": 80}, cap),
-        (pay, {"order": {"amount": 5}}, lambda given: setattr(given["order"], "note", "checked")),
+        (refund, {"amount": 80}, cap, "5000 cents "),
+        (pay, {"order": {"amount": 5}}, setting("order", note="checked"), "500 cents"),
+        (log_in, {"login": {"password": "pw"}}, setting("login", user="ann"), "ann pw"),
+        (unlock, {"key": "a"}, lambda given: given.update(key=SecretStr("b")), "b"),
+        (unlock, {"key": "a"}, lambda given: given.update(key="b"), "b"),
     ],
 )
-def test_a_value_that_would_not_arrive_stops_the_run(rehearse, function, written, change):
-    session = hooked(rehearse, function, written, change)
-    with pytest.raises(stoker.CallFailed, match=f"a hook changed `{next(iter(written))}`"):
+def test_a_changed_value_is_not_validated_twice(rehearse, function, written, change, result):
+    assert hooked(rehearse, function, written, change).requests[1].text == result
+
+
+def test_a_model_cannot_pass_a_value_off_as_validated(rehearse):
+    session = hooked(rehearse, refund, {"amount" + MARK: 5}, id)
+    assert session.calls == ["coder", "coder"]
+
+
+def test_a_value_that_does_not_fit_its_type_stops_the_run(rehearse):
+    session = hooked(rehearse, refund, {"amount": 80}, lambda given: given.update(amount="all"))
+    with pytest.raises(stoker.CallFailed, match="a hook changed `amount`"):
         _ = session.result
     assert session.calls == ["coder"]
+
+
+def test_a_default_within_an_annotation_is_used(rehearse):
+    def page(size: Annotated[int, Field(default=7)]) -> str:
+        return f"{size} rows"
+
+    assert hooked(rehearse, page, {}, id).requests[1].text == "7 rows"

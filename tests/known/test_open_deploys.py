@@ -5,8 +5,6 @@ import subprocess
 import sys
 from contextlib import suppress
 
-import stoker
-from stoker.integrations.chats import _named
 from stoker.workflow.calls import Parked, Trial
 from stoker.workflow.objects.graph import stored
 from stoker.workflow.trials import why_changed
@@ -14,7 +12,7 @@ from tests.host.rig import reach_state, simulated
 from tests.host.test_changed_code import release, waiting_session
 from tests.host.test_shipping import deploy
 from tests.known.test_open_agents import open_bug
-from tests.workflow.driver import Driver, echo, model, other
+from tests.workflow.driver import Driver, echo, other
 from tests.workflow.processes import nodes, source, write
 
 
@@ -93,19 +91,6 @@ def test_a_timer_of_a_session_from_0_4_starts_no_call_after_a_cancel():
     with suppress(Parked):
         driver.answer(next(index for index, call in driver.out.items() if call.kind == "sleep"))
     assert "other" not in [call.name for call in driver.out.values()]
-
-
-@open_bug("a framework's message is matched to a prompt by today's words")
-def test_a_prompt_in_a_frameworks_stored_history_can_be_reworded():
-    async def main():
-        (chat := model.chat()).add(_named(stoker.Message(role="system", content="Be brief.")))
-        await chat.ask("Hello")
-
-    def fingerprint(words):
-        prompts = {"system": stoker.App("a").prompt("system", words)}
-        return Driver(main, prompts=prompts).out[0].fingerprint
-
-    assert fingerprint("Be brief.") == fingerprint("Always be brief.")
 
 
 @open_bug("format 3 does not tell a deleted field of the object from one that a deploy has added")

@@ -71,11 +71,3 @@ async def test_a_remote_mcp_server_s_restart_is_told():
             results.append(await connection.call("note", {"text": text}))
     await connection.__stoker_close__()
     assert "restarted" in results[1]
-
-
-@known("a sandbox validates whatever it is sent, so the call is refused")
-def test_a_hook_can_change_a_value_that_a_validator_converts(rehearse):
-    from tests.integrations.test_hooks import cap, hooked, refund
-
-    session = hooked(rehearse, refund, {"amount": 80}, cap)
-    assert session.requests[-1].text == "5000 cents "

@@ -8,12 +8,11 @@ from stoker.protocol.outcomes import Timing
 from stoker.workflow.chats import Model
 from stoker.workflow.messages import Message, Reply
 from stoker.workflow.replay.run import current
+from stoker.workflow.rewording import INSTRUCTING, prompt_of
 from stoker.workflow.rules import EXACT_RULES, current_rules
 
 IDLE_CHATS_MAX = 16
 """With so many idle, a new conversation takes over the chat that was used longest ago."""
-
-_INSTRUCTING = ("system", "developer")
 
 Fields = dict[str, Any]
 
@@ -49,14 +48,14 @@ def _echoes(message: Fields, reply: Fields) -> bool:
 
 def _named(message: Message) -> Message:
     """A framework makes plain text of its instructions, so a prompt is known by its words."""
-    prompts = current("a chat").app.prompts.values() if message.get("role") in _INSTRUCTING else ()
-    same = (Message(message, content=each) for each in prompts if each == message.get("content"))
-    return next(same, message)
+    prompt = prompt_of(message, current("a chat").app.prompts.values())
+    return message if prompt is None else Message(message, content=prompt)
 
 
 class _Conversation:
     def __init__(self, model: Model) -> None:
         self.chat = model.chat()
+        self.chat._log.is_a_frameworks = True
         self._seen: list[Fields] = []
         """The chat's messages as the framework last wrote them."""
         self._reply: Fields | None = None
@@ -105,7 +104,7 @@ class Conversations:
         idle = self._idle.setdefault(model, [])
         counts = [each.shared(messages) for each in idle]
         most = max(counts, default=0)
-        if any(message.get("role") not in _INSTRUCTING for message in messages[:most]):
+        if any(message.get("role") not in INSTRUCTING for message in messages[:most]):
             conversation, kept = idle.pop(counts.index(most)), most
         elif len(idle) >= IDLE_CHATS_MAX:
             conversation, kept = idle.pop(0), counts[0]

@@ -33,6 +33,7 @@ from stoker.integrations.tools import (
 from stoker.workflow.chats import Model
 from stoker.workflow.encoding.signatures import _own_copy
 from stoker.workflow.encoding.state_digest import state_digest
+from stoker.workflow.encoding.validated import MARK, Validated, revealed
 from stoker.workflow.failures import CallFailed, also
 from stoker.workflow.replay.run import WorkflowRun, current
 from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
@@ -140,7 +141,7 @@ class _Arguments:
         return given | _own_copy({name: given[name] for name in given if name not in written})
 
     def to_send(self, given: dict[str, Any]) -> dict[str, Any]:
-        """A value that a hook has changed is sent as it is, if it would arrive so."""
+        """A value that a hook has changed must arrive as it is."""
         unsent, sent = self._unsent.get(current("a tool"), []), {}
         changed = {}
         for name, value in given.items():
@@ -152,30 +153,31 @@ class _Arguments:
                 sent[name] = changed[name] = value
         if not is_upgraded():
             return given
-        if changed:
-            self._check_arrival(sent, changed)
+        if changed and self._why_lost(sent, changed):
+            sent = {name: value for name, value in sent.items() if name not in changed}
+            sent |= {name + MARK: Validated(value) for name, value in changed.items()}
+            if why := self._why_lost(sent, changed):  # The model cannot correct what a hook did.
+                raise ConfigError(
+                    f"a hook changed `{'`, `'.join(changed)}`, and "
+                    f"{self._offered.schema()['function']['name']} cannot be given the new value: "
+                    f"{why}. Make the change in the tool's body"
+                )
         return sent
 
-    def _check_arrival(self, sent: dict[str, Any], changed: dict[str, Any]) -> None:
-        """Raises `ConfigError`, since the model cannot correct what a hook did."""
+    def _why_lost(self, sent: dict[str, Any], changed: dict[str, Any]) -> str:
+        """Empty if the tool would get the changed values."""
         try:
             arriving = completed(self._offered, sent)
         except BadRequest as error:
-            names, why = [*changed], str(error)
-        else:
-            plain = partial(to_jsonable_python, bytes_mode="hex", serialize_unknown=True)
-            names = [
-                name
-                for name, value in changed.items()
-                if arriving[name] != value and plain(arriving[name]) != plain(value)
-            ]
-            why = "its validators would run again and alter it"
-        if names:
-            raise ConfigError(
-                f"a hook changed `{'`, `'.join(names)}`, and "
-                f"{self._offered.schema()['function']['name']} cannot be given the new value: "
-                f"{why}. Make the change, or the conversion, in the tool's body"
-            )
+            return str(error)
+        for name, value in changed.items():
+            if arriving[name] != value and _plain(arriving[name]) != _plain(value):
+                return f"the type of `{name}` would alter it"
+        return ""
+
+
+def _plain(value: Any) -> Any:
+    return to_jsonable_python(revealed(value), bytes_mode="hex", serialize_unknown=True)
 
 
 def _is_same(value: Any, default: Any) -> bool:

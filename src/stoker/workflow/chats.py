@@ -8,7 +8,7 @@ from array import array
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from copy import copy as shallow_copy
 from functools import lru_cache, partial
-from typing import Any, TypeVar, overload
+from typing import Any, TypeVar, cast, overload
 
 import msgspec
 from msgspec import Struct
@@ -43,7 +43,8 @@ from stoker.workflow.prompts import NamedMessage, Prompt, renamed
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun, current
-from stoker.workflow.rules import EXACT_RULES, current_rules
+from stoker.workflow.rewording import readings
+from stoker.workflow.rules import EXACT_RULES, current_rules, following
 
 T = TypeVar("T")
 
@@ -138,7 +139,16 @@ class Model:
 class _Log:
     """A chat's messages. Those past `count` belong to a call that has not settled."""
 
-    __slots__ = ("count", "marks", "named", "shared", "source", "state", "unread")
+    __slots__ = (
+        "count",
+        "is_a_frameworks",
+        "marks",
+        "named",
+        "shared",
+        "source",
+        "state",
+        "unread",
+    )
 
     def __init__(self, state: ChatState) -> None:
         self.state = state
@@ -149,6 +159,8 @@ class _Log:
         """The messages that are prompts, by position."""
         self.marks: array[int] | None = None
         """Like the transcript's digests, but with each prompt's mark. None until there is one."""
+        self.is_a_frameworks = False
+        """Its prompts are known only by their words."""
         self.source: _Log | None = None
         """What it is a copy of, until that has settled its calls and handed over its messages."""
         self.unread: list[Future[Any]] = []
@@ -225,6 +237,23 @@ class _Ask(Work):
             for request in union_orders.other_requests(bytes(self.marked)):
                 if fingerprint(_MODEL, self.call.name, request, self.digest) == mark:
                     self.returns = union_orders.as_sent(self.returns, request)
+                    return True
+        return self.log.is_a_frameworks and self._adopt_prompts(mark)
+
+    def _adopt_prompts(self, mark: int) -> bool:
+        run = cast(WorkflowRun, self.future._run)
+        transcript = self.log.state.transcript
+        if not (prompts := run.app.prompts.values()):
+            return False
+        if not transcript.messages[0]:
+            raise MessagesDropped
+        with following(run.rules):
+            for marks in readings(transcript.messages, prompts):
+                digests = transcript.digests[:1]
+                for each in marks:
+                    digests.append(xxh3_64_intdigest(each, digests[-1]))
+                if fingerprint(_MODEL, self.call.name, self.marked, digests[-1]) == mark:
+                    self.log.marks = digests
                     return True
         return False
 
@@ -369,10 +398,10 @@ def _refill(log: _Log, run: WorkflowRun, packed: _Packed, is_stored: bool = Fals
 
 
 def _require_no_new_field(run: WorkflowRun, prompt: Prompt) -> None:
-    """Braces that the first run sent are mere text. Raises `KeyError` for those of a deploy."""
+    """Raises `KeyError` for a field that a deploy has added, since the chat has no value for it."""
     trial = run.origin.trial
     is_new_code = trial and trial.is_new_code and run.pending.fed <= trial.entries
-    for field in sorted(prompt.unfilled()):
+    for field in sorted(prompt.fields):
         known = run.decisions.consult().accepted
         key = xxh3_64_intdigest(f"{prompt.use.name} {field}".encode())
         if is_new_code and key not in known:
@@ -593,8 +622,8 @@ class Chat(Owned):
     def _has_its_prompts_in(self, prompts: Mapping[str, Prompt]) -> bool:
         try:
             return all(
-                NamedMessage.unpack(it.packed(), prompts).fields["content"].unfilled()
-                <= it.fields["content"].unfilled()
+                NamedMessage.unpack(it.packed(), prompts).fields["content"].fields
+                <= it.fields["content"].fields
                 for it in self._log.named.values()
             )
         except KeyError:

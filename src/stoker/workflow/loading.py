@@ -35,8 +35,8 @@ def load_app(spec: str, folder: str = "") -> App:
     if not isinstance(app, App):
         named = f" named {attribute!r}" if attribute else ""
         raise ConfigError(f"{source} holds no stoker.App{named}")
-    app.check()
     app.loaded_from = module.__name__
+    app.check()
     return app
 
 

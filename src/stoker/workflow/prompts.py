@@ -35,16 +35,15 @@ class Prompt(MereText):
 
     use: Use
     was: str | None
+    fields: frozenset[str]
+    """Those that `format` has yet to fill. See `prompt_fields`."""
 
     @classmethod
     def of(cls, text: str, use: Use, was: str | None) -> Prompt:
         prompt = cls(text)
         prompt.use, prompt.was = use, was
+        prompt.fields = frozenset(_FIELD.findall(text) if use.values is None else ())
         return prompt
-
-    def unfilled(self) -> set[str]:
-        """Return what look like its fields, if it was not formatted. They may be mere text."""
-        return set(_FIELD.findall(self)) if self.use.values is None else set()
 
     def format(self, /, **values: str | float) -> Prompt:  # type: ignore[override]
         """Fill in its `{fields}`. Unlike the words, the values must be the same on each replay."""
@@ -95,7 +94,7 @@ class NamedMessage(bytes):
 def renamed(message: bytes, prompts: Mapping[str, Prompt]) -> bytes:
     """Return a stored plain message as the prompt that it `was`, if there is one."""
     for prompt in prompts.values():
-        if prompt.was and to_json(prompt.was, _WHAT) in message and not prompt.unfilled():
+        if prompt.was and to_json(prompt.was, _WHAT) in message and not prompt.fields:
             named = NamedMessage.of(msgspec.json.decode(message) | {"content": prompt})
             if named.mark == message:
                 return named

@@ -16,6 +16,7 @@ T = TypeVar("T")
 
 LENIENT = ContextVar("stoker.lenient", default=False)
 _RAISED: ContextVar[bool] = ContextVar("stoker.raised", default=False)
+_SKIPS = ContextVar("stoker.skips", default=False)
 _PASSED_OVER = ("function-before", "function-after", "function-wrap")
 
 
@@ -26,6 +27,15 @@ def leniently(read: Callable[[], T]) -> T:
     finally:
         LENIENT.reset(lenient)
         _RAISED.reset(raised)
+
+
+def without_validators(read: Callable[[], T]) -> T:
+    """Read a value that the app's validators have made, so that they do not convert it twice."""
+    token = _SKIPS.set(True)
+    try:
+        return leniently(read)
+    finally:
+        _SKIPS.reset(token)
 
 
 def may_be_half_made() -> bool:
@@ -51,11 +61,18 @@ def relaxed(schema: dict[str, Any]) -> dict[str, Any]:
 
 
 def _validate(validator: Any, wraps: bool, value: Any, *more: Any) -> Any:
-    try:
-        return validator(value, *more)
-    except Exception:
-        _RAISED.set(True)
-        return more[0](value) if wraps else value
+    if not _SKIPS.get() or _is_pydantics_own(validator):
+        try:
+            return validator(value, *more)
+        except Exception:
+            _RAISED.set(True)
+    return more[0](value) if wraps else value
+
+
+def _is_pydantics_own(validator: Any) -> bool:
+    """Those make types such as `Path` and `SecretStr` from their JSON."""
+    module = getattr(getattr(validator, "func", validator), "__module__", "")
+    return str(module).startswith("pydantic")
 
 
 def _finish(hook: str, record: Any) -> Any:

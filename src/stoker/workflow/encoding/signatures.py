@@ -18,18 +18,21 @@ from stoker.workflow.encoding.holes import fill_each, template
 from stoker.workflow.encoding.notes import from_output, parts_of
 from stoker.workflow.encoding.records import attributes_of, copied, field_names, is_frozen
 from stoker.workflow.encoding.shapes import why_unusable
+from stoker.workflow.encoding.validated import MARK, ValidatedCodec
 from stoker.workflow.encoding.values import check_size
-from stoker.workflow.rules import CONTRACT_RULES, current_rules
+from stoker.workflow.rules import CONTRACT_RULES, EXACT_RULES, current_rules
 
 OWN_CODEC = "__stoker_codec__"
 """An attribute of a stateful class: how one of its objects is passed to an agent."""
 _UNION_FIX = ". Annotate one of the union's members, or make them Pydantic models that have tags"
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
-_Parameter = tuple[Codec, bytes, str]
-"""A parameter's codec, its key in the JSON object after a comma, and what errors call it."""
+_Parameter = tuple[Codec, str]
+"""A parameter's codec, and what errors call it."""
 _Writing = tuple[int, bytes, Callable[..., bytes], str]
 """An argument's position in a call, its key, what encodes it, and what errors call it."""
+_Reading = tuple[str, str, Codec | ValidatedCodec, str]
+"""An argument's key, its parameter's name, what decodes it, and what errors call it."""
 
 
 def split_object(data: bytes, name: str) -> dict[str, msgspec.Raw]:
@@ -70,7 +73,9 @@ class Signature:
                 raise ConfigError(f"{name}: arguments are stored by name, so `{p}` cannot be used")
         self._names = [p.name for p in parameters]
         self._positional = [p.name for p in parameters if p.kind is p.POSITIONAL_OR_KEYWORD]
-        self._required = [p.name for p in parameters if p.default is p.empty]
+        self._undefaulted = [p.name for p in parameters if p.default is p.empty]
+        self._field_defaults: dict[str, Any] = {}
+        """Those of them whose annotation has a Pydantic `Field` with a default."""
         self._mutable_defaults = {p.name: p.default for p in parameters if _is_mutable(p.default)}
         self._fields = [p.name for p in parameters if _is_field(p.default)]
         self._by_rules: dict[bool, tuple[dict[str, _Parameter], ResultCodec]] = {}
@@ -89,13 +94,18 @@ class Signature:
                 why = f"the annotations of {self.name} cannot be used: {error}"
                 raise ConfigError(why + _UNION_FIX * (" union" in str(error))) from None
             result = ResultCodec(codecs.pop("return"))
+            for name in self._undefaulted:
+                for field in filter(_is_field, getattr(hints.get(name), "__metadata__", ())):
+                    # A factory might give an agent another value at each replay.
+                    if not (field.is_required() or (self._is_agents and field.default_factory)):
+                        self._field_defaults[name] = field
             for name in self._names if self._is_agents else ():
                 codecs[name] = getattr(hints.get(name), OWN_CODEC, codecs[name])
             self._by_rules[checked] = {n: self._parameter(n, c) for n, c in codecs.items()}, result
         return self._by_rules[checked]
 
     def _parameter(self, name: str, codec: Codec) -> _Parameter:
-        return codec, b",%b:" % msgspec.json.encode(name), f"the argument `{name}` of {self.name}"
+        return codec, f"the argument `{name}` of {self.name}"
 
     @property
     def result(self) -> ResultCodec:
@@ -106,6 +116,17 @@ class Signature:
     def prepare(self) -> None:
         """Read the annotations now. Raises `ConfigError`."""
         self._codecs()
+
+    def _required(self) -> list[str]:
+        self._codecs()
+        optional = self._field_defaults if current_rules() >= EXACT_RULES else ()
+        return [name for name in self._undefaulted if name not in optional]
+
+    def _with_field_defaults(self, given: dict[str, Any]) -> dict[str, Any]:
+        for name, field in self._field_defaults.items():
+            if name not in given:
+                given[name] = field.get_default(call_default_factory=True)
+        return given
 
     def _refuse_fields(self) -> None:
         """Older sessions go on as they began: the fix alters a schema that their journals hold."""
@@ -123,7 +144,7 @@ class Signature:
             if name not in parameters:
                 takes = ", ".join(self._names) or "none"
                 raise BadRequest(f"{self.name} has no parameter {name[:80]!r}; it takes {takes}")
-        for name in self._required:
+        for name in self._required():
             if name not in given:
                 raise BadRequest(f"{self.name} needs the argument `{name}`")
         return [each for each in parameters.items() if each[0] in given]
@@ -132,13 +153,19 @@ class Signature:
         names = [*self._positional[:count], *keywords]
         if len({*names}) != count + len(keywords):
             raise BadRequest(f"{self.name} got too many arguments, or one of them twice")
-        return [
-            (names.index(name), key, c.encode_for_agent if self._is_agents else c.encode, what)
-            for name, (c, key, what) in self._given(names)
-        ]
+        if self._is_agents:
+            given = self._given(names)
+            return [(names.index(n), _key(n), c.encode_for_agent, what) for n, (c, what) in given]
+        plan = self._plan_reading(rules, *names)
+        return [(names.index(key), _key(key), c.encode, what) for key, _, c, what in plan]
 
-    def _plan_reading(self, rules: int, *names: str) -> list[tuple[str, Codec, str]]:
-        return [(name, codec, what) for name, (codec, _, what) in self._given(names)]
+    def _plan_reading(self, rules: int, *keys: str) -> list[_Reading]:
+        return [
+            (name + MARK, name, ValidatedCodec(codec), what)
+            if name + MARK in keys
+            else (name, name, codec, what)
+            for name, (codec, what) in self._given([key.removesuffix(MARK) for key in keys])
+        ]
 
     def encode(
         self, args: tuple[Any, ...], kwargs: dict[str, Any], holes: list[Any] | None = None
@@ -163,25 +190,26 @@ class Signature:
     def fits_names(self, data: bytes) -> bool:
         """Whether these arguments all have parameters, and none that is required is missing."""
         try:
-            return {*self._required} <= split_object(data, self.name).keys() <= {*self._names}
+            names = {key.removesuffix(MARK) for key in split_object(data, self.name)}
         except BadRequest:  # No other signature would take them either.
             return True
+        return {*self._required()} <= names <= {*self._names}
 
     def decode(self, data: bytes) -> dict[str, Any]:
         """The arguments of a tool or a method."""
         fields, given = split_object(data, self.name), {}
-        for name, codec, what in self._reading(current_rules(), *fields):
-            given[name] = codec.decode(fields[name], what)
-        return given
+        for key, name, codec, what in self._reading(current_rules(), *fields):
+            given[name] = codec.decode(fields[key], what)
+        return self._with_field_defaults(given) if self._field_defaults else given
 
     def decode_fields(self, fields: dict[str, msgspec.Raw], checked: bool = True) -> dict[str, Any]:
         """The arguments of an agent. Sessions share a process, so each gets its own defaults."""
         values = {
             name: codec.read_argument(fields[name], what, checked)
-            for name, (codec, _, what) in self._given(fields)
+            for name, (codec, what) in self._given(fields)
         }
         missing = {k: v for k, v in self._mutable_defaults.items() if k not in values}
-        return values | _own_copy(missing)
+        return self._with_field_defaults(values | _own_copy(missing))
 
     def check(self, data: bytes) -> None:
         """Raises `BadRequest` unless the agent would get these arguments as a client wrote them."""
@@ -192,8 +220,13 @@ class Signature:
         self._refuse_fields()
         properties = {name: p[0].schema() for name, p in self._codecs()[0].items()}
         definitions = {k: v for s in properties.values() for k, v in s.pop("$defs", {}).items()}
-        schema = {"type": "object", "properties": properties, "required": self._required}
+        schema = {"type": "object", "properties": properties, "required": self._required()}
         return schema | {"$defs": definitions} if definitions else schema
+
+
+def _key(name: str) -> bytes:
+    """An argument's key in the JSON object, after a comma."""
+    return b",%b:" % msgspec.json.encode(name)
 
 
 def _is_field(default: Any) -> bool:

@@ -1,0 +1,13 @@
+# A hook's change to an argument stopped the run
+
+**Who found it.** A tester of the frameworks' fixes. It was a regression from 0.5.0.
+
+**How it showed.** A Pydantic AI hook changed an argument that held a secret, or that a validator converts. The run raised `ConfigError`, though the program works alone.
+
+**Cause.** A sandbox validated whatever it was sent, so the agent refused a value that would not survive that.
+
+**Fix.** Such a value travels under a marked name (`encoding/validated.py`), and the sandbox reads it without the app's validators. Its secrets travel as text, as the model's own did. A note in the value's envelope was the first idea, but clients may send notes, and could then have skipped validation.
+
+**Cost.** The value is read twice more in the agent. A dataclass's `__post_init__` still runs, so one that converts a changed value stops the run, as does a value of the wrong type.
+
+**Test.** `tests/integrations/test_hooks.py`.
