@@ -1,6 +1,7 @@
 """Closing needs no replay, and has no effect until it has committed."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -100,3 +101,23 @@ async def test_an_agent_that_restarts_without_ever_waiting_can_be_cancelled(c, a
     session = await c.user.open("whirl", {"as_child": as_child})
     await session.cancel()
     await reach_state(session, "cancelled", within_s=2)
+
+
+@simulated(shards=1)
+async def test_a_halted_session_lists_its_unhandled_failure_on_its_next_host(c):
+    @c.app.agent
+    async def failing() -> None:
+        raise ValueError("nobody reads this")
+
+    @c.app.agent
+    async def desk() -> None:
+        await asyncio.wait([failing()])
+        await asyncio.sleep(5)
+        time.sleep(600)  # noqa: ASYNC251
+
+    await crash_hosts(c)
+    await reach_state(session := await c.user.open("desk"), "parked")
+    [before] = (await session.status()).unhandled
+    await crash_hosts(c)
+    await asyncio.sleep(10)
+    assert list((await session.status()).unhandled) == [before]

@@ -1,7 +1,5 @@
 """Bugs of tokens, repeats and timelines that are still open."""
 
-import asyncio
-import time
 from contextlib import suppress
 
 from stoker.errors import StokerError, Unavailable
@@ -10,7 +8,7 @@ from stoker.protocol import operations as op
 from tests.cells import test_tokens as tokens
 from tests.cells.test_one_cluster import chat
 from tests.host import test_closing
-from tests.host.rig import crash_hosts, reach_state, simulated, turn
+from tests.host.rig import crash_hosts, simulated, turn
 from tests.known.test_sessions import known
 
 endless_replays = test_closing.endless_replays
@@ -49,24 +47,3 @@ async def test_a_close_during_a_stalled_replay_keeps_the_true_count(c, endless_r
     endless_replays.append(True)
     await crash_hosts(c)
     assert (await session.close()).unread == 0
-
-
-@known("a halt does not store the failures that its session held")
-@simulated(shards=1)
-async def test_a_halted_session_lists_its_unhandled_failure_on_its_next_host(c):
-    @c.app.agent
-    async def failing() -> None:
-        raise ValueError("nobody reads this")
-
-    @c.app.agent
-    async def desk() -> None:
-        await asyncio.wait([failing()])
-        await asyncio.sleep(5)
-        time.sleep(600)  # noqa: ASYNC251
-
-    await crash_hosts(c)
-    await reach_state(session := await c.user.open("desk"), "parked")
-    [before] = (await session.status()).unhandled
-    await crash_hosts(c)
-    await asyncio.sleep(10)
-    assert list((await session.status()).unhandled) == [before]

@@ -191,9 +191,13 @@ async def _encode(request: web.Request, answer: requests.Reply) -> bytes:
     return msgspec.json.encode(bodies.present(answer))
 
 
-async def _operate(request: web.Request, change: requests.OperatorChange) -> web.StreamResponse:
-    if request_id := request.headers.get(REQUEST_ID_HEADER):
-        change.request_id = check_name("request's id", request_id)
+def _request_id(request: web.Request) -> str:
+    given = request.headers.get(REQUEST_ID_HEADER, "")
+    return given and check_name("request's id", given)
+
+
+async def _operate(request: web.Request, change: requests.ChangeWithId) -> web.StreamResponse:
+    change.request_id = _request_id(request)
     return await _ask_once(request, change)
 
 
@@ -335,9 +339,8 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
 @_route("POST /v1/sessions/{id}/cancel", queries.OfSession, bodies.Status)
 async def cancel_session(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """Cancel the session's agent, and let it clean up."""
-    return await _answer(
-        request, _pinned(request, requests.Cancel(*_session(request, query)), query)
-    )
+    cancel = requests.Cancel(*_session(request, query), request_id=_request_id(request))
+    return await _answer(request, _pinned(request, cancel, query))
 
 
 @_route("POST /v1/sessions/{id}/close", queries.OfSession, bodies.Status)

@@ -258,7 +258,7 @@ class AsyncClient(OperatorMethods):
 
     async def _ask(self, request: requests.Request, kind: type[B], doubt: Doubt | None = None) -> B:
         wait_s = request.wait_s if isinstance(request, _Poll) else 0.0
-        if isinstance(request, requests.OperatorChange):
+        if isinstance(request, requests.ChangeWithId):
             request = replace(request, request_id=secrets.token_hex(16))
 
         async def once(link: HostLink) -> B:

@@ -203,7 +203,7 @@ def _call_for(request: Request) -> _HttpCall:
 def _headers_for(request: Request) -> dict[str, str] | None:
     if isinstance(request, ReadEvents | requests.DropEvents) and request.cursor_at:
         return {streams.EVENT_AT_HEADER: repr(request.cursor_at)}
-    if isinstance(request, requests.OperatorChange) and request.request_id:
+    if isinstance(request, requests.ChangeWithId) and request.request_id:
         return {op.REQUEST_ID_HEADER: request.request_id}
     return None
 

@@ -107,6 +107,9 @@ class Send(SessionRequest):
 class Cancel(SessionRequest):
     """Cancel the root agent and let it clean up."""
 
+    request_id: str = ""
+    """Of the copies that share one, only the first cancels."""
+
 
 class Close(SessionRequest):
     """End the session now, running none of its code."""
@@ -435,7 +438,8 @@ OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
     | DropEvents | ReadMessages | ReadChats | ReadQuestions
 )  # fmt: skip
-OperatorChange = SetTenant | RemoveTenant | AddServer | RemoveServer | Drain
+ChangeWithId = SetTenant | RemoveTenant | AddServer | RemoveServer | Drain | Cancel
+"""These have a `request_id`, since nothing else tells a late copy from a new request."""
 Request = OfSession | ListSessions | ReadStats | Drain | Forget | Operation | CatchUp
 Reply = (
     SessionStatus | Events | TimelineReply | SessionGeneration | SessionList | ClusterStats

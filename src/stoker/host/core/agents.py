@@ -17,7 +17,7 @@ from stoker.host.core.state import (
 )
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentRan, FeedAgent, StartAgent, StopAgent
-from stoker.host.storage.history import child_start
+from stoker.host.storage.history import cancel_id, child_start
 from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     UNHANDLED_MAX,
@@ -165,14 +165,17 @@ class Agents:
         if agent.cancelled and not again.cancelled and agent.caller is None:
             agent.session.clean_up_limit, agent.session.cancelled_at = 0, 0.0
 
-    def cancel(self, agent: AgentState) -> None:
+    def cancel(self, agent: AgentState, digest: int = 0) -> None:
+        """`digest` is the `cancel_digest` of a client's request."""
         restarts = agent.ended is not None and agent.ended.status is OutcomeStatus.RESTARTED
         if (not agent.cancelled or _may_cancel_again(agent)) and (restarts or not agent.ending):
             agent.cancels += 1
             at = self._proposals.wall(agent.session)
             if agent.caller is None and agent.cancels == 1:
                 agent.session.cancelled_at = at
-            entry = Entry(agent.start.agent, CANCEL_INDEX, 0, OutcomeStatus.CANCELLED, b"", at)
+            entry = Entry(agent.start.agent, CANCEL_INDEX, digest, OutcomeStatus.CANCELLED, b"", at)
+            if digest:
+                agent.session.posting[cancel_id(digest)] = 0
             self._proposals.enter(agent, entry)
 
     # Entries go to an agent, and calls come back

@@ -130,6 +130,7 @@ class AnswerRequested(Struct):
 
 class CancelRequested(Struct):
     session: SessionState
+    request_id: str = ""
 
 
 class CloseRequested(Struct):

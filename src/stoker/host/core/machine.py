@@ -80,7 +80,7 @@ class HostCore:
             ev.Wake: lambda e: sessions.wake(e.session),
             ev.Post: lambda e: sessions.post(e.session, e.message_id, e.value, e.digest),
             ev.AnswerRequested: lambda e: calls.answer(e.future, e.question, e.value, e.digest),
-            ev.CancelRequested: lambda e: sessions.cancel(e.session),
+            ev.CancelRequested: lambda e: sessions.cancel(e.session, e.request_id),
             ev.CloseRequested: lambda e: sessions.close(e.session, "closed"),
             ev.Unpark: lambda e: sessions.unpark(e.session),
             ev.DropEventsRequested: lambda e: sessions.drop_events(e.session, e.through),

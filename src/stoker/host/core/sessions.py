@@ -15,8 +15,9 @@ from stoker.host.core.proposals import Proposals
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import AgentTree, FutureState, HostState, SessionState, ShardState
 from stoker.host.core.turns import Turns
-from stoker.host.storage.history import History
+from stoker.host.storage.history import History, cancel_digest, cancel_id
 from stoker.host.storage.records import (
+    NO_LOOSE_ENDS,
     ROOT,
     Adopted,
     Delivered,
@@ -39,7 +40,7 @@ from stoker.host.storage.records import (
     Unheeded,
 )
 from stoker.host.storage.stored import Stored
-from stoker.protocol.outcomes import Entry, Failure
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure
 from stoker.protocol.requests import Provisional
 from stoker.protocol.sharding import id_in
 from stoker.workflow.calls import Blocking, CallKind, OutcomeChanged, Parked, Unconfirmed
@@ -158,8 +159,9 @@ class SessionHandler:
             turn_s=history.turn_s or (row.turn_s if row and row.turns == history.turns else 0.0),
             quiet_since=history.updated_at,
         )  # fmt: skip
-        if row is not None and row.held is not None and not session.finishing:
-            session.holding[ROOT] = row.held
+        held = history.halted_with or (row.held if row else None)
+        if held and held != NO_LOOSE_ENDS and not session.finishing:
+            session.holding[ROOT] = held
         return session
 
     def _unload(self, session: SessionState, for_good: bool = False) -> None:
@@ -346,7 +348,7 @@ class SessionHandler:
         code = self._state.code if lapses else ""
         unrun = self._agents.unrun(session, session.tree) if session.tree else {}
         self._stop_running(session, reason)
-        self._proposals.propose(session, Halted(reason, unrun, code=code))
+        self._proposals.propose(session, Halted(reason, unrun, code=code, held=session.held()))
 
     def _stop_running(self, session: SessionState, reason: str) -> None:
         logger.warning("session %s is parked: %s", session.id, reason)
@@ -378,11 +380,14 @@ class SessionHandler:
         if session.tree is not None:
             self._calls.hand_out_messages(session, session.tree)  # in the same commit
 
-    def cancel(self, session: SessionState) -> None:
+    def cancel(self, session: SessionState, request_id: str) -> None:
+        digest = cancel_digest(request_id)
+        if any(cancel_id(digest) in ids for ids in (session.history.message_ids, session.posting)):
+            return
         self.wake(session)
         if (tree := session.tree) is not None and not session.finishing:
             tree.cancelled_unseen = True
-            self._agents.cancel(tree.live[ROOT])
+            self._agents.cancel(tree.live[ROOT], digest)
             if tree.waking and not tree.unheeded:
                 tree.unheeded = True
                 self._proposals.propose(session, Unheeded(True))
@@ -453,6 +458,8 @@ class SessionHandler:
             self._on_other(session, record)
         elif record.timing is not None and record.pool:
             session.shard.unbilled.count(session.tenant, record.pool, record.timing)
+        elif record.index == CANCEL_INDEX:
+            session.posting.pop(cancel_id(record.fingerprint), None)
         if (tree := session.tree) is not None:
             if entry is not None:
                 if tree.loans:

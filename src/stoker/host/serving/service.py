@@ -119,7 +119,7 @@ class SessionService:
                 self._rt.handle(events.Wake(session))
                 await self._await_replay(shard, session)  # If it parks, it is ended as it is.
                 await self._await_advancing_replay(shard, session)
-                self._change(events.CancelRequested(session))
+                self._change(events.CancelRequested(session, request.request_id))
             case rq.Close():
                 await self._await_advancing_replay(shard, session)
                 self._change(events.CloseRequested(session))

@@ -137,6 +137,16 @@ def answer_id(question: int) -> str:
     return f"{_ANSWER_MARK}{question}"
 
 
+def cancel_digest(request_id: str) -> int:
+    """The fingerprint of the entry that a client's cancel makes. 0 if the request has no id."""
+    return xxh3_64_intdigest(request_id.encode()) >> 1 if request_id else 0
+
+
+def cancel_id(digest: int) -> str:
+    """Its key among the ids of messages, where it is kept for as long as an answer's."""
+    return f"{_ANSWER_MARK}cancel {digest}"
+
+
 class Loan(Struct, array_like=True, frozen=True, gc=False):
     """An object that several agents hold. No one agent's journal can keep its state."""
 
@@ -205,6 +215,8 @@ class History(Struct):
     """As in `Halted`."""
     rested_at: float | None = None
     """As in `Replayed`."""
+    halted_with: LooseEnds | None = None
+    """While it is halted: `Halted.held`."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -307,6 +319,7 @@ class History(Struct):
                 if not reason:
                     self._postpone(at)
                 self.halted, self.unrun, self.halted_code = reason, unrun, code
+                self.halted_with = record.held
             case Replayed(code, rested_at):
                 self.opened, self.rested_at = replace(self.opened, code=code), rested_at
             case Rebound(binding, change):
@@ -416,6 +429,9 @@ class History(Struct):
         if self.questions:
             self._close_questions(entry.agent, entry.index)
         if entry.timing is None:
+            if entry.index == CANCEL_INDEX and entry.fingerprint:
+                self.size += RECORD_BYTES * (cancel_id(entry.fingerprint) not in self.message_ids)
+                self.message_ids[cancel_id(entry.fingerprint)] = None
             self._forget(f"{entry.agent}.{entry.index}")  # if this is a child's result
         return entry
 

@@ -129,6 +129,8 @@ class Halted(_Record, tag=8):
     """When it was resumed, which is when those steps happen."""
     code: str = ""
     """If other code could lift the halt, the digest of the code that its host had."""
+    held: "LooseEnds | None" = None
+    """What its agents had when it halted, which no later host can learn by a replay."""
 
 
 class Purged(_Record, tag=9):
