@@ -26,7 +26,7 @@ vLLM and hosted APIs refuse unknown names themselves, and pay nothing.
 
 ## What is left
 
-A llama.cpp with no `model`, or an unknown server that takes any name and has never listed the model, is held to its first list only until its controller restarts.
+An unknown server that takes any name, lists several models and has never listed the pool's, is held to its first list only until its controller restarts. A list of one model [is stored](bugs/a-restart-hid-a-change-of-model.md).
 If an unknown server refuses its list with 403 or 429, the last reading stands while its replies name no new model. One that repeats the request's name could change its model unseen in that time.
 
 ## Two refusals are no proof

@@ -178,18 +178,41 @@ def test_a_server_that_keeps_answering_is_still_probed():
 
 @pytest.mark.parametrize(("kind", "retry"), FAILURES)
 def test_bad_requests_fail_at_once_and_eject_no_server(kind, retry):
+    tries = 1 if kind in ("BadRequest", "QuotaSpent") else 3  # Those may be one server's fault.
+
     async def main(fleet):
         for server in fleet:
             server.takes = fails(kind, retry, only=["bad"])
         for _ in range(10):
             answers = await asyncio.gather(*(fleet.ask("bad") for _ in range(12)))
             assert {result for result, _ in answers} == {f"{kind}: broken"}
-            assert max(took for _, took in answers) < 0.5
-        assert len(fleet.requests) == 120 >= sum(server.canaries for server in fleet)
+            assert max(took for _, took in answers) < 0.5 * tries
+        assert len(fleet.requests) == 120 * tries
+        assert sum(server.canaries for server in fleet) <= 120
         assert "model server" not in await fleet.warnings()
         assert len(await servers_used(fleet)) == 3
 
     on_fleet(3, main)
+
+
+@pytest.mark.parametrize(("size", "bad"), [(2, 1), (3, 2), (8, 2)])
+def test_a_server_that_passes_canaries_and_fails_real_requests_fails_no_call(size, bad):
+    async def main(fleet):
+        for server in fleet[:bad]:
+            server.takes = fails(*FAILURES[0], only=["0.3"])
+        assert len(await servers_used(fleet)) == size
+
+    on_fleet(size, main)
+
+
+def test_a_bad_request_is_tried_on_few_servers():
+    async def main(fleet):
+        for server in fleet:
+            server.takes = fails(*FAILURES[0], only=["bad"])
+        assert (await fleet.ask("bad"))[0] == "EngineError: broken"
+        assert len({*fleet.requests}) == len(fleet.requests) == 3
+
+    on_fleet(8, main)
 
 
 def test_retries_go_to_servers_that_have_not_failed_the_call():

@@ -60,6 +60,21 @@ class TokenEngine(Protocol):
 
 
 @runtime_checkable
+class ListingEngine(Protocol):
+    """What an engine adds that may be known to be right only by its first list of models."""
+
+    @property
+    def identity(self) -> str:
+        """The same after a restart, unless the operator has named another server or model."""
+
+    @property
+    def first_list(self) -> list[str]:
+        """Empty unless it is held to such a list."""
+
+    def hold_to(self, names: list[str]) -> None: ...
+
+
+@runtime_checkable
 class RemoteEngine(ModelServer, Protocol):
     """What an engine in another process adds, since it can hang or turn requests away."""
 

@@ -10,7 +10,8 @@ from stoker.context import NodeContext
 from stoker.control.added import AddedEngines, OpenEngine
 from stoker.control.driver import EngineDriver
 from stoker.control.effects import AbortJob, Retain, SendMessage, SetAlarm, StartJob, StartWarm
-from stoker.control.executors import ModelServer, NodeSandboxes
+from stoker.control.executors import ListingEngine, ModelServer, NodeSandboxes
+from stoker.control.first_lists import FirstLists
 from stoker.control.switchboard import Switchboard
 from stoker.membership import EnrolledNode, Membership
 from stoker.net.frames import PIECE_BYTES
@@ -52,6 +53,7 @@ class InstanceNode:
         """For each driver, the first error of a call on it."""
         self._alarms: dict[str, asyncio.TimerHandle] = {}
         self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
+        self._first_lists = FirstLists(ctx, self._membership)
         self._changed: list[str] = []
         self._stopped = False
         self._runs_tools = False
@@ -118,6 +120,8 @@ class InstanceNode:
         failure = self._failures[name] = self._loop.create_future()
         async with asyncio.TaskGroup() as tasks:
             try:
+                if isinstance(engine, ListingEngine):
+                    tasks.create_task(self._first_lists.keep(engine))
                 tasks.create_task(self._add_driver(name, engine, tasks).watch())
                 raise await failure
             finally:
@@ -150,6 +154,7 @@ class InstanceNode:
     def _on_membership(self) -> None:
         membership = self._membership
         self._ctx.tenants.follow(membership.settings)
+        self._first_lists.on_membership()
         self.board.on_membership(membership.members.values(), membership.draining)
 
     def _on_health(self, name: str) -> None:

@@ -88,6 +88,8 @@ class ModelCheck:
         """It has listed the model, or answered for it."""
         self.has_listed = False
         """Whether the server has ever listed a model."""
+        self.first_list: list[str] = []
+        """The names of the only model that it first listed, if none of them is the pool's."""
         self.in_doubt = False
         """Its list lacks what is expected, and it has yet to show that it has the model."""
 
@@ -102,8 +104,16 @@ class ModelCheck:
         must_list = engine in (SGLANG, VLLM) or (engine == LLAMACPP and self._config.model)
         if self._wanted in names or (must_list and not self._expected):
             self._expected, self._refuted = frozenset([self._wanted]), None
-        self._expected = self._expected or self._listed
+        if not self._expected:
+            self._expected = self._listed
+            self.first_list = sorted(names) if len(models) == 1 else []
         self.in_doubt = not self._expected <= self._listed
+
+    def hold_to(self, first_list: frozenset[str]) -> None:
+        """It listed these before its controller last started."""
+        if self._expected != {self._wanted}:
+            self._expected, self._refuted = first_list, None
+            self.in_doubt = self.has_listed and not first_list <= self._listed
 
     def knows(self, named: str) -> bool:
         """Whether a reply's `model` is absent, the one asked for, or listed."""

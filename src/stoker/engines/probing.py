@@ -7,6 +7,7 @@ from math import inf
 from typing import NamedTuple, TypeVar
 
 import msgspec
+from xxhash import xxh3_128_hexdigest
 
 from stoker.config import InstanceConfig
 from stoker.engines.aborts import Endings
@@ -179,6 +180,21 @@ class ProbedServer:
     @property
     def model_name(self) -> str:
         return self._model.name
+
+    @property
+    def identity(self) -> str:
+        """The addresses that DNS gives for one server are replicas of one model."""
+        config = self._config
+        server, _, address = config.name.partition("@")
+        url = "" if address else config.url
+        return xxh3_128_hexdigest(msgspec.json.encode([server, url, config.pool, config.model]))
+
+    @property
+    def first_list(self) -> list[str]:
+        return self._model.first_list
+
+    def hold_to(self, names: list[str]) -> None:
+        self._model.hold_to(frozenset(names))
 
     async def describe(self) -> Instance | None:
         config = self._config

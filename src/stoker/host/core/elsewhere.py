@@ -19,6 +19,9 @@ from stoker.protocol.signals import Instance
 
 LACKS_SETTING = ("NoPrivateCache", "UnknownEngine")
 """How a controller refuses a call that its server's settings do not allow."""
+EITHER_SIDES = ("BadReply", "EmptyReply", "EngineError", "Unauthorized")
+OPINIONS_MAX = 3
+"""A call ends with one of those failures only once so many servers, or all, have failed it."""
 UNMEASURED_MAX = 3
 """A prompt that is too long is tried on at most so many servers that list no length."""
 OUTAGE_GAP_S = 30.0
@@ -139,7 +142,7 @@ def rule_out(
     elif result.unsound:
         tried.unsound.add(name)
     else:
-        return Next.COUNT
+        return Next.MOVE if _needs_another_opinion(step, result, kind, servers) else Next.COUNT
     if candidates(step, servers):
         return Next.MOVE
     if kind in LACKS_SETTING:  # A server that has yet to answer is in the file alone.
@@ -154,6 +157,17 @@ def rule_out(
     tried.unsound.clear()
     tried.unsuited &= tried.unmeasured
     return Next.WAIT
+
+
+def _needs_another_opinion(
+    step: StepState, result: Result, kind: str, servers: Mapping[str, InstanceState]
+) -> bool:
+    """A server may pass canaries and fail real requests, so only other servers can tell."""
+    is_last_try = result.retry is Retry.COUNTED and step.failures >= step.future.call.retries
+    failed = findings(step).failed
+    if not is_last_try or kind not in EITHER_SIDES or len(failed) >= OPINIONS_MAX:
+        return False
+    return any(server.instance.name not in failed for server in candidates(step, servers))
 
 
 def context_warnings(servers: Mapping[str, InstanceState]) -> Iterator[str]:

@@ -1,0 +1,34 @@
+"""A server that answers to any name cannot change its model while its node restarts."""
+
+import asyncio
+import json
+
+import pytest
+
+from stoker import sim
+from stoker.config import InstanceConfig
+from stoker.engines import open_engine
+from stoker.engines.http import HttpClient, HttpResponse
+from tests.control.test_blame import app, restart_machine
+
+
+@pytest.mark.parametrize("engine", ["llamacpp", "openai"])
+def test_a_server_is_held_to_its_first_model_through_a_restart(monkeypatch, engine):
+    async def page(self, path, *_):
+        body = {"data": [{"id": listed}]} if path.endswith(b"models") else {}
+        return HttpResponse(200, json.dumps(body).encode())
+
+    async def main():
+        nonlocal listed
+        server = InstanceConfig(name="m", pool="model", url="http://gpu", engine=engine)
+        config = sim.layout("fragile", [[server]], hosts=1, shards=1)
+        async with sim.SimCluster(config, app, open_engine, 0) as cluster:
+            await asyncio.sleep(3)
+            for listed, is_served in (("a.gguf", True), ("tiny.gguf", False), ("a.gguf", True)):
+                await restart_machine(cluster, 1)
+                await asyncio.sleep(15)
+                assert cluster.hosts["host-0"]._rt.fleet.serves("model") is is_served, listed
+
+    listed = "a.gguf"
+    monkeypatch.setattr(HttpClient, "request", page)
+    sim.run(main())
