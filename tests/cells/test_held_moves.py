@@ -97,3 +97,17 @@ async def test_a_shard_keeps_its_sandboxes_while_one_object_is_unsaved():
                 await asyncio.sleep(0.1)
                 assert not shard.state.leaving
         assert await counts(c) == [0, 1]
+
+
+@in_virtual_time
+async def test_a_shard_with_a_lost_blob_moves_once_the_session_that_it_names_is_deleted():
+    async with first_cell(shards=1) as c:
+        await turn(await c.user.open("counter", {"size": 90_000}, id="bad"), 1)
+        await asyncio.sleep(200)
+        c.stores[0].blobs.items.clear()
+        await turn(good := await c.user.open("counter"), 1)
+        await add(c, 1, 0)
+        assert "session bad is deleted" in await trouble_with_leaving(c)
+        await c.user.session("bad").delete()
+        await c.growth.retire(0, c.said.append)
+        assert await turn(good, 1) == 2

@@ -15,23 +15,24 @@ from stoker.errors import ConfigError
 from stoker.gateway.ids import spare_ids
 from stoker.observe.logs import redact
 from tests.cells.test_growing import add, first_cell
-from tests.host.rig import turn
+from tests.host.rig import crash_hosts, turn
+from tests.host.test_unreadable import replaced
 
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@open_bug("a damaged shard never moves")
-def test_a_cell_that_has_lost_a_blob_can_be_retired():
+@open_bug("nobody can tell which sandboxes a damaged shard holds, so it never moves")
+def test_a_cell_with_a_damaged_shard_can_be_retired():
     async def main():
         async with first_cell(shards=1) as c:
-            await turn(await c.user.open("counter", {"size": 90_000}), 1)
-            await asyncio.sleep(200)
-            c.stores[0].blobs.items.clear()
-            await add(c, 1)
-            with suppress(TimeoutError):
-                await asyncio.wait_for(c.growth.retire(0, print), 60)
+            await turn(await c.user.open("counter"), 1)
+            with replaced(c, b"log/0000/", b"\x02\x01"):
+                await crash_hosts(c)
+                await add(c, 1)
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(c.growth.retire(0, print), 60)
             return (await c.growth.survey()).retired
 
     assert sim.run(main()) == {0}

@@ -70,7 +70,7 @@ async def restore_backup(config: ClusterConfig, path: Path) -> str:
     async with open_ledgers(config) as ledgers:
         header, served = await backup.restore(ledgers, config, path)
         await with_retries((membership := Membership(ledgers[0], "")).refresh)
-    (tenants := Tenants({})).follow(membership.settings)
+    (tenants := Tenants(config.tenants)).follow(membership.settings)
     taken = datetime.fromtimestamp(header.taken_at, UTC)
     said = f"Restored the ledger as it was at {taken:%Y-%m-%d %H:%M:%S} UTC, as a new cluster."
     if names := sorted(tenants.by_digest.values()):

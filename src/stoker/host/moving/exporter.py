@@ -154,7 +154,7 @@ class Exporter:
                 sealed = await self._seal(leaving, target, cell)
                 await with_retries(partial(transfer.finish, sealed))
         if unreadable:
-            raise Unfit(f"no member here can read the blob {min(unreadable)}, so its shard stays")
+            raise Unfit(min(unreadable))
 
     async def _movable(self, shards: list[Shard], target: TargetCell) -> list[Shard]:
         """Pick the shards whose sessions would run in the other cell as here. Raises if none."""

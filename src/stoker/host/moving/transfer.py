@@ -22,16 +22,18 @@ from msgspec.structs import replace
 
 from stoker.blobs.calls import batches
 from stoker.blobs.interface import BlobMissing
+from stoker.blobs.names import parse_name
 from stoker.errors import Unavailable
 from stoker.host.shards.heads import decode_head, read_heads
 from stoker.host.storage.log import ROOM_BYTES
 from stoker.host.storage.owner_versions import new_versions
-from stoker.host.storage.reader import blobs_needed
+from stoker.host.storage.reader import blobs_named, blobs_needed
 from stoker.host.storage.records import Head, HeadState, head_key, shard_prefixes
 from stoker.host.storage.uptime import STEP_MAX_S, read_uptime
 from stoker.ledger.batching import in_batches
 from stoker.ledger.interface import TXN_OPS_MAX, Guard, Items, Ledger, Put, Range, Write
 from stoker.protocol import stored
+from stoker.protocol.sharding import id_in
 
 SHARDS_MAX = 32
 """The most shards in one transfer, so that a transaction can guard and write their heads."""
@@ -54,7 +56,7 @@ class ShardTransfer:
         self._target, self._target_cell = target, target_cell
         self._importing: dict[int, bytes | None] = {}
         self.unreadable: dict[int, str] = {}
-        """A blob of each shard that the last copy could not read."""
+        """For each shard with a blob that the last copy could not read: which, and whose."""
         self._copied: set[str] = set()
         """The blobs that the target has confirmed. It keeps them while it has those heads."""
 
@@ -98,7 +100,7 @@ class ShardTransfer:
         items = await self._read(sealed)
         await self._copy_blobs(items, inf)
         if self.unreadable:
-            raise Unavailable(f"no member can read the blob {min(self.unreadable.values())}")
+            raise Unavailable(min(self.unreadable.values()))
         for puts in in_batches(items, TXN_OPS_MAX, ROOM_BYTES):
             await _write(self._target, importing, {}, puts)
         # The target's uptime may be a step behind, and no session may seem older than it is.
@@ -115,6 +117,9 @@ class ShardTransfer:
             blobs = await self._get(batch)
             await self._target.blobs.put(blobs)
             self._copied.update(blobs)
+            for name in sorted({*batch} - blobs.keys()):
+                if (shard := parse_name(name).shard) not in self.unreadable:
+                    self.unreadable[shard] = _say_lost(name, items)
             await asyncio.sleep(sum(map(len, blobs.values())) / bytes_per_s)
 
     async def _get(self, names: list[str]) -> dict[str, bytes]:
@@ -127,8 +132,14 @@ class ShardTransfer:
                 return await self._get(names[:half]) | await self._get(names[half:])
         with suppress(BlobMissing):  # An earlier transfer may have copied it.
             return dict(zip(names, await self._target.blobs.get(names), strict=True))
-        self.unreadable[int(names[0].partition("/")[0])] = names[0]
         return {}
+
+
+def _say_lost(blob: str, items: Items) -> str:
+    rows = (key for key, value in items if blob in (blobs_named(key, value) or ()))
+    ids = [id_in(key.split(b"/")[2].decode()) for key in rows if key.startswith(b"row/")]
+    way_out = f"session {ids[0]} is deleted" if ids else "its session is deleted"
+    return f"no member can read the blob {blob}, so its shard stays until it is back or {way_out}"
 
 
 async def find_heads(ledger: Ledger, shards: Collection[int]) -> Found:
