@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import tempfile
+from contextlib import suppress
 from dataclasses import replace
 from itertools import pairwise
 from random import Random
@@ -14,6 +15,7 @@ import pytest
 import stoker
 from stoker.blobs.interface import BlobMissing
 from stoker.blobs.names import layer_prefix, name_blob
+from stoker.config import TenantConfig
 from stoker.host.core import proposals
 from stoker.host.storage.reader import blobs_needed
 from stoker.ledger.interface import Range
@@ -67,7 +69,7 @@ def declare_writer(c, **options):
 
     c.folder = tempfile.TemporaryDirectory()  # Seeded clusters would all use the same paths.
     c.config.directories = c.folder.name
-    c.paths = set()
+    c.paths, c.Disk = set(), Disk
 
 
 async def begin(c, **options):
@@ -310,3 +312,59 @@ async def test_an_error_in_copying_a_directory_hangs_no_call(c, monkeypatch, int
     async with asyncio.timeout(20):
         assert (await turn(session, "b"))[0] == "ab"
     assert "planted" in internal_errors.pop()
+
+
+@simulated(shards=1, tenants={name: TenantConfig() for name in ("large", "small")})
+async def test_saves_under_way_leave_another_tenant_its_part_of_the_quota(c):
+    declare_writer(c)
+    quota = 20 * SIZE
+    c.ledgers[0].store.blobs.quota_bytes = quota * 5 // 4
+    await crash_hosts(c)
+    await crash_sandboxes(c)
+    sessions = [await c.user.open("writer", tenant="large") for _ in range(20)]
+    small = await c.user.open("writer", tenant="small")
+    await asyncio.sleep(10)
+    await asyncio.gather(*(each.send("a") for each in sessions))
+    await asyncio.sleep(100)
+    assert 0.5 * quota <= file_bytes(c) <= 0.8 * quota
+    assert await asyncio.wait_for(turn(small, "b"), 5) == ["b", 0]
+
+
+@simulated(shards=1, tenants={name: TenantConfig() for name in ("large", "small")})
+async def test_a_save_within_the_reserve_fits_whatever_others_hold(c):
+    declare_writer(c)
+    c.ledgers[0].store.blobs.quota_bytes = 25 * SIZE
+    await crash_hosts(c)
+    await crash_sandboxes(c)
+    small = await c.user.open("writer", tenant="small")
+    c.ledgers[0].store.blobs.used_bytes += 20 * SIZE
+    await asyncio.sleep(10)
+    assert await asyncio.wait_for(turn(small, "b"), 5) == ["b", 0]
+
+
+@simulated(shards=1)
+async def test_a_cancelled_save_is_swept_while_its_session_works(c, monkeypatch):
+    monkeypatch.setattr("stoker.host.shards.manager.SWEEP_EVERY_S", 60)
+    declare_writer(c)
+    put, written = WatchedBlobs.put, []
+
+    async def put_and_stall(self, given):
+        await put(self, given)
+        if packs := [name for name in given if name.startswith("0/d")]:
+            written.extend(packs)
+            await asyncio.sleep(2 * COMPACTED_S if len(written) <= 2 else 0)
+
+    @c.app.agent
+    async def impatient() -> None:
+        disk = c.Disk()
+        with suppress(TimeoutError):
+            await asyncio.wait_for(disk.add("a"), 5)
+        stoker.emit(await disk.add("b"))
+
+    breaches = await watched(c)
+    await crash_sandboxes(c)
+    monkeypatch.setattr(WatchedBlobs, "put", put_and_stall)
+    session = await c.user.open("impatient")
+    await asyncio.sleep(COMPACTED_S)
+    assert [name in blobs(c) for name in written] == [False, True]
+    assert (await session.next_event()).value == ["b", 0] and not breaches

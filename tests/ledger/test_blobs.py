@@ -9,6 +9,7 @@ import time
 from asyncio import create_subprocess_exec as spawn
 from asyncio.subprocess import PIPE
 from collections import Counter
+from copy import deepcopy
 from functools import partial
 from itertools import count
 from random import Random
@@ -21,6 +22,7 @@ from stoker.blobs.names import name_blob
 from stoker.cluster import members
 from stoker.cluster.configuration import credentials
 from stoker.cluster.configuration.layout import free_port
+from stoker.ledger.member_blobs import MemberBlobs
 from stoker.ledger.retry import with_retries
 from tests.ledger.test_supervisor import give_small_disk
 
@@ -245,3 +247,21 @@ async def test_the_members_report_the_quota_so_that_hosts_need_no_restart(make_m
     cluster = make_members(1, limit)
     await cluster.bring_up()
     assert await with_retries(cluster.client.blobs.space) == (0, 100 << 20)
+
+
+async def test_a_client_that_reaches_one_member_uses_the_others_through_it(trio, until):
+    await until(partial(is_running, trio, A))
+    config = deepcopy(trio.config.ledgers[0])
+    for member in config.members[1:]:
+        member.supervisor = f"127.0.0.1:{free_port()}"
+    client, blobs = MemberBlobs(config, None, trio.client._settle), some_blobs("relayed")
+    try:
+        await with_retries(partial(client.put, blobs), 20)
+        assert any(on_disk(trio, name) == blobs for name in (B, C))
+        assert await client.get([*blobs]) == [*blobs.values()]
+        assert await client.list(["0/", "1/", "2/"]) == sorted(blobs)
+        trio.crash(B, C)
+        with pytest.raises(BlobsUnavailable, match="no majority"):
+            await client.put(some_blobs("alone"))
+    finally:
+        await client.close()

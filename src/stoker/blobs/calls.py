@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterat
 from contextlib import asynccontextmanager
 
 from stoker.blobs.interface import BlobsFull, BlobsUnavailable, Names
-from stoker.blobs.messages import BlobAnswer, BlobServerLink, Get, Request
+from stoker.blobs.messages import BlobAnswer, BlobServerLink, Get, Request, unwrapped
 from stoker.blobs.names import is_whole, parse_name
 
 BATCH_BYTES = 4 << 20
@@ -54,6 +54,7 @@ async def in_batches(names: Iterable[str], handle: Callable[[Names], Awaitable[N
 
 
 def bytes_moved(request: Request) -> int:
+    request = unwrapped(request)
     names = request.names if isinstance(request, Get) else request.blobs
     return sum(parse_name(name).size for name in names)
 

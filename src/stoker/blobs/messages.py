@@ -3,6 +3,7 @@
 from typing import Annotated, Protocol
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from stoker.blobs.index import BUCKETS
 from stoker.blobs.interface import MemberState
@@ -48,7 +49,19 @@ class CompareBlobs(BlobMessage, tag="Compare"):
     start: Annotated[int, Meta(ge=0)]
 
 
-Request = PutBlob | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs
+class Relay(BlobMessage):
+    """Pass a request on to a member that the sender cannot reach. Its blobs are in this one."""
+
+    to: str
+    request: PutBlob | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs
+
+
+Request = PutBlob | Get | List | Delete | Pin | DescribeBlobs | CompareBlobs | Relay
+
+
+def unwrapped(request: Request) -> Request:
+    """The request as the member that it is meant for gets it."""
+    return replace(request.request, blobs=request.blobs) if isinstance(request, Relay) else request
 
 
 class BlobAnswer(BlobMessage, tag="Answer"):

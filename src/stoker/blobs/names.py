@@ -60,8 +60,19 @@ def session_mark(uid: str) -> str:
     return xxhash.xxh32_hexdigest(uid.encode())
 
 
-def layer_prefix(uid: str, epoch: int, number: int) -> str:
-    return f"{LAYER_KIND}{session_mark(uid)}.{epoch}.{number:x}."
+def step_mark(key: str) -> str:
+    return xxhash.xxh32_hexdigest(key.encode())
+
+
+def layer_prefix(uid: str, epoch: int, number: int, step: str = "") -> str:
+    """`step` is the key of the call whose result is to name the layer."""
+    part = f"{step_mark(step)}_" if step else ""
+    return f"{LAYER_KIND}{session_mark(uid)}.{epoch}.{number:x}.{part}"
+
+
+def step_of(name: str) -> str:
+    """The `step_mark` that begins a layer's PART. Release 0.5.0 wrote none."""
+    return name.rpartition(".")[2].rpartition("_")[0]
 
 
 def parse_layer(name: str) -> LayerName:

@@ -15,6 +15,7 @@ from contextlib import suppress
 from functools import partial
 
 from stoker.blobs.calls import ask, bytes_moved, in_batches, is_large, member_timeout
+from stoker.blobs.detour import Route, routes_to
 from stoker.blobs.interface import (
     BlobMissing,
     BlobsFull,
@@ -49,7 +50,7 @@ _HEDGE_BYTES_PER_S = 50e6
 _GRACE_S = 0.25
 """How long a survey waits for the rest, once a majority has answered."""
 
-_Call = Callable[[BlobServerLink], Awaitable[BlobAnswer]]
+_Call = Callable[[Route], Awaitable[BlobAnswer]]
 _Attempt = asyncio.Task[BlobAnswer | Unavailable]
 
 
@@ -60,7 +61,7 @@ class QuorumBlobs:
     def __init__(
         self, members: Sequence[BlobServerLink], settle: Callable[[str], Awaitable[object]]
     ) -> None:
-        self._members = list(members)
+        self._members = routes_to(members)
         self._majority = len(members) // 2 + 1
         self._settle = settle
         self._attempts: dict[_Attempt, None] = {}
@@ -82,7 +83,7 @@ class QuorumBlobs:
     async def _read(self, found: dict[str, bytes], wanted: Names) -> None:
         """The next member is asked as soon as one fails, lacks a blob or is late. Reads queue
         before they choose a member, so that none looks late for the length of the queue."""
-        asked: dict[_Attempt, BlobServerLink] = {}
+        asked: dict[_Attempt, Route] = {}
         failures = []
 
         async def next_answer_completes() -> bool:
@@ -153,7 +154,8 @@ class QuorumBlobs:
         return await self._states(DescribeBlobs(hurry))
 
     async def _states(self, request: DescribeBlobs) -> dict[str, MemberState | None]:
-        attempts = self._attempt_all(partial(ask, request=request))
+        """Never relayed, since during a replacement a member may know another by the name."""
+        attempts = self._attempt_all(lambda member: ask(member.direct, request))
         await asyncio.wait(attempts, timeout=4 * _GRACE_S)
         states: dict[str, MemberState | None] = dict.fromkeys(sorted(attempts.values()))
         for attempt, name in attempts.items():
@@ -164,7 +166,7 @@ class QuorumBlobs:
     async def hurry(self, name: str) -> MemberState:
         """Have one member compare its blobs with the others' soon, and return its present state."""
         member = next(each for each in self._members if each.name == name)
-        state = (await ask(member, DescribeBlobs(hurry=True))).state
+        state = (await ask(member.direct, DescribeBlobs(hurry=True))).state
         assert state is not None
         return state
 
@@ -234,7 +236,7 @@ class QuorumBlobs:
     def _attempt_all(self, call: _Call) -> dict[_Attempt, str]:
         return {self._attempt(call, member): member.name for member in self._members}
 
-    def _attempt(self, call: _Call, member: BlobServerLink) -> _Attempt:
+    def _attempt(self, call: _Call, member: Route) -> _Attempt:
         async def outcome() -> BlobAnswer | Unavailable:
             try:
                 return await call(member)
@@ -250,9 +252,10 @@ class QuorumBlobs:
         """Third copies get a moment to arrive."""
         if self._attempts:
             await asyncio.wait(self._attempts, timeout=_GRACE_S)
-        for attempt in self._attempts:
-            attempt.cancel()
-        await asyncio.gather(*self._attempts, return_exceptions=True)
+        tasks = [*self._attempts, *(each.probe for each in self._members if each.probe)]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
 
     async def list(self, prefixes: Sequence[str]) -> Names:
         for prefix in prefixes:

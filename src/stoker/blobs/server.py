@@ -23,7 +23,9 @@ from stoker.blobs.messages import (
     List,
     Pin,
     PutBlob,
+    Relay,
     Request,
+    unwrapped,
 )
 from stoker.blobs.names import BLOB_BYTES_MAX
 from stoker.blobs.store import NO_ROOM, Store
@@ -123,7 +125,17 @@ class BlobServer:
             case CompareBlobs():
                 compare = partial(store.differences, request.digests, request.start)
                 return BlobAnswer(*await offload(compare))
+            case Relay():
+                return await self._relay(request)
         return BlobAnswer()
+
+    async def _relay(self, relay: Relay) -> BlobAnswer:
+        if (peer := next((it for it in self._peers if it.name == relay.to), None)) is None:
+            raise ValueError("the member that was to pass this on does not know it")
+        try:
+            return await peer.call(unwrapped(relay))
+        except BlobsUnavailable as error:
+            return BlobAnswer(error=str(error))
 
     def _state(self) -> MemberState:
         used_bytes, room_bytes = self._store.space()

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from stoker.blobs.calls import OnProgress, in_time, is_large
 from stoker.blobs.interface import BlobsUnavailable
 from stoker.blobs.limiter import RequestLimiter
-from stoker.blobs.messages import BlobAnswer, BlobMessage, PutBlob, Request
+from stoker.blobs.messages import BlobAnswer, BlobMessage, PutBlob, Relay, Request, unwrapped
 from stoker.blobs.names import BLOB_BYTES_MAX, parse_name
 from stoker.config import split_address
 
@@ -113,7 +113,8 @@ async def serve_connection(
 
 
 class RemoteMember:
-    """Reads never wait behind writes, nor small calls behind large ones.
+    """Reads never wait behind writes, small calls behind large ones, or any behind those that it
+    relays to another member.
 
     `belongs` says whether a greeting is that of this ledger.
     """
@@ -130,14 +131,14 @@ class RemoteMember:
         self._tls = tls
         self._belongs = belongs
         self._idle: list[_BlobConnection] = []
-        self._limiters = {
-            (writes, large): RequestLimiter(at_once, partial(in_time, name, self._send))
-            for writes in (False, True)
-            for large, at_once in _CALLS_AT_ONCE.items()
-        }
+        self._limiters: dict[tuple[bool, bool, str], RequestLimiter] = {}
 
     async def call(self, request: Request) -> BlobAnswer:
-        return await self._limiters[isinstance(request, PutBlob), is_large(request)].call(request)
+        large, to = is_large(request), request.to if isinstance(request, Relay) else ""
+        if (kind := (isinstance(unwrapped(request), PutBlob), large, to)) not in self._limiters:
+            send = partial(in_time, self.name, self._send)
+            self._limiters[kind] = RequestLimiter(_CALLS_AT_ONCE[large], send)
+        return await self._limiters[kind].call(request)
 
     async def _send(self, request: Request, moved: OnProgress) -> BlobAnswer:
         if self._idle:
@@ -180,7 +181,7 @@ class RemoteMember:
 
     async def close(self) -> None:
         """End every request and connection. It can be used again."""
-        for limiter in self._limiters.values():
+        for limiter in list(self._limiters.values()):
             await limiter.close()
         self._close_idle()
 

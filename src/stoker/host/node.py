@@ -102,6 +102,7 @@ class Host:
             ctx, self._owned_shards, self._membership, tuple(program.versions())
         )
         self._owned_shards.reconciler.membership_version = peers.membership_version
+        self._owned_shards.reconciler.blob_shares = self._space.blob_shares
         self._exporter = Exporter(
             ctx, rt, self._owned_shards, self._open_ledger, program.versions()
         )

@@ -187,6 +187,19 @@ class Trial(Wire):
     if_lost: Suspicion
 
 
+class BlobShares(Wire):
+    """How the blob store is divided. No tenant is charged for a directory's save until it commits,
+    so its sandbox must keep it within the tenant's share."""
+
+    times_free: float
+    """A tenant may hold this many times the free space."""
+    reserved_bytes: int
+    """Or this much, whatever the others hold."""
+    charged_bytes: int
+    largest: dict[str, int]
+    """The charges of the tenants that hold the most."""
+
+
 class Sync(Wire):
     """Host to node, about once a second and on a takeover. The node answers with `Holding`, and
     sends `Done` or `Kept` for these shards' results that it has kept for long or sent elsewhere."""
@@ -199,6 +212,7 @@ class Sync(Wire):
     """The number of the takeover of these shards, if their new owner waits for the answer."""
     membership: bytes | None = None
     """Its version, if the host has just read that. The node then need not poll the ledger."""
+    shares: BlobShares | None = None
 
 
 class Departed(Wire):

@@ -27,9 +27,17 @@ from stoker.sandbox.jobs import LeasedRunner, Prepare, SandboxJob
 from stoker.sandbox.pool.blame import worker_lost
 from stoker.sandbox.pool.crew import TIGHT_IDLE_S, UNSAVED_IDLE_S
 from stoker.sandbox.pool.room import TIGHT_BYTES_MAX, TIGHT_SHARE, Headroom
+from stoker.sandbox.save_room import Claim, SaveRoom
 from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.tooling import result_of
-from stoker.workspace.directory import DurableDirectory, NoRoom, RunInThread
+from stoker.workspace.directory import (
+    Admits,
+    DurableDirectory,
+    Need,
+    NoRoom,
+    RunInThread,
+    under_quota,
+)
 from stoker.workspace.folders import path_for
 
 T = TypeVar("T")
@@ -80,6 +88,7 @@ class Directories:
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         """A lock for each path. A job is reported stopped at once, while its copying goes on."""
         self._room = Headroom()
+        self.save_room = SaveRoom()
 
     # What the sandbox state asks for.
 
@@ -201,15 +210,27 @@ class Directories:
         return result
 
     async def _save(self, held: _Held, job: SandboxJob, result: Result) -> None:
+        claim = Claim(job.invoke.tenant)
+        # A clean-up must be able to finish while its tenant is paused.
+        admits = under_quota if job.run.clean_up else partial(self.save_room.admits, claim)
+        try:
+            await self._save_within(held, job, result, claim, admits)
+        finally:
+            self.save_room.settle(claim)
+
+    async def _save_within(
+        self, held: _Held, job: SandboxJob, result: Result, claim: Claim, admits: Admits
+    ) -> None:
         run, files, gap_s = job.run, held.files, ROOM_GAP_S
         while True:
-            prefix = layer_prefix(run.session, run.epoch, self._ctx.rng.getrandbits(64))
+            prefix = layer_prefix(run.session, run.epoch, self._ctx.rng.getrandbits(64), run.key)
             try:
-                await files.save(result, prefix, self._runner.programs(_object(job)))
+                await files.save(result, prefix, self._runner.programs(_object(job)), admits)
             except NoRoom as lack:
+                claim.size = 0
                 if job.only_saves and gap_s > SAVE_GAP_MAX_S:
                     return self._finish(held, job, failed("TooLarge", "the blob store has no room"))
-                await self._await_room(files, job, lack.least_bytes, gap_s)
+                await self._await_room(files, job, lack.need, admits, gap_s)
                 gap_s = min(2 * gap_s, ROOM_GAP_MAX_S)
                 continue
             except Exception as error:
@@ -217,18 +238,18 @@ class Directories:
             return self._finish(held, job, result if files.is_in_place else self._displaced(job))
 
     async def _await_room(
-        self, files: DurableDirectory, job: SandboxJob, size: int, gap_s: float
+        self, files: DurableDirectory, job: SandboxJob, need: Need, admits: Admits, gap_s: float
     ) -> None:
         """Saves that have crowded each other out try again at different times."""
         self._ctx.warnings[topic := f"save {job.number}"] = (
             f"A call of {job.invoke.name} in session {job.run.session.partition('~')[0]} waits, "
-            f"because its directory needs at least {size:,} bytes in the blob store. Delete "
-            "sessions, cancel that one, or give the ledger's members more room."
+            f"because its directory needs at least {need.more:,} bytes of its tenant's share of "
+            "the blob store. Delete sessions, cancel that one, or give the ledger's members more room."
         )
         try:
             while True:
                 await asyncio.sleep(gap_s * self._ctx.rng.uniform(0.5, 1))
-                if job.only_saves or await files.has_room(size):
+                if job.only_saves or await files.has_room(need, admits):
                     return
         finally:
             del self._ctx.warnings[topic]

@@ -15,7 +15,7 @@ from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
 from stoker.protocol.grace import Contact, Counted, Moment
 from stoker.protocol.outcomes import OK, Result, Retry, failed
-from stoker.protocol.steps import Discard, Release, Run
+from stoker.protocol.steps import BlobShares, Discard, Release, Run
 from stoker.sandbox.directories import Directories, in_a_thread
 from stoker.sandbox.grace import NEVER, Grace
 from stoker.sandbox.inline import InlineRunner
@@ -115,6 +115,9 @@ class SandboxNode:
     def release(self, message: Release) -> None:
         self.state.release(message)
         self._flush_soon()
+
+    def on_shares(self, shares: BlobShares) -> None:
+        self._directories.save_room.shares = shares
 
     def count(self, contact: Contact) -> Counted:
         self._check_lease()

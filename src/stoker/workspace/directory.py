@@ -7,12 +7,20 @@ has committed. It learns that from the version that the next call asks for.
 import asyncio
 import os
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Generator
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Collection,
+    Coroutine,
+    Generator,
+    Iterable,
+)
 from contextlib import asynccontextmanager, closing
 from math import inf
-from typing import Any, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
-from stoker.blobs.interface import BlobMissing, Blobs, BlobsFull
+from stoker.blobs.interface import BlobMissing, Blobs, BlobsFull, BlobSpace
 from stoker.blobs.names import name_blob, parse_layer, parse_name
 from stoker.errors import TooLarge
 from stoker.ledger.retry import with_retries
@@ -36,11 +44,27 @@ ROUNDS_MAX = 3
 that never stop writing get this many tries."""
 
 
+class Need(NamedTuple):
+    """What a save asks of the blob store, in bytes."""
+
+    more: int
+    written: int = 0
+    replaced: int = 0
+    """Of earlier layers, which are freed once it commits."""
+
+
+Admits = Callable[[BlobSpace, Need], bool]
+
+
+def under_quota(space: BlobSpace, need: Need) -> bool:
+    return space.fits(need.more)
+
+
 class NoRoom(Exception):
     """A save has not fitted in the blob store, and has taken back what it wrote."""
 
-    def __init__(self, least_bytes: int) -> None:
-        self.least_bytes = least_bytes
+    def __init__(self, least_bytes: int, replaced_bytes: int = 0) -> None:
+        self.need = Need(least_bytes, replaced=replaced_bytes)
 
 
 class RunInThread(Protocol):
@@ -108,22 +132,33 @@ class DurableDirectory:
             await self._offload(self._finish, unpacker)
         self._sound = True
 
-    async def save(self, result: Result, prefix: str, pids: Programs = tuple) -> None:
+    async def save(
+        self, result: Result, prefix: str, pids: Programs = tuple, admits: Admits = under_quota
+    ) -> None:
         """Write what has changed as blobs, and name them in a call's result. `prefix` begins the
         names of a new layer. Raises `TooLarge`, `NoRoom` and `OSError`."""
         written: list[str] = []
         if plan := await self._offload(self._plan, pids):
             below, paths = plan
             packer = Packer(self._top, self._tree, below, self._options.max_bytes)
+            merged = self._stack[len(below) :]
+            replaced = self._size_of(name for it in merged for name in it.manifest.packs)
+
+            async def has_room(more: int, landed: int) -> bool:
+                return await self.has_room(Need(more, landed, replaced), admits)
+
             try:
-                await self._put_all(prefix, self._packs(packer, paths), written, is_bulk=True)
+                await self._put_all(prefix, self._packs(packer, paths), written, has_room)
+                # Saves that asked at the same moment may have been promised the same room.
+                if written and not await has_room(0, self._size_of(written)):
+                    raise BlobsFull("other saves have taken the room")
                 packer.manifest.packs = written[:]
                 manifest = (stored.encode(it) for it in [packer.manifest])
-                await self._put_all(prefix, manifest, written, is_bulk=False)
+                await self._put_all(prefix, manifest, written)
             except BlobsFull:
                 names = [f"{self._shard}/{name}" for name in written if name]
                 await with_retries(lambda: self._blobs.delete(names), inf)
-                raise NoRoom(sum(parse_name(name).size for name in names)) from None
+                raise NoRoom(self._size_of(filter(None, written)), replaced) from None
             self._saved = [*below, await self._offload(Layer.of, written[-1], packer.manifest)]
         stack = self._saved or self._stack
         result.state_version += f" {_root(stack)}"
@@ -144,8 +179,11 @@ class DurableDirectory:
 
     # The blob store. An outage only delays a call, as one of the ledger does.
 
-    async def has_room(self, size: int) -> bool:
-        return (await with_retries(self._blobs.space, inf)).fits(size)
+    async def has_room(self, need: Need, admits: Admits) -> bool:
+        return admits(await with_retries(self._blobs.space, inf), need)
+
+    def _size_of(self, names: Iterable[str]) -> int:
+        return sum(parse_name(f"{self._shard}/{name}").size for name in names)
 
     async def _get(self, names: list[str]) -> list[bytes]:
         names = [f"{self._shard}/{name}" for name in names]
@@ -172,20 +210,27 @@ class DurableDirectory:
                 await start(fill(pack))
 
     async def _put_all(
-        self, prefix: str, packs: Generator[bytes, None, None], names: list[str], is_bulk: bool
+        self,
+        prefix: str,
+        packs: Generator[bytes, None, None],
+        names: list[str],
+        has_room: Callable[[int, int], Awaitable[bool]] | None = None,
     ) -> None:
-        """No tenant is charged for a save until it commits, so its bulk stays out of the headroom
-        that keeps every other session going."""
+        """`has_room` gets the bytes that are still to land, and those that have."""
         turn, sent = asyncio.Lock(), dict[Any, int]()
+
+        async def fits(size: int) -> bool:
+            landed = sum(each for task, each in sent.items() if task.done())
+            return not has_room or await has_room(size + sum(sent.values()) - landed, landed)
 
         async def take_room(size: int) -> None:
             """Packs on their way count too. They land before a refusal, so that none lands late."""
             async with turn:
                 flying = [task for task in sent if not task.done()]
-                if not await self.has_room(size + sum(sent[task] for task in flying)):
+                if not await fits(size):
                     if flying:
                         await asyncio.wait(flying)
-                    if not (flying and await self.has_room(size)):
+                    if not (flying and await fits(size)):
                         raise BlobsFull("the blob store is at its quota")
                 sent[asyncio.current_task()] = size
 
@@ -193,8 +238,7 @@ class DurableDirectory:
             blob = await self._offload(compress, pack)
             name = name_blob(self._shard, f"{prefix}{number:x}", blob)
             names[number] = name.partition("/")[2]
-            if is_bulk:
-                await take_room(len(blob))
+            await take_room(len(blob))
             await with_retries(lambda: self._blobs.put({name: blob}), inf, unless=BlobsFull)
 
         with closing(packs):

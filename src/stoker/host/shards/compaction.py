@@ -12,7 +12,7 @@ from itertools import pairwise
 from msgspec import DecodeError
 from msgspec.structs import replace
 
-from stoker.blobs.names import LAYER_KIND, session_mark
+from stoker.blobs.names import LAYER_KIND, session_mark, step_mark, step_of
 from stoker.errors import ConfigError
 from stoker.host.core.failures import brief_failure
 from stoker.host.core.state import SessionState
@@ -72,6 +72,8 @@ RUN_RECORDS, RUN_BYTES = 4000, 100_000
 SESSION_BYTES, SWEPT_ROW_BYTES = 2000, 200
 """What a visit to a session counts for, and a sweep's look at a row."""
 
+_AT_REST = ("waiting", *ENDINGS)
+
 
 @dataclass(slots=True)
 class _Chunk:
@@ -129,6 +131,21 @@ def _if_any(loose_ends: LooseEnds) -> LooseEnds | None:
 def _row_is_stale(session: SessionState) -> bool:
     row = session.row
     return row is None or (row.state, row.wake_at) != (session.state, session.wake_at())
+
+
+def _open_keys(session: SessionState) -> list[str] | None:
+    """Of its open calls on objects. None while a replay or a commit may show that it had more."""
+    tree = session.tree
+    if session.state in _AT_REST and not session.waking:
+        return []
+    if tree is None or tree.waking or tree.dormant or session.parked or session.unsettled:
+        return None
+    return [
+        agent.key(".", index)
+        for agent in tree.live.values()
+        for index, future in agent.futures.items()
+        if future.call.object is not None
+    ]
 
 
 async def commit_background_writes(log: ShardLog, background_writes: list[BackgroundWrite]) -> None:
@@ -409,20 +426,26 @@ class Compactor:
         return self._blobs.free_orphans(suspects)
 
     def _files_under_way(self, listed: set[str]) -> set[str]:
-        """Sandboxes write these, for calls that this host may know nothing of yet. Once a session
-        has no call open, a blob that was listed before is in an entry, or never will be."""
+        """Sandboxes write these, for calls that this host may know nothing of yet. Once its call is
+        no longer open, a blob that was listed before is in an entry, or never will be."""
         shard, spared = self._shard, set[str]()
-        start, rests = f"{shard.number}/{LAYER_KIND}", ("waiting", *ENDINGS)
+        start = f"{shard.number}/{LAYER_KIND}"
         if not (files := {name for name in listed if name.startswith(start)}):
             return files
-        busy = [id for id, row in shard.rows.items() if row.state not in rests]
+        unknown = [id for id, row in shard.rows.items() if row.state not in _AT_REST]
+        open_steps = set[tuple[str, str]]()
         for session in shard.sessions.values():
-            if session.state not in rests or session.waking:
-                busy.append(session.id)
-            else:
-                spared.update(files_in(shard.number, session.uncompacted))
-        marks = {start + session_mark(shard.uid_of(id)) for id in (*busy, *shard.unreadable)}
-        return spared | {name for name in files if name.partition(".")[0] in marks}
+            if (keys := _open_keys(session)) is None:
+                unknown.append(session.id)
+                continue
+            spared.update(files_in(shard.number, session.uncompacted))
+            mark = start + session_mark(session.uid)
+            open_steps.update((mark, step) for key in keys for step in (step_mark(key), ""))
+        marks = {start + session_mark(shard.uid_of(id)) for id in (*unknown, *shard.unreadable)}
+        for name in files:
+            if (mark := name.partition(".")[0]) in marks or (mark, step_of(name)) in open_steps:
+                spared.add(name)
+        return spared
 
     async def collect(self, can_wait: bool = True) -> None:
         await self.confirm([])

@@ -147,7 +147,7 @@ class ShardManager:
         if self._bill_s is not None and now >= self._bill_s:
             self._bill_s = None
             self._compactor.bill()
-        if pressed and now > self._hurried_s + PRESSED_SWEEP_S and self._space.pressed_by_garbage:
+        if now > self._hurried_s + PRESSED_SWEEP_S and self._space.pressed_by_garbage:
             self._hurried_s, self._sweep_s, self._sweeps_to_skip = now, now, 0
         if self._sweeps_to_skip and now >= self._sweep_s:
             self._sweeps_to_skip -= 1

@@ -7,7 +7,7 @@ from stoker.host.core.events import Claimed, RoundBegan
 from stoker.host.core.fleet import NodeState
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
-from stoker.protocol.steps import Holding, Sync
+from stoker.protocol.steps import BlobShares, Holding, Sync
 
 SYNC_S = 1.0
 STEPS_A_SYNC = 5000
@@ -26,6 +26,7 @@ NO_ROUND = 0
 class Reconciler:
     def __init__(self, runtime: Runtime) -> None:
         self.membership_version: Callable[[], bytes | None] = lambda: None
+        self.blob_shares: Callable[[], BlobShares | None] = lambda: None
         self._rt = runtime
         self._unread: dict[NodeState, Holding] = {}
         self._arrived = asyncio.Event()
@@ -47,8 +48,10 @@ class Reconciler:
 
     def _sync(self, round: int, epochs: dict[int, int], takeover: int | None = None) -> None:
         version = self.membership_version()
+        shares = self.blob_shares() if round != NO_ROUND else None
         for address, node in self._rt.fleet.nodes.items():
-            self._rt.send(address, Sync(round, epochs, node.heard, takeover, version))
+            told = shares if node.member.versions else None  # Only those run tools.
+            self._rt.send(address, Sync(round, epochs, node.heard, takeover, version, told))
 
     def on_holding(self, address: str, holding: Holding) -> None:
         if (node := self._rt.fleet.nodes.get(address)) is None:

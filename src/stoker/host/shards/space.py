@@ -19,6 +19,7 @@ from stoker.host.storage.records import HOLDINGS
 from stoker.host.storage.usage import UsageMeter
 from stoker.ledger.interface import LedgerUnavailable, Range
 from stoker.limits import MIB
+from stoker.protocol.steps import BlobShares
 
 CALM_S, PRESSED_S, GAP_S = 5.0, 1.0, 0.1
 """Between readings: at most while no tenant is held back, at most while one is, and at least."""
@@ -72,12 +73,17 @@ class SpaceMonitor:
 
     @property
     def pressed_by_garbage(self) -> bool:
-        """Someone is held back, and the blob store has much that no tenant is charged for."""
-        if not self.quotas.pressed:
-            return False
+        """The blob store has much that no tenant is charged for, and someone is held back. That
+        may be a save, of which hosts know nothing."""
         blobs = self._accounts.blobs
         uncharged = blobs.used_bytes - blobs.chunks.total - blobs.log.total
-        return uncharged > GARBAGE_SHARE * blobs.quota_bytes
+        if self.quotas.pressed:
+            return uncharged > GARBAGE_SHARE * blobs.quota_bytes
+        return uncharged > blobs.quota_bytes - blobs.used_bytes > 0
+
+    def blob_shares(self) -> BlobShares | None:
+        blobs = self._accounts.blobs
+        return self.quotas.shares_of(blobs) if blobs.quota_bytes else None
 
     def watch(self, meter: UsageMeter) -> None:
         self._accounts.watch(meter)

@@ -7,11 +7,13 @@ switches share their buffers by the same rule, as dynamic thresholds.
 A ledger and its blob store are judged apart, by the same rule.
 """
 
+from collections import Counter
 from collections.abc import Collection, Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from stoker.host.storage.usage import BytesByTenant, Totals
+from stoker.protocol.steps import BlobShares
 
 
 class Thresholds(NamedTuple):
@@ -32,6 +34,8 @@ RESERVE = 0.25
 """Of the quota, in equal parts. A tenant within its part is not held back by what others hold."""
 RESUME = 0.9
 """A pause lasts until usage is down to this share of its threshold."""
+_LARGEST_TOLD = 16
+"""Sandboxes take the other tenants to hold nothing."""
 
 _ADVICE = (
     "To free space now, delete sessions with `DELETE /v1/sessions/ID` or `session.delete()`. "
@@ -144,6 +148,16 @@ class Quotas:
         remedies = [it for kind, it in _REMEDIES.items() if any(kind in each for each in reasons)]
         sentences = [reason[0].upper() + reason[1:] for reason in reasons]
         return ". ".join([*sentences, f"{_ADVICE} {' and '.join(remedies)}."]) if reasons else ""
+
+    def shares_of(self, store: Space) -> BlobShares:
+        tenants, chunks, log = store.holders().union(self._tenants), store.chunks, store.log
+        charges = Counter(chunks.by_tenant) + Counter(log.by_tenant)
+        return BlobShares(
+            (SHARED if len(tenants) > 1 else ALONE).pause,
+            int(RESERVE * store.quota_bytes / (len(tenants) or 1)),
+            chunks.total + log.total,
+            dict(charges.most_common(_LARGEST_TOLD)),
+        )
 
     def review(self, ledgers: Iterable[Space]) -> None:
         refused: dict[str, str] = {}
