@@ -355,7 +355,7 @@ async def test_a_cancelled_save_is_swept_while_its_session_works(c, monkeypatch)
             await asyncio.sleep(2 * COMPACTED_S if len(written) <= 2 else 0)
 
     @c.app.agent
-    async def impatient() -> None:
+    async def hasty() -> None:
         disk = c.Disk()
         with suppress(TimeoutError):
             await asyncio.wait_for(disk.add("a"), 5)
@@ -364,7 +364,7 @@ async def test_a_cancelled_save_is_swept_while_its_session_works(c, monkeypatch)
     breaches = await watched(c)
     await crash_sandboxes(c)
     monkeypatch.setattr(WatchedBlobs, "put", put_and_stall)
-    session = await c.user.open("impatient")
+    session = await c.user.open("hasty")
     await asyncio.sleep(COMPACTED_S)
     assert [name in blobs(c) for name in written] == [False, True]
     assert (await session.next_event()).value == ["b", 0] and not breaches

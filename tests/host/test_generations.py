@@ -12,7 +12,7 @@ from stoker.host.shards import tombstones
 from stoker.host.storage import chunks
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import shard_of
-from tests.host.rig import crash_hosts, reach, reach_state, simulated, turn
+from tests.host.rig import crash_hosts, reach, reach_state, simulated, stored, turn
 
 ONE = {"hosts": 1, "shards": 1}
 
@@ -188,7 +188,6 @@ async def test_an_open_waits_in_line_through_a_takeover_and_many_deletions(c, mo
 
 @simulated(**ONE)
 async def test_a_plain_request_is_refused_for_a_day_and_through_a_takeover(c, monkeypatch):
-    monkeypatch.setattr(tombstones, "TOMBSTONES_MIN", 1)
     opening = rq.Open("s", "default", "once", b"{}")
     await host(c).ask(opening)
     await c.user.session("s").result()
@@ -227,3 +226,21 @@ async def test_no_session_outlives_a_deletion_that_races_its_opening(c, delay_ms
     await asyncio.gather(deleting, open_late(), return_exceptions=True)
     with pytest.raises(NotFound):
         await c.user.session("s").status()
+
+
+@simulated(**ONE)
+async def test_tombstones_take_few_keys_and_leave_an_idle_shard_after_a_day(c, monkeypatch):
+    openings = [rq.Open(f"s{n}", "default", "mirror", b"{}") for n in range(20)]
+    for opening in openings:
+        await host(c).ask(opening)
+        await c.user.session(opening.session).delete()
+    await asyncio.sleep(130)
+    assert len(stored(c, b"deleted/")) <= 2 * tombstones.PACKED_MIN
+    await crash_hosts(c)
+    for opening in openings:
+        with pytest.raises(GenerationRequired):
+            await host(c).ask(opening)
+    await (await c.user.open("mirror", {})).delete()
+    monkeypatch.setattr(tombstones, "DAY_S", 100)
+    await asyncio.sleep(200)
+    assert len(stored(c, b"deleted/")) == 1

@@ -12,7 +12,7 @@ import stoker
 from stoker.blobs.interface import BlobsFull, BlobSpace
 from stoker.sandbox.directories import Directories
 from stoker.workflow.calls import Parked
-from stoker.workspace.directory import DurableDirectory, NoRoom
+from stoker.workspace.directory import DurableDirectory, Need, NoRoom, under_quota
 from tests.cells.test_growing import add, counts, first_cell, in_virtual_time
 from tests.host.rig import crash_hosts, reach, reach_state, simulated, turn
 from tests.host.test_directories import crash_sandboxes
@@ -198,5 +198,7 @@ async def test_packs_that_are_sent_together_stay_out_of_the_headroom():
     files = DurableDirectory("/unused", stoker.Directory(), blobs, 0, offload, 5, "")
     packs = (Random(seed).randbytes(16_000) for seed in range(4))
     with pytest.raises(BlobsFull):
-        await files._put_all("p", packs, [], is_bulk=True)
+        await files._put_all(
+            "p", packs, [], lambda more, _: files.has_room(Need(more), under_quota)
+        )
     assert len(stored) == 2

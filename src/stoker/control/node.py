@@ -213,6 +213,8 @@ class InstanceNode:
         else:
             if type(message) is Sync and message.membership is not None:
                 self._membership.on_version(message.membership)
+            if type(message) is Sync and message.shares and self._sandboxes:
+                self._sandboxes.on_shares(message.shares)
             self.board.on_message(sender, message, self._loop.time())
             self._flush()
 

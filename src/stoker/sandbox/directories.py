@@ -244,7 +244,8 @@ class Directories:
         self._ctx.warnings[topic := f"save {job.number}"] = (
             f"A call of {job.invoke.name} in session {job.run.session.partition('~')[0]} waits, "
             f"because its directory needs at least {need.more:,} bytes of its tenant's share of "
-            "the blob store. Delete sessions, cancel that one, or give the ledger's members more room."
+            "the blob store. Delete sessions, cancel that one, or give the ledger's members more "
+            "room."
         )
         try:
             while True:

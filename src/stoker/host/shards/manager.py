@@ -288,6 +288,8 @@ class ShardManager:
     def _has_work(self) -> bool:
         if self.shard.sessions or self._compactor.has_log or self.blobs.freed or self._warm:
             return True
+        if self.shard.tombstones.is_untidy(self._rt.now()):
+            return True
         rows_due = not self._moved or self._uptime_s() > self._expires_s
         return (rows_due and bool(self.shard.rows)) or self._rt.now() >= self._sweep_s
 
@@ -322,6 +324,7 @@ class ShardManager:
             await self._compactor.confirm([])
             await self._evict()  # or an ended session that is read now and then would never expire
         await self._expire()
+        await self._tidy_tombstones()
         quiet = quiet and not self.blobs.freed
         with self._putting_off():
             await self._compactor.collect()
@@ -514,6 +517,14 @@ class ShardManager:
             over = BackgroundWrite([Range.key(revocation_key(binding))], 0)
             end = partial(shard.log.add_background_write, over)
             self._rt.clock.call_later(REVOCATION_KEPT_S + 2 * binding.grace_s, end)
+
+    async def _tidy_tombstones(self) -> None:
+        if (tombstones := self.shard.tombstones).is_untidy(now := self._rt.now()):
+            writes = [
+                BackgroundWrite(each, sum(len(value) for _, value in each))
+                for each in tombstones.tidy(now)
+            ]
+            await commit_background_writes(self.shard.log, writes)
 
     async def _write_bars(self) -> None:
         tombstones, barred, self._barred = self.shard.tombstones, self._barred, {}

@@ -21,8 +21,10 @@ from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.protocol import stored
 from stoker.protocol.sharding import own_key
 
-TOMBSTONES_MIN, TOMBSTONES_MAX = 1024, 16_384
-"""A shard keeps those of the last `DAY_S`, within these bounds. More are kept only for `KEPT_S`."""
+TOMBSTONES_MAX = 16_384
+"""A shard keeps those of the last `DAY_S`, up to so many. More are kept only for `KEPT_S`."""
+PACKED_MIN, PACKED_MAX = 4, 64
+"""How many are stored under one key. A key costs several times as much as a tombstone."""
 DAY_S = 86_400.0
 KEPT_S = 5 * RETRY_AFTER_MAX_S
 """A client that waits in line renews its generation well within this."""
@@ -39,6 +41,17 @@ class Tombstone(Struct, array_like=True, gc=False):
     digests: list[int]
     """Of `names_of` and the uid of each, which tell another tenant nothing. In format 2, of
     their ids."""
+
+
+class _Pack(Tombstone):
+    """A tombstone with those before it. A single one reads as a pack."""
+
+    stored_format: ClassVar[int] = 5
+    earlier: list[list[int]] = []
+
+    def unpacked(self) -> list[Tombstone]:
+        first = self.number - len(self.earlier)
+        return [Tombstone(*each) for each in enumerate([*self.earlier, self.digests], first)]
 
 
 def _digest(id: str) -> int:
@@ -73,15 +86,20 @@ class Tombstones:
         self._first_key = self._prefix
         self._last_in_ring = 0
         """Format 2 has them in a ring of keys, which sort first and go all at once."""
+        self._packed = 0
+        """The later ones each have a key."""
         self._latest: dict[int, int] = {}
         """The number of each id's last tombstone, by its digest."""
 
     def inherit(self, found: Items, now_s: float) -> None:
-        tombstones = {key: stored.decode(value, Tombstone) for key, value in found}
-        for key, tombstone in sorted(tombstones.items(), key=lambda item: item[1].number):
-            self.on_committed(tombstone, now_s)
-            if key != self._key(tombstone.number):
-                self._last_in_ring = tombstone.number
+        packs = {key: stored.decode(value, _Pack) for key, value in found}
+        for key, pack in sorted(packs.items(), key=lambda item: item[1].number):
+            for tombstone in pack.unpacked():
+                self.on_committed(tombstone, now_s)
+            if key != self._key(pack.number):
+                self._last_in_ring = pack.number
+            if pack.earlier or key != self._key(pack.number):
+                self._packed = pack.number
 
     def prepare(self, number: int, ids: Iterable[str]) -> tuple[Tombstone, Put]:
         """Tombstones must commit in the order of their numbers, which go on from `count`."""
@@ -89,12 +107,11 @@ class Tombstones:
         return tombstone, Put(self._key(number), stored.encode(tombstone))
 
     def make_room(self, number: int, now_s: float) -> list[Write]:
-        """Forget those that are old enough to give way to this one."""
+        """Forget those that are old enough to give way to this one, which stays."""
         kept, last = self._kept, 0
         for tombstone, since_s in kept:
             later, age_s = number - tombstone.number, now_s - since_s
-            crowded_out = later >= TOMBSTONES_MAX and age_s >= KEPT_S
-            if not (crowded_out or (later >= TOMBSTONES_MIN and age_s >= DAY_S)):
+            if not (later and age_s >= (KEPT_S if later >= TOMBSTONES_MAX else DAY_S)):
                 break
             last = tombstone.number
         if last < max(self._last_in_ring, 1):
@@ -105,6 +122,23 @@ class Tombstones:
                     self._latest.pop(digest, None)
         start, self._first_key = self._first_key, self._key(last + 1)
         return [Range(start, self._first_key)]
+
+    def is_untidy(self, now_s: float) -> bool:
+        has_old = len(self._kept) > 1 and now_s - self._kept[0][1] >= DAY_S
+        return has_old or min(self.count - self._packed, len(self._kept)) >= PACKED_MIN
+
+    def tidy(self, now_s: float) -> list[list[Write]]:
+        """The writes that forget the old ones and pack the rest. No deletion may be under way.
+
+        A pack has the key of its last tombstone, so it goes only when that one does."""
+        writes = [self.make_room(self.count, now_s)]
+        loose = [each for each, _ in self._kept if each.number > self._packed]
+        for start in range(0, len(loose) - PACKED_MIN + 1, PACKED_MAX):
+            *earlier, last = loose[start : start + PACKED_MAX]
+            pack = _Pack(last.number, last.digests, [each.digests for each in earlier])
+            key, self._packed = self._key(last.number), last.number
+            writes.append([Range(self._key(earlier[0].number), key), Put(key, stored.encode(pack))])
+        return list(filter(None, writes))
 
     def _key(self, number: int) -> bytes:
         return b"%sn%012x" % (self._prefix, number)
