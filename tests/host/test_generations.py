@@ -237,6 +237,7 @@ async def test_tombstones_take_few_keys_and_leave_an_idle_shard_after_a_day(c, m
     await asyncio.sleep(130)
     assert len(stored(c, b"deleted/")) <= 2 * tombstones.PACKED_MIN
     await crash_hosts(c)
+    await asyncio.sleep(5)
     for opening in openings:
         with pytest.raises(GenerationRequired):
             await host(c).ask(opening)

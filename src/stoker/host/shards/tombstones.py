@@ -124,7 +124,8 @@ class Tombstones:
         return [Range(start, self._first_key)]
 
     def is_untidy(self, now_s: float) -> bool:
-        has_old = len(self._kept) > 1 and now_s - self._kept[0][1] >= DAY_S
+        may_go = len(self._kept) > 1 and self.count > self._last_in_ring
+        has_old = may_go and now_s - self._kept[0][1] >= DAY_S
         return has_old or min(self.count - self._packed, len(self._kept)) >= PACKED_MIN
 
     def tidy(self, now_s: float) -> list[list[Write]]:
