@@ -11,21 +11,11 @@ import pytest
 import stoker
 from tests.host.rig import crash_hosts, reach_state, simulated, turn
 from tests.workflow.driver import Driver, echo
-from tests.workflow.hosting import finish, handed_on, out, replay, send
+from tests.workflow.hosting import finish, out, replay, send
 
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_bug("Stoker cannot follow a message that the agent's code has read")
-def test_a_restart_keeps_the_messages_in_an_agents_own_queue():
-    async def main():
-        asyncio.Queue().put_nowait(await stoker.receive())
-        stoker.restart()
-
-    send(d := Driver(main), "hello")
-    assert handed_on(d) == ["hello"]
 
 
 @open_bug("earlier releases recorded no verdicts")

@@ -3,16 +3,12 @@
 import asyncio
 import subprocess
 import sys
-from contextlib import suppress
 
-from stoker.workflow.calls import Parked, Trial
 from stoker.workflow.objects.graph import stored
-from stoker.workflow.trials import why_changed
 from tests.host.rig import reach_state, simulated
 from tests.host.test_changed_code import release, waiting_session
 from tests.host.test_shipping import deploy
 from tests.known.test_open_agents import open_bug
-from tests.workflow.driver import Driver, echo, other
 from tests.workflow.processes import nodes, source, write
 
 
@@ -23,17 +19,6 @@ async def test_a_deploy_straight_after_a_turn_ends_no_session(c):
     await deploy(c, release("return"))
     await asyncio.sleep(20)
     assert (await session.status()).state == "parked"
-
-
-@open_bug("only a call that the failing task makes itself shows what it is handling")
-def test_a_failure_behind_a_sleeping_clean_up_is_seen():
-    async def main():
-        try:
-            raise KeyError
-        finally:
-            await asyncio.sleep(1)
-
-    assert why_changed(Driver(main, replaying=True).run, Trial(is_new_code=True, at_rest=False))
 
 
 @open_bug("a halt names only its host's code")
@@ -76,21 +61,6 @@ def test_a_hosts_second_import_reads_no_newer_data(tmp_path):
         line = [sys.executable, "-c", load]
         done = subprocess.run(line, cwd=tmp_path, capture_output=True, text=True, check=False)
     assert "new" not in done.stdout
-
-
-@open_bug("only the calls of the cancelled agent's own tasks are watched")
-def test_a_timer_of_a_session_from_0_4_starts_no_call_after_a_cancel():
-    async def main():
-        asyncio.get_running_loop().call_later(5, other)
-        try:
-            await echo()
-        finally:
-            await echo()
-
-    (driver := Driver(main, rules=3)).stop()
-    with suppress(Parked):
-        driver.answer(next(index for index, call in driver.out.items() if call.kind == "sleep"))
-    assert "other" not in [call.name for call in driver.out.values()]
 
 
 @open_bug("format 3 does not tell a deleted field of the object from one that a deploy has added")

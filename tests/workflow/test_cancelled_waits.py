@@ -293,3 +293,19 @@ def test_a_repeated_cancel_stops_an_agent_that_has_gone_back_to_work():
     d.fail(out(d)["tidy"])
     d.stop()
     assert finish(d) == ["tidy"] and d.run.ended.status is OutcomeStatus.CANCELLED
+
+
+@pytest.mark.parametrize("wait", [asyncio.create_task, asyncio.gather])
+def test_a_repeated_cancel_reaches_an_awaited_task_that_has_gone_back_to_work(wait):
+    async def work():
+        with suppress(asyncio.CancelledError):
+            await echo("long")
+        await echo("more")
+
+    async def main():
+        await wait(work())
+
+    (d := Driver(main)).stop()
+    assert [*out(d)] == ["more"]
+    d.stop()
+    assert finish(d) == [] and d.run.ended.status is OutcomeStatus.CANCELLED

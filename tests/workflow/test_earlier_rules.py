@@ -198,3 +198,33 @@ def test_a_deadlock_that_earlier_rules_could_avoid_parks_only_their_sessions(mai
 
 def test_a_task_that_cannot_finish_fails_its_agent_under_the_current_rules_too():
     assert "finish" in Driver(leaves_a_task_that_needs_another).failure.message
+
+
+def test_a_timer_of_rules_3_starts_no_call_after_a_cancel():
+    async def main():
+        asyncio.get_running_loop().call_later(5, echo)
+        try:
+            await echo()
+        finally:
+            await echo()
+
+    (d := Driver(main, rules=3)).stop()
+    with pytest.raises(Unconfirmed):
+        d.answer(next(index for index, call in d.out.items() if call.kind is CallKind.SLEEP))
+
+
+def test_a_child_of_rules_3_does_not_go_on_through_a_clean_up():
+    @stoker.App("a").agent
+    async def child() -> None: ...
+
+    async def main():
+        child()
+        try:
+            await echo()
+        finally:
+            await echo()
+
+    (d := Driver(main, rules=3)).run.check_old_rules()
+    d.stop()
+    with pytest.raises(Unconfirmed, match="agent child"):
+        d.run.check_old_rules()

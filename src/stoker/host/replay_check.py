@@ -32,6 +32,7 @@ def why_parks(
                 replay = _Replay(run, start, history)
                 if start.trial is not None:
                     app.judge(run, start.trial)
+                run.check_old_rules()
                 if in_doubt and not run.is_plain():
                     doubt = doubt or upgrades.why_in_doubt(start)
                 replay.open_snapshots(app, history)

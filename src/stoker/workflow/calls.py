@@ -205,6 +205,10 @@ class AgentRun(Protocol):
     def has_returned(self) -> bool:
         """Whether the agent's function has its whole result, though other calls may run on."""
 
+    def check_old_rules(self) -> None:
+        """It has had its whole journal. Raises `Unconfirmed` if a child would now outlive the
+        cancel that the session's first release would have passed on."""
+
     def is_plain(self) -> bool:
         """Whether every release that replays its journal so far is sure to have the same calls
         out. It is, unless a message went back or was read outside the agent's own task, a failure

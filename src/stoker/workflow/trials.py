@@ -31,10 +31,13 @@ def _changed_outcome(run: WorkflowRun, trial: Trial) -> str:
         return "end" if trial.at_rest and ended.status is not OutcomeStatus.RESTARTED else ""
     if run.ending.failure and trial.is_new_code:
         return f"fail with {located(run.ending.failure)}"
-    for work in run.pending.open.values():
-        if work.held_failure and work.call.kind not in FROM_THE_USER:
-            call = describe_call(work.call.kind, work.call.name)
-            return f"start {call} because of a new error, {located(work.held_failure)}"
+    errors, run.new_errors = run.new_errors, []
+    is_winding_down = any(task.is_being_cancelled() for task in run.tasks)
+    for each in errors:
+        work = getattr(each.future, "_work", None)
+        is_for_the_user = work is not None and work.call.kind in FROM_THE_USER
+        if not is_for_the_user and each.may_fail_the_agent(is_winding_down):
+            return f"go on with a new error, {located(each.failure)}"
     # Earlier rules put off some calls of their own.
     if trial.at_rest and trial.is_new_code and run.rules >= CONTRACT_RULES:
         for work in run.pending.open.values():

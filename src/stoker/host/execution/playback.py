@@ -49,6 +49,8 @@ class Playback:
                 run = self._step(entry := self.journal[self.fed] if self.events else None)
                 if (trial := self.task.start.trial) and trial.entries == self.fed:
                     self.program.judge(run, trial)
+                if self.task.start.loop_rules < CONTRACT_RULES and self.fed >= self.replay_count:
+                    run.check_old_rules()
             except Parked as reason:
                 self.halted = True
                 self.on_parked(AgentParked(self.task, reason.with_traceback(None)))

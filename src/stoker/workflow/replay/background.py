@@ -10,17 +10,34 @@ from collections.abc import Iterable
 from typing import Any
 
 from stoker.workflow.calls import Call, CallKind, Unconfirmed
-from stoker.workflow.replay.futures import Work, describe_call
+from stoker.workflow.replay.futures import Work, describe_call, is_done
+from stoker.workflow.replay.hosted import HostedLoop
+from stoker.workflow.replay.loop import Callback
 
 HOLDING_RULES = 3
 
 
 class Background:
-    """The tasks and the unstarted calls that an agent had when it was cancelled."""
+    """The tasks, timers and calls that an agent had when it was cancelled."""
 
     def __init__(self, tasks: Iterable[asyncio.Task[Any]], next_index: int) -> None:
         self._tasks = {hash(task): task for task in tasks}
         self._made_before = next_index
+        self._by_timers: set[int] = set()
+        """The indexes of the calls that its timers have made since."""
+
+    def watch(self, timer: Callback, run: HostedLoop) -> None:
+        """A timer that only wakes or cancels a task is asyncio's own, and starts nothing."""
+        function = timer.function
+
+        def ring(*args: Any) -> None:
+            tasks, first = set(run.tasks), run.pending.next_index
+            function(*args)
+            self._by_timers.update(range(first, run.pending.next_index))
+            self._tasks |= {hash(task): task for task in run.tasks if task not in tasks}
+
+        if function and not str(getattr(function, "__module__", "")).startswith("asyncio"):
+            timer.function = ring
 
     def _goes_on(self, task_hash: int) -> bool:
         task = self._tasks.get(task_hash)
@@ -34,7 +51,13 @@ class Background:
         call = work.call
         if call.index < self._made_before:
             return call.kind not in (CallKind.RECEIVE, CallKind.EMIT)
-        return call.kind is not CallKind.RECEIVE and self._goes_on(work.maker)
+        is_theirs = call.index in self._by_timers or self._goes_on(work.maker)
+        return call.kind is not CallKind.RECEIVE and is_theirs
+
+    def children(self, calls: Iterable[Work]) -> list[Work]:
+        """The child agents that would go on, and make calls of their own."""
+        children = (work for work in calls if work.call.kind is CallKind.AGENT)
+        return [w for w in children if w.call.index < self._made_before and not is_done(w.future)]
 
 
 def cancel_with_followers(work: Work, made_before: int, tasks: Iterable[asyncio.Task[Any]]) -> None:
@@ -53,9 +76,10 @@ def cancel_with_followers(work: Work, made_before: int, tasks: Iterable[asyncio.
 
 
 def unconfirmed(agent: str, call: Call) -> Unconfirmed:
+    verb = "go on with" if call.kind is CallKind.AGENT else "start"
     return Unconfirmed(
         f"the agent {agent} is cleaning up after a cancel, and its background work is about to "
-        f"start {describe_call(call.kind, call.name)}. The release that began this session held "
+        f"{verb} {describe_call(call.kind, call.name)}. The release that began this session held "
         "such calls back, and this one does not. Resume the session to let them start, or close "
         "it. To stop such work before the clean-up, put it in an asyncio.TaskGroup"
     )

@@ -43,6 +43,30 @@ _NO_ARGUMENT = (
 )
 
 
+def _cancel_again(future: object) -> None:
+    """Pass a repeated cancel down to whatever the first one reached, unless that is cleaning up.
+    A child agent decides that for itself."""
+    if isinstance(future, NumberedTask):
+        if future.done() or future.is_handling_a_cancel():
+            return
+        if future.is_being_cancelled() and _passes_cancels_on(future.awaited):
+            _cancel_again(future.awaited)
+        else:
+            future.cancel()
+    elif isinstance(future, Future):
+        future.cancel()
+    else:
+        for child in getattr(future, "_children", ()):
+            _cancel_again(child)
+
+
+def _passes_cancels_on(future: object) -> bool:
+    """Whether it is a task, a `gather` or a call, which may outlast its own cancellation."""
+    if isinstance(future, Future):
+        return future._work is not None and future._work.withdrawn >= 0
+    return isinstance(future, asyncio.Task) or hasattr(future, "_children")
+
+
 class Ending:
     __slots__ = (
         "_callback_error", "_cancelled_wait", "_carried_on",
@@ -117,11 +141,14 @@ class Ending:
     def stop(self) -> None:
         """The agent has been cancelled. A repeat reaches it only if it is not cleaning up."""
         self._begin()
+        is_exact = self._run.rules >= EXACT_RULES
         if self.status is None and (not self.asked_to_stop or self._is_back_at_work()):
             self._cancelled_wait, self._carried_on = self.main.awaited, False
             self.main.cancel()
         elif self.has_returned:
             self._overrule(OutcomeStatus.CANCELLED)
+        elif self.status is None and is_exact and _passes_cancels_on(self.main.awaited):
+            _cancel_again(self.main)
         self.asked_to_stop, self.only_calls_left = True, False
 
     def _is_back_at_work(self) -> bool:

@@ -1,26 +1,70 @@
-"""Records which calls an agent makes while it handles an exception.
+"""Records the exceptions that an agent holds while it waits, to tell which ones a deploy brings.
 
-A call in a `finally` holds a failure back until the call has ended, so the end of a replay does not
-show that failure. But a sound `except` makes calls too. Only the record tells the two apart: if the
-earlier code handled no such exception in that step, a deploy has brought it.
+A wait in a `finally` holds a failure back, so the end of a replay does not show that failure. But a
+sound `except` waits too. Only the record tells the two apart: if the earlier code had no such
+exception in that step, the new code has brought it.
 """
 
+import ast
 import asyncio
-from typing import Any
+import linecache
+from contextlib import suppress
+from typing import Any, NamedTuple
 
 import msgspec
+from xxhash import xxh3_64_intdigest
 
-from stoker.workflow.decisions import running_decisions
-from stoker.workflow.failures import describe
-from stoker.workflow.rules import EXACT_RULES
+from stoker.workflow.decisions import Decisions
+from stoker.workflow.failures import CallFailed, describe
 
 
-def record_handling(error: Exception) -> bytes:
-    """A call is being made. Return the error as a failure if other code ran without it."""
-    run: Any = asyncio._get_running_loop()
-    if (decisions := running_decisions()) is None or run.rules < EXACT_RULES:
-        return b""
-    key, known = decisions.key(f"handling {type(error).__name__}"), decisions.consult().accepted
-    is_new, known[key], trial = key not in known, 0, run.origin.trial
-    is_suspect = is_new and run.replaying and trial and trial.is_new_code
-    return msgspec.json.encode(describe(error)) if is_suspect else b""
+class NewError(NamedTuple):
+    future: asyncio.Future[Any]
+    """What the agent waited for while it handled the error, or the task that the error ended."""
+    failure: bytes
+    line: tuple[str, int] | None = None
+    """Where it was being handled, if there is no record to show that it is new."""
+
+    def may_fail_the_agent(self, is_winding_down: bool) -> bool:
+        """A `TaskGroup` holds its task's failure while it cancels the others."""
+        if self.line is not None and not _is_a_clean_up(*self.line):
+            return False
+        if not asyncio.Future.done(self.future):
+            return True
+        has_failed = isinstance(self.future, asyncio.Task) and self.future._exception is not None
+        return has_failed and (self.future._log_traceback or is_winding_down)
+
+
+def record(decisions: Decisions, error: Exception) -> bool:
+    """Whether the step had no such error when it ran before."""
+    if type(error).__module__.partition(".")[0] == "anyio":  # It raises one before most waits.
+        return False
+    key, known = xxh3_64_intdigest(type(error).__name__.encode()), decisions.consult().accepted
+    if decisions.is_fixed:
+        return key not in known
+    known[key] = 0
+    return True
+
+
+def new_error(future: asyncio.Future[Any], error: Exception, has_records: bool) -> NewError | None:
+    """Earlier releases kept no records. There only an error of the agent's own counts, and only
+    in a block that will raise it again."""
+    failure = msgspec.json.encode(describe(error))
+    if has_records:
+        return NewError(future, failure)
+    if error.__traceback__ is None or isinstance(error, CallFailed | TimeoutError):
+        return None
+    frame = error.__traceback__.tb_frame
+    return NewError(future, failure, (frame.f_code.co_filename, frame.f_lineno))
+
+
+def _is_a_clean_up(path: str, line: int) -> bool:
+    with suppress(SyntaxError, ValueError):
+        for node in ast.walk(ast.parse("".join(linecache.getlines(path)))):
+            match node:
+                case ast.Try(finalbody=[first, *_] as body):
+                    if first.lineno <= line <= (body[-1].end_lineno or 0):
+                        return True
+                case ast.AsyncWith(body=[first, *_]) if node.lineno <= line < first.lineno:
+                    return True
+    return False

@@ -6,16 +6,19 @@ from stoker.workflow.calls import Blocking, CallKind, Parked, RunStart
 from stoker.workflow.replay.alarms import Alarms
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.pending import PendingCalls
+from stoker.workflow.replay.queues import Queued
 from stoker.workflow.replay.watchdog import BLOCKING_S_MAX, Blocked
 
 
 class HostedLoop(AgentLoop):
-    __slots__ = ("_abandoned", "_alarms", "origin", "pending")
+    __slots__ = ("_abandoned", "_alarms", "origin", "pending", "queued")
 
     def __init__(self, start: RunStart, seed: int) -> None:
         super().__init__(start.at, seed, start.loop_rules)
         self.origin = start
         self.pending = PendingCalls(self, start.first_index)
+        self.queued: Queued | None = None
+        """None until the agent has put a message in a queue."""
         self._alarms = Alarms()
         self._abandoned: Parked | None = None
 

@@ -6,6 +6,7 @@ Everything here follows from the agent's code and its journal, so replay repeats
 from __future__ import annotations
 
 import asyncio
+import sys
 from asyncio import current_task
 from typing import Any
 
@@ -17,7 +18,7 @@ from stoker.protocol.outcomes import OK, Entry, OutcomeStatus
 from stoker.workflow.calls import FROM_THE_USER, Call, CallKind
 from stoker.workflow.failures import CallFailed, Raised, also_original, call_failed, twin
 from stoker.workflow.replay.futures import Future, Work, is_done
-from stoker.workflow.replay.loop import AgentLoop
+from stoker.workflow.replay.loop import AgentLoop, note_wait
 from stoker.workflow.replay.timings import shown_timing
 from stoker.workflow.replay.unhandled import Unhandled
 from stoker.workflow.rules import CONTRACT_RULES, EXACT_RULES
@@ -101,6 +102,8 @@ class PendingCalls:
         future._consumers = future.timing = None
         work.maker = hash(current_task(loop)) if len(loop.tasks) > 1 else 0
         call.after = self.cause
+        if sys.exception() is not None:
+            note_wait(future)
         return future
 
     def _link(self, work: Work) -> None:

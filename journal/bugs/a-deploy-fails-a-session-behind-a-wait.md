@@ -1,0 +1,13 @@
+# A deploy failed a session behind a clean-up that only waited
+
+**Who found it.** The developer of [the first fix](a-deploy-fails-a-session-behind-a-finally.md).
+
+**How it showed.** New code raised in a replay, and a `finally` slept or waited for a task. The session passed its trial, and failed a moment later. Sessions from 0.5.0 were not protected at all.
+
+**Cause.** Only new calls noted the exception that was being handled.
+
+**Fix.** Every way to wait notes it, and so does a task that fails, since a `TaskGroup` holds that failure. Sessions from earlier releases have no such records. There an error counts only if it is the agent's own and its line is in a `finally` or an `async with`. Looking at each task's frames after every step would have needed no hooks, but costs microseconds a step.
+
+**Cost.** One `sys.exception()` for each wait, and one record for a step that waits in a handler. An older session that is truly cleaning up after its own error parks at the upgrade. One that is in an `except` block which ends in `raise` is not noticed.
+
+**Test.** `tests/workflow/test_new_errors.py`.

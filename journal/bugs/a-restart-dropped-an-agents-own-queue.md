@@ -1,0 +1,13 @@
+# A restart dropped the messages in an agent's own queue
+
+**Who found it.** A tester of messages. It was listed as having no fix.
+
+**How it showed.** One task received messages into an `asyncio.Queue`, as the manual suggests. Those that were still there at `stoker.restart` were lost in silence.
+
+**Cause.** A message counted as read once any task had it.
+
+**Fix.** Each task remembers the last message that it read, and `replay/queues.py` notes what such a task puts in a queue. A restart parks if any of that is still there, or if a task was waiting for room. Handing the message on was the other option, but the task may have acknowledged it or put it in two queues, and would do that again.
+
+**Cost.** `Queue.put` and `put_nowait` are wrapped in each process that runs agents. A program that meant to drop such items must now take them out. A message in a list or a variable is ordinary state, which the agent passes to `restart`.
+
+**Test.** `tests/workflow/test_own_queues.py`.

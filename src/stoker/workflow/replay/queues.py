@@ -1,0 +1,78 @@
+"""Follows messages into an agent's own `asyncio.Queue`s, which a restart would drop.
+
+It cannot hand them on, since the agent may have acted on them too. So it parks.
+"""
+
+import asyncio
+from collections import deque
+from functools import wraps
+from typing import Any
+
+from stoker.workflow.replay.loop import NumberedTask, framework_calls
+
+
+class Queued:
+    __slots__ = ("_items", "unput")
+
+    def __init__(self) -> None:
+        self._items: dict[Any, deque[tuple[Any, str]]] = {}
+        """For each queue, the items that stand for messages, with the lines of their receives."""
+        self.unput = ""
+        """The line of a message whose task was still waiting for room when the agent ended."""
+
+    def add(self, queue: Any, item: Any, line: str) -> None:
+        self._items = {each: held for each, held in self._items.items() if not each.empty()}
+        if queue.qsize() == 1:
+            self._items.pop(queue, None)
+        self._items.setdefault(queue, deque()).append((item, line))
+
+    def line_of_one_left(self) -> str:
+        """Where a message that is still in a queue was received. Empty if there is none."""
+        for queue, held in self._items.items():
+            left = set(map(id, queue._queue))
+            if line := next((line for item, line in held if id(item) in left), ""):
+                return line
+        return self.unput
+
+
+def _parts(item: Any) -> Any:
+    if isinstance(item, tuple | list):
+        return item
+    return (item if isinstance(item, dict) else getattr(item, "__dict__", {})).values()
+
+
+def _line_of(item: Any, run: Any) -> str:
+    """Whatever a side task puts after a message is taken to be made of it. The agent's own task has
+    much else to do, so there the item must hold the message."""
+    task = asyncio.current_task()
+    if not isinstance(task, NumberedTask) or task.last_read is None or framework_calls():
+        return ""
+    line, value, step = task.last_read
+    if task is run.ending.main:
+        may_be_chance = (value is None or isinstance(value, int)) and step != run.pending.fed
+        if may_be_chance or not any(part is value for part in (item, *_parts(item))):
+            return ""
+    run.queued = run.queued or Queued()
+    return line
+
+
+@wraps(_plain_put_nowait := asyncio.Queue.put_nowait)
+def _put_nowait(self: asyncio.Queue[Any], item: Any) -> None:
+    _plain_put_nowait(self, item)
+    run: Any = asyncio._get_running_loop()
+    if hasattr(run, "queued") and (line := _line_of(item, run)):
+        run.queued.add(self, item, line)
+
+
+@wraps(_plain_put := asyncio.Queue.put)
+async def _put(self: asyncio.Queue[Any], item: Any) -> None:
+    try:
+        await _plain_put(self, item)
+    except asyncio.CancelledError:
+        run: Any = asyncio._get_running_loop()
+        if getattr(asyncio.current_task(), "is_leftover", False) and (line := _line_of(item, run)):
+            run.queued.unput = line
+        raise
+
+
+asyncio.Queue.put_nowait, asyncio.Queue.put = _put_nowait, _put  # type: ignore[method-assign]

@@ -1,0 +1,88 @@
+"""A replay on new code is judged to have changed if a failure may be waiting behind a clean-up."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from stoker.workflow.calls import Trial
+from stoker.workflow.trials import why_changed
+from tests.workflow.driver import Driver, echo
+
+NEW_CODE = Trial(is_new_code=True, at_rest=False)
+
+
+async def slow():
+    try:
+        await asyncio.sleep(100)
+    finally:
+        await asyncio.sleep(1)
+
+
+async def behind(wait, settings):
+    task, call = asyncio.create_task(slow()), echo()
+    try:
+        await asyncio.sleep(settings["seconds"])
+    finally:
+        await wait(task, call)
+
+
+async def in_a_group(settings):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(slow())
+        await asyncio.sleep(0)
+        await asyncio.sleep(settings["seconds"])
+
+
+async def in_a_groups_task(settings):
+    async def nap():
+        await asyncio.sleep(settings["seconds"])
+
+    async with asyncio.TaskGroup() as group:
+        group.create_task(slow())
+        group.create_task(nap())
+
+
+WAITS = [
+    lambda task, call: asyncio.sleep(1),
+    lambda task, call: task,
+    lambda task, call: call,
+    lambda task, call: asyncio.gather(task, call),
+    lambda task, call: asyncio.wait([task]),
+    lambda task, call: echo("new"),
+]
+PROGRAMS = [in_a_group, *(partial(behind, wait) for wait in WAITS)]
+
+
+def judged(program, settings, **more):
+    async def main():
+        await program(settings)
+
+    driver = Driver(main, replaying=True, trial=NEW_CODE, **more)
+    return why_changed(driver.run, NEW_CODE)
+
+
+def recorded(program, settings, rules):
+    async def main():
+        await program(settings)
+
+    return Driver(main, rules=rules).decided
+
+
+@pytest.mark.parametrize(
+    ("program", "rules"), [(in_a_groups_task, 5), *((it, n) for it in PROGRAMS for n in (4, 5))]
+)
+def test_only_an_error_that_the_old_code_lacked_counts(program, rules):
+    assert "KeyError" in judged(program, {}, rules=rules)
+    assert not judged(program, {"seconds": 5}, rules=rules)
+    assert not judged(program, {}, rules=rules, decided=recorded(program, {}, rules))
+
+
+def test_an_earlier_releases_session_may_be_in_an_except_block():
+    async def program(settings):
+        try:
+            settings["seconds"]
+        except KeyError:
+            await echo()
+
+    assert not judged(program, {}, rules=4)

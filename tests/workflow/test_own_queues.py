@@ -1,0 +1,57 @@
+"""A restart drops no message that the agent has put in its own queue."""
+
+import asyncio
+
+import pytest
+
+import stoker
+from stoker.protocol.outcomes import OutcomeStatus
+from stoker.workflow.calls import Parked
+from tests.workflow.driver import Driver, echo
+from tests.workflow.hosting import out, send
+
+
+def pumping(size, wrap, drains):
+    async def main():
+        async def pump():
+            while True:
+                await queue.put(wrap(await stoker.receive(str)))
+
+        queue = asyncio.Queue(size)
+        if size:
+            queue.put_nowait("full")
+        task = asyncio.create_task(pump())
+        await echo("work")
+        while drains and not queue.empty():
+            queue.get_nowait()
+        stoker.restart()
+        await task
+
+    send(driver := Driver(main), "hello")
+    driver.answer(out(driver)["work"])
+    driver.confirm_cancels()
+    return driver
+
+
+@pytest.mark.parametrize(("size", "wrap"), [(0, str), (0, str.upper), (1, str)])
+def test_a_restart_with_a_message_in_a_queue_parks(size, wrap):
+    with pytest.raises(Parked, match=r"still in an asyncio\.Queue"):
+        pumping(size, wrap, drains=False)
+
+
+def test_an_emptied_queue_parks_nothing():
+    assert pumping(0, str, drains=True).run.ended.status is OutcomeStatus.RESTARTED
+
+
+@pytest.mark.parametrize("holds_it", [False, True])
+def test_the_agents_own_task_may_leave_other_things_in_a_queue(holds_it):
+    async def main():
+        message = await stoker.receive()
+        asyncio.Queue().put_nowait(("user", message) if holds_it else "a free slot")
+        stoker.restart()
+
+    if holds_it:
+        with pytest.raises(Parked):
+            send(Driver(main), "hello")
+    else:
+        send(Driver(main), "hello")
