@@ -7,6 +7,8 @@ VALUE_BYTES_MAX = 16 * MIB
 CHAT_BYTES_MAX = 32 * MIB
 SESSION_BYTES_MAX = 256 * MIB
 """A session's live journals, events and unread messages together."""
+GATEWAY_REPLY_BYTES_MAX = 256 * MIB
+"""A gateway session keeps this much of its newest events, and may be larger by as much."""
 DIRECTORY_BYTES_MAX, DIRECTORY_FILES_MAX = 16 << 30, 500_000
 """The most that a class may allow its durable directory, and the most files and folders in one."""
 SESSION_BLOBS_MAX = 4096

@@ -488,3 +488,26 @@ def test_a_copy_does_not_end_a_healthy_stream(monkeypatch):
     ended = stream_slowly(monkeypatch, 25, 40, unstreamed_s=25)
     on_fleet(1, lambda fleet: fleet.ask(stream=True))
     assert ended
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("stalls", [False, True])
+def test_a_copy_ends_a_stream_only_if_that_has_stalled(monkeypatch, size, stalls):
+    async def late(self, completion, complete=Server.complete):
+        if completion.chat != "canary":
+            await asyncio.sleep(25)
+        if completion.on_text:
+            for _ in range(40):
+                completion.on_text("x")
+                await asyncio.sleep(1)
+            await asyncio.sleep(1e6 * stalls)
+            ended.append(completion)
+        return await complete(self, completion)
+
+    async def main(fleet):
+        result, took_s = await fleet.ask(stream=True)
+        assert result == "ok" and 65 < took_s < 200 and bool(ended) is not stalls
+
+    ended = []
+    monkeypatch.setattr(Server, "complete", late)
+    on_fleet(size, main)

@@ -158,7 +158,11 @@ def test_a_full_session_reads_aborts_and_then_answers_what_it_held(monkeypatch, 
     run(scenario)
 
 
-def shrink(monkeypatch, session_bytes=1 << 20):
+def shrink(monkeypatch, session_bytes=1 << 20, reply_bytes=0):
+    """With no `reply_bytes`, replies have no room of their own, and are never freed."""
+    monkeypatch.setattr("stoker.host.core.state.GATEWAY_REPLY_BYTES_MAX", reply_bytes)
+    if reply_bytes:
+        monkeypatch.setattr("stoker.host.core.replies.GATEWAY_REPLY_BYTES_MAX", reply_bytes)
     monkeypatch.setattr("stoker.host.core.proposals.SESSION_BYTES_MAX", session_bytes)
     monkeypatch.setattr("stoker.host.serving.service.SESSION_BYTES_MAX", session_bytes)
     monkeypatch.setattr(agent, "HISTORY_BYTES", session_bytes // 8)

@@ -177,6 +177,7 @@ async def test_calls_outlive_their_host(gateway, until):
 
 async def test_a_full_session_fails_its_requests_at_once(gateway, monkeypatch):
     monkeypatch.setattr(host_session, "SESSION_BYTES_MAX", 15_000)
+    monkeypatch.setattr("stoker.host.core.state.GATEWAY_REPLY_BYTES_MAX", 0)
     async with mocked(said("x" * 10_000)) as mock, gateway(mock.url, keyed=True) as cluster:
         assert (await create(cluster.client("s"))).choices[0].message.content == "x" * 10_000
         with pytest.raises(openai.APIStatusError, match="a session may hold 15000") as refusal:
@@ -329,3 +330,10 @@ async def test_the_agents_sdk_runs_a_tool_loop(gateway, streams):
     assert (asked["tool_calls"], json.loads(told["content"])) == ([CALL], 5)
     assert stored(cluster).count("ADD-THINGS") == 1
     assert '"a":2' not in stored(cluster).replace("\\", "")
+
+
+async def test_options_that_only_pad_a_stream_are_ignored(gateway):
+    options = {"include_usage": True, "include_obfuscation": True, "continuous_usage_stats": True}
+    async with mocked() as mock, gateway(mock.url) as cluster:
+        stream = await create(cluster.client(), stream=True, stream_options=options)
+        assert [chunk async for chunk in stream][-1].usage

@@ -9,24 +9,9 @@ from stoker.errors import TooLarge
 from stoker.gateway import agent, calls, relay
 from stoker.protocol import requests as rq
 from tests.engines.mock import delta, mocked, streamed
-from tests.gateway.test_busy_sessions import ID, hang, run, say, shrink
+from tests.gateway.test_busy_sessions import hang, run, say, shrink
 from tests.gateway.test_gateway import create
-from tests.host.rig import reach
-
-
-def test_only_an_idle_session_forgets_keys_and_then_frees_their_replies(monkeypatch):
-    monkeypatch.setattr(calls, "KEYS_MAX", 3)
-
-    async def scenario(c):
-        first = [await c.ask(say("a"), f"k{n}") for n in range(8)]
-        assert await c.ask(say("a"), "k0") == first[0]
-        await asyncio.sleep(2 * relay.QUIET_S + 5)
-        await c.answer("next")
-        await asyncio.sleep(1)
-        assert (await c.user.session(ID).status()).events_dropped == 6
-        assert await c.ask(say("a"), "k5") == first[5]
-
-    run(scenario)
+from tests.host.rig import Parrot, reach
 
 
 def test_replies_fill_a_session_only_once_each(monkeypatch):
@@ -95,3 +80,59 @@ async def test_a_drain_waits_for_a_keyed_request(gateway, until):
             await asyncio.wait_for(create(cluster.client("s")), 20)
         go.set()
         await stream.close()
+
+
+@pytest.mark.parametrize("rules", [3, 4, 5])
+def test_a_session_keeps_its_keys_whether_busy_or_idle_or_old(monkeypatch, rules):
+    monkeypatch.setattr(calls, "OLD_KEYS_MAX", 3)
+    monkeypatch.setattr(calls, "current_rules", lambda: rules)
+
+    async def scenario(c):
+        first = [await c.ask(say("a"), f"k{n}") for n in range(8)]
+        for idle_s in 0, 2 * relay.QUIET_S + 5:
+            await asyncio.sleep(idle_s)
+            assert await c.ask(say("a"), "k0") == first[0]
+
+    run(scenario)
+
+
+def test_an_old_session_reports_a_new_requests_stop_sequence(monkeypatch):
+    async def stopped(self, completion, complete=Parrot.complete):
+        result = await complete(self, completion)
+        result.stop = "END"
+        return result
+
+    async def scenario(c):
+        assert (await c.ask(say("a") | {"stop": ["END"]}, "k")).stop == "END"
+
+    monkeypatch.setattr(Parrot, "complete", stopped)
+    monkeypatch.setattr(calls, "current_rules", lambda: 3)
+    run(scenario)
+
+
+@pytest.mark.parametrize("at_once", [1, 2])
+def test_finished_calls_never_fill_a_session_and_no_key_gets_a_new_reply(monkeypatch, at_once):
+    shrink(monkeypatch, reply_bytes=1 << 20)
+
+    async def scenario(c):
+        answers = []
+        while len(answers) < 100:
+            keys = [f"k{len(answers) + n}" for n in range(at_once)]
+            answers += await asyncio.gather(*(c.ask(say("longer"), key) for key in keys))
+        assert {len(each.message["content"]) for each in answers} == {40_000}
+        again = [await c.ask(say("longer"), f"k{n}") for n in range(100)]
+        assert again[-25:] == answers[-25:]
+        assert {each.kind for each in again[:70]} == {"ReplyFreed"}
+        assert (await c.ask(say("other"), "k0")).kind == "KeyReused"
+
+    run(scenario)
+
+
+def test_a_session_that_an_earlier_release_filled_recovers(monkeypatch):
+    async def scenario(c):
+        first = [await c.ask(say("longer"), f"k{n}") for n in range(14)]
+        shrink(monkeypatch, reply_bytes=1 << 20)
+        assert await c.answer("next", key="new") == "1:next"
+        assert await c.ask(say("longer"), "k0") == first[0]
+
+    run(scenario)

@@ -140,3 +140,34 @@ def test_snapshots_that_were_replaced_do_not_fill_a_session(monkeypatch, wait_s)
         assert await session.result() == ["fits", "fits too"]
 
     play(app, story)
+
+
+def test_an_abandoned_attempts_failure_does_not_count_if_the_later_one_is_lost():
+    app, began = stoker.App("rig"), []
+
+    @app.tool
+    async def work() -> str:
+        began.append(stoker.step().instance)
+        if len(began) == 1:
+            await asyncio.sleep(20)
+            raise ConnectionError("the cut broke my connection")
+        return await asyncio.sleep(30, "worked")
+
+    @app.agent
+    async def job() -> str:
+        try:
+            return await work()
+        except stoker.CallFailed as error:
+            return error.kind
+
+    async def story(c, session):
+        await reach(lambda: began)
+        with c.faulty("isolate", "host", [BOXES[int(began[0][-1])]]):
+            await reach(lambda: len(began) == 2)
+            c.kill(BOXES[int(began[1][-1])])
+            await crash_hosts(c)
+        results.append(await session.result())
+
+    results = []
+    play(app, story)
+    assert results == ["worked"]

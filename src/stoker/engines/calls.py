@@ -335,7 +335,8 @@ class ChatCall(asyncio.Future[Result]):
         if len(adapter.roots) > 1:
             adapter.roots = self._roots[:1]
         adapter.backoff.answered(completion.chat, self.get_loop().time())
-        if completion.on_text and not streamed:
+        # The host sends a reply that fills the context to a longer one, if there is any.
+        if completion.on_text and not (streamed or result.fills(adapter.context_tokens)):
             for delta in deltas_of(msgspec.json.decode(result.value)):
                 completion.on_text(delta)
         self._settle(result)

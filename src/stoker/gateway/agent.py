@@ -103,7 +103,7 @@ class _RequestHandler:
         while self._holds_back:
             replies = self.memory.event_bytes - self._earlier_bytes  # which the journal has too
             journal = self._taken_bytes + ORDER_BYTES * self.taken + replies
-            stored = journal + self.memory.event_bytes
+            stored = journal if self.calls.exact else journal + self.memory.event_bytes
             self.intake.review(self.weight, stored, len(self.calls.futures))
             if not (self._held and self.intake.open):
                 return
@@ -122,6 +122,7 @@ class _RequestHandler:
         self.taken += 1
         match order:
             case Request():
+                self.calls.exact |= order.exact
                 self._taken_bytes += self._texts[order.id].add(order.text)
                 text = self._texts.pop(order.id)
                 if self.calls.join(order):
@@ -258,7 +259,6 @@ async def serve(quiet_s: float, memory: Memory | None = None) -> None:
             order = None
         handler.admit()
         if alarm and alarm.done() and taken == handler.taken and not calls:
-            handler.memory.forget_old_keys()
             break
         if alarm is None or alarm.done():
             alarm, taken = asyncio.create_task(asyncio.sleep(quiet_s)), handler.taken

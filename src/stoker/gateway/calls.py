@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from msgspec import UNSET, Struct, UnsetType
+from msgspec import Struct
 
 from stoker.errors import TooLarge
 from stoker.gateway.orders import (
@@ -27,9 +27,9 @@ from stoker.workflow.messages import Reply
 from stoker.workflow.replay.futures import Future
 from stoker.workflow.rules import EXACT_RULES, current_rules
 
-KEYS_MAX = 4096
-BUSY_KEYS_MAX = 100_000
-"""The keys that an idle session keeps, and a busy one. They must fit a restart's arguments."""
+KEYS_MAX = 100_000
+"""The keys that a session remembers. They must fit a restart's arguments."""
+OLD_KEYS_MAX = 4096
 
 
 class Memory(Struct):
@@ -39,14 +39,6 @@ class Memory(Struct):
     keys: dict[str, tuple[str, int]] = {}
     """For each idempotency key, its request's fingerprint and its answer's event number."""
     event_bytes: int = 0
-    forgotten: int | UnsetType = UNSET
-    """As in `Answered`. While it is unset, this is stored as earlier releases stored it."""
-
-    def forget_old_keys(self) -> None:
-        """Only for an idle session, whose hosts have long since read its events."""
-        if len(self.keys) > KEYS_MAX:
-            self.keys = dict(list(self.keys.items())[-KEYS_MAX:])
-            self.forgotten = min(seq for _, seq in self.keys.values()) - 1
 
 
 @dataclass(slots=True, eq=False)
@@ -84,6 +76,8 @@ class OpenCalls:
         self.futures: dict[str, Future[Reply]] = {}
         """The open calls, by the id of the request that began each."""
         self.exact = current_rules() >= EXACT_RULES
+        """False while it must act as release 0.5.0 or an earlier one did. That ends with the first
+        request from a later one, since the rest of the journal is then that release's too."""
         self._ended: asyncio.Future[None] | None = None
         self._memory = memory
         self._tell = tell
@@ -172,7 +166,7 @@ class OpenCalls:
     def _give_up(self, call: _OpenCall) -> None:
         if not call.waiting and call.future.cancel():
             key = call.first.key
-            remember(self._given_up, key, self._given_up.get(key, 0) + 1, KEYS_MAX)
+            remember(self._given_up, key, self._given_up.get(key, 0) + 1, OLD_KEYS_MAX)
 
     def _time_out(self, call: _OpenCall, late: str, timeout_s: float) -> None:
         """End the request `late`, and its call too if no other request wants that."""
@@ -213,17 +207,17 @@ class OpenCalls:
         if current_rules() > 3:
             answer.reasoning_tokens, answer.stop = timing.reasoning_tokens, future._stop
         if self.exact:
+            answer.stop = future._stop
             answer.key, answer.fingerprint = first.key, first.fingerprint.partition(":")[0]
-            answer.forgotten = self._memory.forgotten or 0
         try:
             seq = self._tell(answer)
         except TooLarge as refusal:
-            if current_rules() < 3:
+            if current_rules() < 3 and not self.exact:
                 raise
             self._fail(call, "TooLarge", f"the reply cannot be stored: {refusal}")
             return
         if first.key:
-            most = BUSY_KEYS_MAX if self.exact else KEYS_MAX
+            most = KEYS_MAX if self.exact else OLD_KEYS_MAX
             remember(self._memory.keys, first.key, (first.fingerprint, seq), most)
         for id in call.waiting:
             if id != first.id:

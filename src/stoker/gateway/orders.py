@@ -45,6 +45,8 @@ class Request(Struct, tag=True, omit_defaults=True):
     """With a key, the digest of the whole request."""
     host: str = ""
     """Only from release 0.4.0: the node that held the connection, a slash, and its incarnation."""
+    exact: bool = False
+    """False in the journals of release 0.5.0 and earlier. See `OpenCalls.exact`."""
 
 
 class Part(Struct, tag=True):
@@ -123,8 +125,6 @@ class Answered(Struct, tag=True, omit_defaults=True):
     key: str = ""
     fingerprint: str = ""
     """The request's key and exact digest, so that a host can find this without the agent."""
-    forgotten: int = 0
-    """No key names any of the events up to this number, so the host drops them."""
 
 
 class Repeated(Struct, tag=True):
@@ -150,6 +150,11 @@ def timed_out(id: str, timeout_s: float) -> Failed:
 
 def key_reused(id: str) -> Failed:
     return Failed(id, "KeyReused", "this Idempotency-Key names another request")
+
+
+def reply_freed(id: str) -> Failed:
+    said = "this Idempotency-Key has been answered, but its session no longer has that reply"
+    return Failed(id, "ReplyFreed", said)
 
 
 def digest_of(data: bytes) -> str:

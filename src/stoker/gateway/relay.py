@@ -32,6 +32,7 @@ from stoker.gateway.orders import (
     Repeated,
     Request,
     digest_of,
+    reply_freed,
     timed_out,
 )
 from stoker.gateway.stored import StoredReplies
@@ -118,13 +119,11 @@ class RequestRelay:
             self._later(_send(session, f"{id}-abort", abort))
             raise
         if isinstance(notice, Repeated):
+            if notice.seq <= session.events_dropped:
+                return RelayOutcome(reply_freed(id), 0.0)
             page = await self._read(session.id, who.tenant, notice.seq - 1, session.generation)
             notice, at = decode_notice(page.events[0].value), page.events[0].at
         assert isinstance(notice, Answered | Failed)
-        if isinstance(notice, Answered) and (through := notice.forgotten) > session.events_dropped:
-            self._later(
-                rq.DropEvents(session.id, who.tenant, through, generation=session.generation)
-            )
         return RelayOutcome(notice, at)
 
     async def _deliver_or_find(
@@ -279,6 +278,7 @@ def _compose(who: ClientIdentity, chat: ChatRequest, lacks: Missing) -> tuple[Re
         timeout_s=chat.timeout_s,
         key=who.key and hashed(who.key),
         fingerprint=chat.fingerprint,
+        exact=True,
     )
     lines = messages[request.base_count :]
     if not lacks.reply:

@@ -125,6 +125,11 @@ class Result(Struct, array_like=True, gc=False):
     def size(self) -> int:
         return len(self.value) + len(self.state or b"")
 
+    def fills(self, context_tokens: int) -> bool:
+        """Whether the context cut it. Engines keep the last token or two for themselves."""
+        tokens = self.timing.prompt_tokens + self.timing.output_tokens + 2
+        return self.finish_reason == "length" and 0 < context_tokens <= tokens
+
 
 def failed(kind: str, message: str, retry: Retry = Retry.NEVER, traceback: str = "") -> Result:
     value = msgspec.json.encode(Failure(kind, message, traceback))

@@ -18,6 +18,9 @@ _CHUNK = b'%b,"choices":[{"index":0,"delta":%b,"finish_reason":%b}]}\n\n'
 
 class _ChatStreamOptions(Struct):
     include_usage: bool | None = None
+    include_obfuscation: Any = None
+    continuous_usage_stats: Any = None
+    """These two only pad a stream's events, so they are ignored."""
 
 
 class _ChatCompletion(Struct):

@@ -20,6 +20,7 @@ _FAILURES = {
     "KeyReused": (422, "idempotency_key_reused"),
     "TooLarge": (413, "too_large"),
     "QuotaSpent": (429, "insufficient_quota"),
+    "ReplyFreed": (410, "reply_freed"),
     "Conflict": (409, "conflict"),
     "Unavailable": (503, "unavailable"),
     "Timeout": (504, "timeout"),

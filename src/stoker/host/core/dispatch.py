@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable
+from math import inf
 
 from msgspec.structs import replace
 
@@ -25,6 +26,7 @@ from stoker.host.core.state import (
 )
 from stoker.host.storage.records import Suspected
 from stoker.limits import MIB, NAME_CHARS_MAX
+from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import Suspicion, failed
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.protocol.steps import (
@@ -35,6 +37,7 @@ from stoker.protocol.steps import (
     Invoke,
     Run,
     Target,
+    Tokens,
 )
 
 BOUNCE_MAX_S = 1.0
@@ -42,6 +45,8 @@ SHORT_STEP_S = 2.0
 SHORT_STEP_FLOOR_S = 0.05
 """For the count of late short steps: a step is never late before it is this old."""
 LISTENING_S = 60.0
+FLOWING_S = 15.0
+"""Less than the silence after which a request is copied, so a copy can rescue a stalled stream."""
 DROPS_BYTES_MAX = MIB
 """The most bytes of committed results that controllers keep until the next tick."""
 NO_ATTEMPT = -1
@@ -230,7 +235,7 @@ class Dispatch:
             self._take_up(step)
         step.attempt = shard.epoch << 40 | self._attempts
         step.sends += not whole
-        step.move, step.if_lost = 0, None
+        step.move, step.if_lost, step.shown_s = 0, None, -inf
         move(self._state, step, SENT)
         if step.suspicion is not None:
             self.store_suspicion(step, replace(step.suspicion, strikes=0))
@@ -247,6 +252,8 @@ class Dispatch:
         self._counters["resent"] += 1
         if step.chat is not None:  # With no word of a trial, its server fell without it.
             step.suspicion = step.if_lost or replace(step.suspicion or Suspicion(), strikes=0)
+        elif not (step.stateful or step.stored):  # Its next owner must doubt a failure too.
+            self.store_suspicion(step, Suspicion(crashes=1))
         self.again(step, 0)
 
     def _home(self, step: StepState) -> str | None:
@@ -314,11 +321,25 @@ class Dispatch:
         current = step is not None and step.phase is SENT and step.attempt in (0, attempt)
         return step if current else None
 
+    def streaming(self, tokens: Tokens) -> StepState | None:
+        """The step whose listeners are to have this piece."""
+        attempt = tokens.attempt
+        if attempt == COPY_ATTEMPT and (copied := self._state.steps.get(tokens.key)):
+            if self.is_flowing(copied):
+                return None
+            attempt = copied.attempt  # A copy streams nothing, but withdraws the original's text.
+        if (step := self.current(tokens.key, attempt)) is not None:
+            step.shown_s = self._state.now if tokens.text else -inf
+        return step
+
+    def is_flowing(self, step: StepState) -> bool:
+        """Its stream is healthy, so a copy of the step must not end it."""
+        return step.phase is SENT and self._state.now < step.shown_s + FLOWING_S
+
     def store_suspicion(self, step: StepState, new: Suspicion) -> None:
         """The time that it has lasted grows at each tick, so only its doubling is stored."""
         old = step.stored or Suspicion()
-        changed = (new.crashes, new.strikes) != (old.crashes, old.strikes)
-        if changed or new.longest_s > 2 * old.longest_s + 1:
+        if _counts(new) != _counts(old) or new.longest_s > 2 * old.longest_s + 1:
             step.stored = new
             self.store_attempts(step, new)
 
@@ -371,6 +392,10 @@ class Dispatch:
             self._outbox.append(
                 SendToNode(server.node.member.address, Advise(instance, key, advice, prompt))
             )
+
+
+def _counts(suspicion: Suspicion) -> tuple[int, int]:
+    return suspicion.crashes, suspicion.strikes
 
 
 def is_bound_to(session: SessionState, instance: str) -> bool:

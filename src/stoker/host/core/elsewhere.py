@@ -126,8 +126,8 @@ def rule_out(
     tokens = servers[name].instance.context_tokens if name in servers else 0
     if result.status is not OK:
         kind = json.decode(result.value, type=Failure).kind
-    # Engines keep the last token or two of a context for themselves.
-    elif 0 < tokens <= result.timing.prompt_tokens + result.timing.output_tokens + 2:
+    elif result.fills(tokens) and not (step.session.is_gateway and step.shown_s > -inf):
+        # A gateway client that has seen the text keeps it, as no stream can take text back.
         kind = "ContextTooLong"
     else:
         return Next.COUNT

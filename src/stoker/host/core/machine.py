@@ -29,7 +29,6 @@ from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.files import warm_until
 from stoker.host.storage.records import Finished, Rebound, Record
-from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.requests import Provisional
 from stoker.protocol.steps import Done, Kept, Moved, Need, Released, Returned, Tokens, Trial
@@ -291,10 +290,7 @@ class HostCore:
     # The fleet
 
     def _on_tokens(self, tokens: Tokens) -> None:
-        attempt = tokens.attempt
-        if attempt == COPY_ATTEMPT and (copied := self.state.steps.get(tokens.key)):
-            attempt = copied.attempt  # A copy streams nothing, but withdraws the original's text.
-        if (step := self._dispatch.current(tokens.key, attempt)) is None:
+        if (step := self._dispatch.streaming(tokens)) is None:
             return
         if (caller := step.session.caller) is not None:
             self.outbox.append(Show(caller, tokens))

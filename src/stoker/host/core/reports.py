@@ -18,6 +18,7 @@ from stoker.host.core.state import (
     HostState,
     StepState,
 )
+from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
 from stoker.protocol.steps import (
     Done,
@@ -47,6 +48,8 @@ class StepReports:
         """Apply what controllers said of a step while its session waited to be replayed."""
         if step.chat is not None:  # Its server may have gone down with the earlier owner.
             step.suspicion = step.stored = _stored_suspicion(step)
+        if not step.stateful and _stored_suspicion(step).crashes:
+            step.attempt = NO_ATTEMPT  # The attempt that is left may be one that was given up.
         for holder in heard.holders.pop(step.key, ()):
             if (server := self._servers.get(holder)) is not None and not _is_lost(server, step):
                 self._claimed_elsewhere(step, holder, self._state.round)
@@ -70,6 +73,9 @@ class StepReports:
             return
         if step.stateful and done.fence < step.session.history.fence:
             self._on_fenced_out(step, done)
+            return
+        if done.attempt == COPY_ATTEMPT and self._dispatch.is_flowing(step):
+            self._dispatch.drop(done.instance, done.key, done.shard)
             return
         _note_holder(step, done.instance)
         if step.phase is NEW:

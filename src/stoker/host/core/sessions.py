@@ -12,6 +12,7 @@ from stoker.host.core.calls import STEP_KINDS, CallHandler
 from stoker.host.core.effects import Defer, Notify, Outbox, notify
 from stoker.host.core.loans import Loans
 from stoker.host.core.proposals import Proposals
+from stoker.host.core.replies import surplus_through
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import AgentTree, FutureState, HostState, SessionState, ShardState
 from stoker.host.core.turns import Turns
@@ -377,6 +378,8 @@ class SessionHandler:
         session.posting[message_id] = digest
         self._proposals.propose(session, Posted(message_id, value, digest))
         session.unclaimed_messages += 1
+        if session.is_gateway:
+            self.drop_events(session, surplus_through(session))
         if session.tree is not None:
             self._calls.hand_out_messages(session, session.tree)  # in the same commit
 

@@ -33,7 +33,7 @@ from stoker.host.storage.records import (
     Traced,
 )
 from stoker.host.storage.stored import Stored
-from stoker.limits import MIB
+from stoker.limits import GATEWAY_REPLY_BYTES_MAX, MIB
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
 from stoker.protocol.direct import Listener
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
@@ -269,6 +269,8 @@ class SessionState:
     listened_s: float = 0.0
     clock_origin: float = -inf
     """What its own clock would have shown when the host's monotonic one showed 0."""
+    weighed_bytes: int = 0
+    """A gateway session's size when its events were last weighed."""
     caller: DirectCaller | None = None
     """With one, the session stands for a direct call, and is never stored."""
 
@@ -332,6 +334,8 @@ class SessionState:
         """Whether it surely holds more than this. Only a replay shows which snapshots have been
         replaced, so until then none is counted."""
         excess = self.history.size - self.history.traces_bytes + more - limit
+        if excess > 0 and self.is_gateway:
+            excess -= GATEWAY_REPLY_BYTES_MAX
         if excess > 0 and (self.tree is None or self.tree.waking):
             entries = (entry for journal in self.history.journals.values() for entry in journal)
             excess -= sum(len(entry.state or b"") for entry in entries)
@@ -468,6 +472,7 @@ class StepState(StepInfo):
         "result",
         "sends",
         "session",
+        "shown_s",
         "stored",
         "story",
         "suspicion",
@@ -501,6 +506,8 @@ class StepState(StepInfo):
         self.held_back = 0
         """How many of its `sends` a controller kept from the server."""
         self.gated_s = 0.0
+        self.shown_s = -inf
+        """When this attempt last streamed text to its listeners."""
         self.suspicion: Suspicion | None = None
         self.if_lost: Suspicion | None = None
         """Its suspicion if this attempt's controller vanishes, as that last said."""
