@@ -85,6 +85,7 @@ async def test_a_drain_waits_for_a_keyed_request(gateway, until):
 @pytest.mark.parametrize("rules", [3, 4, 5])
 def test_a_session_keeps_its_keys_whether_busy_or_idle_or_old(monkeypatch, rules):
     monkeypatch.setattr(calls, "OLD_KEYS_MAX", 3)
+    monkeypatch.setattr(relay, "QUIET_S", 5)
     monkeypatch.setattr(calls, "current_rules", lambda: rules)
 
     async def scenario(c):
@@ -134,5 +135,20 @@ def test_a_session_that_an_earlier_release_filled_recovers(monkeypatch):
         shrink(monkeypatch, reply_bytes=1 << 20)
         assert await c.answer("next", key="new") == "1:next"
         assert await c.ask(say("longer"), "k0") == first[0]
+
+    run(scenario)
+
+
+def test_a_restart_carries_the_keys_as_one_value(monkeypatch):
+    """Each value is checked apart, which is slow for many keys."""
+    monkeypatch.setattr(relay, "QUIET_S", 5)
+
+    async def scenario(c):
+        await c.answer("a", key="k")
+        await asyncio.sleep(2 * relay.QUIET_S + 5)
+        await c.answer("wakes")
+        shards = [it for host in c.running.hosts.values() for it in host._rt.state.shards.values()]
+        (session,) = (each for shard in shards for each in shard.sessions.values())
+        assert b'"keys":{}' in session.history.restarts["0"].args
 
     run(scenario)

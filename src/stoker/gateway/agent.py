@@ -235,7 +235,7 @@ class _RequestHandler:
 @app.agent(name=orders.AGENT)
 async def serve(quiet_s: float, memory: Memory | None = None) -> None:
     """After `quiet_s` to twice that with no request, drop the chats and release their caches."""
-    handler = _RequestHandler(memory or Memory(), quiet_s * PAUSE_SHARE)
+    handler = _RequestHandler((memory or Memory()).unpacked(), quiet_s * PAUSE_SHARE)
     calls = handler.calls.futures
     alarm: asyncio.Task[None] | None = None
     order: Future[Order] | None = None
@@ -265,4 +265,4 @@ async def serve(quiet_s: float, memory: Memory | None = None) -> None:
     if order:
         order.cancel()
     await handler.hand_back()
-    verbs.restart(quiet_s, handler.memory)
+    verbs.restart(quiet_s, handler.memory.packed() if handler.calls.exact else handler.memory)

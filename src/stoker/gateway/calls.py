@@ -5,7 +5,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType, json
+from msgspec.structs import replace
 
 from stoker.errors import TooLarge
 from stoker.gateway.orders import (
@@ -39,6 +40,18 @@ class Memory(Struct):
     keys: dict[str, tuple[str, int]] = {}
     """For each idempotency key, its request's fingerprint and its answer's event number."""
     event_bytes: int = 0
+    packed_keys: str | UnsetType = UNSET
+    """`keys` as JSON, since a restart is slow to check so many values one by one.
+    While it is unset, this is stored as earlier releases stored it."""
+
+    def packed(self) -> "Memory":
+        return replace(self, keys={}, packed_keys=json.encode(self.keys).decode())
+
+    def unpacked(self) -> "Memory":
+        if self.packed_keys is UNSET:
+            return self
+        keys = json.decode(self.packed_keys, type=dict[str, tuple[str, int]])
+        return replace(self, keys=keys, packed_keys=UNSET)
 
 
 @dataclass(slots=True, eq=False)
