@@ -13,3 +13,5 @@
 **Cost.** A restart of over 5 s sends calls to the fallback, as it does outside Stoker.
 
 **Test.** `tests/integrations/test_fallbacks.py`. It replaces an expected failure that stubbed out the host, and so could not see this fix.
+
+**It broke something.** A tester found that a `FallbackModel` whose `fallback_on` leaves out `ModelAPIError` now failed its run after 5 s, where it used to wait. A model is now limited only if `fallback_on` names a class of that failure.

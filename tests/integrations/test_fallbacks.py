@@ -1,5 +1,7 @@
 """A model that has a fallback does not wait long for a server, on a simulated cluster."""
 
+import asyncio
+
 import pydantic_ai
 import pytest
 from pydantic_ai.models.fallback import FallbackModel
@@ -45,3 +47,18 @@ def test_a_fallback_is_used_within_seconds_and_only_in_an_outage(monkeypatch, si
 
     monkeypatch.setattr(test_stalls, "app", app)
     on_fleet(size, main)
+
+
+@pytest.mark.parametrize("on", [(pydantic_ai.ModelHTTPError,), lambda _: False])
+def test_a_call_waits_if_its_failure_would_not_lead_to_the_fallback(monkeypatch, on):
+    async def main(fleet):
+        fleet[0].refuses = "Overloaded", "busy", None
+        asking = asyncio.create_task(fleet.ask())
+        await asyncio.sleep(20)
+        fleet[0].refuses = None
+        assert (await asking)[0] == "ok"
+
+    models = FallbackModel(model(app.model("model")), Canned(), fallback_on=on)
+    monkeypatch.setitem(globals(), "desk", pydantic_ai.Agent(models))
+    monkeypatch.setattr(test_stalls, "app", app)
+    on_fleet(1, main)

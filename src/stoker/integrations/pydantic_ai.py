@@ -1,6 +1,6 @@
 """Runs Pydantic AI's agents durably. See docs/pydantic-ai.md."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import contextmanager
 from copy import deepcopy
@@ -96,7 +96,12 @@ class _Model(OpenAIChatModel):
 @wraps(_init_fallback := FallbackModel.__init__)
 def _init_with_limits(self: FallbackModel, /, *args: Any, **kwargs: Any) -> None:
     _init_fallback(self, *args, **kwargs)
-    self.models[:-1] = [it.giving_up() if isinstance(it, _Model) else it for it in self.models[:-1]]
+    on = kwargs.get("fallback_on", ModelAPIError)
+    kinds = [it for it in (on if isinstance(on, Sequence) else [on]) if isinstance(it, type)]
+    # Giving up must lead to the next model, or it would fail a run that could have waited.
+    if any(issubclass(failure, tuple(kinds)) for failure in (CallFailed, ModelAPIError)):
+        earlier = self.models[:-1]
+        self.models[:-1] = [it.giving_up() if isinstance(it, _Model) else it for it in earlier]
 
 
 FallbackModel.__init__ = _init_with_limits  # type: ignore[method-assign, assignment]
