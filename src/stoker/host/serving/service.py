@@ -43,6 +43,7 @@ from stoker.host.shards.tombstones import UNKNOWN_GENERATION, names_of, uid_of
 from stoker.host.storage.history import answer_id, is_same_message, json_part, message_digest
 from stoker.host.storage.records import ENDINGS, ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
+from stoker.policy.interface import root_for
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import id_in
 from stoker.settings import Tenants
@@ -299,8 +300,8 @@ class SessionService:
                     break  # A copy of this request got there first.
                 key = naming.free_key(manager.shard, request, self._tenants)
             moment_s = self._admission.admit(
-                request.session, tenant, request.ticket, waited_s, request.agent,
-                under_way=request.under_way,
+                request.session, tenant, request.ticket, waited_s,
+                root_for(request.agent, request.pool), under_way=request.under_way,
             )  # fmt: skip
             if moment_s:
                 await asyncio.sleep(moment_s)
