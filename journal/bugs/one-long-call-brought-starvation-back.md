@@ -10,6 +10,6 @@
 
 The first try had only the limit of half a share. The property test failed on all ten of its groups of seeds, since a tenant's own stream of long calls fills that half. The second try failed for a tenant whose share was under one slot.
 
-**Cost.** Long calls can take half of a tenant's share from its short calls. Beyond that, a long call still waits for another to end, which is a known issue. [The simulated figures](stalled-turns-stood-still.md) include this change.
+**Cost.** Long calls can take half of a tenant's share from its short calls. Waits beyond that [were bounded later](queues-that-newer-work-could-starve.md). [The simulated figures](stalled-turns-stood-still.md) include this change.
 
 **Test.** `tests/policy/test_starvation.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** While any pool has room, a host admits one session of an unseen agent every 5 s, until one has shown its pools. The three turns are counted in each pool. A turn's width counts up to 32 in the mean, and the widest turn is left out.
 
-**Cost.** One session of each unseen agent can enter a full pool on each host. A kind's second wide job is booked as narrow. An agent still counts as a user of every pool that it has ever called, which is a known issue. [The simulated figures](stalled-turns-stood-still.md) include this change.
+**Cost.** One session of each unseen agent can enter a full pool on each host. A kind's second wide job is booked as narrow. Pools that an agent no longer uses [were forgotten later](pools-were-never-forgotten.md). [The simulated figures](stalled-turns-stood-still.md) include this change.
 
 **Test.** `tests/policy/test_starvation.py` and `tests/policy/test_admission.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** A turn is stalled once none of its held steps has gone for 300 s. After 20 s more, one of its agents goes whatever the load.
 
-**Cost.** The pool can pass its limit by one agent for each admitted turn, so caches may thrash when the admitted sessions alone ask for far too much. Twice the usual load was not measured.
+**Cost.** The pool can pass its limit by one agent for each admitted turn, so caches may thrash when the admitted sessions alone ask for far too much. At twice the load [it did](cutting-in-stopped-the-fleet.md).
 
 These are single runs of the rig, on seed 811 with `run.drain_s=900`, before and after. They include the fixes to [slots](one-long-call-brought-starvation-back.md), [weights](weights-did-not-divide-slots.md), [admission](refused-beside-idle-pools.md) and [short steps](running-agents-held-at-short-steps.md), which were not measured apart.
 

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from stoker import sim
 from stoker.api.budget import BUDGET_BYTES, FREE_BYTES, Budget
 from stoker.limits import MIB
 
@@ -37,6 +38,29 @@ async def test_a_small_request_passes_large_ones_that_wait():
     for room in rooms[:2]:
         room.hold(0)
     await large
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_large_request_is_served_under_any_stream_of_smaller_ones(seed):
+    budget, rng = Budget({}), Random(seed)
+
+    async def request(tenant, size):
+        await (room := budget.room(tenant)).reserve(size)
+        await asyncio.sleep(rng.random())
+        room.hold(0)
+
+    async def stream(tenant):
+        while True:
+            await request(tenant, rng.randint(MIB, LARGE))
+
+    async def main():
+        streams = [asyncio.create_task(stream(rng.choice("aab"))) for _ in range(100)]
+        await asyncio.sleep(5)
+        await asyncio.wait_for(request("a", 4 * LARGE), 200)
+        for each in streams:
+            each.cancel()
+
+    sim.run(main())
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -34,6 +34,12 @@ def test_only_a_lasting_lag_keeps_out_a_tenant_that_has_a_crowd(lates_s, session
     assert (limit_after(lates_s, sessions).admit(tenant, 100) > 0) == refused
 
 
+def test_an_old_ticket_takes_turns_with_newer_sessions():
+    limit = limit_after([0.15] * 20, 1000)
+    assert limit.admit("a", 100, age_s=60) and not limit.admit("modest", 100)
+    assert not limit.admit("a", 101, age_s=61) and limit.admit("a", 101, age_s=61)
+
+
 def test_those_refused_come_back_at_a_bounded_rate():
     limit = limit_after([0.15] * 20, 1000)
     assert [limit.admit("a", 100) for _ in range(10 * RETRIES_PER_S)][-1] == pytest.approx(11)

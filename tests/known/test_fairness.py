@@ -9,7 +9,6 @@ from stoker import sim
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.office import in_office
-from tests.policy.test_admission import serve, small_fleet
 
 LONG_CONTEXTS = """
 name = "long-contexts"
@@ -120,13 +119,6 @@ async def test_long_steps_take_only_a_share_from_a_stream_of_short_ones(office):
     await office.work(batch, "tests", 90, agents=16, steps=1)
     await asyncio.sleep(100)
     assert office.p99("user") <= 3 and office.done("batch") >= 12 + 4
-
-
-@pytest.mark.xfail(strict=True, reason="only one of a tenant's tickets goes first at a time")
-def test_a_small_tenants_sessions_that_open_together_all_pass_anothers_crowd():
-    crowd = [(n / 100, "large") for n in range(500)]
-    order, _ = serve(small_fleet(), [*crowd, *[(15, "small")] * 10], 105)
-    assert sum(n >= len(crowd) for n in order) == 10
 
 
 @known("any short call may take a kept slot, however many its session holds")

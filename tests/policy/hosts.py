@@ -56,10 +56,11 @@ class Host:
             self.send(step)
         return list(steps)
 
-    def finish(self, step, seconds=0.0):
+    def finish(self, step, seconds=0.0, held_s=0.0):
         self.now += seconds
         step.agent.steps_done += 1
-        self.dispatcher.step_ended(step, ok(seconds, step.instance), self.now)
+        (result := ok(seconds, step.instance)).timing.gated_s = held_s
+        self.dispatcher.step_ended(step, result, self.now)
 
     def end(self, agent):
         self.dispatcher.agent_ended(agent, True, self.now)

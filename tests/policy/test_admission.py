@@ -1,10 +1,13 @@
 """What the dispatcher answers to new sessions. `test_opening.py` has whole clusters."""
 
+from collections import deque
 from heapq import heappop, heappush
+from random import Random
 
 import pytest
 
 from stoker.policy.default.admission import MOMENT_S, WAITERS_MAX
+from stoker.protocol.signals import Allowance, Directive, PoolPlan
 from tests.policy.hosts import Host
 
 
@@ -64,6 +67,55 @@ def test_a_fleet_that_has_long_been_full_refuses_within_a_second():
 def test_a_crowd_of_one_tenant_does_not_keep_another_out():
     order, _ = serve(small_fleet(), [*((n / 100, "a") for n in range(200)), (10, "b")], 20)
     assert 200 in order
+
+
+def test_a_small_tenants_sessions_that_open_together_all_pass_anothers_crowd():
+    crowd = [(n / 100, "large") for n in range(500)]
+    order, _ = serve(small_fleet(), [*crowd, *[(15, "small")] * 10], 105)
+    assert sum(n >= len(crowd) for n in order) == 10
+
+
+def test_several_crowds_do_not_keep_a_small_tenant_out():
+    crowds = [(n / 100, "abc"[n % 3]) for n in range(600)]
+    order, _ = serve(small_fleet(), [*crowds, (15, "small")], 30)
+    assert len(crowds) in order
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_ticket_is_admitted_under_any_stream_of_newer_sessions(seed):
+    """The newer ones use other sets of pools, or belong to tenants that go first."""
+    host, rng, running = small_fleet(), Random(seed), deque()
+    calls = {"talker": [None], "builder": ["tool"], "coder": [None, "tool"]}
+    roots, tenants = rng.choice([["talker", "builder"], ["coder"], [*calls]]), rng.choice([1, 9999])
+
+    def knock(tenant, root, waited_s):
+        if retry_s := host.dispatcher.admit(tenant, root, waited_s, host.now):
+            return retry_s
+        agent = host.agent(host.turn(tenant=tenant, root=root))
+        running.append((host.now + 5, [host.call(agent, tool) for tool in calls[root]]))
+        return 0
+
+    watched = [(10.0, 10.0)] * 12
+    while watched and host.now < 400:
+        host.now += 0.25
+        demands = host.tick().pools
+        plans = {
+            pool: PoolPlan(allowance=Allowance(9, each.wanting), cached=True, fair_share=4)
+            for pool, each in demands.items()
+        }
+        host.dispatcher.on_directive(Directive(pools=plans), host.now)
+        while running and running[0][0] <= host.now:
+            for step in (steps := running.popleft()[1]):
+                host.finish(step)
+            host.end(steps[0].agent)
+        for root in roots * 2:
+            knock(f"t{rng.randrange(tenants)}", root, 0.0)
+        for due_s, first_s in [watched.pop() for _ in watched[:]]:
+            if due_s > host.now:
+                watched.append((due_s, first_s))
+            elif retry_s := knock("t0", "coder", host.now - first_s):
+                watched.append((host.now + retry_s, first_s))
+    assert not watched
 
 
 def test_those_who_give_up_do_not_keep_others_from_an_idle_fleet():

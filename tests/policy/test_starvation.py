@@ -36,6 +36,41 @@ def test_short_calls_starve_no_other(length, due_s, count):
     raise AssertionError("it never started")
 
 
+def test_endless_calls_in_half_of_the_slots_starve_no_other_long_call():
+    slots, running = Slots(8, {}), deque()
+    waiting = {call(f"build {n}", "t", Length.LONG) for n in range(5)}
+    for n in range(12):
+        slots.wait(call(str(n), "t", Length.SHORT), 0)
+    for now in range(1, 600):
+        slots.review(now)
+        for job in waiting if now == 5 else ():
+            slots.wait(job, now)
+        while job := slots.next(now):
+            running += [] if job in waiting else [job]
+            waiting.discard(job)
+        slots.release(done := running.popleft(), 1)
+        slots.wait(call(done.session, "t", Length.SHORT), now - 1)
+    assert not waiting
+
+
+def test_a_first_call_tries_a_kept_slot_while_endless_calls_hold_all_the_others():
+    slots, running, first = Slots(8, {}), deque(), call("new", "t", Length.UNKNOWN)
+    for n in range(6):
+        slots.take(call(f"server {n}", "t", Length.LONG), 0)
+    for n in range(12):
+        slots.wait(call(str(n), "t", Length.SHORT), 0)
+    for now in range(1, 100):
+        slots.review(now)
+        if now == 5:
+            slots.wait(first, now)
+        running += iter(lambda: slots.next(now), None)  # noqa: B023
+        if first in running:
+            return
+        slots.release(done := running.popleft(), 1)
+        slots.wait(call(done.session, "t", Length.SHORT), now - 1)
+    raise AssertionError("it never started")
+
+
 @pytest.mark.parametrize("weight", [1, 4])
 def test_a_kept_slot_goes_to_the_call_that_it_is_kept_for(weight):
     slots = Slots(8, {"user": weight, "bulk": weight})
@@ -216,3 +251,13 @@ def test_a_long_prompt_is_served_under_any_stream_of_smaller_ones(engine, tokens
         if job in server.timings:
             break
     assert job in server.timings
+
+
+def test_cold_prompts_start_within_six_minutes_under_any_stream_of_young_turns():
+    server, young = Server().follow(paced=True), None
+    jobs = [server.ask(str(n), chat((n, 100_000)), new_s=9.0) for n in range(8)]
+    while server.now < 360 and not all(job in server.timings for job in jobs):
+        if young is None or young in server.timings:
+            young = server.ask("again", chat(("again", 50)), 2000, floor_s=0.0, age_s=1000.0)
+        server.wait(0.05)
+    assert all(job in server.timings for job in jobs)

@@ -177,6 +177,9 @@ class Demand(Struct):
     late_per_s: float = 0.0
     bearable_per_s: float = 0.0
     """The short steps that were late for a wait at its instances, and those that may be."""
+    short_per_s: float = 0.0
+    missed_per_s: float = 0.0
+    """The short steps of its users, and those that were late for any wait, here or elsewhere."""
 
 
 class Allowance(Struct, array_like=True, frozen=True):
@@ -218,6 +221,11 @@ class PoolPlan(Struct):
     """The weighted max-min share, in agents, of a tenant of weight 1."""
     shares: dict[str, float] = {}
     """For each tenant that wants more than its share: how many times as much."""
+    instances: int = 1
+    steady: float = 1.0
+    """The mean `limit` of the last minutes, over the present one."""
+    strain: float = 0.0
+    """From 0 to 1: how far its users' late steps have gone beyond what is promised."""
 
 
 class Summary(Struct):

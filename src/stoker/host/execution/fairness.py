@@ -39,7 +39,7 @@ class _TenantQueue:
         self.quick_s = 0.0
         """Used by quick sessions while bulk ones waited."""
         self.floor_s = 0.0
-        """The `used_s` of the bulk session that was served last. A newcomer counts from here."""
+        """Where a bulk newcomer counts from. All service raises it, so newcomers starve nobody."""
         self.used_s = 0.0
         self.queued = False
 
@@ -125,7 +125,7 @@ class FairQueue:
             if not tenant.quick and not bulk:
                 passed_over.append(turn)
                 continue
-            if not passed_over:
+            if not passed_over and used_s > self._floor_s:
                 self._floor_s = used_s
             if tenant.quick and tenant.quick_s < _BULK_EVERY_S:
                 spent_s = self._serve_quick(tenant)
@@ -137,6 +137,8 @@ class FairQueue:
                 heappush(waiting, (tenant.used_s, next(self._order), tenant))
             else:
                 tenant.queued = False
+                if waiting:  # Or a stream of newcomers, all at the floor, would starve the rest.
+                    self._floor_s += spent_s / (len(waiting) + 1)
         for turn in passed_over:
             heappush(waiting, turn)
 
@@ -165,8 +167,8 @@ class FairQueue:
         return spent_s
 
     def _serve_bulk(self, tenant: _TenantQueue) -> float:
-        tenant.floor_s, _, session = heappop(tenant.bulk)
-        tenant.quick_s = 0.0
+        used_s, _, session = heappop(tenant.bulk)
+        tenant.floor_s, tenant.quick_s = max(tenant.floor_s, used_s), 0.0
         work, clock = session.work, self._clock
         spent_s, now = 0.0, clock()
         while work and spent_s < QUANTUM_S:
@@ -181,6 +183,7 @@ class FairQueue:
             self._add_bulk(session)
         else:
             session.queued = False
+            tenant.floor_s += spent_s / (len(tenant.bulk) + 1)
             if not session.holders:
                 self._forget(session)
         return spent_s

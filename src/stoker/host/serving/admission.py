@@ -43,7 +43,7 @@ class AdmissionControl:
             wait_s = RETRY_AFTER_MAX_S
         elif under_way:
             return 0.0
-        elif wait_s := self.concurrency.admit(tenant, rt.now()):
+        elif wait_s := self.concurrency.admit(tenant, rt.now(), wall - first_try):
             reason = SHORT_OF_CPU
         else:
             reason, wait_s = FULL, self._ask_policy(session, tenant, root, wall - first_try)

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from math import inf
 
 from stoker.host.core.state import SessionState
-from stoker.limits import RETRY_AFTER_MAX_S
+from stoker.limits import PASSED_S, RETRY_AFTER_MAX_S
 
 REVIEW_S, TICKS_MIN = 1.0, 3
 LAG_S = 0.1
@@ -25,6 +25,8 @@ class ConcurrencyLimit:
         self._worker_behind = True
         self._reviewed_s = self._retry_s = -inf
         self._by_tenant = Counter[str]()
+        self._admitted_s = -inf
+        """When the session that was admitted last had first asked."""
 
     def on_tick(self, late_s: float, worker_behind: bool, now: float) -> None:
         self._late.append(late_s > LAG_S)
@@ -41,11 +43,13 @@ class ConcurrencyLimit:
         sessions = self._working.values() if self.limit < inf else ()
         self._by_tenant = Counter(session.tenant for session in sessions)
 
-    def admit(self, tenant: str, now: float) -> float:
+    def admit(self, tenant: str, now: float, age_s: float = 0.0) -> float:
         """0, or the seconds after which to try again. A tenant that has under half of an equal
-        share is not kept out by the others' crowds."""
-        count = len(self._working)
-        if count < self.limit or 2 * self._by_tenant[tenant] * len(self._by_tenant) < count:
+        share is not kept out by the others' crowds, nor an old ticket by newer ones."""
+        count, came_s = len(self._working), now - age_s
+        modest = 2 * self._by_tenant[tenant] * len(self._by_tenant) < count
+        if count < self.limit or modest or self._admitted_s > came_s + PASSED_S:
+            self._admitted_s = came_s
             self._by_tenant[tenant] += 1
             return 0.0
         self._retry_s = min(max(self._retry_s, now + REVIEW_S), now + RETRY_AFTER_MAX_S)

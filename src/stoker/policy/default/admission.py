@@ -8,16 +8,18 @@ from __future__ import annotations
 
 from bisect import bisect_left, insort
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
 from math import inf, sqrt
 
 from stoker.config import SANDBOX_POOL
-from stoker.policy.default.concurrency import ConcurrencyLimiter, Line, PoolUse
+from stoker.limits import PASSED_S
+from stoker.policy.default.concurrency import STALLED, ConcurrencyLimiter, Line, PoolUse
 from stoker.policy.default.estimates import Average, Rate
+from stoker.policy.default.habits import Habits
 from stoker.policy.default.tables import remember
-from stoker.policy.interface import TurnInfo
+from stoker.policy.interface import TurnInfo, pool_named_by
 
 SPARE_DEVIATIONS = 1.2
 """Short steps are prompt while this many standard deviations of the load fit under the limit."""
@@ -25,6 +27,8 @@ TYPING_S, THINKING_S = 5.0, 10.0
 """How long a session is expected after it has opened, and after it has been answered."""
 TYPING_WEIGHT = 0.6
 """Many silent sessions stay so. If all of them do speak, equal steps still take under 3x."""
+STALE_S = 60.0
+"""An agent that has been kept out for so long may have stopped using the pool that is full."""
 MEMORY_S = 15.0
 """Longer than a pause, so that the means span whole rounds of work and thought."""
 SHUTS_AT = 1.4
@@ -48,7 +52,14 @@ LAPSE_S = 3.0
 """Room that those in line have not come for in this time goes to anybody."""
 RESERVED = 0.15
 """Held turns leave this share of the limit to tickets. More would be idle until they came back."""
+STRICT = 0.85
+"""Under full strain, new sessions leave the rest of the limit to admitted ones that come back."""
+LONG_LINE_S, LONG_STRAIN = 300.0, 0.7
+"""Once tickets are this old the overload is no burst, so the strain rises to this in as long
+again. That keeps a model pool at its limit, before any step is late."""
 HEAD_START_S = 1e6
+CROWDS_MAX = 8
+"""A tenant with at least one ticket in so many has a crowd."""
 TICKETS_MAX, USERS_MAX = 100_000, 65_536
 
 
@@ -64,8 +75,8 @@ class Entrance:
     tickets: list[float] = field(default_factory=list)
     due: list[tuple[float, float, str]] = field(default_factory=list)
     tenants: Counter[str] = field(default_factory=Counter)
-    crowd: str = ""
-    """The last tenant to have had most of the tickets."""
+    crowds: list[tuple[str, int]] = field(default_factory=list)
+    """The few tenants that had the most tickets at the last tick."""
     ahead_until_s: OrderedDict[str, float] = field(default_factory=OrderedDict)
     """The tenants that have a ticket at the head of the line."""
     admitted: Rate = field(default_factory=lambda: Rate(MEMORY_S))
@@ -73,11 +84,18 @@ class Entrance:
     formed_s: float = 0.0
     """When it last had no tickets."""
 
+    def is_crowded_for(self, tenant: str) -> bool:
+        """Crowds that are larger than the tenant's own have most of the tickets."""
+        least = max(self.tenants[tenant] + 1, len(self.tickets) / CROWDS_MAX)
+        sizes = (self.tenants[crowd] for crowd, _ in self.crowds)
+        return 2 * sum(size for size in sizes if size >= least) > len(self.tickets)
+
 
 class AdmissionPolicy:
     def __init__(self, limiter: ConcurrencyLimiter, weights: Mapping[str, float]) -> None:
         self.methods: Counter[tuple[str, str]] = Counter()
         """The outstanding calls of stateful objects, by tenant and root agent."""
+        self.habits = Habits()
         self._leased = True
         self._limiter = limiter
         self._weights = weights
@@ -86,9 +104,8 @@ class AdmissionPolicy:
         self._idle_s = -inf
         self._waiters: deque[float] = deque(maxlen=WAITERS_MAX)
         """When the last requests were told to wait a moment."""
-        self._pools: OrderedDict[tuple[str, str], frozenset[str]] = OrderedDict()
-        self._tried_s: OrderedDict[str, float] = OrderedDict()
-        """When a session was last admitted of each root agent whose pools were unknown."""
+        self._try_s: OrderedDict[str, float] = OrderedDict()
+        """When what is known of each root agent's pools is next in doubt."""
         self._entrances: defaultdict[tuple[frozenset[str], str], Entrance] = defaultdict(Entrance)
         self._thinking: OrderedDict[str, float] = OrderedDict()
         self._usual: dict[Line, Average] = {}
@@ -111,20 +128,30 @@ class AdmissionPolicy:
             if use.line(tenant).held
         )
         is_next = waited_s >= max(levels, default=inf)
-        places = min(self._places(pool, tenant, root, is_next, contended) for pool in pools)
-        if places <= 0 or not entrance.tickets:
+        room = {pool: self._places(pool, tenant, root, is_next, contended) for pool in pools}
+        if min(room.values()) <= 0 or not entrance.tickets:
             entrance.full_s = now
-        crowded = 2 * entrance.tenants[entrance.crowd] > len(entrance.tickets)
-        first = crowded and tenant != entrance.crowd and self._is_modest(tenant, pools)
+        crowded = entrance.is_crowded_for(tenant)
+        first = crowded and self._is_modest(tenant, pools)
         first = first and entrance.ahead_until_s.get(tenant, 0) <= now
-        ticket = now - waited_s - first * HEAD_START_S
+        came_s = now - waited_s
+        ticket = came_s - first * HEAD_START_S
         ahead = bisect_left(entrance.tickets, ticket)
-        if ahead < places or now > entrance.full_s + LAPSE_S or self._may_try(tenant, root, now):
-            if ("", root) not in self._pools:
-                remember(self._tried_s, root, now, USERS_MAX)
+        firsts = bisect_left(entrance.tickets, now - HEAD_START_S / 2)
+        is_oldest = bisect_left(entrance.tickets, came_s) == firsts
+        full = frozenset(pool for pool, places in room.items() if places <= ahead)
+        if (
+            not full
+            or now > entrance.full_s + LAPSE_S
+            or (is_oldest and self._was_passed(tenant, came_s, full))
+            or self._may_try(tenant, root, full, now)
+        ):
+            next_s = now + (STALE_S if self.habits.pools(tenant, root) else TYPING_S)
+            remember(self._try_s, root, next_s, USERS_MAX)
             entrance.opening.append((now, waited_s))
             for use in self._uses(pools):
-                use.line(tenant).moved_s = now if contended else use.line(tenant).moved_s
+                line = use.line(tenant)
+                line.moved_s, line.admitted_s = now if contended else line.moved_s, came_s
             entrance.admitted.add(1)
             return 0.0
         if self._may_wait(entrance, waited_s, now):
@@ -133,21 +160,17 @@ class AdmissionPolicy:
         # Coming back early costs a request. Coming back late leaves the fleet idle, and a young
         # line has yet to show its speed, so nobody is sent away for over twice its age.
         queued, age_s = len(entrance.tickets), max(now - entrance.formed_s, waited_s, RETRY_MIN_S)
+        if crowded:  # It goes first once its tenant's other tickets have.
+            ahead = min(ahead, (firsts + 1) * (entrance.tenants[tenant] + 1))
         retry_s = ahead / max(entrance.admitted.update(now), queued / age_s / 4, 1.0) / 2
         retry_s = max(RETRY_MIN_S, min(retry_s, RETRY_MAX_S))
         if len(entrance.tickets) < TICKETS_MAX:
             insort(entrance.tickets, ticket)
             heappush(entrance.due, (now + retry_s, ticket, tenant))
             entrance.tenants[tenant] += 1
-            if 2 * entrance.tenants[tenant] > len(entrance.tickets):
-                entrance.crowd = tenant
         if first:
             remember(entrance.ahead_until_s, tenant, now + retry_s, USERS_MAX)
         return retry_s
-
-    def uses(self, turn: TurnInfo, pool: str) -> None:
-        for key in (turn.tenant, turn.root), ("", turn.root):
-            remember(self._pools, key, self._pools.get(key, frozenset()) | {pool}, USERS_MAX)
 
     def turn_opened(self, turn: TurnInfo) -> float:
         """It has a step, so from now on the limiter counts it. Returns its wait here."""
@@ -157,8 +180,12 @@ class AdmissionPolicy:
             entrance.typing.pop(turn.session, None)
         return self._opened(turn) if turn.first else 0.0
 
-    def turn_ended(self, turn: TurnInfo, worked: bool, now: float) -> None:
-        if worked:
+    def turn_ended(self, turn: TurnInfo, used: Collection[str], now: float) -> None:
+        """`used`: the pools that it called."""
+        if used:
+            as_usual = self.habits.pools(turn.tenant, turn.root).issubset(used)
+            remember(self._try_s, turn.root, now + STALE_S * as_usual, USERS_MAX)
+            self.habits.ended(turn, used)
             self._turns -= 1
             self._thinking[turn.session] = now
         elif turn.first:
@@ -172,6 +199,7 @@ class AdmissionPolicy:
         self.methods = +self.methods
         for key, entrance in list(self._entrances.items()):
             self._expire(entrance, now)
+            entrance.crowds = entrance.tenants.most_common(CROWDS_MAX)
             if not (entrance.tickets or entrance.typing or entrance.opening):
                 del self._entrances[key]
         self._stayed_silent.update(now)
@@ -182,18 +210,29 @@ class AdmissionPolicy:
         self._usual = {line: self._usual.get(line) or Average(MEMORY_S) for line in lines}
         if all(line.wanting < line.limit / 2 for line in self._usual):
             self._idle_s = now
-        for line, usual in self._usual.items():
-            usual.update(line.wanting, now)
-            line.reserved, line.ticket_level = 0, 0.0
+        for use in limiter.pools.values():
+            for line in use.lines():
+                self._usual[line].update(line.wanting, now)
+                line.reserved, line.ticket_level, line.strain = 0, 0.0, use.plan.strain
         for (pools, flood), entrance in self._entrances.items():
             if entrance.tickets and (uses := self._uses(pools)):
                 self._reserve(entrance, uses, flood, now)
 
-    def _may_try(self, tenant: str, root: str, now: float) -> bool:
-        """Only a session can show which pools its agent uses, so one goes if any pool has room."""
-        if ("", root) in self._pools or now < self._tried_s.get(root, -inf) + TYPING_S:
+    def _was_passed(self, tenant: str, came_s: float, full: frozenset[str]) -> bool:
+        """Each pool that has no room for it last admitted a much newer session. The oldest ticket
+        then takes turns with those, so that neither head starts nor other entrances starve it."""
+        lasts = [use.line(tenant).admitted_s for use in self._uses(full)]
+        return min(lasts, default=-inf) > came_s + PASSED_S
+
+    def _may_try(self, tenant: str, root: str, full: frozenset[str], now: float) -> bool:
+        """Only a session can show which pools its agent uses now. So one goes if another pool has
+        room, unless a turn of that agent is using one that has none."""
+        if now < self._try_s.get(root, -inf) or pool_named_by(root):
             return False
-        return any(self._places(p, tenant, root, False, False) > 0 for p in self._limiter.pools)
+        if full.intersection(self.habits.in_use(root)):
+            return False
+        others = (pool for pool in self._limiter.pools if pool not in full)
+        return any(self._places(pool, tenant, root, False, False) > 0 for pool in others)
 
     def _may_wait(self, entrance: Entrance, waited_s: float, now: float) -> bool:
         """Whether a request that finds no place stays on the host, and is not yet refused."""
@@ -203,10 +242,9 @@ class AdmissionPolicy:
         return room and max(waited_s, now - self._idle_s) < BURST_S
 
     def _find(self, tenant: str, root: str) -> tuple[frozenset[str], Entrance]:
-        """The pools that such sessions have used, or failing that, all."""
+        """The pools that such sessions use, or failing that, all."""
         uses = self._limiter.pools
-        pools = self._pools.get((tenant, root)) or self._pools.get(("", root))
-        pools = pools or frozenset(uses or [""])
+        pools = self.habits.pools(tenant, root) or frozenset(uses or [""])
         floods = any(tenant in use.floods for use in uses.values())
         return pools, self._entrances[pools, tenant if floods else ""]
 
@@ -221,14 +259,16 @@ class AdmissionPolicy:
         return [use for pool, use in self._limiter.pools.items() if pool in pools]
 
     def _reserve(self, entrance: Entrance, uses: list[PoolUse], flood: str, now: float) -> None:
-        """Tickets stand in one line with the held turns."""
+        """Tickets stand in one line with the held turns. Under strain they go behind them."""
         tickets, rate = entrance.tickets, self._limiter.per_length.value
         oldest = min(bisect_left(tickets, now - HEAD_START_S / 2), len(tickets) - 1)
         for use in uses:
             line = use.line(flood)
-            line.ticket_level = use.plan.slowness + rate * ((now - tickets[oldest]) % HEAD_START_S)
+            age_s = (now - tickets[oldest]) % HEAD_START_S
+            line.strain = max(line.strain, LONG_STRAIN * min(age_s / LONG_LINE_S - 1, 1.0))
+            line.ticket_level = (use.plan.slowness + rate * age_s) * (1 - line.strain)
             ahead = bisect_left(tickets, now - (line.level - use.plan.slowness) / rate)
-            line.reserved = min(line.reserved + ahead, RESERVED * line.limit)
+            line.reserved = min(line.reserved + ahead, RESERVED * line.limit) * (1 - line.strain)
 
     def _places(self, pool: str, tenant: str, root: str, is_next: bool, contended: bool) -> float:
         use = self._limiter.pools.get(pool)
@@ -241,8 +281,9 @@ class AdmissionPolicy:
         burst = 1.0
         if use and use.plan.cached:
             burst = (OPENS_AT if use.plan.paced else 1.0) if contended or line.held else SHUTS_AT
+        most = self._ceiling(use, line) - line.wanting - opening if use else inf
         if use and is_next:
-            return burst * use.tolerance * line.limit - line.running - opening
+            return min(burst * use.tolerance * line.limit - line.running - opening, most)
 
         fleet_limit = line.fleet_limit if line.fleet_limit < inf else PLACES_UNPLANNED
         # Each refusal is a ticket, so tickets alone do not show that the fleet is short of room.
@@ -265,10 +306,19 @@ class AdmissionPolicy:
             # Waiting methods take no slots from tools, so they keep out only their own kind.
             for (owner, other_root), methods in self.methods.items():
                 if other_root != root and use.line(owner) is line:
-                    load -= methods
+                    load, most = load - methods, most + methods
         turns = min(self._turns, sum(each.wanting for each in use.lines()) if use else inf)
         few = max(TURNS_MIN * self._share, 1.0) - turns - opening - typing / 2
-        return max(limit - 0.5 - load, few)
+        return max(min(limit - 0.5 - load, most), few)
+
+    def _ceiling(self, use: PoolUse, line: Line) -> float:
+        """No session is admitted while so many of this host's agents run or are held."""
+        if line.limit == inf:
+            return inf
+        strain = 1.0 if line.level >= STALLED else line.strain
+        strict, generous = STRICT * min(use.plan.steady, 1.0), SHUTS_AT * use.tolerance
+        factor = strain * strict + (1 - strain) * generous
+        return line.limit + (factor - 1) * line.fleet_limit * self._share
 
     def _is_modest(self, tenant: str, pools: frozenset[str]) -> bool:
         """It has under half of its share, so another tenant's crowd must not keep it out."""

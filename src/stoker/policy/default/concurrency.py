@@ -45,6 +45,11 @@ STALL_S, STALLED = 300.0, 1e6
 new sessions. It cuts in with one agent. Forcing whole turns past the limit made caches thrash."""
 OVERDUE_S = 20.0
 """A stalled turn that has found no room in this time cuts in all the same."""
+BEHIND_S = 60.0
+"""If it still waits after this long, there are too many to give each a step in turn."""
+CUT_SHARE, CUT_SAVED_S = 0.2, 120.0
+"""A turn that cuts in has lost its context. Computing those again may take this share of the
+servers' time, saved up for so long. With more, a crowd's turns would never end."""
 LONG_SHARE = 0.1
 """Where this share of a kind's steps is long, a running agent soon comes to one to wait at."""
 WIDE = 32
@@ -57,7 +62,9 @@ CACHES_AT_STAKE = 0.5
 """With emptier caches, too many agents only queue. With fuller ones they evict each other."""
 TRICKLE_S, TRICKLE_AT_STAKE_S = 1.0, 10.0
 """The fleet lets a held agent go this often at least, since those that run may never end."""
-REORDER_S, LATENESS_S = 4.0, 40.0
+REORDER_S, LATENESS_S, ACCOUNT_S = 4.0, 40.0, 10.0
+UNNOTICED_S = 0.05
+"""A wait about as long as a commit makes no step late, however brief that is."""
 TENANTS_NAMED = 16
 """A host reports its largest tenants by name, so that a summary's size is bounded."""
 
@@ -73,6 +80,12 @@ class Line:
     wanting: float = 0.0
     reported: float = 0.0
     moved_s: float = 0.0
+    cut_s: float = -inf
+    """When the next stalled turn may cut in."""
+    strain: float = 0.0
+    """From 0 to 1: how strict admission is."""
+    admitted_s: float = -inf
+    """When the session that was admitted last had first asked."""
     held: KeyedHeap[StepInfo] = field(default_factory=KeyedHeap)
     ticket_level: float = 0.0
     reserved: float = 0.0
@@ -82,6 +95,11 @@ class Line:
     def level(self) -> float:
         """The slowdown of the turn that goes next."""
         return -self.held.peek()[0] if self.held else 0.0
+
+    @property
+    def is_behind(self) -> bool:
+        """Turns then go whole, longest stalled first, and new ones wait behind them."""
+        return self.level >= STALLED + BEHIND_S
 
     def allow(self, allowance: Allowance, share: float) -> None:
         """Spare room is divided by shards, and a shortage by demand, so waits are the same on
@@ -104,12 +122,23 @@ class PoolUse:
     unspent: float = 1.0
     """Under 1 while its queues make more short steps late than they may."""
     late: Rate = field(default_factory=lambda: Rate(LATENESS_S))
+    short: Rate = field(default_factory=lambda: Rate(ACCOUNT_S))
+    missed: Rate = field(default_factory=lambda: Rate(ACCOUNT_S))
+    """The short steps of its users in any pool, and those that were late for any wait."""
 
     def line(self, tenant: str) -> Line:
         return self.floods.get(tenant, self.common)
 
     def lines(self) -> list[Line]:
         return [self.common, *self.floods.values()]
+
+    def cut_in_s(self, step: StepInfo, line: Line) -> float:
+        """How long the line must save up for one agent that cuts in."""
+        if not self.plan.cached or line.limit == inf:
+            return 0.0
+        part = line.limit / sum(each.fleet_limit for each in self.lines())
+        k = step.agent.notes.context_bytes * self.plan.costs.k_per_byte
+        return self.plan.costs.prefill(0.0, k) / (CUT_SHARE * part * self.plan.instances)
 
     def count(self, tenant: str, running: float, wanting: float) -> None:
         line = self.line(tenant)
@@ -161,6 +190,8 @@ class ConcurrencyLimiter:
             steps=use.steps,
             late_per_s=late,
             bearable_per_s=bearable,
+            short_per_s=use.short.update(now),
+            missed_per_s=use.missed.update(now),
         )
 
     def follow(self, plans: Mapping[str, PoolPlan], share: float, now: float) -> None:
@@ -221,7 +252,7 @@ class ConcurrencyLimiter:
             if (taken >= use.tolerance * line.limit or line.held) and (
                 agent.held
                 or self._must_wait(step, use, line)
-                or self._owes_wait(step)
+                or self._owes_wait(step, use, line)
                 or self._can_wait(step, use, now)
             ):
                 if not line.held:
@@ -265,13 +296,18 @@ class ConcurrencyLimiter:
             turn.running -= 1
             self.recount(turn)
 
-    def time_short(self, pool: str, timing: Timing, service_s: float) -> None:
+    def time_short(self, step: StepInfo, timing: Timing, service_s: float) -> None:
         """`service_s` leaves out any wait in an engine, which its timing does not."""
+        waited_s = timing.gated_s + timing.queued_s + timing.service_s - service_s
+        missed = waited_s > max(2 * service_s, UNNOTICED_S)
+        for pool in step.agent.notes.turn.pools:
+            self.pools[pool].short.add(1)
+            self.pools[pool].missed.add(missed)
         self._short.add(1)
         if timing.gated_s > 2 * timing.service_s:
             self._held_short.add(1)
         elif timing.queued_s + timing.service_s > 3 * service_s:
-            self.pools[pool].late.add(1)
+            self.pools[step.pool].late.add(1)
 
     def rest(self, agent: AgentProgress) -> None:
         """It has ended, is held, or waits for other agents."""
@@ -299,24 +335,30 @@ class ConcurrencyLimiter:
             trickle_s = (TRICKLE_AT_STAKE_S if at_stake else TRICKLE_S) / self._share
             for line in use.lines():
                 while line.held:
-                    turn = line.held.peek()[1].agent.notes.turn
+                    step = line.held.peek()[1]
+                    turn = step.agent.notes.turn
                     due_s = line.moved_s + trickle_s * min(turn.booked or 1, WIDE)
                     stalled = line.level >= STALLED
-                    room = (MARGIN if stalled else 1.0) * use.tolerance * line.limit
-                    overdue = line.level >= STALLED + OVERDUE_S
+                    cuts_in = stalled and now >= line.cut_s and not line.is_behind
+                    margin = MARGIN if cuts_in or line.is_behind else 1.0
+                    room = margin * use.tolerance * line.limit
+                    overdue = cuts_in and line.level >= STALLED + OVERDUE_S
                     if not overdue and line.running + line.reserved >= room and now < due_s:
                         break
-                    line.moved_s, turn.stalled_s, turn.cut_in = now, now, stalled
-                    yield from self._let_go(turn, now)
+                    if cuts_in:
+                        line.cut_s = max(line.cut_s, now - CUT_SAVED_S) + use.cut_in_s(step, line)
+                    line.moved_s = turn.stalled_s = now
+                    turn.cut_in = cuts_in and (turn.cut_in or not turn.running)
+                    yield from self._let_go(turn, 1 if cuts_in else WIDE - turn.running, now)
+                    for step in turn.held if stalled else ():
+                        self._queue(step, self.held[step])
 
-    def _let_go(self, turn: TurnProgress, now: float) -> Iterator[StepInfo]:
-        for step in list(islice(turn.held, 1 if turn.cut_in else max(WIDE - turn.running, 1))):
+    def _let_go(self, turn: TurnProgress, count: int, now: float) -> Iterator[StepInfo]:
+        for step in list(islice(turn.held, max(count, 1))):
             self._withdraw(step)
             self.start(step)
             step.agent.notes.left_s = turn.let_in_s = now
             yield step
-        for step in turn.held if turn.cut_in else ():
-            self._queue(step, self.held[step])
 
     def _must_wait(self, step: StepInfo, use: PoolUse, line: Line) -> bool:
         """Whether it is short or not, since its turn or its tenant asks for too much."""
@@ -334,14 +376,18 @@ class ConcurrencyLimiter:
             return plan.cache_fill > 1 + THRASHING * risk and plan.pressure > MARGIN
         harmful = plan.cache_fill > CACHES_AT_STAKE or (plan.cached and not turn.table.floor_s)
         cold = not (step.home and plan.paced)  # A warm chat may need only a moment.
-        return harmful and cold and line.running > OVERSHOOT * line.limit
+        return line.is_behind or (harmful and cold and line.running > OVERSHOOT * line.limit)
 
-    def _owes_wait(self, step: StepInfo) -> bool:
-        """A turn that cut in goes back in line at its long steps."""
+    def _owes_wait(self, step: StepInfo, use: PoolUse, line: Line) -> bool:
+        """A turn that cut in goes back in line at its long steps. In a pool that is well over its
+        limit it does so whatever the budget, and starts no further agent."""
         agent: AgentProgress = step.agent.notes
         if not agent.turn.cut_in:
             return False
         kind, risk = self._kind(agent.turn), self._risk(step)
+        over = line.running > MARGIN * use.tolerance * line.limit
+        if over and (risk < 0.5 or not step.agent.steps_done):
+            return True
         if risk >= 0.5 or risk > kind.credit:
             return False
         kind.credit -= risk

@@ -106,7 +106,7 @@ class HostDispatcher(StickyDispatcher):
         progress: TurnProgress = turn.notes
         progress.booked = 0
         self._limiter.recount(progress)
-        self._admission.turn_ended(turn, bool(progress.kind), now)
+        self._admission.turn_ended(turn, progress.used, now)
         if progress.kind:
             progress.tally.turns += 0.5
         if finished and progress.steps and not turn.recovered:
@@ -140,7 +140,7 @@ class HostDispatcher(StickyDispatcher):
         if step.pool not in turn.used:
             turn.used.append(step.pool)
             turn.tally.pools[step.pool] = turn.tally.pools.get(step.pool, 0.0) + 1
-            self._admission.uses(step.agent.turn, step.pool)
+            self._admission.habits.called(step.agent.turn, step.pool)
             if step.pool not in turn.pools:
                 limiter.join(turn, step.pool)
         if step.stateful:
@@ -151,6 +151,7 @@ class HostDispatcher(StickyDispatcher):
             known = transcript.sizes[self._placement.known_count(step, transcript)]
             per_byte = limiter.pools[step.pool].plan.costs.k_per_byte
             step.notes.new_k = (transcript.sizes[-1] - known) * per_byte
+            agent.context_bytes = transcript.sizes[-1]
             if agent.waits_for:
                 _waited(turn, agent.waits_for, now - agent.left_s)
                 agent.waits_for = ""
@@ -221,7 +222,7 @@ class HostDispatcher(StickyDispatcher):
                 if alone_s <= SHORT_S and plan.costs.stall < 0.5:
                     service_s = _on_a_lane(timing, plan)
         if alone_s <= SHORT_S:
-            self._limiter.time_short(step.pool, timing, service_s)
+            self._limiter.time_short(step, timing, service_s)
         count_steps(turn.tally, step.notes.name, 1, alone_s <= SHORT_S)
         self._durations.ran(step, turn.kind, alone_s)
         if (path_s := step.notes.path_s + alone_s) > agent.path_s:

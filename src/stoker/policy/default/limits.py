@@ -10,6 +10,8 @@ from stoker.protocol.signals import Allowance, Demand, Load, PoolPlan
 
 AVERAGING_S = 100.0
 """About an agent's life, over which its context grows."""
+STEADY_S = 400.0
+"""Longer than the limit's swings, which come from contexts that grow after their agents start."""
 SHOWING_S = 10.0
 """About how long a new agent's load takes to show on a model server."""
 FADING = 0.998
@@ -40,6 +42,7 @@ class PoolLimit:
     def __init__(self) -> None:
         self._running, self._pressure = Average(AVERAGING_S), Average(AVERAGING_S)
         self._shown, self._backlog = Average(SHOWING_S), Average(SHOWING_S)
+        self._steady = Average(STEADY_S)
         self._most = 0.0
 
     def update(
@@ -69,6 +72,7 @@ class PoolLimit:
             limit = max(limit, min(roomy, (running + 1) * CALM / (plan.pressure + 1e-9)))
         # Until its load has shown, each new agent may need a slot.
         plan.limit = max(min(limit, shown + max(1 - plan.pressure, 0.05) * size), 1.0)
+        plan.steady = self._steady.update(plan.limit / slots, now) * slots / plan.limit
 
     def _cache_pressure(
         self, plan: PoolPlan, loads: Sequence[Load], served: float, now: float
@@ -107,6 +111,8 @@ def add_up(demands: Sequence[Demand], scale: float) -> Demand:
         steps=round(scale * sum(demand.steps for demand in demands)),
         late_per_s=sum(demand.late_per_s for demand in demands),
         bearable_per_s=sum(demand.bearable_per_s for demand in demands),
+        short_per_s=sum(demand.short_per_s for demand in demands),
+        missed_per_s=sum(demand.missed_per_s for demand in demands),
     )
 
 

@@ -37,6 +37,8 @@ LATE_S, SETBACK_MAX_S = 1.0, 120.0
 """A step that has queued so long is likely to be late, and is set back by half its turn's time."""
 LULL_WAIT_S = 10.0
 """A slice waits no longer for the engine to catch up, since smaller prompts may never let it."""
+COLD_S = 150.0
+"""After so long, no newer prompt passes a cold job, and its slices yield to no young turn."""
 REPLY_TOKENS = 200
 """A shorter reply counts for less in the time of a token, since more of its own is waiting."""
 KIN_MAX = 32
@@ -259,7 +261,8 @@ class ModelScheduler(BaseScheduler):
         from_s, width = request.came_s + request.setback_s, max(job.hint.width, 1)
         if self._pacer.slice_s(request):
             kin = 1 if request.context.count else width  # They wait for the same prefix.
-            self._cold.put(job, from_s + self._pacer.weighted_s(request) / kin)
+            due_s = from_s + self._pacer.weighted_s(request) / kin
+            self._cold.put(job, min(due_s, request.came_s + COLD_S))
         elif self._slots.take(job, now):
             self._ready[job] = now
             self._fresh.pop(job, None)
@@ -301,7 +304,8 @@ class ModelScheduler(BaseScheduler):
         self._engine.advance(now)
         slice_s = self._pacer.slice_s(request)
         is_busy = self._engine.owed_s > slice_s and now < request.sent.at_s + LULL_WAIT_S
-        if slice_s and (is_busy or self._pacer.yields(request, slice_s, now)):
+        may_yield = now < request.came_s + COLD_S
+        if slice_s and (is_busy or (may_yield and self._pacer.yields(request, slice_s, now))):
             self.wake_s = now + AHEAD_S
         elif not slice_s or (self._pacer.is_overdue(request, now) and len(self._cold) <= FEW):
             request.may_slice = False

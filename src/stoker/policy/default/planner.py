@@ -9,6 +9,7 @@ from statistics import fmean
 
 from stoker.policy.default.limits import PoolLimit, add_up, share_out
 from stoker.policy.default.options import Options
+from stoker.policy.default.strain import Strain
 from stoker.policy.default.tables import SAMPLES_MIN, tabulate
 from stoker.policy.interface import Setting
 from stoker.protocol.costs import Costs, pooled
@@ -39,6 +40,7 @@ class GlobalPlanner:
         self._options = Options.read(setting.options)
         self._weights = setting.weights
         self._limits: defaultdict[str, PoolLimit] = defaultdict(PoolLimit)
+        self._strains: defaultdict[str, Strain] = defaultdict(Strain)
         self._learnt: dict[str, Summary] = {}
         """Each host's newest summary that had tallies."""
         self._kinds_due: list[str] = []
@@ -114,6 +116,7 @@ class GlobalPlanner:
             chat_decode_s=sum(load.decode_s for load in loads) / chats,
             paced=self._paced.get(name, True),
             slow=slow,
+            instances=len(members),
         )
         plan.short_reply_tokens = self._short_replies.get(name, plan.short_reply_tokens)
         demands = [each.pools[name] for each in summaries if name in each.pools]
@@ -121,6 +124,7 @@ class GlobalPlanner:
         demand = add_up(demands, 1 / min(sum(each.share for each in summaries) or 1.0, 1.0))
         self._limits[name].update(plan, loads, slots, demand, now)
         share_out(plan, demand, self._weights)
+        plan.strain = self._strains[name].update(demand, now)
         spare = 1 - (demand.late_per_s + 1e-9) / (SPENT * demand.bearable_per_s + 1e-9)
         factor = self._yields.get(name, 1.0) * (1 + ADAPTING * max(spare, -3.0))
         self._yields[name] = factor = min(max(factor, YIELD_MIN), YIELD_MAX)

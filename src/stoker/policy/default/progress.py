@@ -74,6 +74,8 @@ class AgentProgress:
     left_s: float = 0.0
     """Its last chat, where that is, and when its last step ended."""
     waits_for: str = ""
+    context_bytes: int = 0
+    """The size of its newest prompt."""
 
 
 @dataclass(slots=True, eq=False)

@@ -31,6 +31,9 @@ OVERRUN_S = 2 * SHORT_S
 STARVED_S = 10.0
 """Calls that have waited this long are let ahead of all others, one at a time. The next follows
 after twice the time that the last one ran, or after this long if that is sooner."""
+STILL_S = 60.0
+"""When none of a tenant's waiting calls has started for this long but for short ones, one more
+starts. A backlog of calls that end sooner takes no more slots in this way."""
 TENANTS_TRIED = 32
 """For a kept slot that the first in line may not have."""
 _SHORT, _LONG = Length.SHORT, Length.LONG
@@ -50,6 +53,8 @@ class _Party:
     served_s: float = -inf
     passed_s: float = -inf
     """When one of its calls was last let ahead."""
+    moved_s: float = -inf
+    """When a call of this tenant that is not short last started."""
     setback_s: dict[bool, float] = field(default_factory=dict)
     waiting: dict[bool, KeyedHeap[_Party | Job]] = field(default_factory=dict)
     """Its members that wait, by whether they do so with short calls."""
@@ -142,7 +147,7 @@ class Slots:
             return None
         first = self._first_with_room()
         for job in self._starved if now > self._may_pass_s else ():
-            if job in self._since_s and self.has_room(job) and self._may_pass(job, first):
+            if job in self._since_s and self._may_pass(job, first):
                 self._passers[job] = self._passed_s = self._sessions[job.session].passed_s = now
                 self._starved, self._may_pass_s = [], now + STARVED_S
                 return self._start(job, now)
@@ -228,16 +233,20 @@ class Slots:
     def _may_pass(self, job: Job, first: Job | None) -> bool:
         """While a call that was let ahead runs, a long call passes only its own tenant's long
         calls, unless those have under two slots or half of its share. Otherwise a backlog of
-        them would take every slot."""
-        name = job.hint.tenant
+        them would take every slot. Calls that never end must starve nobody either, so a line that
+        stands still may take all that its tenant could have."""
+        name, tenant = job.hint.tenant, self._sessions[job.session].parent
+        assert tenant
+        still = self._now > max(tenant.moved_s, self._since_s[job]) + STILL_S
+        if not self.has_room(job):
+            # It may well be short, so it tries a kept slot, but never the last.
+            return still and not job.hint.length and self.free + len(self._short_running) > 1
         if not self._passers or job.hint.length is _SHORT or first is None:
             return True
-        if first.hint.tenant == name and first.hint.length is not _SHORT:
+        if first.hint.tenant == name and (still or first.hint.length is not _SHORT):
             return True
-        tenant = self._sessions[job.session].parent
-        assert tenant
         short = sum(each.hint.tenant == name for each in self._short_running)
-        return tenant.held - short < max(self._share(tenant) / 2, 2)
+        return tenant.held - short < max(self._share(tenant) / (1 if still else 2), 2)
 
     def _unserved_since(self, job: Job) -> float:
         """Sessions take turns at passing, so that one's backlog does not stand before the rest."""
@@ -276,6 +285,8 @@ class Slots:
         session.served_s = session.parent.served_s = now
         if job.hint.length is _SHORT:
             self._short_running[job] = now
+        else:
+            session.parent.moved_s = now
 
     def _dequeue(self, job: Job) -> _Party:
         session = self._sessions[job.session]
