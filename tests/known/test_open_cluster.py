@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 
 import pytest
@@ -10,11 +11,18 @@ from msgspec.structs import replace
 from stoker import sim
 from stoker.cluster.configuration.starter import spread
 from stoker.cluster.configuration.validation import validate
-from stoker.config import InstanceConfig
+from stoker.cluster.data import backup
+from stoker.cluster.data.joining import start_afresh
+from stoker.config import ClusterConfig, InstanceConfig
 from stoker.errors import ConfigError
 from stoker.gateway.ids import spare_ids
+from stoker.ledger.interface import Put, Range
+from stoker.ledger.memory import MemoryLedger
+from stoker.membership import Membership
 from stoker.observe.logs import redact
-from tests.cells.test_growing import add, first_cell
+from stoker.protocol import stored
+from stoker.settings import Tenants
+from tests.cells.test_growing import add, counts, first_cell
 from tests.host.rig import crash_hosts, turn
 from tests.host.test_unreadable import replaced
 
@@ -57,3 +65,34 @@ def test_a_file_may_not_list_one_server_twice_in_a_pool():
 @open_bug("the same text is also a server's address and a path")
 def test_a_web_password_that_reads_as_a_port_and_a_path_is_blanked():
     assert "abcd" not in redact("http://me:1234/abcd@proxy")
+
+
+@open_bug("the only record of the revocation is in the ledger that the restore replaces")
+async def test_a_restore_leaves_a_later_revocation_in_force(tmp_path):
+    config, old, new = ClusterConfig(app="", shards=1), MemoryLedger(), MemoryLedger()
+    await start_afresh(config, old)
+    change = partial(Membership(old, "test").settings.change, "tenant/acme/token_sha256")
+    await change(stored.encode("a" * 64))
+    await backup.back_up([old], 1, tmp_path / "saved")
+    await change(stored.encode(""))
+    await backup.restore([new], config, tmp_path / "saved")
+    await (membership := Membership(new, "")).refresh()
+    (tenants := Tenants({})).follow(membership.settings)
+    assert not tenants.by_digest
+
+
+@open_bug("the old cell deletes a shard once it has opened in the new one")
+def test_a_shard_outlasts_a_forced_start_from_before_it_arrived():
+    async def main():
+        async with first_cell(shards=1) as c:
+            await add(c, 1, 0)
+            old_disk = [Put(*item) for item in c.stores[1].items.items()]
+            await c.growth.replan({0: 0, 1: 1})
+            await counts(c)
+            with c.faulty("kill", "node", [it.name for it in c.config.of_cell(1).nodes]):
+                c.stores[1].apply([], [Range(b"\0", b"\xff")])
+                c.stores[1].apply([], old_disk)
+            await asyncio.sleep(30)
+            return [cell.shards for cell in (await c.growth.survey()).cells.values()]
+
+    assert {0} in sim.run(main())

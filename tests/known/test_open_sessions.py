@@ -1,15 +1,22 @@
 """Bugs of tokens, repeats and timelines that are still open."""
 
+import asyncio
 from contextlib import suppress
+from random import Random
 
-from stoker.errors import StokerError, Unavailable
+import stoker
+from stoker.config import TenantConfig
+from stoker.errors import OverBudget, StokerError, Unavailable
+from stoker.host.shards.tombstones import TOMBSTONES_MAX, Tombstones
 from stoker.host.storage import history
 from stoker.protocol import operations as op
+from stoker.protocol import requests as rq
 from tests.cells import test_tokens as tokens
-from tests.cells.test_one_cluster import chat
+from tests.cells.test_one_cluster import cell_of, chat
 from tests.host import test_closing
 from tests.host.rig import crash_hosts, simulated, turn
 from tests.known.test_sessions import known
+from tests.page.test_history import path, play
 
 endless_replays = test_closing.endless_replays
 
@@ -47,3 +54,66 @@ async def test_a_close_during_a_stalled_replay_keeps_the_true_count(c, endless_r
     endless_replays.append(True)
     await crash_hosts(c)
     assert (await session.close()).unread == 0
+
+
+@known("only a call's outcome shows which one its agent was waiting for")
+def test_the_path_of_a_turn_under_way_is_the_call_that_is_awaited():
+    async def story(c):
+        session = await c.user.open("job", {"how": "background"})
+        await asyncio.sleep(2)
+        return await session.timeline()
+
+    assert path(play(story)) == ["work"]
+
+
+@known("a paused tenant stores no timelines, and an agent's end drops its journal")
+def test_an_agent_that_ends_in_a_pause_for_space_has_a_timeline():
+    async def story(c):
+        session = await c.user.open("job", {"how": "background"})
+        await asyncio.sleep(4.5)
+        while (status := await session.status()).state != "done":
+            for host in c.hosts.values():
+                host._rt.state.paused[status.tenant] = "the ledger is nearly full"
+            await asyncio.sleep(0.01)
+        await crash_hosts(c)
+        return await session.timeline()
+
+    assert path(play(story)) == ["work"]
+
+
+@known("a refusal is not stored")
+@simulated(hosts=1)
+async def test_a_copy_of_a_refused_opening_opens_nothing(c):
+    ask = c.hosts["host-0"].ask
+    generation = (await ask(rq.ReadGeneration("s", "a", opening=True))).generation
+    for refusal in ("the budget is spent", ""):
+        with suppress(OverBudget):
+            await ask(
+                rq.Open("s", "a", "mirror", b"{}", over_budget=refusal, generation=generation)
+            )
+    assert not await c.user.list()
+
+
+@known("a shard remembers a bounded number of deletions")
+def test_a_deleted_id_is_never_forgotten():
+    tombstones = Tombstones(0)
+    for number in range(1, TOMBSTONES_MAX + 2):
+        tombstones.make_room(number, float(number))
+        tombstones.on_committed(tombstones.prepare(number, [str(number)])[0], float(number))
+    assert tombstones.was_deleted("1")
+
+
+@known("the other cells copy a cell's totals only every so often")
+@simulated(cells=2, shards=8, tenants={str(n): TenantConfig(tokens_per_day=1) for n in range(500)})
+async def test_what_was_spent_just_before_a_cell_was_lost_counts(c):
+    ids = {cell_of(c, id): id for id in map(str, range(99))}
+    user, opened = stoker.AsyncClient(c.sessions()[0], rng=Random(0)), None
+    await user.set_tenant("a", tokens_per_month=1)
+    await turn(await user.open("talker", id=ids[1], tenant="a"), "hi")
+    await asyncio.sleep(10)
+    with (
+        c.faulty("kill", "node", [it.name for it in c.config.of_cell(1).nodes]),
+        suppress(OverBudget),
+    ):
+        opened = await user.open("talker", id=ids[0], tenant="a")
+    assert opened is None

@@ -1,0 +1,31 @@
+# The bugs of tokens, sessions and cells that stay open
+
+Each has a line in the README's known issues. This page says which have no fix, and what was weighed for the others. [Tokens](tokens-at-use.md#what-no-design-can-close) has the proof for a host or cell that is cut off.
+
+## Those with no fix
+
+**A repeated message after 10,000 others, and a request with no generation after a long delay.** Clients choose the ids, and a session that drops events may live for ever, as a shard does. Bounded storage has fewer states than there are sets of ids, so two pasts must leave the same state although only one had some id. A request with that id is then answered alike after both. One answer is wrong, unless new ids are refused too. Digests of 8 bytes would move the limit and not remove it. A generation does remove it for sessions, since it carries a count.
+
+**A restore revives a token.** The backup is the same whether or not the token was revoked afterwards, and a restore has nothing else. Ending every token would lock the operator out at the worst moment, so it names them all.
+
+**A forced ledger loses a shard that had arrived.** The old cell has deleted its copy, and the disks that had the new one are gone. This is the loss of later writes that any forced start risks.
+
+**A restored copy has the original's `step().key`.** A restore after a disaster needs that, or its steps would act twice. The backup cannot show whether the original still runs.
+
+**Spending just before a cell is lost.** The other cells can know of it only if each step waits for them, and a cell is promised to go on alone.
+
+## Those whose fix costs more than the bug
+
+**The app's import can read a host's key.** A host imports the app into its own process, which holds the key and a client of the ledger. Covering the files would leave both within the import's reach, so the fix is a host that never imports the app. A tool runs as the node's user, so it can also edit the app, or Stoker itself, if those files are writable. Mounting only the app's modules read-only would not help, since a new file beside them can shadow any module. Mounting their folders would break tools that write there.
+
+**A copy of a refused opening can still open its session.** Barring it takes a write for each refusal, just when the cluster is overloaded, and the waiting client's own retry looks the same. Deleting the id bars it.
+
+**A timeline guesses among open calls.** Following what the agent's task awaits is exact for a plain `await`, but `wait`, `wait_for` and `TaskGroup` hide their calls in local variables, and a `gather` must be searched. That would run at every step, for a view that is rarely opened, so it was not built. A pause for space stores no timelines, because the pause exists to stop such growth.
+
+**A close during a stalled replay estimates its counts.** Only the agent's code shows whether it read its last message. Recording that would add a commit to every turn, so the message is counted as unread.
+
+**A file can list one server twice.** Refusing it would stop files that start today, including those that put one server on two nodes so as to outlive either.
+
+## One that did not repeat
+
+A starved host once logged uvloop's errors for TLS writes on a closed connection. Under uvloop 0.24, a small server that was starved on purpose wrote to 800 clients that closed or reset at random moments, and logged none. It checked `is_closing` first, as Stoker's own links do.
