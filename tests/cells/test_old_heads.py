@@ -13,7 +13,7 @@ from stoker.host.storage.owner_versions import new_versions
 from stoker.host.storage.records import Head, head_key
 from stoker.ledger.interface import Put, Range
 from stoker.protocol import stored
-from tests.cells.test_growing import add, counts, first_cell
+from tests.cells.test_growing import add, cluster, counts, first_cell
 from tests.host.rig import turn
 
 
@@ -71,3 +71,28 @@ def test_an_import_that_an_earlier_release_began_is_finished_or_given_up(is_want
             assert await turn(session, 1) == 2
 
     sim.run(main())
+
+
+def test_no_host_starts_before_the_last_stale_shard_is_gone(monkeypatch, tmp_path):
+    monkeypatch.setattr(joining, "check_free", lambda *_: None)
+
+    async def start_host(c, after_s):
+        await asyncio.sleep(after_s)
+        await joining.join(c.config, c.config.of_cell(0).nodes, c.stores, {})
+        return {decode_head(c.stores[0].items[head_key(n)]).state for n in range(64)}
+
+    async def main():
+        c = cluster(shards=64, data=str(tmp_path))
+        await joining.start_afresh(c.config, *c.stores)
+        for moves, store in enumerate(c.stores):
+            head = stored.encode(Head(1, "", 1, moves=moves))
+            store.apply([], [Put(head_key(n), head) for n in range(64)])
+
+        async def slow_txn(*args, txn=c.stores[0].txn):
+            await asyncio.sleep(2)
+            return await txn(*args)
+
+        c.stores[0].txn = slow_txn
+        return await asyncio.gather(start_host(c, 0), start_host(c, 1))
+
+    assert sim.run(main()) == [{"gone"}, {"gone"}]

@@ -69,12 +69,12 @@ def test_the_path_of_a_turn_under_way_is_the_call_that_is_awaited():
 @known("a paused tenant stores no timelines, and an agent's end drops its journal")
 def test_an_agent_that_ends_in_a_pause_for_space_has_a_timeline():
     async def story(c):
-        session = await c.user.open("job", {"how": "background"})
-        await asyncio.sleep(4.5)
-        while (status := await session.status()).state != "done":
-            for host in c.hosts.values():
-                host._rt.state.paused[status.tenant] = "the ledger is nearly full"
-            await asyncio.sleep(0.01)
+        session = await c.user.open("child")
+        await asyncio.sleep(0.5)
+        tenant = (await session.status()).tenant
+        for host in c.hosts.values():
+            host._rt.state.paused = {tenant: "the ledger is nearly full"}
+        await session.close()
         await crash_hosts(c)
         return await session.timeline()
 

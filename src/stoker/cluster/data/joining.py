@@ -22,7 +22,8 @@ from stoker.cluster.data.shape import (
 from stoker.config import ClusterConfig, NodeConfig
 from stoker.errors import ConfigError, Unavailable
 from stoker.host.cluster.atlas import Atlas
-from stoker.host.moving.stale import drop_stale_shards
+from stoker.host.moving.stale import drop_stale_shards, read_holdings
+from stoker.host.moving.transfer import Overtaken
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Ledger, Put, Range, read_key
 from stoker.ledger.vetting import IDENTITY_KEY
@@ -35,7 +36,7 @@ log = logging.getLogger(__name__)
 
 
 _ADMISSION_POLL_S = 0.5
-_OTHER_CELL_WAIT_S = 2.0
+_OTHER_CELL_WAIT_S = 5.0
 
 
 class Joined(NamedTuple):
@@ -88,8 +89,13 @@ async def join(
 async def _catch_up(ledger: Ledger, other: Ledger, other_cell: int) -> None:
     """Hosts exit when their ledger goes back in time, so each passes here before it serves again.
     A cell must be able to start while another is down."""
-    with suppress(Unavailable, TimeoutError):
-        await asyncio.wait_for(drop_stale_shards(ledger, other, other_cell), _OTHER_CELL_WAIT_S)
+    try:
+        theirs = await asyncio.wait_for(read_holdings(other), _OTHER_CELL_WAIT_S)
+    except (Unavailable, TimeoutError):
+        return
+    while True:  # The cell's other hosts may be deleting the same copies.
+        with suppress(Overtaken):
+            return await until_answered(partial(drop_stale_shards, ledger, theirs, other_cell))
 
 
 async def start_afresh(config: ClusterConfig, *ledgers: Ledger) -> None:

@@ -16,7 +16,7 @@ from stoker.host.core import unsaved
 from stoker.host.core.events import ReleaseSandbox
 from stoker.host.moving.intents import Intents
 from stoker.host.moving.plan import CellPlan
-from stoker.host.moving.stale import drop_stale_shards
+from stoker.host.moving.stale import drop_stale_shards, read_holdings
 from stoker.host.moving.target import TROUBLES, TargetCell, Unfit
 from stoker.host.moving.transfer import SHARDS_MAX, ShardTransfer
 from stoker.host.moving.turns import turn
@@ -143,7 +143,7 @@ class Exporter:
         transfer = ShardTransfer(ctx.ledger, ctx.node.cell, ledger, cell)
         batch = await self._prepare(batch, transfer)
         if not batch:  # The other cell may have them already.
-            await drop_stale_shards(ctx.ledger, ledger, cell)
+            await drop_stale_shards(ctx.ledger, await read_holdings(ledger), cell)
         unreadable = list(transfer.unreadable.values())
         room = ROUND_BYTES_AN_HEIR * min(len(target.hosts), HEIRS_MAX)
         while leaving := list(_first(batch, _replay_bytes, room)):

@@ -21,12 +21,17 @@ log = logging.getLogger(__name__)
 _SPANS = (Range.key(IDENTITY_KEY), Range.prefix(HEADS))
 
 
-async def drop_stale_shards(ledger: Ledger, other: Ledger, other_cell: int) -> None:
-    """Delete this ledger's copies of the shards that have moved on to the other's cell.
-    Raises `Unavailable`."""
-    # Theirs are read first, since a shard that comes back meanwhile must not look stale.
-    their_cluster, their_items = await other.read(_SPANS)
-    our_cluster, our_items = await ledger.read(_SPANS)
+async def read_holdings(ledger: Ledger) -> list[Items]:
+    """Read a ledger's identity and its heads."""
+    return await ledger.read(_SPANS)
+
+
+async def drop_stale_shards(ledger: Ledger, other: list[Items], other_cell: int) -> None:
+    """Delete this ledger's copies of the shards that have moved on to another cell, given that
+    cell's `read_holdings`. Ours are read later, so a shard that comes back never looks stale.
+    Raises `Unavailable`, to be repeated."""
+    their_cluster, their_items = other
+    our_cluster, our_items = await read_holdings(ledger)
     theirs, values = _open_heads(their_items), dict(our_items)
     stale = {
         int(key[len(HEADS) :]): values[key]
