@@ -8,6 +8,8 @@
 
 **Fix.** Such a value travels under a marked name (`encoding/validated.py`), and the sandbox reads it without the app's validators. Its secrets travel as text, as the model's own did. A note in the value's envelope was the first idea, but clients may send notes, and could then have skipped validation.
 
-**Cost.** The value is read twice more in the agent. A dataclass's `__post_init__` still runs, so one that converts a changed value stops the run, as does a value of the wrong type.
+**What the first fix got wrong.** A tester's hook set a field that has `exclude=True`, and the tool got its default. We wrote the value with its serializers, and then compared two such dumps. Now no serializer has a say, and what would arrive must equal the hook's value itself.
+
+**Cost.** A private attribute that a hook sets stops the run. The value is read up to three times more in the agent. A dataclass's `__post_init__` still runs, so one that converts a changed value stops the run, as does a value of the wrong type.
 
 **Test.** `tests/integrations/test_hooks.py`.

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import pydantic_ai
 import pytest
-from pydantic import AfterValidator, BaseModel, Field, SecretStr
+from pydantic import AfterValidator, BaseModel, Field, PlainSerializer, SecretStr, model_validator
 from pydantic_ai.capabilities import AbstractCapability
 
 import stoker
@@ -114,3 +114,28 @@ def test_a_default_within_an_annotation_is_used(rehearse):
         return f"{size} rows"
 
     assert hooked(rehearse, page, {}, id).requests[1].text == "7 rows"
+
+
+class Payment(BaseModel):
+    card: Annotated[str, PlainSerializer(lambda card: f"****{card[-1]}")]
+    dry_run: bool = Field(False, exclude=True)
+    _bank: str = ""
+    _approver: str = ""
+
+    @model_validator(mode="after")
+    def find_bank(self):
+        self._bank = self.card[0]
+        return self
+
+
+def charge(payment: Payment) -> str:
+    return f"{payment.card} {payment.dry_run} {payment._bank}"
+
+
+def test_a_changed_value_keeps_what_its_json_leaves_out_or_is_not_sent(rehearse):
+    written = {"payment": {"card": "41"}}
+    session = hooked(rehearse, charge, written, setting("payment", dry_run=True))
+    assert session.requests[1].text == "41 True 4"
+    session = hooked(rehearse, charge, written, setting("payment", _approver="Ann"))
+    with pytest.raises(stoker.CallFailed, match="a hook changed `payment`"):
+        _ = session.result

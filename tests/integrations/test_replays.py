@@ -190,3 +190,15 @@ def test_a_reply_is_not_compared_with_every_other_of_the_same_text(monkeypatch):
     bare = [{"role": each["role"], "content": each["content"]} for each in history]
     assert known.restore(bare, False) == known.restore(history, True) == history
     assert replies.gist.call_count + replies._reasoning.call_count < 2000
+
+
+def test_a_schema_with_no_title_has_the_same_name_at_each_replay(play):
+    async def main():
+        schema = {"type": "object", "properties": {"name": {"type": "string"}}}
+        await create_agent(Graph.model, response_format=schema).ainvoke({"messages": "Ann"})
+        await look_up("a")
+
+    def reply(request):
+        return tool_call(request.options["tools"][0]["function"]["name"], name="Ann")
+
+    assert play(Graph, main, reply).state == "done"

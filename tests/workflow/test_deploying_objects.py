@@ -162,7 +162,7 @@ class It:
     assert deploy(main, "onoon")[-1] == [[1, 4], True]
 
 
-def test_a_value_whose_class_is_gone_parks_only_the_call_that_uses_it(deploy):
+def test_a_value_whose_class_is_gone_parks_the_next_call(deploy):
     main = """
 class Doc: pass  # old
 class It:
@@ -170,8 +170,8 @@ class It:
         self.doc = Doc()  # old
         return x == 2 and self.doc.title
 """
-    _, unused, used = deploy(main, "onn")
-    assert unused is False and used.startswith("Parked: the object holds a saved Doc")
+    _, *answers = deploy(main, "onn")
+    assert all(each.startswith("Parked: the object holds a saved Doc") for each in answers)
 
 
 def test_a_class_that_moves_to_another_module_is_found_there(deploy):

@@ -1,7 +1,8 @@
-"""`stoker upgrade check` reports a lost class only if the new code could still come to it."""
+"""A lost class parks a session, and the check reports it, if the new code could come to it."""
 
 import pytest
 
+from stoker.workflow.objects.graph import stored
 from tests.workflow.processes import nodes, source, write
 
 KINDS = "class User(BaseModel):", "class User(NamedTuple):", "@dataclass\nclass User:"
@@ -23,3 +24,34 @@ def test_a_class_may_go_with_the_only_field_that_held_it(tmp_path, kind):
         write(tmp_path, main=source(user, "", "return self.user.name"))
         assert node.run(tmp_path, "a", state)[0] == ["a"]
         assert not node.why_parked(tmp_path, state)
+
+
+@pytest.mark.parametrize(
+    ("kind", "saved", "asked"),
+    [
+        ("import enum\nclass State(enum.Enum): NAME = 1", "State.NAME", "self.it is State.NAME"),
+        ("class NAME: pass", "NAME()", "isinstance(self.it, NAME)"),
+    ],
+)
+def test_a_renamed_value_is_not_taken_for_another(tmp_path, kind, saved, asked):
+    def release(name, use):
+        write(tmp_path, main=source(kind, "", use).replace("NAME", name))
+
+    with nodes(1) as [node]:
+        release("PAID", f"self.it = {saved}")
+        _, state = node.run(tmp_path, "a")
+        release("SETTLED", f"return {asked}")
+        assert "no longer has" in str(node.run(tmp_path, "a", state)[0])
+        release("SETTLED", "return 1")  # As after a rollback to code that lacks the attribute.
+        assert node.run(tmp_path, "a", state)[0] == [1]
+        assert not node.why_parked(tmp_path, state)
+
+
+@pytest.mark.parametrize(("use", "has_it"), [("pass", True), ("del self.coupons", False)])
+def test_a_field_that_format_3_lacks_may_have_been_deleted(tmp_path, use, has_it):
+    body = f"coupons: list = dataclasses.field(default_factory=list)\ndef redeem(self): {use}"
+    write(tmp_path, main=source("@dataclasses.dataclass", body, "return hasattr(self, 'coupons')"))
+    graph = stored.Graph({stored.SELF: [0]}, [stored.GraphNode("object")], home="main")
+    state = stored.encode(stored.Snapshot(graph, stored.Construction()))
+    with nodes(1) as [node]:
+        assert node.run(tmp_path, "a", state, rules=3)[0] == [has_it]

@@ -44,6 +44,7 @@ from stoker.integrations.checkpoint_ids import replay_checkpoint_ids
 from stoker.integrations.graph_order import replay_clocks_and_order
 from stoker.integrations.guard import keep_field_private, keep_private
 from stoker.integrations.replies import HELD_REASONING
+from stoker.integrations.schema_names import name_schemas_by_content
 from stoker.integrations.scope import F, ask, make_durable
 from stoker.integrations.tools import Offerable, describe, names_class, stop_if_refused
 from stoker.protocol.deltas import reasoning_of
@@ -65,6 +66,7 @@ keep_private(InMemoryRateLimiter, "aacquire", "acquire")
 keep_field_private(InMemoryChatMessageHistory, "messages")
 replay_clocks_and_order()
 replay_checkpoint_ids()
+name_schemas_by_content()
 
 
 @wraps(_run_tool := BaseTool.arun)

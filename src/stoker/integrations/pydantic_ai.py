@@ -34,6 +34,7 @@ from stoker.workflow.chats import Model
 from stoker.workflow.encoding.signatures import _own_copy
 from stoker.workflow.encoding.state_digest import state_digest
 from stoker.workflow.encoding.validated import MARK, Validated, revealed
+from stoker.workflow.encoding.writing import is_plain
 from stoker.workflow.failures import CallFailed, also
 from stoker.workflow.replay.run import WorkflowRun, current
 from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
@@ -158,31 +159,36 @@ class _Arguments:
                 sent[name] = changed[name] = value
         if not is_upgraded():
             return given
-        if changed and self._why_lost(sent, changed):
-            sent = {name: value for name, value in sent.items() if name not in changed}
-            sent |= {name + MARK: Validated(value) for name, value in changed.items()}
-            if why := self._why_lost(sent, changed):  # The model cannot correct what a hook did.
-                raise ConfigError(
-                    f"a hook changed `{'`, `'.join(changed)}`, and "
-                    f"{self._offered.schema()['function']['name']} cannot be given the new value: "
-                    f"{why}. Make the change in the tool's body"
-                )
-        return sent
+        kept = {name: value for name, value in sent.items() if name not in changed}
+        return self._with_changes(kept, changed) if changed else sent
 
-    def _why_lost(self, sent: dict[str, Any], changed: dict[str, Any]) -> str:
-        """Empty if the tool would get the changed values."""
-        try:
-            arriving = completed(self._offered, sent)
-        except BadRequest as error:
-            return str(error)
-        for name, value in changed.items():
-            if arriving[name] != value and _plain(arriving[name]) != _plain(value):
-                return f"the type of `{name}` would alter it"
-        return ""
+    def _with_changes(self, kept: dict[str, Any], changed: dict[str, Any]) -> dict[str, Any]:
+        """Validators may be needed to make a value again, or may alter it if they run twice. So
+        each way to send it is tried. Raises `ConfigError`, since no model can correct a hook."""
+        plain = {name: revealed(value) for name, value in changed.items()}
+        marked = {name + MARK: Validated(value) for name, value in plain.items()}
+        for form in changed, plain, marked:
+            try:
+                arriving = completed(self._offered, kept | form)
+            except BadRequest as error:
+                why = str(error)
+                continue
+            if all(_is_as_left(arriving[name], value) for name, value in changed.items()):
+                return kept | form
+            why = "it would not arrive as it is"
+        raise ConfigError(
+            f"a hook changed `{'`, `'.join(changed)}`, and "
+            f"{self._offered.schema()['function']['name']} cannot be given the new value: "
+            f"{why}. Make the change in the tool's body"
+        )
 
 
-def _plain(value: Any) -> Any:
-    return to_jsonable_python(revealed(value), bytes_mode="hex", serialize_unknown=True)
+def _is_as_left(arriving: Any, value: Any) -> bool:
+    """A hook may leave plain data, such as the text of a date, for the tool's type to read."""
+    if arriving == value:
+        return True
+    plain = partial(to_jsonable_python, bytes_mode="hex", serialize_unknown=True)
+    return is_plain(value) and plain(revealed(arriving)) == value
 
 
 def _is_same(value: Any, default: Any) -> bool:

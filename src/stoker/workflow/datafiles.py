@@ -1,5 +1,7 @@
 """Notices when a later import of the app reads other data, beside its code, than the first did."""
 
+import builtins
+import io
 import os
 import sys
 from contextlib import suppress
@@ -12,24 +14,41 @@ from stoker.errors import ConfigError
 from stoker.workflow.copies import CODE_SUFFIXES, Copies, is_installed, is_standard
 from stoker.workflow.filestore import FileStore
 
-_COMPARED_BYTES = 1 << 20
+_COMPARED_BYTES = 64 << 20
 
 
 class DataFiles:
-    """Make it before the import, and call `check` after it."""
+    """Make it before the import, and call `check` after it. An audit hook sees every `open`, but
+    can never be removed. Without one, only the built-in function is watched."""
 
-    def __init__(self, store: FileStore) -> None:
+    def __init__(self, store: FileStore, audits: bool) -> None:
         self._store = store
         self._read: list[str] | None = []
 
+        self._open = builtins.open
+
         def hook(event: str, args: tuple[Any, ...]) -> None:
             if event == "open" and self._read is not None and not args[2] & os.O_ACCMODE:
-                with suppress(OSError, TypeError):  # A descriptor has no path.
-                    self._read.append(os.path.abspath(os.fsdecode(args[0])))
+                self._note(args[0])
 
-        sys.addaudithook(hook)
+        if audits:
+            sys.addaudithook(hook)
+        else:
+            builtins.open = io.open = self._noting_open
+
+    def _noting_open(self, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
+        if set(mode) <= set("rbt"):
+            self._note(file)
+        return self._open(file, mode, *args, **options)
+
+    def _note(self, file: Any) -> None:
+        if self._read is not None:
+            with suppress(OSError, TypeError):  # A descriptor has no path.
+                self._read.append(os.path.abspath(os.fsdecode(file)))
 
     def check(self) -> None:
+        if builtins.open == self._noting_open:
+            builtins.open = io.open = self._open
         read, self._read = dict.fromkeys(self._read or ()), None
         for path in filter(self._is_the_apps, read):
             if self._store.first(f"data {path}", digest := _digest(path)) != digest:

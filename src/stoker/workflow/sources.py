@@ -24,6 +24,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
+from stoker.errors import ConfigError
 from stoker.workflow.app import App
 from stoker.workflow.copies import (
     SITES,
@@ -44,13 +45,15 @@ _COPIED = "copied"
 class Sources:
     """`descriptor` is of a file that the node keeps for as long as it lives. It starts empty.
 
-    `checks_data` leaves an audit hook in the process, which hosts are spared.
+    `checks_data` leaves an audit hook in the process. Hosts are spared that, and check less.
     """
 
     def __init__(self, descriptor: int, checks_data: bool = False) -> None:
         self.store = FileStore(descriptor)
         self._copies = Copies(self.store)
-        self._data = DataFiles(self.store) if checks_data else None
+        self._data = DataFiles(self.store, audits=checks_data)
+        self._first_read: dict[str, bytes | None] = {}
+        """The app's own modules, as the node's first import has read them."""
         self.in_tools = False
         self.folder = os.fsdecode(self.store.get("cwd") or self.store.first("cwd", os.getcwdb()))
         """The working directory that the node started in, which may be gone."""
@@ -66,8 +69,14 @@ class Sources:
             source = os.fsdecode(real) if _COPIED in self.store else source
         app = load_app(source + colon + name, self.folder)
         self._copy_what_is_in_reach()
-        if self._data:
-            self._data.check()
+        while self._first_read:
+            path, code = self._first_read.popitem()
+            if self._copies.code(path) not in (None, code):
+                raise ConfigError(
+                    f"{path} changed while the app was being imported, so its modules may be of "
+                    "two releases. Restart the node, and give each release a folder of its own"
+                )
+        self._data.check()
         return app
 
     def _copy_what_is_in_reach(self) -> None:
@@ -93,6 +102,8 @@ class Sources:
 
     def _to_load(self, path: str, module: str) -> tuple[bytes | None, bool]:
         """The worker itself imports Stoker's modules, and needs those that match it."""
+        if not (is_installed(path) or is_standard(path) or _COPIED in self.store):
+            self._first_read[path] = read_code(path)
         kept, differs = self._kept(path, module)
         if differs and self.in_tools and os.path.exists(path) and not module.startswith("stoker."):
             refuse(_changed(path))

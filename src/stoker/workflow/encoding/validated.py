@@ -5,7 +5,6 @@ which neither a model nor a client can make.
 """
 
 from functools import partial
-from importlib import import_module
 from typing import Any, NamedTuple
 
 from stoker.errors import BadRequest
@@ -13,6 +12,7 @@ from stoker.workflow.encoding import records
 from stoker.workflow.encoding.checked import write_noted
 from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.encoding.lenient import without_validators
+from stoker.workflow.encoding.models import is_model
 
 MARK = " (validated)"
 
@@ -27,20 +27,32 @@ class ValidatedCodec(NamedTuple):
     def encode(self, given: Any, what: str, holes: list[Any] | None = None) -> bytes:
         if type(given) is not Validated:
             raise BadRequest(f"{what} is given under another name")
-        try:
-            return write_noted(given.value, what)
-        except BadRequest:
-            return write_noted(revealed(given.value), what)
+        return write_noted(given.value, what)
 
     def decode(self, data: Any, what: str) -> Any:
         return without_validators(partial(self.codec.decode, data, what))
 
 
 def revealed(value: Any) -> Any:
-    """The value with its records as dicts and its secrets as text, as a model would write it."""
-    adapter = import_module("pydantic").TypeAdapter(Any)
-    return records.copied(adapter.dump_python(value, by_alias=True, round_trip=True), _reveal)
+    """The value as a model would write it, with its records as dicts and its secrets as text. No
+    serializer has a say, since one may mask a field or leave it out."""
+    if hasattr(value, "get_secret_value"):
+        return value.get_secret_value()
+    if is_model(value.__class__):
+        if type(value).__pydantic_root_model__:
+            return revealed(value.root)
+        return revealed(_given_fields(value) | (value.__pydantic_extra__ or {}))
+    if (names := records.field_names(type(value))) is not None:
+        return {name: revealed(getattr(value, name)) for name in names}
+    if isinstance(value, dict):
+        return {key: revealed(each) for key, each in value.items()}
+    return [*map(revealed, value)] if isinstance(value, list | tuple) else value
 
 
-def _reveal(part: Any) -> Any:
-    return part.get_secret_value() if hasattr(part, "get_secret_value") else part
+def _given_fields(model: Any) -> dict[str, Any]:
+    given = {}
+    for name, field in type(model).model_fields.items():
+        value, alias = getattr(model, name), field.validation_alias
+        if name in model.model_fields_set or value != field.default:
+            given[alias if isinstance(alias, str) else name] = value
+    return given

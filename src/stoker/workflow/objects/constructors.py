@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dis
 import inspect
 import traceback
 from collections.abc import Iterator, Mapping
@@ -39,6 +40,14 @@ def _constructing(cls: type) -> list[CodeType]:
 
 def constructor_names(cls: type) -> list[str]:
     return [*fields_of(cls), *(name for code in _constructing(cls) for name in names_in(code))]
+
+
+def deletable(cls: type) -> list[str]:
+    """The attributes that its methods delete. Format 3 does not say whether an object lacks one for
+    that reason, or because a deploy has added it. But such code must cope with its absence."""
+    methods = (inspect.unwrap(it) for base in cls.__mro__ for it in vars(base).values())
+    steps = (step for it in methods if inspect.isfunction(it) for step in dis.get_instructions(it))
+    return [step.argval for step in steps if step.opname == "DELETE_ATTR"]
 
 
 @per_class

@@ -183,8 +183,6 @@ class Lifecycle:
                 if self._adopt:
                     return ""
                 self._convert(found, unknown)
-            for each in unknown.lost_in_reach:
-                each._refuse()
         except Exception as error:
             return str(error) or repr(error)
         return ""
@@ -257,7 +255,9 @@ class Lifecycle:
         """A `LiveObject`, an `Older`, or else what to give to the class's `restore`. If this code
         cannot read the snapshot, the session parks until code that can is deployed."""
         try:
-            return self._decode(state, unknown)
+            if not isinstance(found := self._decode(state, unknown), Older):
+                unknown.park_if_in_reach()
+            return found
         except (Parked, MemoryError):
             raise
         except Exception as error:
@@ -321,9 +321,10 @@ class Lifecycle:
                 f"{saved} holds `{found.copied[0]}`, which the import made, and can now keep only "
                 f"a copy of it. Keep its key instead, or accept the copy, with {fix}"
             )
+        unknown.park_if_in_reach()
         if self._saves_itself:
             return LiveObject(found.instance, b"", UNRECORDED, unknown=unknown)
-        fitting.add_defaults(found.instance)
+        fitting.add_defaults(found.instance, constructors.deletable(self._cls))
         try:
             state = snapshots.save(
                 found.instance,

@@ -50,7 +50,8 @@ class GraphReader:
         return {name: self._value(value) for name, value in self._graph.values.items()}
 
     def _in_reach(self) -> list[Any]:
-        """Return the values that the code can come to without a field that a deploy has removed."""
+        """Return the values that the code can come to without a field that a deploy has removed,
+        or an attribute that it never names."""
         waiting, seen = [*self._graph.values.values()], set[int]()
         while waiting:
             if type(part := waiting.pop()) is list and part[0] not in seen:
@@ -66,6 +67,9 @@ class GraphReader:
             removed = [name for name in then if name not in (names or fields_of(type(value)))]
             if names and removed:
                 items = [item for name, item in zip(then, items, strict=True) if name in names]
+        if node.attributes and not self._imported.named & {"vars", "getattr", "__dict__"}:
+            held = {str(name) for name, _ in pairs(node.attributes)} - self._imported.named
+            removed += (name for name in held - {*fields_of(type(value))} if name[:2] != "__")
         attributes = (part for name, part in pairs(node.attributes) if name not in removed)
         return [node.cls, node.space, *items, *attributes]
 

@@ -31,6 +31,11 @@ class UnknownParts:
     def fields_of(self, record: Any) -> dict[str, Carried]:
         return found[1] if (found := self._fields.get(id(record))) else {}
 
+    def park_if_in_reach(self) -> None:
+        """Waiting for a use would not do, since `is` and `isinstance` ask nothing of a value."""
+        for each in self.lost_in_reach:
+            each._refuse()
+
     def park_if_used(self) -> None:
         """A method may have caught the refusal of a lost value, and gone on to another answer."""
         for each in self.lost:
