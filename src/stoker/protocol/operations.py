@@ -87,6 +87,9 @@ class TenantList(Struct, tag=True, tag_field="type"):
 class ReadServers(Wire):
     """Replies with `ServerList`, as do the next two, with the one server or none."""
 
+    to_share: bool = False
+    """Between cells: raise `Conflict` if one of the cell's servers cannot take a second tenant."""
+
 
 class AddServer(Wire):
     """It replaces an added server of the same name, once that has finished its requests."""

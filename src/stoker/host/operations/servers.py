@@ -96,6 +96,8 @@ class ServerAdmin:
     async def answer(self, request: OfServers) -> ServerList:
         """Answer a request about this cell's servers."""
         if isinstance(request, ReadServers):
+            if request.to_share:
+                self._require_shareable()
             return ServerList([*map(self._view, self._own().values())])
         name = request.config.name if isinstance(request, AddServer) else request.name
         while True:  # Another host may change what the checks have read.
@@ -158,6 +160,27 @@ class ServerAdmin:
                 f"{name} is the last server of the pool {pool!r}, whose calls would then fail. Add "
                 f"its replacement first. To end the pool, run `stoker drain {name}` and remove it"
             )
+
+    def _require_shareable(self) -> None:
+        """A server of no stated kind that has not answered may be a hosted API."""
+        known, draining = self._fleet.servers, self._membership.draining
+        nodes = (it for it in self._ctx.cluster.nodes if it.cell == self._ctx.node.cell)
+        listed = [each for node in nodes if node.name not in draining for each in node.instances]
+        listed += (it.config for it in self._own().values() if not it.removing)
+        answered = set(map(server_of, known))
+        for it in listed:
+            is_stated = it.shared_cache or it.engine not in ("", "openai")
+            if it.url and not (is_stated or it.name in answered or it.name in draining):
+                raise Conflict(
+                    f"{it.name} has not answered, so it is not known to keep tenants' caches "
+                    "apart. Wait for it, drain it, or give it `shared_cache` first"
+                )
+        for name, server in known.items():
+            if server.instance.one_tenant and not server.draining:
+                raise Conflict(
+                    f"{name} is not known to keep tenants' caches apart, so with a second tenant "
+                    "all its calls would fail. Give it `shared_cache` first"
+                )
 
     def _require_unused(self, name: str) -> None:
         cluster, known = self._ctx.cluster, {*self._fleet.servers}

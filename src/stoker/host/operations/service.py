@@ -8,7 +8,7 @@ from datetime import UTC, date, datetime
 from msgspec.structs import replace
 
 from stoker.context import NodeContext
-from stoker.errors import StokerError, Unavailable
+from stoker.errors import Conflict, StokerError, Unavailable
 from stoker.host.cluster.cells import Cells
 from stoker.host.cluster.peers import Peers
 from stoker.host.operations.budgets import CELLS_WAIT_S, Budgets
@@ -59,7 +59,7 @@ class Operations:
         self._peers = peers
         self._cells = cells
         self._forwarder = forwarder
-        self._tenants = TenantAdmin(ctx, membership, runtime.fleet)
+        self._tenants = TenantAdmin(ctx, membership, self._require_shareable_servers)
         self._servers = ServerAdmin(ctx, membership, runtime.fleet)
         self._copies = UsageCopies(ctx.ledger, ctx.tenants, self._month_elsewhere)
         self._changing = asyncio.Lock()
@@ -128,6 +128,15 @@ class Operations:
         if missed and isinstance(request, op.OfTenants):
             raise Unavailable(f"the change is stored, and cell {missed[0]} gets it when it answers")
         return reply
+
+    async def _require_shareable_servers(self) -> None:
+        """A cell that does not answer is passed over. At worst, its sessions park."""
+        await self._servers.answer(request := op.ReadServers(to_share=True))
+        with _as_host():
+            replies = await self._cells.ask_all(request, CATCH_UP_S)
+        for reply in replies.values():
+            if isinstance(reply, Conflict):
+                raise reply
 
     def _other_hosts(self) -> list[str]:
         """List their addresses. One that has lost the ledger has no heartbeat, but still serves."""

@@ -1,12 +1,13 @@
 """Adding, changing and removing tenants while the cluster runs."""
 
+from collections.abc import Awaitable, Callable
+
 from msgspec import to_builtins
 from msgspec.structs import replace
 
 from stoker.config import TenantConfig
 from stoker.context import NodeContext
 from stoker.errors import Conflict, TooLarge, Unavailable
-from stoker.host.core.fleet import FleetHealth
 from stoker.ledger.tentative import ABSENT, TENTATIVE, TentativeChange, standing
 from stoker.membership import Membership
 from stoker.protocol import stored
@@ -27,11 +28,14 @@ TENANTS_MAX = 5000
 
 
 class TenantAdmin:
-    def __init__(self, ctx: NodeContext, membership: Membership, fleet: FleetHealth) -> None:
+    def __init__(
+        self, ctx: NodeContext, membership: Membership, check_servers: Callable[[], Awaitable[None]]
+    ) -> None:
+        """`check_servers` raises `Conflict` if a model server cannot take a second tenant."""
         self._ctx = ctx
         self._tenants = ctx.tenants
         self._membership = membership
-        self._fleet = fleet
+        self._check_servers = check_servers
 
     async def answer(self, request: OfTenants, tentative: bool = False) -> TenantList:
         """`tentative`: a cell that did not answer may have ended the caller's token."""
@@ -103,7 +107,8 @@ class TenantAdmin:
     async def _check(self, name: str, after: TenantConfig) -> None:
         tenants, before = self._tenants, self._tenants.get(name)
         if before is None and len(tenants) == 1:
-            await self._check_second_tenant()
+            await self._check_servers()
+            await self._ctx.vetting.second_tenant()
         if before is None and len(tenants) - len(self._ctx.cluster.tenants) >= TENANTS_MAX:
             raise TooLarge(f"at most {TENANTS_MAX:,} tenants can be added to those of the file")
         if after.token_sha256 and not tenants.has_tokens:
@@ -119,15 +124,6 @@ class TenantAdmin:
             and not any(map(_operates, (tenants | {name: after}).values()))
         ):
             raise Conflict(f"{name} is the only operator with a token, so add another first")
-
-    async def _check_second_tenant(self) -> None:
-        for server in self._fleet.servers.values():
-            if server.instance.one_tenant and not server.draining:
-                raise Conflict(
-                    f"{server.instance.name} is not known to keep tenants' caches apart, so with "
-                    "a second tenant all its calls would fail. Give it `shared_cache` first"
-                )
-        await self._ctx.vetting.second_tenant()
 
     def _view(self, name: str) -> TenantView:
         it = self._tenants[name]
