@@ -4,10 +4,14 @@ import asyncio
 
 import pydantic_ai
 import pytest
+from langchain.agents import create_agent
+from langchain.agents.middleware import ModelFallbackMiddleware
+from langchain_core.language_models import FakeListChatModel
 from pydantic_ai.models.fallback import FallbackModel
 from pydantic_ai.models.test import TestModel as Canned
 
 import stoker
+from stoker.integrations import langgraph
 from stoker.integrations.pydantic_ai import durable, model
 from stoker.protocol.outcomes import Retry
 from tests.control import test_stalls
@@ -61,4 +65,36 @@ def test_a_call_waits_if_its_failure_would_not_lead_to_the_fallback(monkeypatch,
     models = FallbackModel(model(app.model("model")), Canned(), fallback_on=on)
     monkeypatch.setitem(globals(), "desk", pydantic_ai.Agent(models))
     monkeypatch.setattr(test_stalls, "app", app)
+    on_fleet(1, main)
+
+
+@pytest.mark.parametrize("way", ["with_fallbacks", "middleware"])
+@pytest.mark.parametrize("has_fallback", [True, False], ids=["first", "last"])
+def test_in_langchain_too_only_a_model_that_has_a_fallback_gives_up(monkeypatch, way, has_fallback):
+    class Other(FakeListChatModel):
+        async def _agenerate(self, messages, **_):
+            if not has_fallback:
+                raise ConnectionError
+            return self._generate(messages)
+
+    graphs = stoker.App("stalls")
+    models = [langgraph.model(graphs.model("model")), Other(responses=["second"])]
+    first, last = models if has_fallback else reversed(models)
+
+    @graphs.agent
+    @langgraph.durable
+    async def ask(text: str) -> str:
+        if way == "with_fallbacks":
+            return (await first.with_fallbacks([last]).ainvoke(text)).content
+        agent = create_agent(first, middleware=[ModelFallbackMiddleware(last)])
+        return (await agent.ainvoke({"messages": [text]}))["messages"][-1].content
+
+    async def main(fleet):
+        fleet[0].takes = fails("EngineError", Retry.COUNTED)
+        asking = asyncio.create_task(fleet.ask())
+        await asyncio.sleep(20)
+        fleet[0].recover()
+        assert (await asking)[0] == ("second" if has_fallback else "ok")
+
+    monkeypatch.setattr(test_stalls, "app", graphs)
     on_fleet(1, main)

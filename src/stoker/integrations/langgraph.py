@@ -41,6 +41,7 @@ from pydantic import BaseModel, Field
 from stoker.errors import BadRequest, ConfigError, StokerError
 from stoker.integrations.chats import ChatAnswer, Fields
 from stoker.integrations.checkpoint_ids import replay_checkpoint_ids
+from stoker.integrations.graph_fallbacks import mark_calls_with_fallbacks
 from stoker.integrations.graph_order import replay_clocks_and_order
 from stoker.integrations.guard import keep_field_private, keep_private
 from stoker.integrations.replies import HELD_REASONING
@@ -48,6 +49,7 @@ from stoker.integrations.schema_names import name_schemas_by_content
 from stoker.integrations.scope import F, ask, make_durable
 from stoker.integrations.tools import Offerable, describe, names_class, stop_if_refused
 from stoker.protocol.deltas import reasoning_of
+from stoker.workflow.calls import HAS_FALLBACK
 from stoker.workflow.chats import Model
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
@@ -213,6 +215,8 @@ class _ChatModel(BaseChatModel):
         **options: Any,
     ) -> ChatResult:
         options |= {"stop": stop} if stop else {}
+        if run_manager and run_manager.metadata.get(HAS_FALLBACK):
+            options[HAS_FALLBACK] = True
         answer = await ask(self.pool, [*map(_to_openai, messages)], options)
         message = _from_answer(answer)
         if current_rules() >= EXACT_RULES:  # LangChain counts usage by this name.
@@ -222,6 +226,9 @@ class _ChatModel(BaseChatModel):
             chunk = ChatGenerationChunk(message=AIMessageChunk(**fields, chunk_position="last"))
             await run_manager.on_llm_new_token(answer.reply.content, chunk=chunk)
         return ChatResult(generations=[ChatGeneration(message=message)])
+
+
+mark_calls_with_fallbacks(_ChatModel)
 
 
 def _insist_on_whole(message: AIMessage, has_value: bool = True) -> None:

@@ -27,6 +27,7 @@ from stoker.workflow.encoding.checked import checked_codec
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, reader_for, to_json
 from stoker.workflow.encoding.holes import outcome
 from stoker.workflow.encoding.outlines import outline_options
+from stoker.workflow.encoding.time_formats import with_time_formats
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.handles import KEEP, Duration, Limits
@@ -340,8 +341,9 @@ class _Edit(Work):
 
 
 @lru_cache(maxsize=1024)
-def _response_format(codec: Codec) -> dict[str, Any]:
-    return {"type": "json_schema", "json_schema": {"name": "reply", "schema": codec.schema()}}
+def _response_format(codec: Codec, is_exact: bool) -> dict[str, Any]:
+    schema = with_time_formats(codec.kind, codec.schema()) if is_exact else codec.schema()
+    return {"type": "json_schema", "json_schema": {"name": "reply", "schema": schema}}
 
 
 def _add(log: _Log, drafts: list[Draft], given: list[Future[Any]], values: list[bytes]) -> None:
@@ -502,7 +504,8 @@ class Chat(Owned):
         """
         if returns is not str:
             codec = reader_for(returns, "the reply")
-            options.setdefault("response_format", _response_format(codec))
+            wanted = _response_format(codec, current_rules() >= EXACT_RULES)
+            options.setdefault("response_format", wanted)
         return self._ask(parts, returns, options)
 
     def reply(self, *parts: Any, tools: Iterable[Any] = (), **options: Any) -> Future[Reply]:

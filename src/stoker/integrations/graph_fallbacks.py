@@ -1,0 +1,53 @@
+"""Tells the host which of LangChain's model calls have a fallback, so that those do not wait."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import wraps
+from typing import Any
+
+from langchain_core.runnables import Runnable, RunnableWithFallbacks
+
+from stoker.workflow.calls import HAS_FALLBACK
+from stoker.workflow.decisions import running_decisions
+from stoker.workflow.failures import CallFailed
+from stoker.workflow.rules import EXACT_RULES, current_rules
+
+
+def mark_calls_with_fallbacks(model_class: type) -> None:
+    """A call gets `HAS_FALLBACK` in its run's metadata, or among its options."""
+    RunnableWithFallbacks.runnables = property(_runnables)  # type: ignore[method-assign, assignment]
+    with suppress(ImportError):
+        _mark_in_middleware(model_class)
+
+
+def _catches_failures(kinds: Any) -> bool:
+    """A function might decline the failure, which would then end a run that could have waited."""
+    return isinstance(kinds, type | tuple) and issubclass(CallFailed, kinds)
+
+
+def _runnables(self: RunnableWithFallbacks[Any, Any]) -> Iterator[Runnable[Any, Any]]:
+    *earlier, last = self.runnable, *self.fallbacks
+    # An agent can see metadata, so one of earlier rules must get none.
+    marks = running_decisions() is not None and current_rules() >= EXACT_RULES
+    if marks and _catches_failures(self.exceptions_to_handle):
+        earlier = [each.with_config(metadata={HAS_FALLBACK: True}) for each in earlier]
+    return iter([*earlier, last])
+
+
+def _mark_in_middleware(model_class: type) -> None:
+    from langchain.agents.middleware import ModelFallbackMiddleware
+
+    @wraps(call_models := ModelFallbackMiddleware.awrap_model_call)
+    async def call_marked(self: Any, request: Any, handler: Any) -> Any:
+        left = len(self.models) * _catches_failures(getattr(self, "fallback_on", Exception))
+
+        async def handle(request: Any) -> Any:
+            nonlocal left
+            if (left := left - 1) >= 0 and isinstance(request.model, model_class):
+                settings = request.model_settings | {HAS_FALLBACK: True}
+                request = request.override(model_settings=settings)
+            return await handler(request)
+
+        return await call_models(self, request, handle)
+
+    ModelFallbackMiddleware.awrap_model_call = call_marked  # type: ignore[method-assign]
