@@ -1,19 +1,25 @@
 """Moves that meet a head from before a forced start, or from before an upgrade."""
 
 import asyncio
+from functools import partial
+from unittest.mock import patch
 
 import msgspec
 import pytest
 
 from stoker import sim
 from stoker.cluster.data import joining
+from stoker.cluster.data.catching_up import catch_up
 from stoker.host.moving import cleanup
 from stoker.host.shards.heads import decode_head
 from stoker.host.storage.owner_versions import new_versions
 from stoker.host.storage.records import Head, head_key
-from stoker.ledger.interface import Put, Range
+from stoker.ledger.interface import LedgerUnavailable, Put, Range
+from stoker.ledger.memory import MemoryLedger
+from stoker.ledger.supervisor.admission import RESCUE
+from stoker.ledger.supervisor.raft_membership import FOUNDING_KEY
 from stoker.protocol import stored
-from tests.cells.test_growing import add, cluster, counts, first_cell
+from tests.cells.test_growing import add, cluster, counts, first_cell, in_virtual_time
 from tests.host.rig import turn
 
 
@@ -96,3 +102,20 @@ def test_no_host_starts_before_the_last_stale_shard_is_gone(monkeypatch, tmp_pat
         return await asyncio.gather(start_host(c, 0), start_host(c, 1))
 
     assert sim.run(main()) == [{"gone"}, {"gone"}]
+
+
+@in_virtual_time
+async def test_only_the_first_start_after_a_forced_one_waits_for_the_other_cells():
+    ours, theirs = MemoryLedger(), MemoryLedger()
+    down = partial(patch.object, theirs, "read", side_effect=LedgerUnavailable("it is down"))
+    for moves, ledger in enumerate((ours, theirs)):
+        ledger.apply([], [Put(head_key(0), stored.encode(Head(1, "", 1, moves=moves)))])
+    ours.apply([], [Put(FOUNDING_KEY, stored.encode(f"first{RESCUE}second"))])
+    with down():
+        starting = asyncio.create_task(catch_up(ours, {1: theirs}))
+        await asyncio.sleep(600)
+        assert not starting.done()
+    await starting
+    assert decode_head(ours.items[head_key(0)]).state == "gone"
+    with down():
+        await asyncio.wait_for(catch_up(ours, {1: theirs}), 10)

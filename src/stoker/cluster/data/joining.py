@@ -4,11 +4,11 @@ import asyncio
 import logging
 import secrets
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
 from stoker.cluster.data.admission import copy_facts, elder, mixed, refuse_if_lost
+from stoker.cluster.data.catching_up import catch_up
 from stoker.cluster.data.identity import RUNNING_NODES, ClusterIdentity, Mark
 from stoker.cluster.data.served_with import SERVED_WITH_KEY, record_served_with
 from stoker.cluster.data.shape import (
@@ -20,10 +20,8 @@ from stoker.cluster.data.shape import (
     until_answered,
 )
 from stoker.config import ClusterConfig, NodeConfig
-from stoker.errors import ConfigError, Unavailable
+from stoker.errors import ConfigError
 from stoker.host.cluster.atlas import Atlas
-from stoker.host.moving.stale import drop_stale_shards, read_holdings
-from stoker.host.moving.transfer import Overtaken
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Ledger, Put, Range, read_key
 from stoker.ledger.vetting import IDENTITY_KEY
@@ -36,7 +34,6 @@ log = logging.getLogger(__name__)
 
 
 _ADMISSION_POLL_S = 0.5
-_OTHER_CELL_WAIT_S = 5.0
 
 
 class Joined(NamedTuple):
@@ -80,22 +77,11 @@ async def join(
     await until_answered(partial(record_served_with, ledger, config, serves_clients))
     if serves_clients:
         await until_answered(partial(renew_format, ledger))
-        await asyncio.gather(*(_catch_up(ledger, it, n) for n, it in by_cell.items() if n != cell))
+        if others := {n: it for n, it in by_cell.items() if n not in (cell, *atlas.removed)}:
+            await catch_up(ledger, others)
     for mark in marks:
         mark.set(identity.id)
     return Joined(identity.id, shape.ledgers)
-
-
-async def _catch_up(ledger: Ledger, other: Ledger, other_cell: int) -> None:
-    """Hosts exit when their ledger goes back in time, so each passes here before it serves again.
-    A cell must be able to start while another is down."""
-    try:
-        theirs = await asyncio.wait_for(read_holdings(other), _OTHER_CELL_WAIT_S)
-    except (Unavailable, TimeoutError):
-        return
-    while True:  # The cell's other hosts may be deleting the same copies.
-        with suppress(Overtaken):
-            return await until_answered(partial(drop_stale_shards, ledger, theirs, other_cell))
 
 
 async def start_afresh(config: ClusterConfig, *ledgers: Ledger) -> None:

@@ -34,7 +34,7 @@ _TIMEOUT_S = 5.0
 _ABSENCE_S = 5.0
 """How long a learner's etcd may be stopped before another member takes its turn."""
 _NO_MAJORITY = "no majority of the ledger answers"
-_FOUNDING_KEY = OWN_PREFIX + b"founding"
+FOUNDING_KEY = OWN_PREFIX + b"founding"
 _PROMOTED, _EVICTED = "promoted", "evicted"
 
 
@@ -68,22 +68,22 @@ class RaftMembership:
 
     async def founding(self) -> str:
         """What sets this ledger apart from any other. The first to ask draws it."""
-        (found,) = await self.ledger.read([Range.key(_FOUNDING_KEY)])  # A full one takes no put.
+        (found,) = await self.ledger.read([Range.key(FOUNDING_KEY)])  # A full one takes no put.
         if found:
             return decode(*found[0], str)
-        draw = Put(_FOUNDING_KEY, stored.encode(secrets.token_hex(16)))
-        done = await self.ledger.txn([Guard(_FOUNDING_KEY, None)], [draw], [Range.key(draw.key)])
+        draw = Put(FOUNDING_KEY, stored.encode(secrets.token_hex(16)))
+        done = await self.ledger.txn([Guard(FOUNDING_KEY, None)], [draw], [Range.key(draw.key)])
         return decode(*done.reads[0][0], str)
 
     async def announce_rescue(self, stamped: str) -> str:
         """Give the ledger the mark of this disk's start alone, which members that join then stamp.
         Returns what `founding` will. Other members may still run the old ledger, and are not asked.
         """
-        founding = await self.own.look_up(_FOUNDING_KEY, "", _TIMEOUT_S)
+        founding = await self.own.look_up(FOUNDING_KEY, "", _TIMEOUT_S)
         root, _, marks = stamped.partition(RESCUE)
         if not founding.endswith(RESCUE + marks):  # A disk whose stamp was lost has no root.
             founding = stamped if root else (founding or secrets.token_hex(16)) + stamped
-            put = pb.PutRequest(key=_FOUNDING_KEY, value=stored.encode(founding))
+            put = pb.PutRequest(key=FOUNDING_KEY, value=stored.encode(founding))
             request = pb.TxnRequest(success=[pb.RequestOp(put=put)])
             await self.own.call("KV/Txn", request, pb.TxnResponse, _TIMEOUT_S)
         return founding
@@ -137,7 +137,7 @@ class RaftMembership:
     async def _as_seen_by(
         self, channel: Channel, listing: pb.MemberListResponse, recorded: int
     ) -> Barrier:
-        founding = await channel.look_up(_FOUNDING_KEY, "", _TIMEOUT_S)
+        founding = await channel.look_up(FOUNDING_KEY, "", _TIMEOUT_S)
         mine = _at(self._peer_url, listing)
         seat = Seat(mine.id, mine.is_learner, bool(mine.client_urls)) if mine else None
         unseated = frozenset(name for at, name in self._names.items() if not _at(at, listing))
