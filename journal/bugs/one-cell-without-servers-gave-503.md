@@ -11,3 +11,5 @@
 **Cost.** A chat loses its cache if all its cell's servers refuse work for a moment.
 
 **Test.** `tests/cells/test_lost_servers.py`.
+
+**It broke something.** A cell in which a call had waited in vain was skipped for five minutes, even once it had the only server. A tester found that. It now only comes last.

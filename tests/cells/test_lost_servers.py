@@ -77,3 +77,17 @@ async def test_a_request_is_billed_once_though_cells_are_cut_apart(c, monkeypatc
         assert all(await asking)
     await asyncio.sleep(40)
     assert sum(row.steps for row in (await c.hosts["host-0"].ask(op.ReadUsage(None))).rows) == 6
+
+
+@two_cells
+async def test_a_cell_whose_servers_are_back_serves_at_once_if_no_other_can(c, monkeypatch):
+    slow_down(monkeypatch)
+    kill_servers(c, 0)
+    await asyncio.sleep(10)
+    asking = asyncio.create_task(ask_both_cells(c))
+    await asyncio.sleep(3)
+    dead = kill_servers(c, 1)
+    assert not any(await asking)
+    for name in dead:
+        c.start(name)
+    assert all(await asyncio.wait_for(ask_both_cells(c), 30))

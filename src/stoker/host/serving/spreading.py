@@ -29,7 +29,7 @@ SHARE_SLACK, CALLS_SLACK = 1.25, 16
 CELLS_TRIED = 8
 OFFER_GAP_S = 1.0
 PASS_OVER_S = 300.0
-"""How long a cell gets no calls for a pool, once one has waited there in vain."""
+"""How long a cell comes last for a pool's calls, once one has waited there in vain."""
 
 Call = Callable[[DirectCall], Awaitable[Result]]
 
@@ -62,9 +62,10 @@ class Spreader:
         now, own = asyncio.get_running_loop().time, self._ctx.node.cell
         give_up_s, has_failed = now() + UNSERVED_S, False
         while True:
-            for cell in list(dict.fromkeys([chosen, own, *self._cells.others()]))[:CELLS_TRIED]:
-                if cell != own and not self._may_serve(cell, call.pool):
-                    continue
+            cells = dict.fromkeys([chosen, own, *self._cells.others()])
+            in_touch = [cell for cell in cells if cell == own or self._cells.is_up(cell)]
+            in_touch.sort(key=lambda cell: self._is_passed_over(cell, call.pool))
+            for cell in in_touch[:CELLS_TRIED]:
                 if (result := await self._offer(cell, call)) is None:
                     continue
                 if has_failed or not _found_no_server(result):
@@ -106,14 +107,14 @@ class Spreader:
             cell = atlas.hints.get(name.intdigest() % shards, self._ctx.node.cell)
             fair = self._under_way.total() * atlas.shard_counts[cell] / shards
             has_room = self._under_way[cell] < SHARE_SLACK * fair + CALLS_SLACK
-            if has_room and self._may_serve(cell, call.pool):
+            if has_room and self._cells.is_up(cell) and not self._is_passed_over(cell, call.pool):
                 return cell
             name.update(b".")
         return self._ctx.node.cell
 
-    def _may_serve(self, cell: int, pool: str) -> bool:
+    def _is_passed_over(self, cell: int, pool: str) -> bool:
         now = asyncio.get_running_loop().time()
-        return self._cells.is_up(cell) and now >= self._passed_over_until_s.get((cell, pool), now)
+        return now < self._passed_over_until_s.get((cell, pool), now)
 
     async def _call_in(self, cell: int, call: DirectCall) -> Result | None:
         # A header's bytes that are not UTF-8 arrive as surrogates, which no message can hold.
