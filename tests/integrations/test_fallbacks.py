@@ -53,16 +53,21 @@ def test_a_fallback_is_used_within_seconds_and_only_in_an_outage(monkeypatch, si
     on_fleet(size, main)
 
 
-@pytest.mark.parametrize("on", [(pydantic_ai.ModelHTTPError,), lambda _: False])
-def test_a_call_waits_if_its_failure_would_not_lead_to_the_fallback(monkeypatch, on):
+@pytest.mark.parametrize(
+    ("on", "answer"),
+    [((pydantic_ai.ModelHTTPError,), "ok"), (lambda _: False, "ok"), (lambda _: True, "second")],
+)
+def test_a_call_waits_only_if_its_failure_would_not_lead_to_the_fallback(monkeypatch, on, answer):
     async def main(fleet):
         fleet[0].refuses = "Overloaded", "busy", None
         asking = asyncio.create_task(fleet.ask())
         await asyncio.sleep(20)
         fleet[0].refuses = None
-        assert (await asking)[0] == "ok"
+        assert (await asking)[0] == answer
 
-    models = FallbackModel(model(app.model("model")), Canned(), fallback_on=on)
+    models = FallbackModel(
+        model(app.model("model")), Canned(custom_output_text="second"), fallback_on=on
+    )
     monkeypatch.setitem(globals(), "desk", pydantic_ai.Agent(models))
     monkeypatch.setattr(test_stalls, "app", app)
     on_fleet(1, main)

@@ -7,10 +7,10 @@ from typing import Any
 
 from langchain_core.runnables import Runnable, RunnableWithFallbacks
 
-from stoker.workflow.calls import HAS_FALLBACK
+from stoker.workflow.calls import HAS_FALLBACK, OUTAGES
 from stoker.workflow.decisions import running_decisions
 from stoker.workflow.failures import CallFailed
-from stoker.workflow.rules import EXACT_RULES, current_rules
+from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
 
 
 def mark_calls_with_fallbacks(model_class: type) -> None:
@@ -20,16 +20,11 @@ def mark_calls_with_fallbacks(model_class: type) -> None:
         _mark_in_middleware(model_class)
 
 
-def _catches_failures(kinds: Any) -> bool:
-    """A function might decline the failure, which would then end a run that could have waited."""
-    return isinstance(kinds, type | tuple) and issubclass(CallFailed, kinds)
-
-
 def _runnables(self: RunnableWithFallbacks[Any, Any]) -> Iterator[Runnable[Any, Any]]:
     *earlier, last = self.runnable, *self.fallbacks
     # An agent can see metadata, so one of earlier rules must get none.
     marks = running_decisions() is not None and current_rules() >= EXACT_RULES
-    if marks and _catches_failures(self.exceptions_to_handle):
+    if marks and issubclass(CallFailed, self.exceptions_to_handle):
         earlier = [each.with_config(metadata={HAS_FALLBACK: True}) for each in earlier]
     return iter([*earlier, last])
 
@@ -39,14 +34,19 @@ def _mark_in_middleware(model_class: type) -> None:
 
     @wraps(call_models := ModelFallbackMiddleware.awrap_model_call)
     async def call_marked(self: Any, request: Any, handler: Any) -> Any:
-        left = len(self.models) * _catches_failures(getattr(self, "fallback_on", Exception))
+        left, on = len(self.models), getattr(self, "fallback_on", (Exception,))
 
         async def handle(request: Any) -> Any:
             nonlocal left
-            if (left := left - 1) >= 0 and isinstance(request.model, model_class):
+            if (left := left - 1) >= 0 and isinstance(request.model, model_class) and is_upgraded():
                 settings = request.model_settings | {HAS_FALLBACK: True}
-                request = request.override(model_settings=settings)
-            return await handler(request)
+                try:
+                    return await handler(request.override(model_settings=settings))
+                except CallFailed as failure:
+                    is_taken = isinstance(failure, on) if isinstance(on, tuple) else on(failure)
+                    if is_taken or failure.kind not in OUTAGES:
+                        raise
+            return await handler(request)  # No other model would be asked, so it waits.
 
         return await call_models(self, request, handle)
 

@@ -16,7 +16,6 @@ from openai.types.chat import ChatCompletion, ChatCompletionChunk
 from stoker.errors import BadRequest
 from stoker.integrations.chats import ChatAnswer, Fields
 from stoker.integrations.scope import ask
-from stoker.workflow.calls import HAS_FALLBACK
 from stoker.workflow.chats import Model
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
@@ -35,7 +34,7 @@ class ChatClient(openai.AsyncOpenAI):
     _keeps_reasoning = False
 
     def __init__(self, model: Model, limit_s: float | None = None) -> None:
-        """`limit_s` is for a model that has a fallback. It bounds a call that has no `timeout`."""
+        """`limit_s` bounds a call for which the framework gives no `timeout`."""
         # The default one loads certificates, and its finalizer starts a task in whoever is running.
         unused = httpx2.AsyncClient(transport=httpx2.AsyncBaseTransport(), trust_env=False)
         super().__init__(api_key="unused", base_url="http://stoker.invalid", http_client=unused)
@@ -81,8 +80,6 @@ class ChatClient(openai.AsyncOpenAI):
         """A framework's `timeout` covers the wait for a server too, so that a fallback is tried."""
         given = options.get("timeout")
         limit_s = given if isinstance(given, int | float) else self._limit_s
-        if self._limit_s is not None:
-            options[HAS_FALLBACK] = True
         try:
             async with asyncio.timeout(limit_s if current_rules() >= EXACT_RULES else None):
                 return await ask(self._pool, messages, options, self._keeps_reasoning)

@@ -1,6 +1,6 @@
 """Runs Pydantic AI's agents durably. See docs/pydantic-ai.md."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import contextmanager
 from copy import deepcopy
@@ -30,6 +30,7 @@ from stoker.integrations.tools import (
     names_class,
     stop_if_refused,
 )
+from stoker.workflow.calls import HAS_FALLBACK, OUTAGES
 from stoker.workflow.chats import Model
 from stoker.workflow.encoding.signatures import _own_copy
 from stoker.workflow.encoding.state_digest import state_digest
@@ -44,6 +45,7 @@ __all__ = ["dump_messages", "durable", "model", "tool"]
 FALLBACK_AFTER_S = 600.0
 """For a queue or a hung server, with no `timeout` anywhere. OpenAI's own client waits as long."""
 
+_FallsBack = Callable[[Exception], Awaitable[bool]]
 _STAMPS = "conversation_id", "duration", "request_timestamp", "run_id", "timestamp"
 _FOR_THE_MODEL = {"ModelRetry": ModelRetry, "ToolFailed": ToolFailed}
 _UNSAMPLED = NonRecordingSpan(SpanContext(trace_id=1, span_id=1, is_remote=False))
@@ -72,7 +74,20 @@ def durable(function: F) -> F:
 class _Client(ChatClient):
     _keeps_reasoning = True
 
+    def __init__(self, pool: Model, limit_s: float | None, falls_back: _FallsBack | None) -> None:
+        super().__init__(pool, limit_s)
+        self._falls_back = falls_back
+
     async def _complete(self, **fields: Any) -> Any:
+        if self._falls_back and is_upgraded():
+            try:
+                return await self._complete_or_fail(**fields, **{HAS_FALLBACK: True})
+            except CallFailed as failure:
+                if failure.kind not in OUTAGES or await self._falls_back(failure):
+                    raise
+        return await self._complete_or_fail(**fields)
+
+    async def _complete_or_fail(self, **fields: Any) -> Any:
         try:
             return await super()._complete(**fields)
         except CallFailed as error:
@@ -82,16 +97,22 @@ class _Client(ChatClient):
 
 
 class _Model(OpenAIChatModel):
-    def __init__(self, pool: Model, options: dict[str, Any], limit_s: float | None = None) -> None:
-        provider = OpenAIProvider(openai_client=_Client(pool, limit_s))
+    def __init__(
+        self,
+        pool: Model,
+        options: dict[str, Any],
+        limit_s: float | None = None,
+        falls_back: _FallsBack | None = None,
+    ) -> None:
+        provider = OpenAIProvider(openai_client=_Client(pool, limit_s, falls_back))
         super().__init__(pool.pool, provider=provider, **options)
         self._made_from = pool, options
 
-    def giving_up(self) -> "_Model":
-        """The same model, but it does not wait for ever while its pool has no sound server."""
+    def giving_up(self, falls_back: _FallsBack, always: bool) -> "_Model":
+        """The same model, but it waits for a server only if its failure would end the run."""
         retries, timeout_s, _ = self._made_from[0]._limits
         limit_s = timeout_s * (retries + 1) if timeout_s else FALLBACK_AFTER_S
-        return _Model(*self._made_from, limit_s)
+        return _Model(*self._made_from, limit_s if always else None, falls_back)
 
 
 @wraps(_init_fallback := FallbackModel.__init__)
@@ -99,10 +120,15 @@ def _init_with_limits(self: FallbackModel, /, *args: Any, **kwargs: Any) -> None
     _init_fallback(self, *args, **kwargs)
     on = kwargs.get("fallback_on", ModelAPIError)
     kinds = [it for it in (on if isinstance(on, Sequence) else [on]) if isinstance(it, type)]
-    # Giving up must lead to the next model, or it would fail a run that could have waited.
-    if any(issubclass(failure, tuple(kinds)) for failure in (CallFailed, ModelAPIError)):
-        earlier = self.models[:-1]
-        self.models[:-1] = [it.giving_up() if isinstance(it, _Model) else it for it in earlier]
+    always = any(issubclass(failure, tuple(kinds)) for failure in (CallFailed, ModelAPIError))
+
+    async def falls_back(failure: Exception) -> bool:
+        return always or await self._predicates.matches(failure)
+
+    self.models[:-1] = [
+        it.giving_up(falls_back, always) if isinstance(it, _Model) else it
+        for it in self.models[:-1]
+    ]
 
 
 FallbackModel.__init__ = _init_with_limits  # type: ignore[method-assign, assignment]

@@ -22,6 +22,8 @@ UNREAD = "$unread"
 """A key beside a restart's arguments. It holds committed messages that nobody read."""
 HAS_FALLBACK = "$has_fallback"
 """An option by which an integration sets `Call.has_fallback`. It is no part of the request."""
+OUTAGES = ("BrokenStream", "EngineDown", "EngineError", "Overloaded", "Timeout", "Unauthorized")
+"""The kinds of failure with which such a call may end, where another call would have waited."""
 OF_A_TIMEOUT = b'{"timeout":true}'
 """The arguments of a sleep that is for any other timer than `asyncio.sleep`."""
 
