@@ -2,9 +2,9 @@
 
 import asyncio
 import re
+import signal
 from contextlib import suppress
 from functools import partial
-from types import SimpleNamespace
 
 import pytest
 
@@ -12,13 +12,10 @@ from stoker.cluster.members import force_start
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import reports
-from tests.cluster.test_member_states import supervisor_in
+from stoker.ledger.supervisor.admission import RESCUE
 from tests.ledger import conftest as ledger_fixtures
-from tests.ledger import test_evidence
-from tests.ledger.test_supervisor import fill_disk, give_small_disk
 
 make_members, trio = ledger_fixtures.make_members, ledger_fixtures.trio
-useless = test_evidence.useless
 
 
 @pytest.mark.xfail(
@@ -65,47 +62,6 @@ async def assert_commits(trio, patience_s):
 
 
 @pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a stalled majority cannot safely be told from one that this member cannot reach",
-)
-async def test_an_operators_word_counts_beside_a_member_that_cannot_commit(trio, useless, until):
-    _, crashed, stalled = trio.members
-    await useless(stalled)
-    await trio.write(5)
-    trio.crash(crashed)
-    force_start(trio.config, crashed, alone=False)
-    await assert_commits_after_starting(trio, until, crashed, patience_s=25)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its data has yet to be checked")
-def test_a_member_that_has_just_resumed_on_a_proof_is_a_witness(tmp_path):
-    supervisor = supervisor_in(tmp_path)
-    supervisor._run = SimpleNamespace(tokens={}, checked=False, proven=True)
-    assert supervisor._tokens() is not None
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a witness must run, and neither member can"
-)
-async def test_two_of_three_resume_once_both_their_disks_have_room(make_members, until):
-    trio = make_members()
-    *left, away = trio.members
-    for name in left:
-        await give_small_disk(trio, name)
-    await trio.bring_up()
-    trio.crash(away)
-    await trio.write(5)
-    fillers = [await fill_disk(trio, until, name) for name in left]
-    await test_evidence.lose_etcds(trio, until, *left)
-    for name in left:
-        await until(partial(trio.waits, name, "MiB free"))
-    for filler in fillers:
-        filler.unlink()
-    await assert_commits(trio, patience_s=10)
-
-
-@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="etcd takes entries however few it has applied"
 )
 async def test_a_member_that_cannot_apply_its_log_holds_a_bounded_backlog(trio, until):
@@ -128,3 +84,25 @@ async def test_a_member_that_cannot_apply_its_log_holds_a_bounded_backlog(trio, 
         await tracer.communicate()
     counts = dict(re.findall(rb"(?m)^etcd_server_proposals_(\w+)_total (\S+)$", metrics))
     assert float(counts[b"committed"]) - float(counts[b"applied"]) <= 5000
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it may hold what a cut-off majority confirmed"
+)
+async def test_a_member_that_was_briefly_frozen_copies_one_that_was_started_alone(trio, until):
+    rescuer, frozen, lost = trio.members
+    await until(trio.stamped)
+    await trio.copy_of(frozen)
+    trio.signal(frozen, signal.SIGSTOP)
+    trio.crash(rescuer, lost)
+    force_start(trio.config, rescuer, alone=True)
+    trio.start(rescuer)
+    await trio.copy_of(rescuer)
+    trio.signal(frozen, signal.SIGCONT)
+
+    async def decision():
+        report = (await trio.reports())[frozen]
+        copies = report and report.log and RESCUE in report.log.founding
+        return "copies" if copies else await trio.waits(frozen, "move its data folder") and "waits"
+
+    assert await until(decision) == "copies"

@@ -6,18 +6,20 @@ import os
 import signal
 from contextlib import AsyncExitStack
 from functools import partial
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from stoker.cluster.machine.local import Launch
-from stoker.cluster.members import find_member
+from stoker.cluster.members import find_member, force_start
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import reports, wal
 from stoker.ledger.supervisor.folder import DiskStamp, MemberFolder
 from stoker.protocol import stored
+from tests.cluster.test_member_states import supervisor_in
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
 SILENT = "may hold the newest writes"
@@ -416,3 +418,34 @@ async def test_a_proof_does_not_count_while_its_witness_is_silent(trio, until):
     trio.start(B)
     await until(partial(has_decided, trio, B))
     assert await trio.stays_out(B, until)
+
+
+async def test_an_operators_word_counts_beside_a_member_that_cannot_commit(trio, useless):
+    await useless(C)
+    await trio.write(5)
+    trio.crash(B)
+    force_start(trio.config, B, alone=False)
+    trio.start(B)
+    assert await trio.read() == trio.confirmed
+
+
+async def test_a_member_that_has_just_resumed_on_a_proof_is_a_witness(tmp_path):
+    supervisor = supervisor_in(tmp_path)
+    supervisor._run = run = SimpleNamespace(checked=False, proven=True)
+    supervisor._tokens()["a"] = b"token"
+    run.proven = False
+    assert supervisor._tokens() is None  # So whoever takes the token back is told that it is gone.
+    run.checked = True
+    assert supervisor._tokens() == {"a": b""}
+
+
+async def test_a_witness_keeps_its_tokens_while_it_carries_on_without_a_report(trio, until):
+    await trio.copy_of(A)
+    await trio.copy_of(B)
+    await trio.stop(B)
+    trio.crash(C)
+    server = trio.pids(A)[1]
+    await lose_etcds(trio, until, A)
+    await until(lambda: not psutil.pid_exists(server))
+    trio.start(B)
+    await trio.write(5)

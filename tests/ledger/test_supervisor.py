@@ -6,9 +6,11 @@ import os
 import shutil
 import signal
 from asyncio import create_subprocess_exec as spawn
+from functools import partial
 from pathlib import Path
 
 import aiohttp
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -20,9 +22,11 @@ from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.retry import with_retries
-from stoker.ledger.supervisor import wal
+from stoker.ledger.supervisor import reports, wal
+from stoker.ledger.supervisor.admission import SupervisorReport
 from stoker.ledger.supervisor.wal import read_log
 from stoker.ledger.wire import etcd_pb2 as pb
+from tests.ledger.test_evidence import lose_etcds
 from tests.needs import cannot_run
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
@@ -433,3 +437,24 @@ async def test_a_renewed_certificate_may_arrive_before_its_key(make_members, unt
     os.replace(new, key)
     assert await trio.copy_of(B) == trio.confirmed
     assert await trio.member_id(B) == seat
+
+
+async def test_two_of_three_resume_once_both_their_disks_have_room(make_members, until):
+    trio = make_members()
+    for name in A, B:
+        await give_small_disk(trio, name)
+    await trio.bring_up()
+    for name in A, B:
+        await trio.copy_of(name)
+    trio.crash(C)
+    await trio.write(5)
+    fillers = [await fill_disk(trio, until, name) for name in (A, B)]
+    await lose_etcds(trio, until, A, B)
+    for name in A, B:
+        await until(partial(trio.waits, name, "MiB free"))
+    address = trio.config.ledgers[0].members[0].supervisor
+    with pytest.raises(msgspec.DecodeError):  # An earlier release must not take it for a stop.
+        msgspec.json.decode(await reports.fetch(address, "/v1/report", None), type=SupervisorReport)
+    for filler in fillers:
+        filler.unlink()
+    assert await trio.read() == trio.confirmed

@@ -10,6 +10,7 @@ writes. So a member starts in one of five ways only:
   the freshest log among them. An election needs all their votes, so that log wins.
 - Running members vouch that its disk is the one that it stopped on. See `witnesses`.
 - Its etcd has just exited, its log is whole, and its supervisor has told nobody of the stop.
+  While a full disk keeps it from starting, it says only that it is `paused`.
 - The ledger has two voters, and the other has run throughout. Every write needed that one, so its
   word is as good as a barrier.
 
@@ -88,6 +89,8 @@ class SupervisorReport(Struct, frozen=True):
     """Names a member's stop. It changes whenever the member may have left a new token."""
     was_checked: bool = False
     """Its data has been found equal to a majority's since its etcd started, if not lately."""
+    paused: bool = False
+    """Its etcd has exited, and will carry on without asking once it can. So it counts as silent."""
 
     @property
     def used(self) -> bool:
@@ -167,11 +170,12 @@ def without_majority(
 
 
 def by_override(
-    word: StartMode, reports: Mapping[str, SupervisorReport | None]
+    word: StartMode, reports: Mapping[str, SupervisorReport | None], stalled: bool = False
 ) -> StartMode | NotYet | None:
-    """What comes of an operator's word. None if the ledger can do without it."""
+    """What comes of an operator's word. None if the ledger can do without it. `stalled` says that
+    the members which run have long committed nothing."""
     running = _voting(reports)
-    if majority_runs(reports) or not isinstance(starters(reports), NotYet):
+    if (majority_runs(reports) and not stalled) or not isinstance(starters(reports), NotYet):
         return None
     if word is StartMode.ALONE and running:
         return NotYet(f"it cannot start alone beside {', '.join(running)}. Stop the others first")
@@ -192,6 +196,11 @@ def rescuers(log: Log | None, reports: Mapping[str, SupervisorReport | None]) ->
     ]
 
 
+def silent_in(reports: Mapping[str, SupervisorReport | None]) -> list[str]:
+    """The members that may be voting, or may begin to at any moment, for all that is known."""
+    return [member for member, each in reports.items() if each is None or each.paused]
+
+
 def majority_runs(reports: Mapping[str, SupervisorReport | None]) -> bool:
     return len(_voting(reports)) > len(reports) // 2
 
@@ -202,7 +211,7 @@ def starters(reports: Mapping[str, SupervisorReport | None]) -> list[str] | NotY
     known = {member: report for member, report in reports.items() if report}
     if majority_runs(reports):
         return NotYet("a majority is running, and must commit without it first")
-    if silent := [member for member in reports if member not in known]:
+    if silent := silent_in(reports):
         return NotYet(
             f"no majority is running, and {', '.join(silent)} may hold the newest writes. Start "
             "every member. If one is lost for good, see `stoker ledger force-start --help`"

@@ -99,8 +99,6 @@ class EtcdProcess:
         self.hung = False
         self.under_way = False
         """Its etcd is neither being launched nor being seen off."""
-        self.tokens = {member.name: b"" for member in self._ledger.members}
-        """Those that it keeps as a witness. They go when it stops."""
         self.digest = ""
         """Of the log once etcd has exited, if that is known to be as etcd left it."""
         self.stopped = False

@@ -31,6 +31,12 @@ _OBJECTIONS_PATH = "/v1/objections/"
 _KEPT = b"kept"
 
 
+class _Paused(msgspec.Struct):
+    """An earlier release would take the report itself for a stop. This it takes for no answer."""
+
+    report: SupervisorReport
+
+
 @contextlib.asynccontextmanager
 async def serving(
     member: LedgerMember,
@@ -65,7 +71,9 @@ async def serving(
         return web.Response()
 
     async def answer(_: web.Request) -> web.Response:
-        return web.json_response(body=msgspec.json.encode(report()))
+        said = report()
+        body = _Paused(said) if said and said.paused else said
+        return web.json_response(body=msgspec.json.encode(body))
 
     app = web.Application()
     app.router.add_get(_PATH, answer)
@@ -156,9 +164,11 @@ async def take_token(witness: LedgerMember, tls: TlsConfig | None, name: str) ->
 async def _report_of(
     member: LedgerMember, tls: TlsConfig | None, timeout_s: float
 ) -> SupervisorReport:
-    return msgspec.json.decode(
-        await fetch(member.supervisor, _PATH, tls, timeout_s), type=SupervisorReport
-    )
+    body = await fetch(member.supervisor, _PATH, tls, timeout_s)
+    try:
+        return msgspec.json.decode(body, type=SupervisorReport)
+    except msgspec.ValidationError:
+        return msgspec.json.decode(body, type=_Paused).report
 
 
 async def fetch(

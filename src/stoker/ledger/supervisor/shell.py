@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import shutil
 import socket
@@ -27,6 +28,7 @@ from stoker.ledger.supervisor.admission import (
     by_override,
     majority_runs,
     rescuers,
+    silent_in,
     without_majority,
 )
 from stoker.ledger.supervisor.blob_counter import BlobCounter
@@ -50,6 +52,8 @@ _START_TIMEOUT_S = 10.0
 _START_TIMEOUT_MAX_S = 160.0
 _EXIT_WAIT_S = 3.0
 _TRANSIT_S = 4.0
+_STALLED_S = 10.0
+"""A majority commits every second. One that has not for this long does not outweigh an operator."""
 _OBJECTING_S = 20.0
 """How long a member holds on to its proof while it waits for a rescuer to stop."""
 
@@ -85,6 +89,11 @@ class Supervisor:
         """The digest of the log that its etcd has just left, until it is used or passed on."""
         self._proving = False
         """It is reading the log that its etcd has just left."""
+        self._proof_is_told = False
+        self._kept = self._no_tokens()
+        """Other members' tokens. They go once it may have to admit its disk anew."""
+        self._progress: tuple[dict[str, int], float] = {}, math.inf
+        """The last index of each running member, and since when those have stood still."""
         self._stop = secrets.token_hex(8)
         self._wrong = False
         """Its data must be copied anew. Its log is good, and may help to form a majority first."""
@@ -168,8 +177,15 @@ class Supervisor:
             self._run.blob_server.hand_over(accepted)
 
     def _tokens(self) -> dict[str, bytes] | None:
-        """Until a member has caught up since its start, its own disk may be an old one."""
-        return self._run.tokens if self._run and self._run.checked else None
+        """Only a member whose log has forgotten nothing is a witness."""
+        run = self._run
+        if (run.checked or run.proven) if run else (self._proving or self._vouching or self._proof):
+            return self._kept
+        self._kept = self._no_tokens()  # or one that is being taken back would be here later
+        return None
+
+    def _no_tokens(self) -> dict[str, bytes]:
+        return {member.name: b"" for member in self._ledger.members}
 
     def _report(self) -> SupervisorReport | None:
         peers = tuple(member.peer for member in self._ledger.members)
@@ -191,7 +207,7 @@ class Supervisor:
         delayed = not barred and (giving_way or bool(self._hindrance))
         unfit = barred or delayed
         report = SupervisorReport(self._log, False, unfit, self._waiting, False, peers, delayed)
-        return replace(report, unchecked=True, stop=self._stop)
+        return replace(report, unchecked=True, stop=self._stop, paused=bool(self._proof))
 
     @property
     def _distrusted(self) -> bool:
@@ -229,9 +245,8 @@ class Supervisor:
             await asyncio.sleep(POLL_S)
 
     async def _decide(self, membership: RaftMembership) -> StartMode | NotYet:
-        if self._proof and await self._may_carry_on():
-            self._proof = ""
-            return StartMode.RESUME
+        if self._proof and (carrying_on := await self._carry_on()):
+            return carrying_on
         await self._pass_proof_on()
         barrier: Barrier | None = None
         with contextlib.suppress(LedgerUnavailable):
@@ -267,27 +282,53 @@ class Supervisor:
                 await self._witnesses.dismiss(self._member.name)
         return verdict
 
-    async def _may_carry_on(self) -> bool:
-        """Whether the majority needs it, and its log is as its etcd left it. It has not reported
-        the stop, so to the others this is no more than a pause."""
+    async def _carry_on(self) -> StartMode | NotYet | None:
+        """Resume if the majority needs it, and its log is as its etcd left it. It has not reported
+        the stop, so to the others this is no more than a pause. None gives the proof up."""
         clock = asyncio.get_running_loop().time
         deadline = clock() + _OBJECTING_S
         while await self._rivals.oppose(self._log, gathered := await self._gather()):
             if clock() > deadline:
-                return False
+                return None
             await asyncio.sleep(POLL_S)
         superseded = rescuers(self._log, gathered) and not self._rivals.was_committing
         if majority_runs(gathered) or superseded or self._folder.override():
-            return False
+            return None
+        if hindrance := self._hindrance:
+            # Its report could help the others to form a majority only if all of them answered.
+            if all(each for name, each in gathered.items() if name != self._member.name):
+                return None
+            await self._tell_witnesses()
+            return NotYet(hindrance)
         whole = self._proof == await asyncio.to_thread(self._folder.digest_log)
-        return whole and not self._as_stopped().unfit
+        if not whole or self._as_stopped().unfit:
+            return None
+        if self._proof_is_told and not await self._witnesses.retract():
+            return None
+        self._proof, self._proof_is_told, self._vouching = "", False, True
+        return StartMode.RESUME
 
     async def _pass_proof_on(self) -> None:
         """Before it reports the stop, since others may then count on its staying out."""
-        if self._proof:
+        await self._tell_witnesses()
+        self._proof, self._proof_is_told, self._vouching = "", False, False
+        self._kept = self._no_tokens()
+
+    async def _tell_witnesses(self) -> None:
+        """Once for each stop, so that no earlier token is left with another witness."""
+        if self._proof and not self._proof_is_told:
             self._stop = secrets.token_hex(8)
             await self._witnesses.tell(self._proof)
-        self._proof, self._vouching = "", False
+            self._proof_is_told = True
+
+    def _is_stalled(self, gathered: Mapping[str, SupervisorReport | None]) -> bool:
+        now = asyncio.get_running_loop().time()
+        indexes = {
+            name: it.log.index for name, it in gathered.items() if it and it.running and it.log
+        }
+        if indexes != self._progress[0]:
+            self._progress = indexes, now
+        return now - self._progress[1] >= _STALLED_S
 
     async def _decide_without_majority(self, membership: RaftMembership) -> StartMode | NotYet:
         name, strangers = self._member.name, list[LedgerMember]()
@@ -297,10 +338,11 @@ class Supervisor:
                 f"its disk is from before a start alone, and it copies {rescued} once that runs. "
                 "To give up all that was written since, move those data folders away"
             )
+        stalled = self._is_stalled(gathered)
         word = self._folder.override() if self._log and self._log.readable else None
         # `force-start --alone` has made sure that the members which a moved disk names are down.
         applies = word is StartMode.ALONE or not self._moved
-        if word and applies and (forced := by_override(word, gathered)):
+        if word and applies and (forced := by_override(word, gathered, stalled)):
             if isinstance(forced, StartMode):
                 log.warning("starting on an operator's word: confirmed writes may be lost")
                 with contextlib.suppress(LedgerUnavailable):
@@ -323,7 +365,7 @@ class Supervisor:
                 return NotYet("another member has just started or stopped")
             return without_majority(name, again)
         # The barrier has failed, so a majority that is said to run cannot commit without it.
-        stuck = None in gathered.values() or majority_runs(gathered)
+        stuck = silent_in(gathered) or majority_runs(gathered)
         fit = (me := gathered[name]) and not me.unfit
         # A member that is away may have the only other copy of the blobs that this one has lost.
         whole = fit and not self._blob_counter.is_behind()

@@ -85,6 +85,13 @@ class Witnesses:
         stop = self._last_stop()
         return bool(stop and len(stop.witnesses) == self._needed > 0 and await self.vouch(stop))
 
+    async def retract(self) -> bool:
+        """Take back what this supervisor has told. False if one of those witnesses is silent."""
+        if self._told and None in await self._take(self._told.witnesses, self._name):
+            return False
+        self._forget()
+        return True
+
     async def dismiss(self, whose: str, unseated: Set[str] = frozenset()) -> None:
         """Take back a member's tokens, or those of `EVERYONE`. Raises `LedgerUnavailable`."""
         tokens = await self._take(self._peers, whose)
