@@ -16,15 +16,15 @@ The witness is A or C, and is chosen at the stop. Suppose that B could resume be
 
 A witness that stops *cleanly* could pass the token on. That was not built: with five, two witnesses' tokens could end up with one member, and such a witness can itself resume, which restores the majority.
 
-**A restart within a second of another's finds no witness.** A tester of the ledger froze a minority, restarted one member, and restarted the next as soon as a write was confirmed. In three of five runs the ledger then waited for the frozen one. A member votes before its data is checked, but is no witness until then, since its own disk may be an old one. Letting a run that began on a proof be a witness at once may be safe. It was not tried, since the last widening of these rules lost a ledger. Wait for `stoker ledger members` to say `running`.
-
 ## The disks of A and B both fill
 
-Each etcd exits, and each supervisor finds no running witness. When there is room again, both wait for C. Nothing is lost.
+This is [fixed](bugs/two-full-disks-waited-for-the-third-member.md).
 
-A supervisor could keep its proof, and answer no report, until its disk has room. To the others that is a long pause, so it is safe. It was not built, because it makes commoner cases worse. `stoker ledger members` could no longer say that the disk is full, and with five members two silent ones would keep three healthy ones from forming a majority. Keeping the proof only when there is no witness does not help: the member that fills first has left its token with the second, and a witness's tokens end with its etcd. Keeping the proof after reporting is the attempt that lost writes in `bugs/ledger-dead-etcds-waited-for-each-other.md`.
+**Raising etcd's NOSPACE alarm before the disk is full does not help.** The hope was that etcd would then stop writing, stay up and keep its witness. But etcd checks that alarm when it applies an entry, which is after the entry is in every member's log. On three members of 3.5.16 with the alarm raised, 600 writes of 500 KB were all refused, and one member's folder still grew from 138 to 382 MiB in under 6 s. Hosts repeat refused commits, so the disk would fill all the same. The alarm also stops the whole ledger, where one full disk of three stops nothing today, and it cannot keep another program from taking the space.
 
-**Raising etcd's NOSPACE alarm before the disk is full does not help.** The hope was that etcd would then stop writing, stay up and keep its witness. But etcd checks that alarm when it applies an entry, which is after the entry is in every member's log. On three members of 3.5.16 with the alarm raised, 600 writes of 500 KB were all refused, and one member's folder still grew from 138 to 382 MiB in under 6 s. Hosts repeat refused commits, so the disk would fill all the same. The alarm also stops the whole ledger, where one full disk of three stops nothing today, and it cannot keep another program from taking the space. So this stays a limit.
+## B was frozen while A was started alone
+
+If B's log grew within 30 s of the thaw, it cannot tell that from a majority that was committing behind a cut. It may then hold the only copy of confirmed writes, so it keeps its disk and says so. Comparing its last commit with the rescuer's age would shorten the 30 s to about 5. That was not built: B knows the time of its last commit only from polls, and a supervisor that was itself late would then discard a disk that it now keeps.
 
 ## A lead that did not repeat: a silent connection stalls a host for 30 s
 

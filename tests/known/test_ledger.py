@@ -2,18 +2,19 @@
 
 import asyncio
 import re
-import signal
 from contextlib import suppress
 from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 
-from stoker.cluster.members import force_start
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.retry import with_retries
 from stoker.ledger.supervisor import reports
-from stoker.ledger.supervisor.admission import RESCUE
+from stoker.ledger.supervisor.folder import MemberFolder
+from stoker.ledger.wire import etcd_pb2 as pb
 from tests.ledger import conftest as ledger_fixtures
+from tests.ledger.test_objections import first_of_three
 
 make_members, trio = ledger_fixtures.make_members, ledger_fixtures.trio
 
@@ -89,20 +90,17 @@ async def test_a_member_that_cannot_apply_its_log_holds_a_bounded_backlog(trio, 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="it may hold what a cut-off majority confirmed"
 )
-async def test_a_member_that_was_briefly_frozen_copies_one_that_was_started_alone(trio, until):
-    rescuer, frozen, lost = trio.members
-    await until(trio.stamped)
-    await trio.copy_of(frozen)
-    trio.signal(frozen, signal.SIGSTOP)
-    trio.crash(rescuer, lost)
-    force_start(trio.config, rescuer, alone=True)
-    trio.start(rescuer)
-    await trio.copy_of(rescuer)
-    trio.signal(frozen, signal.SIGCONT)
+async def test_what_a_member_committed_before_a_short_freeze_does_not_outlive_a_rescue(tmp_path):
+    async def statuses():
+        yield pb.StatusResponse(raft_index=1)
+        before_the_freeze = pb.StatusResponse(raft_index=2)
+        await asyncio.sleep(0.1)
+        yield before_the_freeze
 
-    async def decision():
-        report = (await trio.reports())[frozen]
-        copies = report and report.log and RESCUE in report.log.founding
-        return "copies" if copies else await trio.waits(frozen, "move its data folder") and "waits"
-
-    assert await until(decision) == "copies"
+    membership = AsyncMock()
+    membership.own.status = statuses().__anext__
+    run = first_of_three(MemberFolder(tmp_path), membership)
+    run._label = AsyncMock(return_value=False)
+    with suppress(StopAsyncIteration):
+        await run._tend(None, None)
+    assert not run.committing
