@@ -39,3 +39,13 @@ A tester repeated all three on real processes, and the previous release shows th
 - **A compressed stream.** The client asks for `identity` and ignores `Content-Encoding`. So it finds no events, takes that for a broken stream, and counts a crash.
 
 **Closed,** but for the three hours, which `timeout_s` now shortens. See `stream-evidence.md`, `unknown-servers.md` and `absent-pools.md`. Advice to another pool is dropped, and gzip and deflate are inflated.
+
+## What else stays open, and why
+
+**A made-up reply passes admission control.** A gateway request is never refused once its chat has had a reply. A client that got one real reply can begin every later chat with it, and each of those has then truly had a reply. So no check of replies, signed or remembered, closes this while that promise stands. The client gains no more than its tenant's share.
+
+**An unkeyed request is not billed if its host dies within a second.** Billing before the answer would put a commit on each such request, which is promised to need no ledger. Telling the other hosts instead would not help a cluster of one host, and would leave a shorter window.
+
+**A session whose calls overlap for 192 MiB holds new requests.** The agent can shed its history only with no call open. Cancelling the long call and making it again would fail its stream, and a call that is longer than the time to fill the session might never end.
+
+**A request that always hangs.** I considered sending it again with a limit of one token, and failing it if that hangs too while canaries pass. A long prompt on a CPU looks just the same.

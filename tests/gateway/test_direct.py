@@ -37,7 +37,7 @@ def run(scenario, seed=0):
             c.chats.append(completion.chat)
             c.busy[words[-1]] += 1
             try:
-                await asyncio.sleep({"hang": 1e6, "slow": 20}.get(words[-1], 0))
+                await asyncio.sleep({"hang": 1e6, "slow": 20, "long": 100}.get(words[-1], 0))
                 result = await super().complete(completion)
                 if result.unsound:
                     return result
@@ -284,5 +284,16 @@ def test_a_request_ends_while_its_servers_are_down_and_their_nodes_are_up(monkey
         await asyncio.sleep(10)
         result = await asyncio.wait_for(c.ask("hang"), UNSERVED_S + 30)
         assert json.loads(result.value)["kind"] == "Unavailable"
+
+    run(scenario)
+
+
+def test_a_long_request_outlasts_the_drain_of_its_server():
+    async def scenario(c):
+        call = c.ask("long")
+        await asyncio.sleep(1)
+        for n in range(4):
+            await c.cluster.sessions()[1].ask(rq.Drain(f"m{n}"))
+        assert json.loads((await call).value).get("content") == "long"
 
     run(scenario)

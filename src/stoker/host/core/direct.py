@@ -128,7 +128,8 @@ class DirectSteps:
 
     def _is_served(self, step: StepState) -> bool:
         server = self._state.fleet.servers.get(step.instance or "")
-        in_touch = server is not None and server.up and server.node.reports(self._state.now)
+        # One that drains, or takes no more work, still finishes what it has.
+        in_touch = server is not None and not server.lost and server.node.reports(self._state.now)
         return step.phase is HELD or (in_touch and step.phase is not UNPLACED)
 
     def _end(self, caller: DirectCaller, result: Result | None) -> None:
