@@ -7,6 +7,7 @@ import pytest
 from langchain.agents import create_agent
 from langchain.agents.middleware import ModelFallbackMiddleware
 from langchain_core.language_models import FakeListChatModel
+from langchain_core.runnables import RunnableLambda
 from pydantic_ai.models.fallback import FallbackModel
 from pydantic_ai.models.test import TestModel as Canned
 
@@ -17,6 +18,7 @@ from stoker.protocol.outcomes import Retry
 from tests.control import test_stalls
 from tests.control.test_soundness import fails
 from tests.control.test_stalls import on_fleet
+from tests.integrations.app import Graph
 
 app = stoker.App("stalls")
 desk = pydantic_ai.Agent(
@@ -103,3 +105,14 @@ def test_in_langchain_too_only_a_model_that_has_a_fallback_gives_up(monkeypatch,
 
     monkeypatch.setattr(test_stalls, "app", graphs)
     on_fleet(1, main)
+
+
+def test_a_runnable_that_has_a_fallback_keeps_its_own_config(play):
+    async def read(_, config):
+        return [config["metadata"]["region"], config["configurable"]["user"]]
+
+    async def main():
+        own = {"metadata": {"region": "eu"}, "configurable": {"user": "ann"}}
+        return await RunnableLambda(read).with_config(own).with_fallbacks([Graph.model]).ainvoke("")
+
+    assert play(Graph, main, []).result == ["eu", "ann"]

@@ -5,7 +5,12 @@ from contextlib import suppress
 from functools import wraps
 from typing import Any
 
-from langchain_core.runnables import Runnable, RunnableWithFallbacks
+from langchain_core.runnables import (
+    Runnable,
+    RunnableBinding,
+    RunnableConfig,
+    RunnableWithFallbacks,
+)
 
 from stoker.workflow.calls import HAS_FALLBACK, OUTAGES
 from stoker.workflow.decisions import running_decisions
@@ -25,7 +30,9 @@ def _runnables(self: RunnableWithFallbacks[Any, Any]) -> Iterator[Runnable[Any, 
     # An agent can see metadata, so one of earlier rules must get none.
     marks = running_decisions() is not None and current_rules() >= EXACT_RULES
     if marks and issubclass(CallFailed, self.exceptions_to_handle):
-        earlier = [each.with_config(metadata={HAS_FALLBACK: True}) for each in earlier]
+        # `with_config` would replace the metadata that a runnable is already bound to.
+        config: RunnableConfig = {"metadata": {HAS_FALLBACK: True}}
+        earlier = [RunnableBinding(bound=each, config=config) for each in earlier]
     return iter([*earlier, last])
 
 
