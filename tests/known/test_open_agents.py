@@ -1,38 +1,17 @@
 """Open bugs of agents and their replay."""
 
 import asyncio
-import gc
-from contextlib import suppress
-from typing import Annotated
 
-import pydantic
 import pytest
 
 import stoker
 from tests.host.rig import crash_hosts, reach_state, simulated, turn
 from tests.workflow.driver import Driver, echo
-from tests.workflow.hosting import finish, out, replay, send
+from tests.workflow.hosting import finish, out
 
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_bug("earlier releases recorded no verdicts")
-def test_an_earlier_sessions_message_stays_accepted():
-    def check(day):
-        if day <= today:
-            raise ValueError("it has passed")
-        return day
-
-    async def main():
-        with suppress(stoker.CallFailed):
-            await echo(await stoker.receive(Annotated[int, pydantic.AfterValidator(check)]))
-
-    today = 0
-    send(d := Driver(main, rules=4), 5)
-    today = 9
-    assert out(replay(Driver(main, rules=4, replaying=True), d.journal)) == out(d)
 
 
 @open_bug("timers that were set before a park go on counting")
@@ -73,24 +52,6 @@ def test_a_clean_up_that_waits_for_an_endless_task_ends():
 
     (d := Driver(main)).confirm_cancels()
     assert d.run.ended is not None
-
-
-@open_bug("the loop holds the generator, and so the cycle through its frame")
-def test_a_dropped_generator_that_refers_to_itself_is_closed():
-    async def pages(owner):
-        try:
-            yield
-        finally:
-            echo("closed")
-
-    async def main():
-        (owner := []).append(pages(owner))
-        await anext(owner[0])
-        del owner
-        gc.collect()
-        await echo("next")
-
-    assert "closed" in out(Driver(main))
 
 
 @open_bug("leftover tasks are cancelled together")

@@ -3,6 +3,7 @@
 import dataclasses
 import time
 from datetime import UTC, datetime, timedelta
+from random import Random
 from typing import Annotated
 
 import msgspec
@@ -10,7 +11,8 @@ import pydantic
 import pytest
 
 import stoker
-from stoker.workflow.calls import Parked
+from stoker.workflow.calls import Parked, Trial
+from stoker.workflow.trials import why_changed
 from tests.workflow.driver import Driver, echo, model
 from tests.workflow.hosting import replay
 
@@ -309,3 +311,53 @@ def test_a_replay_that_raises_parks_with_the_error_and_its_line():
     words.clear()
     with pytest.raises(Parked, match=r"KeyError, from .*test_saved_values\.py:\d+"):
         replay(Driver(main, replaying=True), d.journal)
+
+
+@dataclasses.dataclass
+class Restamped:
+    text: str
+    seen: int = 0
+
+    def __post_init__(self):
+        self.seen = 100 + TODAY[0]
+
+
+class RestampedModel(pydantic.BaseModel):
+    text: str
+    seen: Annotated[int, pydantic.AfterValidator(lambda _: 100 + TODAY[0])]
+
+
+@pytest.mark.parametrize("words", [1, 100_000])
+@pytest.mark.parametrize("kind", [Restamped, RestampedModel])
+def test_a_value_that_is_stamped_anew_at_each_read_is_the_same_in_a_replay(kind, words):
+    text = Random(0).randbytes(4 * words).hex()
+    (d := Driver(main := reader("message", kind, "seen"))).answer(0, {"text": text, "seen": 0})
+    assert sum(len(data) for _, data in d.decided) < 1000
+    TODAY[0] = 9
+    (d := again(main, d)).answer(1)
+    assert d.result == 100
+
+
+@pytest.mark.parametrize(
+    ("day", "tells", "parks"),
+    [(5, False, True), (5, True, None), (0, True, False), ("x", False, False)],
+)
+def test_a_message_that_an_earlier_release_may_have_accepted_is_not_dropped(day, tells, parks):
+    async def main():
+        try:
+            await stoker.receive(ByField)
+        except stoker.CallFailed:
+            if tells:
+                await echo("refused")
+        await echo("next")
+        await stoker.receive()
+
+    (d := Driver(main, rules=4)).answer(0, {"day": day})
+    d.answer(1)
+    d.decided, TODAY[0] = (), 9
+    if parks is None:
+        with pytest.raises(Parked, match="strayed"):
+            again(main, d, rules=4)
+    else:
+        why = why_changed(again(main, d, rules=4).run, Trial(is_new_code=True, at_rest=False))
+        assert bool(why) is parks

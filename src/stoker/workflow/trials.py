@@ -31,6 +31,9 @@ def _changed_outcome(run: WorkflowRun, trial: Trial) -> str:
         return "end" if trial.at_rest and ended.status is not OutcomeStatus.RESTARTED else ""
     if run.ending.failure and trial.is_new_code:
         return f"fail with {located(run.ending.failure)}"
+    for doubt in run.doubts if trial.is_new_code else ():
+        if not doubt.is_confirmed:
+            return f"drop a value that it may once have accepted, since {doubt.why}"
     errors, run.new_errors = run.new_errors, []
     is_winding_down = any(task.is_being_cancelled() for task in run.tasks)
     for each in errors:

@@ -14,7 +14,7 @@ import msgspec
 from stoker.errors import BadRequest, StokerError
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.workflow.calls import Parked
-from stoker.workflow.encoding import records, shapes, values
+from stoker.workflow.encoding import differences, records, shapes, values
 from stoker.workflow.encoding.comparing import (
     TEXT_FOR_BYTES,
     Comparison,
@@ -69,8 +69,6 @@ from stoker.workflow.encoding.zones import read_with_zones
 from stoker.workflow.rules import CONTRACT_RULES, EXACT_RULES, current_rules, refuse
 
 _IMMUTABLE = SIMPLE | {float, bytes}
-_SAVED_BYTES_MAX = 4096
-"""A value that its validators have changed is stored a second time, up to this size."""
 _LITERAL = Note(literal=True)
 _encode = msgspec.json.Encoder().encode
 
@@ -408,7 +406,7 @@ class CheckedCodec:
 
     def receive(self, message: bytes, what: str) -> tuple[Any, bytes]:
         """A client's message, and what its future holds."""
-        found = self._admit(what, Source.OUTSIDE, partial(self._from_client, message, what))
+        found = self._admit(what, Source.CLIENT, partial(self._from_client, message, what))
         return self._held(found, message, what)
 
     def read_reply(self, text: bytes, what: str) -> tuple[Any, bytes]:
@@ -437,10 +435,11 @@ class CheckedCodec:
         def read() -> Reading:
             return self._reading(*take(), what)
 
-        def load(data: bytes) -> Reading:
+        def load(found: Reading, saved: bytes) -> Reading:
+            data = differences.apply(found.exact, saved)
             return self._reading(self.decode(data, what), data, what)
 
-        if source is Source.OUTSIDE:
+        if source in (Source.OUTSIDE, Source.CLIENT):
             may_vary = self._has_validators or bool(self._fields)
         else:  # Under earlier rules, no record could also mean that an earlier release refused it.
             may_vary = self._has_validators and current_rules() < EXACT_RULES
@@ -459,10 +458,10 @@ class CheckedCodec:
         return Reading(value, exact, written, state)
 
     def _to_save(self, what: str, found: Reading) -> bytes:
-        if 0 < len(found.written) <= _SAVED_BYTES_MAX and not self._reader.has_owned:
+        if found.written not in (b"", found.exact) and not self._reader.has_owned:
             with suppress(StokerError):
                 if parse(found.written) != parse(_unwrap(found.exact, what)[0]):
-                    return write_noted(found.value, what)
+                    return differences.between(found.exact, write_noted(found.value, what))
         return b""
 
     def _from_client(self, data: bytes, what: str) -> tuple[Any, bytes]:

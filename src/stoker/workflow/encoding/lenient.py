@@ -5,12 +5,15 @@ left its work half done, so verdicts.py uses such a value only if it equals the 
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from contextvars import ContextVar
 from functools import partial
 from traceback import walk_tb
 from typing import Any, TypeVar
 
 import msgspec
+
+from stoker.errors import StokerError
 
 T = TypeVar("T")
 
@@ -36,6 +39,21 @@ def without_validators(read: Callable[[], T]) -> T:
         return leniently(read)
     finally:
         _SKIPS.reset(token)
+
+
+def is_refused_by_own_code(read: Callable[[], object]) -> bool:
+    """For a read that has failed: whether a validator of the app's raises in it."""
+
+    def raises() -> bool:
+        with suppress(StokerError):
+            read()
+        return may_be_half_made()
+
+    return leniently(raises)
+
+
+def skips_validators() -> bool:
+    return _SKIPS.get()
 
 
 def may_be_half_made() -> bool:
@@ -76,10 +94,14 @@ def _is_pydantics_own(validator: Any) -> bool:
 
 
 def _finish(hook: str, record: Any) -> Any:
+    """The hook runs even if validators are skipped, since it may make private attributes."""
+    kept = dict(getattr(record, "__dict__", {})) if _SKIPS.get() else {}
     try:
         getattr(record, hook)(*[None] * (hook == "model_post_init"))
     except Exception:
         _RAISED.set(True)
+    if kept:
+        vars(record).update(kept)
     return record
 
 

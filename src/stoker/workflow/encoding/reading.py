@@ -22,7 +22,7 @@ import msgspec
 from msgspec import NODEFAULT, UNSET, Struct, structs
 
 from stoker.workflow.encoding import records
-from stoker.workflow.encoding.lenient import LENIENT, constructed
+from stoker.workflow.encoding.lenient import LENIENT, constructed, skips_validators
 from stoker.workflow.encoding.models import BINARY, is_model, unwrap_binary
 from stoker.workflow.encoding.records import UNIONS, types_within
 from stoker.workflow.encoding.values import (
@@ -321,7 +321,12 @@ class _RecordReader(_Built):
         return NODEFAULT if self._parameters.get(name) else UNSET
 
     def _construct(self, struct: Struct) -> Any:
-        return constructed(self._class, partial(self._make, struct))
+        record = constructed(self._class, partial(self._make, struct))
+        if skips_validators() and not isinstance(record, dict | tuple):  # Undo `__post_init__`.
+            for name, value in zip(self._types, structs.astuple(struct), strict=True):
+                if value is not UNSET:
+                    assign(record, name, value)
+        return record
 
     def _make(self, struct: Struct) -> Any:
         pairs = zip(self._types, structs.astuple(struct), strict=True)

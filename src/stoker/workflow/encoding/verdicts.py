@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from enum import Enum, auto
+from functools import partial
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from xxhash import xxh3_64_intdigest
@@ -11,7 +12,13 @@ from xxhash import xxh3_64_intdigest
 from stoker.errors import BadRequest, StokerError, error_for
 from stoker.workflow.calls import Parked
 from stoker.workflow.decisions import Decisions, running_decisions
-from stoker.workflow.encoding.lenient import LENIENT, leniently, may_be_half_made
+from stoker.workflow.encoding.lenient import (
+    LENIENT,
+    is_refused_by_own_code,
+    leniently,
+    may_be_half_made,
+    without_validators,
+)
 from stoker.workflow.encoding.state_digest import StateDigest, state_digest
 from stoker.workflow.rules import EXACT_RULES, current_rules
 
@@ -20,7 +27,9 @@ T = TypeVar("T")
 
 class Source(Enum):
     OUTSIDE = auto()
-    """A client or a model, or the agent's own code. This is the value's first check."""
+    """A model, or the agent's own code. This is the value's first check."""
+    CLIENT = auto()
+    """A message or an answer. It has been checked already if the agent was waiting for it."""
     RESULT = auto()
     """A call, whose check it has passed. Only a refusal needs a record."""
     ARGUMENT = auto()
@@ -57,11 +66,13 @@ def judged(what: str, source: Source, read: Callable[[], T], may_vary: bool = Fa
             if source is Source.ARGUMENT or (source is Source.RESULT and not is_unknown):
                 with suppress(StokerError):
                     return leniently(read)
-            if _run().replaying and source is not Source.OUTSIDE:
+            if _run().replaying and source in (Source.ARGUMENT, Source.RESULT):
                 _park(error)
             if is_unknown and "should be in the future" in str(error):
                 _park(error)
             text = str(error).encode(errors="backslashreplace").decode()
+            if is_unknown and source is Source.CLIENT and is_refused_by_own_code(read):
+                _run().doubt_refusal(text)
             decisions.consult().refused[key] = error.code, text
             raise
     finally:
@@ -89,7 +100,7 @@ def as_at_first(
     shape: str,
     read: Callable[[], Reading],
     save: Callable[[Reading], bytes],
-    load: Callable[[bytes], Reading],
+    load: Callable[[Reading, bytes], Reading],
 ) -> Callable[[], Reading]:
     """Wrap `read` for `judged`, so that it gives the value that validators made in the first run.
     A type with other fields has another `shape`, and is not compared."""
@@ -114,9 +125,11 @@ def as_at_first(
         if found.state.whole == state or (is_whole and not differs):
             return found
         if key in first.made:
-            with suppress(StokerError):
-                if (again := load(first.made[key])).state.whole == state:
-                    return again._replace(exact=found.exact)
+            read_made = partial(load, found, first.made[key])
+            for attempt in read_made, partial(without_validators, read_made):
+                with suppress(StokerError):
+                    if (again := attempt()).state.whole == state:
+                        return again._replace(exact=found.exact)
         if is_whole and current_rules() < EXACT_RULES:
             return found  # Those rules let a validator make something else each time.
         _park(f"the validators of {what} now make another value of it, or stop halfway")

@@ -5,14 +5,17 @@ from __future__ import annotations
 
 import sys
 from collections import Counter
+from collections.abc import Callable
 from contextvars import Context, copy_context
 from types import CodeType
 from typing import Any
 
 from stoker.workflow.decisions import Decisions, GeneratorId
+from stoker.workflow.replay.cycles import is_only_held_by
 
 _COUNTED_A_TURN = 256
 """With more generators than this, only some turns count references, and each last turn does."""
+_SEARCHED_MAX = 16
 _ALONE = next(map(sys.getrefcount, {0: object()}.values()))
 
 
@@ -47,8 +50,11 @@ class Generators:
     def dropped_code(self) -> list[CodeType]:
         return [self._kept[id].ag_code for id in self._find_dropped()]
 
-    def take_dropped(self, decisions: Decisions, is_idle: bool) -> list[tuple[Any, Context]]:
-        """Call this after each turn. Reference counts decide at first, and then the record."""
+    def take_dropped(
+        self, decisions: Decisions, is_idle: bool, is_resting: Callable[[], bool]
+    ) -> list[tuple[Any, Context]]:
+        """Call this after each turn. Reference counts decide at first, and then the record.
+        Looking for cycles is slow, so that waits until the agent has no call running."""
         self.turn += 1
         kept, ids = self._kept, list[GeneratorId]()
         if decisions.is_fixed:
@@ -58,7 +64,10 @@ class Generators:
         elif self.has_unfinished():
             decision = decisions.consult()
             is_due = is_idle or not self.turn % (1 + len(kept) // _COUNTED_A_TURN)
-            if is_due and (ids := self._find_dropped()):
+            ids = self._find_dropped() if is_due else []
+            if is_idle and not ids and is_resting():
+                ids = self._find_cycles()
+            if ids:
                 decision.closed[self.turn] = ids
         return [*map(self._take, ids)]
 
@@ -71,6 +80,11 @@ class Generators:
             if kept[id].ag_frame is None:
                 self._take(id)
         return [id for id in alone if id in kept]
+
+    def _find_cycles(self) -> list[GeneratorId]:
+        kept = self._kept
+        paused = [id for id in kept if kept[id].ag_frame is not None and not kept[id].ag_running]
+        return [id for id in paused[:_SEARCHED_MAX] if is_only_held_by(kept, id)]
 
     def _take(self, id: GeneratorId) -> tuple[Any, Context]:
         return self._kept.pop(id), self._contexts.pop(id)

@@ -9,6 +9,7 @@ import ast
 import asyncio
 import linecache
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import msgspec
@@ -16,6 +17,8 @@ from xxhash import xxh3_64_intdigest
 
 from stoker.workflow.decisions import Decisions
 from stoker.workflow.failures import CallFailed, describe
+from stoker.workflow.replay.futures import Future
+from stoker.workflow.replay.receives import ReceiveFuture
 
 
 class NewError(NamedTuple):
@@ -33,6 +36,27 @@ class NewError(NamedTuple):
             return True
         has_failed = isinstance(self.future, asyncio.Task) and self.future._exception is not None
         return has_failed and (self.future._log_traceback or is_winding_down)
+
+
+@dataclass(slots=True)
+class DoubtfulRefusal:
+    """A validator refuses a client's value in a step that an earlier release ran. That release
+    recorded no verdict, and the validator may have changed its mind since, as by the clock."""
+
+    why: str
+    step: int
+    call: Any = None
+    """One that the agent made as it handled the refusal."""
+
+    def note_call(self, future: Any, error: Exception, step: int) -> None:
+        is_work = isinstance(future, Future) and not isinstance(future, ReceiveFuture)
+        if is_work and future._index >= 0 and step == self.step and isinstance(error, CallFailed):
+            self.call = self.call or future
+
+    @property
+    def is_confirmed(self) -> bool:
+        """The journal has that call, so the first run met the refusal too."""
+        return self.call is not None and self.call.done() and not self.call.cancelled()
 
 
 def record(decisions: Decisions, error: Exception) -> bool:
