@@ -8,6 +8,8 @@
 
 **Fix.** Every way to wait notes it, and so does a task that fails, since a `TaskGroup` holds that failure. Sessions from earlier releases have no such records. There an error counts only if it is the agent's own and its line is in a `finally` or an `async with`. Looking at each task's frames after every step would have needed no hooks, but costs microseconds a step.
 
+**What the first fix got wrong.** A tester's sound sessions from 0.5.0 parked at the upgrade. We took any decision as a sign that this release had run the journal, but a replay that moves to another worker is given its own. The trial now says how far the stored ones go.
+
 **Cost.** One `sys.exception()` for each wait, and one record for a step that waits in a handler. An older session that is truly cleaning up after its own error parks at the upgrade. One that is in an `except` block which ends in `raise` is not noticed.
 
 **Test.** `tests/workflow/test_new_errors.py`.

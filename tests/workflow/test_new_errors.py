@@ -54,12 +54,12 @@ WAITS = [
 PROGRAMS = [in_a_group, *(partial(behind, wait) for wait in WAITS)]
 
 
-def judged(program, settings, **more):
+def judged(program, settings, trial=NEW_CODE, **more):
     async def main():
         await program(settings)
 
-    driver = Driver(main, replaying=True, trial=NEW_CODE, **more)
-    return why_changed(driver.run, NEW_CODE)
+    driver = Driver(main, replaying=True, trial=trial, **more)
+    return why_changed(driver.run, trial)
 
 
 def recorded(program, settings, rules):
@@ -75,7 +75,10 @@ def recorded(program, settings, rules):
 def test_only_an_error_that_the_old_code_lacked_counts(program, rules):
     assert "KeyError" in judged(program, {}, rules=rules)
     assert not judged(program, {"seconds": 5}, rules=rules)
-    assert not judged(program, {}, rules=rules, decided=recorded(program, {}, rules))
+    decided = recorded(program, {}, rules)
+    assert not judged(program, {}, NEW_CODE._replace(recorded=0), rules=rules, decided=decided)
+    # A replay that moves to another worker is given its own decisions.
+    assert "KeyError" in judged(program, {}, rules=rules, decided=decided)
 
 
 def test_an_earlier_releases_session_may_be_in_an_except_block():
@@ -86,3 +89,16 @@ def test_an_earlier_releases_session_may_be_in_an_except_block():
             await echo()
 
     assert not judged(program, {}, rules=4)
+
+
+@pytest.mark.parametrize("decided", [(), ((0, b""),)])
+def test_an_earlier_releases_session_may_hold_a_failed_task(decided):
+    async def fail(settings):
+        async with asyncio.Lock():
+            settings["seconds"]
+
+    async def program(settings):
+        await asyncio.wait([asyncio.create_task(fail(settings))])
+        await echo()
+
+    assert not judged(program, {}, rules=4, decided=decided)

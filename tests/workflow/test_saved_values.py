@@ -359,5 +359,6 @@ def test_a_message_that_an_earlier_release_may_have_accepted_is_not_dropped(day,
         with pytest.raises(Parked, match="strayed"):
             again(main, d, rules=4)
     else:
-        why = why_changed(again(main, d, rules=4).run, Trial(is_new_code=True, at_rest=False))
+        trial = Trial(is_new_code=True, at_rest=False)
+        why = why_changed(again(main, d, rules=4, trial=trial).run, trial)
         assert bool(why) is parks

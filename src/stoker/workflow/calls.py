@@ -112,6 +112,9 @@ class Trial(NamedTuple):
     """For a child, that of the call which its parent's replay has made."""
     is_replaced: bool = False
     """It has restarted under another call, so it would ignore this one's arguments."""
+    recorded: int = -1
+    """The last step with a stored decision. A replay that moves to another worker also gets those
+    that it has made itself, which say nothing of the earlier run."""
 
 
 class RunStart(NamedTuple):

@@ -248,7 +248,10 @@ class History(Struct):
             entries = len(self.journals.get(start.agent, ()))
             again = self.restarts.get(start.agent)
             is_replaced = bool(again and again.fingerprint not in (0, start.trial.fingerprint))
-            trial = start.trial._replace(entries=entries, is_replaced=is_replaced)
+            recorded = max(self.decided.get(start.agent, ()), default=-1)
+            trial = start.trial._replace(
+                entries=entries, is_replaced=is_replaced, recorded=recorded
+            )
             start = start._replace(trial=trial)
         if again := self.restarts.get(start.agent):
             start = start._replace(

@@ -71,10 +71,12 @@ def judged(what: str, source: Source, read: Callable[[], T], may_vary: bool = Fa
             if is_unknown and "should be in the future" in str(error):
                 _park(error)
             text = str(error).encode(errors="backslashreplace").decode()
-            if is_unknown and source is Source.CLIENT and is_refused_by_own_code(read):
-                _run().doubt_refusal(text)
             decisions.consult().refused[key] = error.code, text
             raise
+    except StokerError as error:
+        if source is Source.CLIENT and _run().lacks_records() and is_refused_by_own_code(read):
+            _run().doubt_refusal(str(error))
+        raise
     finally:
         decisions.is_judging = False
 

@@ -183,6 +183,7 @@ class Lifecycle:
                 if self._adopt:
                     return ""
                 self._convert(found, unknown)
+                unknown.park_if_in_reach()
         except Exception as error:
             return str(error) or repr(error)
         return ""
@@ -321,7 +322,6 @@ class Lifecycle:
                 f"{saved} holds `{found.copied[0]}`, which the import made, and can now keep only "
                 f"a copy of it. Keep its key instead, or accept the copy, with {fix}"
             )
-        unknown.park_if_in_reach()
         if self._saves_itself:
             return LiveObject(found.instance, b"", UNRECORDED, unknown=unknown)
         fitting.add_defaults(found.instance, constructors.deletable(self._cls))

@@ -10,6 +10,7 @@ import asyncio
 import linecache
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from typing import Any, NamedTuple
 
 import msgspec
@@ -30,12 +31,10 @@ class NewError(NamedTuple):
 
     def may_fail_the_agent(self, is_winding_down: bool) -> bool:
         """A `TaskGroup` holds its task's failure while it cancels the others."""
-        if self.line is not None and not _is_a_clean_up(*self.line):
-            return False
         if not asyncio.Future.done(self.future):
-            return True
+            return self.line is None or self.line[1] in _lines_of_clean_ups(self.line[0])
         has_failed = isinstance(self.future, asyncio.Task) and self.future._exception is not None
-        return has_failed and (self.future._log_traceback or is_winding_down)
+        return has_failed and not self.line and (self.future._log_traceback or is_winding_down)
 
 
 @dataclass(slots=True)
@@ -59,10 +58,13 @@ class DoubtfulRefusal:
         return self.call is not None and self.call.done() and not self.call.cancelled()
 
 
+def is_routine(error: Exception) -> bool:
+    """anyio raises and handles one before most waits."""
+    return type(error).__module__.partition(".")[0] == "anyio"
+
+
 def record(decisions: Decisions, error: Exception) -> bool:
     """Whether the step had no such error when it ran before."""
-    if type(error).__module__.partition(".")[0] == "anyio":  # It raises one before most waits.
-        return False
     key, known = xxh3_64_intdigest(type(error).__name__.encode()), decisions.consult().accepted
     if decisions.is_fixed:
         return key not in known
@@ -70,25 +72,23 @@ def record(decisions: Decisions, error: Exception) -> bool:
     return True
 
 
-def new_error(future: asyncio.Future[Any], error: Exception, has_records: bool) -> NewError | None:
+def unrecorded_error(future: asyncio.Future[Any], error: Exception) -> NewError | None:
     """Earlier releases kept no records. There only an error of the agent's own counts, and only
     in a block that will raise it again."""
-    failure = msgspec.json.encode(describe(error))
-    if has_records:
-        return NewError(future, failure)
     if error.__traceback__ is None or isinstance(error, CallFailed | TimeoutError):
         return None
-    frame = error.__traceback__.tb_frame
+    frame, failure = error.__traceback__.tb_frame, msgspec.json.encode(describe(error))
     return NewError(future, failure, (frame.f_code.co_filename, frame.f_lineno))
 
 
-def _is_a_clean_up(path: str, line: int) -> bool:
+@cache
+def _lines_of_clean_ups(path: str) -> set[int]:
+    lines: set[int] = set()
     with suppress(SyntaxError, ValueError):
         for node in ast.walk(ast.parse("".join(linecache.getlines(path)))):
             match node:
                 case ast.Try(finalbody=[first, *_] as body):
-                    if first.lineno <= line <= (body[-1].end_lineno or 0):
-                        return True
-                case ast.AsyncWith(body=[first, *_]) if node.lineno <= line < first.lineno:
-                    return True
-    return False
+                    lines.update(range(first.lineno, (body[-1].end_lineno or 0) + 1))
+                case ast.AsyncWith(body=[first, *_]):
+                    lines.update(range(node.lineno, first.lineno))
+    return lines
