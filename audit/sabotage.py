@@ -79,7 +79,7 @@ EDITS = {
     "blob-checksum": [("blobs/names.py", "return name.endswith(", "return True or name.endswith(")],
     "blob-catch-up": [("blobs/server.py", "wanted := await self._compare(peer)", "wanted")],
     "blob-scrub": [("blobs/server.py", "self._keep_scrubbing, ", "")],
-    "blob-own-log": [("blobs/quorum.py", "await self._settle(member.name)", "pass")],
+    "blob-own-log": [("blobs/quorum.py", "await self._settle(member.name, patient)", "pass")],
     "blob-deletes": [("blobs/server.py", "store.erase, now - KEEP_S", "store.erase, -1")],
     "billed-mark": [("host/shards/contents.py", "seq > self._billed and ", "")],
     "prompt-names": [("workflow/prompts.py", "= use, was\n", "= use, text\n")],

@@ -1,6 +1,9 @@
 """Real files and real sockets."""
 
 import asyncio
+import errno
+import fcntl
+import os
 import socket
 import stat
 
@@ -55,3 +58,17 @@ async def test_nonsense_ends_only_its_connection(nonsense):
     with ours:
         ours.sendall(nonsense)
         await asyncio.wait_for(serve_connection(theirs, None, [], pytest.fail), 30)
+
+
+def test_a_draft_is_synced_through_the_descriptor_that_wrote_it(tmp_path, monkeypatch):
+    """Once the kernel has dropped a file that nobody has open, its failed write is forgotten."""
+
+    def fsync(descriptor):
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_WRONLY:
+            raise OSError(errno.EIO, "a write failed")
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    store = Store(files := DiskFiles(tmp_path), 0)
+    with pytest.raises(OSError, match="a write failed"):
+        store.write({NAME: b"text", name_blob(3, "b.1", b"more"): b"more"})
+    assert not len(store) and not files._unsynced and not [*files.scan()]

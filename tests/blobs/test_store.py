@@ -64,6 +64,7 @@ async def test_a_deletion_that_a_member_missed_is_listed_again_and_not_copied_ba
     store, blobs = await stored(rig := Rig(), 100)
     with rig.members[0].stopped():
         await store.delete([*blobs])
+        await store.close()  # or it would repeat the deletion
     await asyncio.sleep(600)
     assert [len(member.store) for member in rig.members] == [1, 0, 0]
     assert await store.list(["0/"]) == [*blobs]
@@ -215,3 +216,15 @@ async def test_a_write_that_frees_room_may_take_a_quarter_of_the_reserve(monkeyp
     await asyncio.sleep(1)
     with pytest.raises(BlobsFull):
         await store.put(rig.blob(200), use_reserve=True)
+
+
+@simulated
+async def test_a_member_that_lags_deletes_once_it_has_caught_up():
+    store, blobs = await stored(rig := Rig(), 100)
+    (laggard := rig.members[0]).lags = True
+    await store.delete([*blobs])
+    await asyncio.sleep(60)
+    assert laggard.store.names() == [*blobs]
+    laggard.lags = False
+    await asyncio.sleep(20)
+    assert not rig.ledger.disks.names()

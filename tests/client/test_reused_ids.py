@@ -171,6 +171,22 @@ def test_a_ring_of_tombstones_and_a_burst_of_them_are_forgotten_in_time(monkeypa
     assert len(ledger) == 4
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_packing_forgets_no_tombstone_of_the_last_day(monkeypatch, seed):
+    monkeypatch.setattr(tombstones, "PACKED_MAX", 8)
+    rng, ledger, kept, step_s = Random(seed), {}, tombstones.Tombstones(0), tombstones.DAY_S / 30
+    for number in range(1, 300):
+        bury(kept, ledger, [str(number)], now_s := number * step_s)
+        for writes in kept.tidy(now_s) if rng.random() < 0.2 else ():
+            (start, end), *puts = writes
+            ledger = {key: it for key, it in ledger.items() if not start <= key < end} | dict(puts)
+        (heir := tombstones.Tombstones(0)).inherit(sorted(ledger.items()), now_s)
+        kept = heir if rng.random() < 0.02 else kept
+        for earlier in range(max(1, number - 29), number + 1):
+            since = [f"{0:010}{count:x}" for count in (earlier - 1, earlier)]
+            assert [heir.is_unused(str(earlier), each) for each in since] == [False, True]
+
+
 def test_tombstones_are_bounded_and_what_is_forgotten_is_never_taken_for_unused(monkeypatch):
     monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 4)
     rng, ledger, kept = Random(1), {}, tombstones.Tombstones(0)

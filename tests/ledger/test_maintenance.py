@@ -1,11 +1,15 @@
 """Upkeep, against members that count their free pages as late as etcd's may."""
 
+import asyncio
 import shutil
+from contextlib import suppress
 
 import pytest
 
+from stoker import sim
 from stoker.config import LedgerConfig
 from stoker.ledger.binary import Version
+from stoker.ledger.channel import EtcdError
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.snapshot import HOLDS
 from stoker.ledger.supervisor.maintenance import Maintenance, compaction_due
@@ -149,3 +153,31 @@ async def test_a_member_does_not_defragment_without_room_for_the_second_file(tmp
     assert member.size == 2 * QUOTA
     await maintenance_of(member, tmp_path).step(await member.status())
     assert member.size == 1000
+
+
+@pytest.mark.parametrize("follower", ["lags", "is ready", "is frozen"])
+def test_a_pass_waits_for_a_member_that_is_still_busy_with_the_last(tmp_path, follower):
+    class Leader(Member):
+        passes = 0
+
+        async def call(self, method, request, reply, timeout_s):
+            self.passes += method == "KV/Compact"
+            return reply(header=pb.Header(revision=9)) if method == "KV/Range" else reply()
+
+    class Follower:
+        async def call(self, *_):
+            raise EtcdError("b", "revision has been compacted", timed_out=follower != "is ready")
+
+        async def status(self, timeout_s):
+            return None if follower == "is frozen" else pb.StatusResponse()
+
+    async def run():
+        leader.channels = [leader, Follower()]
+        maintenance = maintenance_of(leader, tmp_path)
+        maintenance._leading, maintenance._used_bytes = True, 100
+        with suppress(TimeoutError):
+            await asyncio.wait_for(maintenance.keep_compacting(), 350)
+
+    leader = Leader(True, 10, 10, set())
+    sim.run(run())
+    assert leader.passes == (2 if follower == "lags" else 11)

@@ -17,7 +17,8 @@ class Files(Protocol):
 
     def make_folder(self, path: str) -> None: ...
 
-    def write(self, path: str, data: bytes) -> None: ...
+    def write(self, path: str, data: bytes) -> None:
+        """The file must then be synced or removed."""
 
     def sync(self, path: str) -> None:
         """Make a file's bytes, or a folder's names, outlast a power cut."""
@@ -38,6 +39,8 @@ class DiskFiles:
 
     def __init__(self, root: Path) -> None:
         self._root = root
+        self._unsynced: dict[str, int] = {}
+        """The descriptors that wrote them. A later one may not be told of a write that failed."""
 
     def scan(self) -> Iterator[str]:
         for folder in self._root.glob("[0-9]*/"):
@@ -49,7 +52,8 @@ class DiskFiles:
 
     def write(self, path: str, data: bytes) -> None:
         flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
-        with open(os.open(f"{self._root}/{path}", flags, 0o600), "wb") as file:
+        self._unsynced[path] = descriptor = os.open(f"{self._root}/{path}", flags, 0o600)
+        with open(descriptor, "wb", closefd=False) as file:
             file.write(data)
             file.flush()
             if sys.platform == "linux":  # Starts the disk on it, so that several syncs overlap.
@@ -58,7 +62,8 @@ class DiskFiles:
     def sync(self, path: str) -> None:
         if not path:
             self.sync("..")  # The root may be new too.
-        descriptor = os.open(f"{self._root}/{path}", os.O_RDONLY)
+        if (descriptor := self._unsynced.pop(path, None)) is None:
+            descriptor = os.open(f"{self._root}/{path}", os.O_RDONLY)
         try:
             os.fsync(descriptor)
         finally:
@@ -75,6 +80,8 @@ class DiskFiles:
         return os.stat(f"{self._root}/{path}").st_size
 
     def remove(self, path: str) -> None:
+        if (descriptor := self._unsynced.pop(path, None)) is not None:
+            os.close(descriptor)
         os.unlink(f"{self._root}/{path}")
 
     def free_bytes(self) -> int:

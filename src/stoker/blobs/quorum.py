@@ -35,6 +35,7 @@ from stoker.blobs.messages import (
     Pin,
     PutBlob,
 )
+from stoker.blobs.missed import DELETES_AT_ONCE, MissedDeletions
 from stoker.blobs.names import shard_of_prefix
 from stoker.errors import Unavailable
 
@@ -42,7 +43,6 @@ LAG_BYTES_MAX = 64 << 20
 """The most that may go on to a slow member after a majority has answered. It copies the rest."""
 _CALL_BYTES = 64 << 10
 """What a call counts for beside its blobs."""
-_DELETES_AT_ONCE = 10_000
 _READS_AT_ONCE = {False: 64, True: 8}
 """By `is_large`: enough to keep one member's connections busy."""
 _HEDGE_S = 0.05
@@ -50,20 +50,24 @@ _HEDGE_BYTES_PER_S = 50e6
 _GRACE_S = 0.25
 """How long a survey waits for the rest, once a majority has answered."""
 
+Settle = Callable[[str, bool], Awaitable[object]]
+"""Returns once the named member's ledger holds every commit that this process has seen, and raises
+`Unavailable` otherwise. The flag asks it to wait for a member that is catching up."""
 _Call = Callable[[Route], Awaitable[BlobAnswer]]
 _Attempt = asyncio.Task[BlobAnswer | Unavailable]
 
 
 class QuorumBlobs:
-    """`settle(name)` returns once that member's ledger holds every commit that this process has
-    seen, and raises `Unavailable` otherwise. Reads start with the first of `members`."""
+    """Reads start with the first of `members`."""
 
-    def __init__(
-        self, members: Sequence[BlobServerLink], settle: Callable[[str], Awaitable[object]]
-    ) -> None:
+    def __init__(self, members: Sequence[BlobServerLink], settle: Settle) -> None:
         self._members = routes_to(members)
         self._majority = len(members) // 2 + 1
         self._settle = settle
+        self._missed = {
+            each.name: MissedDeletions(partial(self._delete_at, each, patient=True))
+            for each in self._members
+        }
         self._attempts: dict[_Attempt, None] = {}
         self._lag_bytes: Counter[str] = Counter()
         self._reads = {large: asyncio.Semaphore(count) for large, count in _READS_AT_ONCE.items()}
@@ -126,19 +130,31 @@ class QuorumBlobs:
 
     async def delete(self, names: Sequence[str], check: Check | None = None) -> None:
         async def delete_at(some: Names, member: BlobServerLink) -> BlobAnswer:
-            state = (await ask(member, DescribeBlobs())).state
-            assert state is not None
-            await self._settle(member.name)
-            request = Delete(some, state.incarnation)
-            if check is not None:
-                await check()
-                request.writes = state.writes
-            return await ask(member, request)
+            try:
+                return await self._delete_at(member, some, check)
+            except Unavailable:
+                if check is None:
+                    self._missed[member.name].add(some)
+                raise
 
-        for start in range(0, len(names), _DELETES_AT_ONCE):
-            await self._from_majority(
-                partial(delete_at, [*names[start : start + _DELETES_AT_ONCE]])
-            )
+        for start in range(0, len(names), DELETES_AT_ONCE):
+            await self._from_majority(partial(delete_at, [*names[start : start + DELETES_AT_ONCE]]))
+
+    async def _delete_at(
+        self,
+        member: BlobServerLink,
+        names: Names,
+        check: Check | None = None,
+        patient: bool = False,
+    ) -> BlobAnswer:
+        state = (await ask(member, DescribeBlobs())).state
+        assert state is not None
+        await self._settle(member.name, patient)
+        request = Delete(names, state.incarnation)
+        if check is not None:
+            await check()
+            request.writes = state.writes
+        return await ask(member, request)
 
     async def pin(self) -> None:
         await self._from_majority(partial(ask, request=Pin()))
@@ -253,6 +269,7 @@ class QuorumBlobs:
         if self._attempts:
             await asyncio.wait(self._attempts, timeout=_GRACE_S)
         tasks = [*self._attempts, *(each.probe for each in self._members if each.probe)]
+        tasks += (each.task for each in self._missed.values() if each.task)
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)

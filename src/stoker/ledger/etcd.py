@@ -39,6 +39,7 @@ _CALLS_AT_ONCE = 48
 """The limit on reads, and apart from it on writes. With TLS etcd may refuse 250 at once."""
 _SURVEY_GAP_S = 0.5
 _ASKING_S = 2.0
+_LAGGING_S = 5.0
 NO_WRITE = Range.key(ABSENT_KEY)
 """Deleting this changes nothing, but takes a transaction through Raft's log. We use that in place
 of etcd's linearizable reads. In 3.4, one that meets an election holds up all of its member's reads
@@ -105,11 +106,12 @@ class EtcdLedger:
         for channel in self.channels:
             channel.vet_again()
 
-    async def _settle(self, name: str) -> None:
+    async def _settle(self, name: str, patient: bool) -> None:
         """Return once this member holds every commit that this process has seen. A connection to
         an etcd with another history is refused, as for any call."""
         position, seen = [each.name for each in self._config.members].index(name), self.revision
-        header = await self.channels[position].commit_nothing(_ASKING_S)
+        channel = self.channels[position]
+        header = await (_reaching(channel, seen) if patient else channel.commit_nothing(_ASKING_S))
         await self._refuse_if_rewound()
         if header.revision < seen:
             raise EtcdError(self.channels[position].address, _STRAYED)
@@ -365,6 +367,17 @@ class EtcdLedger:
             await asyncio.wait([task])
         for channel in self.channels:
             await channel.close()
+
+
+async def _reaching(channel: Channel, revision: int) -> pb.Header:
+    """Wait for a member that may be too far behind to commit, for as long as it advances."""
+    request, last = pb.RangeRequest(key=ABSENT_KEY, serializable=True), 0
+    while True:
+        header = (await channel.call("KV/Range", request, pb.RangeResponse, _LAGGING_S)).header
+        if not last < header.revision < revision:
+            return header
+        last = header.revision
+        await asyncio.sleep(_LAGGING_S)
 
 
 def shows(found: pb.RangeResponse, write: Put, revision: int) -> bool:

@@ -1,10 +1,9 @@
 """The blob store of an etcd ledger: a server beside each member, on its supervisor's port."""
 
 import random
-from collections.abc import Awaitable, Callable
 from functools import partial
 
-from stoker.blobs.quorum import QuorumBlobs
+from stoker.blobs.quorum import QuorumBlobs, Settle
 from stoker.blobs.wire import RemoteMember
 from stoker.config import LedgerConfig, TlsConfig
 from stoker.ledger.tls import member_context
@@ -25,9 +24,7 @@ def remote_members(config: LedgerConfig, tls: TlsConfig | None) -> list[RemoteMe
 
 
 class MemberBlobs(QuorumBlobs):
-    def __init__(
-        self, config: LedgerConfig, tls: TlsConfig | None, settle: Callable[[str], Awaitable[None]]
-    ) -> None:
+    def __init__(self, config: LedgerConfig, tls: TlsConfig | None, settle: Settle) -> None:
         self._remotes = remote_members(config, tls)
         super().__init__(self._remotes, settle)
 

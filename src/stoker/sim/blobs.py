@@ -82,7 +82,7 @@ class SimDisks:
     def client(
         self, place: str, process: Process, commit: Callable[[], Awaitable[object]]
     ) -> QuorumBlobs:
-        async def settle(name: str) -> None:
+        async def settle(name: str, patient: bool) -> None:
             await commit()
             if any(member.name == name and member.lags for member in self.members):
                 raise BlobsUnavailable(f"{name} has not kept up with the ledger")

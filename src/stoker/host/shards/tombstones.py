@@ -24,7 +24,7 @@ from stoker.protocol.sharding import own_key
 TOMBSTONES_MAX = 16_384
 """A shard keeps those of the last `DAY_S`, up to so many. More are kept only for `KEPT_S`."""
 PACKED_MIN, PACKED_MAX = 4, 64
-"""How many are stored under one key. A key costs several times as much as a tombstone."""
+"""So many new ones are worth packing, and so many share a key, which costs more than any."""
 DAY_S = 86_400.0
 KEPT_S = 5 * RETRY_AFTER_MAX_S
 """A client that waits in line renews its generation well within this."""
@@ -86,8 +86,8 @@ class Tombstones:
         self._first_key = self._prefix
         self._last_in_ring = 0
         """Format 2 has them in a ring of keys, which sort first and go all at once."""
-        self._packed = 0
-        """The later ones each have a key."""
+        self._packed = self._sealed = 0
+        """Those after the first each have a key. Those after the second are in no full pack."""
         self._latest: dict[int, int] = {}
         """The number of each id's last tombstone, by its digest."""
 
@@ -98,8 +98,10 @@ class Tombstones:
                 self.on_committed(tombstone, now_s)
             if key != self._key(pack.number):
                 self._last_in_ring = pack.number
-            if pack.earlier or key != self._key(pack.number):
+            if pack.earlier or pack.number == self._last_in_ring:
                 self._packed = pack.number
+            if len(pack.earlier) + 1 >= PACKED_MAX or pack.number == self._last_in_ring:
+                self._sealed = pack.number
 
     def prepare(self, number: int, ids: Iterable[str]) -> tuple[Tombstone, Put]:
         """Tombstones must commit in the order of their numbers, which go on from `count`."""
@@ -133,12 +135,16 @@ class Tombstones:
 
         A pack has the key of its last tombstone, so it goes only when that one does."""
         writes = [self.make_room(self.count, now_s)]
-        loose = [each for each, _ in self._kept if each.number > self._packed]
-        for start in range(0, len(loose) - PACKED_MIN + 1, PACKED_MAX):
-            *earlier, last = loose[start : start + PACKED_MAX]
+        unsealed = [each for each, _ in self._kept if each.number > self._sealed]
+        for start in range(0, len(unsealed) if self.count > self._packed else 0, PACKED_MAX):
+            *earlier, last = part = unsealed[start : start + PACKED_MAX]
             pack = _Pack(last.number, last.digests, [each.digests for each in earlier])
             key, self._packed = self._key(last.number), last.number
-            writes.append([Range(self._key(earlier[0].number), key), Put(key, stored.encode(pack))])
+            self._sealed = last.number if len(part) == PACKED_MAX else self._sealed
+            if earlier:
+                writes.append(
+                    [Range(self._key(part[0].number), key), Put(key, stored.encode(pack))]
+                )
         return list(filter(None, writes))
 
     def _key(self, number: int) -> bytes:

@@ -7,6 +7,7 @@ blobs, and a deletion that was safe for one etcd's log never reaches the files o
 import asyncio
 import logging
 import os
+import resource
 import secrets
 import signal
 import socket
@@ -113,6 +114,9 @@ async def _serve(spec: BlobSpec, channel: socket.socket) -> None:
 
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the supervisor too.
+    _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(ValueError):  # Each blob that is being written has a descriptor.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
     try:
         uvloop.run(_serve(msgspec.json.decode(sys.argv[1], type=BlobSpec), socket.socket(fileno=0)))
     except (ConfigError, OSError) as error:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from stoker.config import LedgerConfig
 from stoker.ledger.binary import Version
-from stoker.ledger.channel import Channel
+from stoker.ledger.channel import Channel, EtcdError
 from stoker.ledger.etcd import QUOTA_KEY, EtcdLedger
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.ledger.snapshot import HOLDS, held_revision
@@ -20,6 +20,8 @@ from stoker.protocol import stored
 log = logging.getLogger(__name__)
 
 _HOLD_S = 30.0
+_GAP_MAX_S = 300.0
+_CAUGHT_UP_S = 2.0
 _TIMEOUT_S = 5.0
 _MAINTENANCE_TIMEOUT_S = 600.0
 _PADDING_AT_ONCE = 64
@@ -52,7 +54,7 @@ class Padding:
 def compaction_due(gap_s: float, used_bytes: int, compacted_bytes: int) -> bool:
     """A pass reads every key and value, so a large ledger waits until it has grown in proportion.
     The gap is from the last pass's start, and `compacted_bytes` is what that pass left."""
-    return gap_s >= (30 if used_bytes > compacted_bytes * 9 / 8 else 300)
+    return gap_s >= (30 if used_bytes > compacted_bytes * 9 / 8 else _GAP_MAX_S)
 
 
 def is_tight(used_bytes: int, quota_bytes: int) -> bool:
@@ -74,7 +76,7 @@ class Maintenance:
         self._holds_seen: dict[int, float] = {}
         """When each was first seen as it is now, by the revision that wrote it."""
         self._stuck_steps = 0
-        self._used_bytes = self._compacted_bytes = 0
+        self._used_bytes = self._compacted_bytes = self._compacted_revision = 0
 
     async def step(self, status: pb.StatusResponse) -> None:
         """Call it about once a second. Raises `LedgerUnavailable`."""
@@ -134,10 +136,29 @@ class Maintenance:
         while True:
             await asyncio.sleep(1)
             due = compaction_due(clock() - compacted_at, self._used_bytes, self._compacted_bytes)
+            has_room = self._used_bytes < self._quota_bytes / 2
+            if self._leading and due and has_room and clock() - compacted_at < _GAP_MAX_S:
+                due = not await self._has_laggard()
             if self._leading and (self._tight or due):
                 compacted_at = clock()
                 with contextlib.suppress(LedgerUnavailable):
                     await self._compact(compacted_at)
+
+    async def _has_laggard(self) -> bool:
+        """Whether a member that answers has yet to finish the last pass, or to apply what came
+        after it. A member that is short of CPU would otherwise fall further behind with each."""
+        again = pb.CompactionRequest(revision=self._compacted_revision, physical=True)
+
+        async def lags(channel: Channel) -> bool:
+            try:  # It is refused as a repeat, but only after the member's earlier passes.
+                await channel.call("KV/Compact", again, pb.Ack, _CAUGHT_UP_S)
+            except EtcdError as error:
+                is_late = error.timed_out or "too many requests" in str(error)
+                return is_late and await channel.status(_TIMEOUT_S) is not None
+            return False
+
+        others = [each for each in self._ledger.channels if each is not self._own]
+        return bool(self._compacted_revision) and any(await asyncio.gather(*map(lags, others)))
 
     async def _compact(self, now: float) -> None:
         request = pb.RangeRequest(key=HOLDS, range_end=Range.prefix(HOLDS).end)
@@ -152,6 +173,7 @@ class Maintenance:
                 revision = min(revision, held_revision(hold.key, hold.value))
         if reply.kvs and not revision:
             return
+        self._compacted_revision = revision
         compaction = pb.CompactionRequest(revision=revision, physical=True)
         await self._own.call("KV/Compact", compaction, pb.Ack, _MAINTENANCE_TIMEOUT_S)
         if status := await self._own.status():
