@@ -433,9 +433,12 @@ class SessionService:
             return status
         self._change(events.CloseRequested(session))
         await self._barrier(manager.shard, session.id)
+        await self._delete(manager, session)
+        return self._status(session)
+
+    async def _delete(self, manager: ShardManager, session: SessionState) -> None:
         manager.delete(session)
         await self._await_deletion(manager, session.id, session.uid)
-        return self._status(session)
 
     async def _await_deletion(self, manager: ShardManager, key: str, uid: str) -> None:
         deadline_s = self._rt.now() + DELETE_WAIT_S
