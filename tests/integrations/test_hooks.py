@@ -1,6 +1,8 @@
 """A tool gets its arguments as a Pydantic AI hook left them, or is not called."""
 
+from datetime import UTC, datetime
 from typing import Annotated
+from zoneinfo import ZoneInfo
 
 import pydantic_ai
 import pytest
@@ -79,6 +81,14 @@ def unlock(key: SecretStr) -> str:
     return key.get_secret_value()
 
 
+def remind(at: Annotated[datetime, AfterValidator(lambda at: at.astimezone(UTC))]) -> str:
+    return f"{at:%H %Z}"
+
+
+def in_tokyo(given):
+    given["at"] = given["at"].astimezone(ZoneInfo("Asia/Tokyo"))
+
+
 def setting(argument, **fields):
     return lambda given: [setattr(given[argument], *each) for each in fields.items()]
 
@@ -91,6 +101,7 @@ def setting(argument, **fields):
         (log_in, {"login": {"password": "pw"}}, setting("login", user="ann"), "ann pw"),
         (unlock, {"key": "a"}, lambda given: given.update(key=SecretStr("b")), "b"),
         (unlock, {"key": "a"}, lambda given: given.update(key="b"), "b"),
+        (remind, {"at": "2030-01-01T00:00:00Z"}, in_tokyo, "09 JST"),
     ],
 )
 def test_a_changed_value_is_not_validated_twice(rehearse, function, written, change, result):

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import contextmanager
 from copy import deepcopy
+from datetime import datetime, time
 from functools import partial, wraps
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -32,6 +33,7 @@ from stoker.integrations.tools import (
 )
 from stoker.workflow.calls import HAS_FALLBACK, OUTAGES
 from stoker.workflow.chats import Model
+from stoker.workflow.encoding.records import copied
 from stoker.workflow.encoding.signatures import _own_copy
 from stoker.workflow.encoding.state_digest import state_digest
 from stoker.workflow.encoding.validated import MARK, Validated, revealed
@@ -212,9 +214,16 @@ class _Arguments:
 def _is_as_left(arriving: Any, value: Any) -> bool:
     """A hook may leave plain data, such as the text of a date, for the tool's type to read."""
     if arriving == value:
-        return True
+        return _offsets(arriving) == _offsets(value)
     plain = partial(to_jsonable_python, bytes_mode="hex", serialize_unknown=True)
     return is_plain(value) and plain(revealed(arriving)) == value
+
+
+def _offsets(value: Any) -> list[Any]:
+    """Equality ignores the zones of its times."""
+    parts: list[Any] = []
+    copied(revealed(value), parts.append)
+    return [each.utcoffset() for each in parts if isinstance(each, datetime | time)]
 
 
 def _is_same(value: Any, default: Any) -> bool:
