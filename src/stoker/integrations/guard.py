@@ -12,6 +12,7 @@ import sys
 import sysconfig
 import traceback
 import weakref
+import zoneinfo
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache, partial, wraps
@@ -139,7 +140,7 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
     if event == "sqlite3.connect" and args[0] == ":memory:":
         return
     reads = event in _READS and not (event == "open" and args[2] & _WRITES)
-    if reads and str(args[0]).startswith(_INSTALLED):
+    if reads and str(args[0]).startswith((*_INSTALLED, *zoneinfo.TZPATH)):
         return
     if not any(package in _PYTHONS_OWN for package, _, _ in _callers()):
         park(f"{event} of {args[0]}" if event in _READS else event)
