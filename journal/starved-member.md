@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the run of ten cells](ten-cells.md), one member fell 472,000 entries behind in applying its log. **This is reproduced, and not fixed.**
+In [the run of ten cells](ten-cells.md), one member fell 472,000 entries behind in applying its log. **The cause is [fixed](bugs/a-starved-member-fell-further-behind-with-each-pass.md), but nothing bounds the backlog of a member that is too slow even without compaction.**
 
 `experiments/starved_member/lag.py` commits about 400 times a second, at 3 MB/s, to a ledger of about 0.7 GB. It stops one follower's etcd for most of every 20 ms. The follower runs for longer than is asked, since sleeps overshoot, so the time of a batch of compaction is the better measure of how starved it is. Each row is one run, with the whole ledger and its client on two cores. The leader took 8 to 15 s for a pass of compaction, and began one every 30 s.
 
@@ -33,13 +33,13 @@ Debian's testing and unstable suites have 3.5.30. Debian 12 has 3.4.23, and cond
 
 | Option | Verdict |
 |---|---|
-| The leader puts a pass off, for up to five minutes, while a member is over 500 entries behind | It works on 3.5.16, but is unfinished. See below |
+| The leader puts a pass off, for up to five minutes, while a member is over 500 entries behind | It works on 3.5.16. See below |
 | Restart a member that is far behind | Not tried. It would read the same backlog from its log again |
 | Have it discard its disk and copy the ledger | Not tried. It gives up a good copy and a vote, and asks more work of a starved machine |
 | Slow the commits to its pace | Not tried. One starved machine would then slow its whole cell |
 
 The first is `paced_compaction.patch`, beside the script. Fewer passes are less work, since each reads every live key. Beside the run of 0.1 ms, the member was at most 7,800 entries behind and caught up after each pass, with 1.6 GB resident in place of 2.2. Beside the runs of 0.8 and 0.5 ms, it changed little.
 
-It is not in the release. It cannot see the queued passes of any other etcd, and it does nothing for a member that is too slow even without compaction. It also lets one starved member keep five minutes of garbage on all of them, which counts against the tenants' space, and I have not measured that under `peak`. The rule to try next covers every version: **begin a pass only when every member that answers has finished the last one and caught up**, unless the ledger is tight.
+That patch is not in the release. It cannot see the queued passes of any other etcd, and it does nothing for a member that is too slow even without compaction. It also lets one starved member keep five minutes of garbage on all of them, which counts against the tenants' space, and I have not measured that under `peak`. The rule that was built covers every version: **begin a pass only when every member that answers has finished the last one and caught up**, unless the ledger is half full.
 
 The expected-to-fail test in `tests/known/test_ledger.py` stalls one sync of a follower's data file, commits 6,000 entries, and counts those that the follower has taken and not applied. It holds about 6,000 on 3.4.23, 3.5.16 and 3.5.30 alike. Pacing the passes would not make this test pass, since it asks for a bound whatever holds the member up.

@@ -8,7 +8,7 @@
 
 **Fix.** A shard's upkeep packs them under few keys, and forgets all but the last after a day, which is what the reference promises.
 
-**What did not work.** Forgetting them early when the ledger is full would let a late request reach a reused id within the promised day.
+**What did not work.** Forgetting them early when the ledger is full would let a late request reach a reused id within the promised day. The first version never added to a pack, so most held only four, and the ledger was still full after 90,000 deletions.
 
 **Cost.** One small write for a shard that has had four deletions since its last pass. A day's deletions still take about 50 bytes each, and a shard's day begins again when it changes hosts.
 
