@@ -7,6 +7,8 @@ import pytest
 
 from stoker.errors import TooLarge
 from stoker.gateway import agent, calls, relay
+from stoker.host.core.events import TenantsPaused
+from stoker.host.core.state import HostState
 from stoker.protocol import requests as rq
 from tests.engines.mock import delta, mocked, streamed
 from tests.gateway.test_busy_sessions import hang, run, say, shrink
@@ -150,5 +152,16 @@ def test_a_restart_carries_the_keys_as_one_value(monkeypatch):
         shards = [it for host in c.running.hosts.values() for it in host._rt.state.shards.values()]
         (session,) = (each for shard in shards for each in shard.sessions.values())
         assert b'"keys":{}' in session.history.restarts["0"].args
+
+    run(scenario)
+
+
+def test_a_paused_tenant_gets_a_stored_reply_at_once(monkeypatch):
+    async def scenario(c):
+        first = await c.ask(say("a"), "k")
+        monkeypatch.setattr(HostState, "may_store", lambda *_: False)
+        for host in c.running.hosts.values():
+            host._rt.handle(TenantsPaused({"default": "full"}))
+        assert await c.ask(say("a"), "k", patience_s=1) == first
 
     run(scenario)

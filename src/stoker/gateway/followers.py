@@ -2,13 +2,14 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from contextvars import Context
+from math import inf
 
 import msgspec
 
-from stoker.errors import Conflict, StokerError, Unavailable
+from stoker.errors import Conflict, StokerError, TooLarge, Unavailable
 from stoker.gateway.orders import Began, Notice
 from stoker.protocol.direct import Listener
 from stoker.protocol.requests import (
@@ -27,6 +28,7 @@ OUTAGE_S = 60.0
 """A request outlasts a failover, and fails with 503 after this long without the ledger."""
 _RETRY_S, _RETRY_MAX_S = 0.1, 0.8
 
+OnRefusal = Callable[[], Awaitable[None]]
 decode_notice = msgspec.json.Decoder(Notice).decode
 
 
@@ -123,18 +125,25 @@ class Follower:
 
 
 async def ask_with_retries(
-    sessions: Sessions, request: Request, turn: asyncio.Lock | None = None
+    sessions: Sessions,
+    request: Request,
+    turn: asyncio.Lock | None = None,
+    on_refusal: OnRefusal | None = None,
 ) -> Reply:
     """Every request is safe to repeat, and an unchanged client may not know to. `turn` is held
-    only during a try, so a session that has no room holds up no other."""
+    only during a try, so a session that has no room holds up no other. `on_refusal` is awaited
+    after the first and the last try that fail for a cause such as that."""
     loop, give_up_s, retry_s = asyncio.get_running_loop(), None, _RETRY_S
     while True:
         try:
             async with turn or nullcontext():
                 return await sessions.ask(request)
-        except Unavailable:
-            give_up_s = give_up_s or loop.time() + OUTAGE_S
-            if loop.time() >= give_up_s:
+        except (TooLarge, Unavailable) as error:
+            is_last = isinstance(error, TooLarge) or loop.time() >= (give_up_s or inf)
+            if on_refusal and (is_last or give_up_s is None):
+                await on_refusal()
+            if is_last:
                 raise
+            give_up_s = give_up_s or loop.time() + OUTAGE_S
         await asyncio.sleep(retry_s)
         retry_s = min(2 * retry_s, _RETRY_MAX_S)

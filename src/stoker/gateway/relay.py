@@ -15,10 +15,10 @@ from msgspec import Raw
 from xxhash import xxh3_128
 
 from stoker.api.exchange import recut
-from stoker.errors import Conflict, Gone, NotFound, Refused, StokerError, TooLarge, Unavailable
+from stoker.errors import Conflict, Gone, NotFound, Refused, StokerError, Unavailable
 from stoker.gateway import echoes
 from stoker.gateway.bodies import ChatRequest
-from stoker.gateway.followers import Follower, Waiter, ask_with_retries, decode_notice
+from stoker.gateway.followers import Follower, OnRefusal, Waiter, ask_with_retries, decode_notice
 from stoker.gateway.ids import ClientIdentity, every_spare_id, hashed, session_id, spare_ids
 from stoker.gateway.orders import (
     AGENT,
@@ -55,6 +55,10 @@ TICKETS_MAX = 100_000
 class RelayOutcome(NamedTuple):
     notice: Answered | Failed
     at: float
+
+
+class _AlreadyAnswered(Exception):
+    """Its argument is what the agent would have told the request."""
 
 
 class RequestRelay:
@@ -129,25 +133,34 @@ class RequestRelay:
     async def _deliver_or_find(
         self, follower: Follower, waiter: Waiter, who: ClientIdentity, id: str, chat: ChatRequest
     ) -> tuple[Notice, float]:
-        """A session with no room for a request still gives the replies that it has."""
-        try:
-            return await self._deliver(follower, waiter, who, id, chat)
-        except (TooLarge, Unavailable):
+        """A session that cannot store a request still gives the replies that it has, at once."""
+
+        async def look_for_reply() -> None:
             with suppress(Unavailable):
                 key = hashed(who.key)
                 if found := await self._stored.find(follower.session, id, key, chat.fingerprint):
-                    return found, 0.0
-            raise
+                    raise _AlreadyAnswered(found)
+
+        try:
+            return await self._deliver(follower, waiter, who, id, chat, look_for_reply)
+        except _AlreadyAnswered as answered:
+            return answered.args[0], 0.0
 
     async def _deliver(
-        self, follower: Follower, waiter: Waiter, who: ClientIdentity, id: str, chat: ChatRequest
+        self,
+        follower: Follower,
+        waiter: Waiter,
+        who: ClientIdentity,
+        id: str,
+        chat: ChatRequest,
+        on_refusal: OnRefusal,
     ) -> tuple[Notice, float]:
         """Leave out what the agent is likely to have, and send more each time that it lacks it."""
         whole = not (who.session and chat.replies and chat.replies[-1])
         lacks = Missing(id, base=whole, options=whole or chat.options == b"{}", reply=whole)
         attempt = 0
         while True:
-            await self._submit(follower, attempt, *_compose(who, chat, lacks))
+            await self._submit(follower, attempt, *_compose(who, chat, lacks), on_refusal)
             notice, at = await _next(waiter)
             if not isinstance(notice, Missing):
                 return notice, at
@@ -157,14 +170,19 @@ class RequestRelay:
             attempt += 1
 
     async def _submit(
-        self, follower: Follower, attempt: int, request: Request, lines: list[bytes]
+        self,
+        follower: Follower,
+        attempt: int,
+        request: Request,
+        lines: list[bytes],
+        on_refusal: OnRefusal,
     ) -> None:
         """Each message id is used for one body only, however often it is sent."""
         session = follower.session
 
         async def send(suffix: str, order: Order, turn: asyncio.Lock | None = None) -> None:
             id = f"{request.id}-{attempt}{suffix}"
-            await ask_with_retries(self._sessions, _send(session, id, order), turn)
+            await ask_with_retries(self._sessions, _send(session, id, order), turn, on_refusal)
 
         if sum(map(len, lines)) + len(lines) <= PART_BYTES:
             request.text = b"".join(_ended(lines)).decode()
