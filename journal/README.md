@@ -44,6 +44,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Turns that stall, and bursts on an idle fleet](policy-stalled-turns.md)
 - [A fan-out of short calls took the kept slots](policy-fan-outs.md)
 - [The four worst draws](policy-worst-draws.md)
+- [Admission that steers by the promise](policy-strain.md)
 
 ## Full size, and the cost of a step
 

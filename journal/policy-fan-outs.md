@@ -2,7 +2,7 @@
 
 In the audit's probe `neighbours`, six quiet sessions with steps of 0.5 s all waited about 1 s when another began 9,000 calls of 1 s.
 
-A rule that fixes this was built, and **not kept**. It narrows a promise that release 0.4.0 made, worsens a crowd on 4 slots, and misses several fan-outs at once. It is `experiments/fan_outs.patch`, and `tests/known/test_fairness.py` has the bug's tests.
+A rule that fixes this was built, and **not kept**. It narrows a promise that release 0.4.0 made, worsens a crowd on 4 slots, and misses several fan-outs at once. It is `experiments/fan_outs.patch`. [A later form of it](bugs/a-fan-out-took-the-kept-slots.md) was kept.
 
 ## The cause
 

@@ -47,4 +47,6 @@ The draws, and the `gpu-` scenarios with no ramp, open all their sessions before
 
 The kept design has the throughput of 0.5.0, and stalls that are a third to a half as long. Its price is in short steps. A turn's first step is often short, so making new turns wait makes 4 to 37% of short steps late, where 0.5.0 let them pass and froze the line. We chose that nobody starves.
 
+Charging the forced holds to the budget of late steps made draw 502 worse, at 208 / 324 / 2,405 / 49. With fewer chosen holds the pool ran over its limit, and more were forced.
+
 A limit on sessions that open idle was not built. It would have to refuse users of an idle fleet on a guess at whether they will ever speak, and [sessions that are never closed](strict-door.md) would keep it shut.

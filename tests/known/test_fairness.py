@@ -119,17 +119,3 @@ async def test_long_steps_take_only_a_share_from_a_stream_of_short_ones(office):
     await office.work(batch, "tests", 90, agents=16, steps=1)
     await asyncio.sleep(100)
     assert office.p99("user") <= 3 and office.done("batch") >= 12 + 4
-
-
-@known("any short call may take a kept slot, however many its session holds")
-@pytest.mark.parametrize("fans", [1, 2])
-@in_office(slots=32)
-async def test_fan_outs_of_short_calls_leave_the_slots_that_others_need(office, fans):
-    users, batch = await office.admitted("user", 4), await office.admitted("batch", fans)
-    await office.work(batch, "tests", 1.9, steps=1)
-    for turn in range(25):
-        if turn == 15:
-            await office.work(batch, "fan", 1.9, steps=1)
-        await office.work(users, "shell", 0.3, steps=1)
-        await asyncio.sleep(1.1)
-    assert office.p99("user") <= 3

@@ -251,3 +251,27 @@ async def test_a_rare_short_call_finds_a_slot_beside_many_sessions_of_one_long_c
     await office.work(user, "model", 0.5, steps=1)
     await asyncio.sleep(3)
     assert office.done("user") == 2
+
+
+@pytest.mark.parametrize(("tenant", "fans"), [("batch", 1), ("batch", 2), ("user", 1)])
+@in_office(slots=32)
+async def test_fan_outs_of_short_calls_leave_the_slots_that_others_need(office, tenant, fans):
+    users, batch = await office.admitted("user", 4), await office.admitted(tenant, fans)
+    await office.work(batch, "tests", 1.9, steps=1)
+    for turn in range(25):
+        if turn == 15:
+            await office.work(batch, "fan", 1.9, steps=1)
+        await office.work(users, "shell", 0.3, steps=1)
+        await asyncio.sleep(1.1)
+    assert office.ratios("user", 0.3)[-1] <= 3
+
+
+@in_office(slots=32)
+async def test_a_crowd_of_short_calls_leaves_the_slots_that_another_tenant_needs(office):
+    users, batch = await office.admitted("user", 4), await office.admitted("batch", 40)
+    for turn in range(25):
+        if turn == 15:
+            await office.work(batch, "declared", 1.9)
+        await office.work(users, "shell", 0.3, steps=1)
+        await asyncio.sleep(1.1)
+    assert office.ratios("user")[-1] <= 3

@@ -125,7 +125,8 @@ class SandboxScheduler(BaseScheduler):
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         if not (self._unplaced and self._options.migration):
             return ()
-        jobs, self._unplaced = self._unplaced, {}
+        jobs = [job for job in self._unplaced if not self._slots.crowds_out(job)]
+        self._unplaced = {}
         # A report is up to a tick old, so a peer that was only just full may have room.
         idle = [p for p in peers.values() if p.running < self.instance.slots or not p.queued]
         idle.sort(key=lambda load: load.running)

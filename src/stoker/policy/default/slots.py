@@ -11,8 +11,10 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
 from math import ceil, exp, inf
+from operator import attrgetter
 
 from stoker.policy.default import SHORT_S
+from stoker.policy.default.fan_outs import FanOuts
 from stoker.policy.default.tables import remember
 from stoker.policy.interface import Job
 from stoker.policy.queues import KeyedHeap
@@ -118,6 +120,10 @@ class Slots:
         self._short_waiting: dict[Job, None] = {}
         self._short_running: dict[Job, float] = {}
         self._short_peak = self._now = 0.0
+        self._fan_outs = [
+            FanOuts(count, self._short_running, attrgetter(owner))
+            for owner in ("session", "hint.tenant")
+        ]
         self._short_users: OrderedDict[tuple[str, str], float] = OrderedDict()
         """The last two sessions that made short calls, with their tenants, and when."""
 
@@ -166,8 +172,9 @@ class Slots:
                 if self.has_room(job := tenant.first(short)):
                     return job
         for tenant in islice(reversed(self._tenants.values()), TENANTS_TRIED):
-            if tenant.waiting.get(False) and self.has_room(job := tenant.first(False)):
-                return job
+            for short in sorted(tenant.waiting, reverse=True):
+                if tenant.waiting[short] and self.has_room(job := tenant.first(short)):
+                    return job
         return None
 
     def _start(self, job: Job, now: float) -> Job:
@@ -189,10 +196,10 @@ class Slots:
             session.reorder()
 
     def has_room(self, job: Job) -> bool:
-        """A short call may take any slot, and so may an unknown one of a tenant within its share.
-        Others leave those that are kept, or half of them if they are within their share."""
+        """A short call may take a kept slot, and so may an unknown one of a tenant within its
+        share. Others leave them, or half of them if they are within their share."""
         if job.hint.length is _SHORT or not self.free:
-            return self.free > 0
+            return self.free > 0 and not self.crowds_out(job)
         expected = foreign = False
         for (name, owner), at_s in self._short_users.items():
             if name != job.session and self._now < at_s + RETURN_S:
@@ -208,6 +215,11 @@ class Slots:
             kept = (kept + (foreign and not hogged)) // 2 if modest else kept
         return self.free + len(self._short_running) > kept
 
+    def crowds_out(self, job: Job) -> bool:
+        if not self.free or 4 * len(self._short_running) <= self._count:
+            return False
+        return any(each.stops(job, self.free) for each in self._fan_outs)
+
     def short_waiting(self) -> Iterator[Job]:
         return iter(self._short_waiting)
 
@@ -215,8 +227,10 @@ class Slots:
         running = self._short_running
         for job in [job for job, began_s in running.items() if now > began_s + OVERRUN_S]:
             del running[job]
-        faded = self._short_peak * exp((self._now - now) / PEAK_S)
-        self._short_peak, self._now = max(faded, len(running) + len(self._short_waiting)), now
+        fading, self._now = exp((self._now - now) / PEAK_S), now
+        self._short_peak = max(fading * self._short_peak, len(running) + len(self._short_waiting))
+        for each in self._fan_outs:
+            each.review(fading)
         self._starved = []
         if self.queued:
             self._scale(max(tenant.weight for tenant in self._tenants.values()))

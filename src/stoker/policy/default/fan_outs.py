@@ -1,0 +1,44 @@
+"""Keeps a fan-out of short calls from the slots that others' short calls need.
+
+Its calls begin together, so once they have every slot, none comes free until they all end.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Collection
+
+from stoker.policy.interface import Job
+
+CALLS_MIN = 5
+"""Fewer are no fan-out. Holding them back made more steps late than it saved."""
+
+
+class FanOuts:
+    """For sessions or for tenants. One is modest while its short calls have at most a quarter of
+    the slots. `running` are the short calls that have slots."""
+
+    def __init__(self, slots: int, running: Collection[Job], owner: Callable[[Job], str]) -> None:
+        self._quarter = slots // 4
+        self._running = running
+        self._owner = owner
+        self._peak: dict[str, int] = {}
+        self._total, self._weight = 0, 0.0
+        """The modest ones' slots when they last had the most, their sum, and how fresh that is."""
+
+    def review(self, fading: float) -> None:
+        modest, self._weight = self._modest(), fading * self._weight
+        if (total := sum(modest.values())) >= self._weight * self._total:
+            self._peak, self._total, self._weight = modest, total, 1.0
+
+    def stops(self, job: Job, free: int) -> bool:
+        """Its owner is not modest, and the free slots are those that others have lately needed."""
+        name = self._owner(job)
+        needed = min(round(self._weight * (self._total - self._peak.get(name, 0))), self._quarter)
+        if free > needed:
+            return False
+        own = sum(self._owner(each) == name for each in self._running)
+        is_wide = own > self._quarter and own >= CALLS_MIN
+        return is_wide and free <= needed - sum(self._modest().values())
+
+    def _modest(self) -> dict[str, int]:
+        counts = Counter(map(self._owner, self._running))
+        return {name: count for name, count in counts.items() if count <= self._quarter}
