@@ -102,8 +102,8 @@ EDITS = {
         ("cluster/data/admission.py", "if (founded or cell in atlas.cards) and", "if False and"),
         (
             "host/operations/service.py",
-            "if whole and isinstance(part,",
-            "if False and isinstance(part,",
+            "if isinstance(part, StokerError):",
+            "if False:",
         ),
     ],
     "supervisor": [

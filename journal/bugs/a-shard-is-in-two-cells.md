@@ -8,7 +8,7 @@
 
 **Fix.** A head counts its shard's moves. Before a host serves, it reads the other cells' heads and deletes any copy that has fewer moves than an open one there. If those cells were away, it does so once they pass on the plan and it tries to send the shard again.
 
-My first version gave the reading and the deleting 2 s together, and a tester showed a host serving 600 of 2,048 old copies. Only the reading has a limit now. After a start alone, which leaves a mark in the ledger, it has none either, since an old copy would confirm messages that are later deleted with it.
+My first version gave the reading and the deleting 2 s together, and a tester showed a host serving 600 of 2,048 old copies. Only the reading has a limit now. After a start alone, which leaves a mark in the ledger, it has none either, since an old copy would confirm messages that are later deleted with it. I also left out the cells that the ledger took for retired, and the tester added one of those again.
 
 Epochs would not do, since each takeover in the stale cell raises its own, and the true copy could then be the one deleted. A copy is never deleted for a head that is `gone`, since it may be the last.
 

@@ -10,6 +10,7 @@ import pytest
 from stoker import sim
 from stoker.cluster.data import joining
 from stoker.cluster.data.catching_up import catch_up
+from stoker.host.cluster.atlas import Atlas, retired_entry
 from stoker.host.moving import cleanup
 from stoker.host.shards.heads import decode_head
 from stoker.host.storage.owner_versions import new_versions
@@ -98,6 +99,7 @@ def test_no_host_starts_before_the_last_stale_shard_is_gone(monkeypatch, tmp_pat
             await asyncio.sleep(2)
             return await txn(*args)
 
+        await Atlas(c.stores[0]).table.change(retired_entry(1), b"so the old disk says")
         c.stores[0].txn = slow_txn
         return await asyncio.gather(start_host(c, 0), start_host(c, 1))
 

@@ -77,7 +77,8 @@ async def join(
     await until_answered(partial(record_served_with, ledger, config, serves_clients))
     if serves_clients:
         await until_answered(partial(renew_format, ledger))
-        if others := {n: it for n, it in by_cell.items() if n not in (cell, *atlas.removed)}:
+        # An old disk may take a cell for retired that has been added again, so all are asked.
+        if others := {number: it for number, it in by_cell.items() if number != cell}:
             await catch_up(ledger, others)
     for mark in marks:
         mark.set(identity.id)
