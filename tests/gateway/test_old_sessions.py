@@ -9,6 +9,7 @@ from pathlib import Path
 from stoker import sim
 from stoker.ledger.interface import Put
 from tests.gateway.rig import asker, cluster
+from tests.host.rig import Parrot
 
 STORED = json.loads(Path(__file__).with_name("sessions-0.3.0.json").read_text())
 
@@ -27,7 +28,14 @@ async def carry_on():
             chat = [*body["messages"], answer.message, {"role": "user", "content": "more"}]
             later = await ask({"messages": chat}, session=session)
             assert later.message["content"] == f"{len(chat)}:more"
+            assert (later.stop, later.reasoning_tokens) == ("END", 1)
 
 
-def test_sessions_replay_and_their_keys_give_the_same_replies():
+def test_sessions_replay_and_their_keys_give_the_same_replies(monkeypatch):
+    async def thinking(self, completion, complete=Parrot.complete):
+        result = await complete(self, completion)
+        result.stop, result.timing.reasoning_tokens = "END", 1
+        return result
+
+    monkeypatch.setattr(Parrot, "complete", thinking)
     sim.run(carry_on())

@@ -5,18 +5,16 @@ import asyncio
 import pytest
 
 from stoker.errors import Refused
-from stoker.gateway import calls
+from stoker.gateway import calls, relay
 from stoker.host.serving.homes import Homes, Keys
 from stoker.protocol import operations as op
 from stoker.protocol.direct import DirectCall, Home
 from stoker.protocol.transcript import Transcript
 from tests.cells.test_one_cluster import chat
-from tests.gateway import conftest
 from tests.gateway import test_busy_sessions as keyed
 from tests.gateway import test_direct as unkeyed
+from tests.gateway import test_keys
 from tests.host.rig import simulated
-
-gateway = conftest.gateway
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only replies mark earlier requests")
@@ -63,3 +61,15 @@ def test_a_session_remembers_every_key(monkeypatch):
 
     monkeypatch.setattr(calls, "KEYS_MAX", 3)
     keyed.run(scenario)
+
+
+@known("the part of a journal that 0.5.0 wrote must replay as it ran")
+def test_an_old_sessions_replay_does_not_watch_each_open_call(monkeypatch):
+    def old(*args, compose=relay._compose):
+        request, lines = compose(*args)
+        request.exact = False
+        return request, lines
+
+    monkeypatch.setattr(relay, "_compose", old)
+    monkeypatch.setattr(calls, "current_rules", lambda: 4)
+    test_keys.test_the_agent_does_not_watch_each_open_call(monkeypatch)

@@ -217,10 +217,9 @@ class OpenCalls:
         call.thread.saw_reply(reply.message)
         counts = timing.prompt_tokens, timing.cached_tokens, timing.output_tokens
         answer = Answered(first.id, reply.message, reply.finish_reason, *counts)
-        if current_rules() > 3:
-            answer.reasoning_tokens, answer.stop = timing.reasoning_tokens, future._stop
+        if self.exact or current_rules() > 3:
+            answer.stop, answer.reasoning_tokens = future._ending
         if self.exact:
-            answer.stop = future._stop
             answer.key, answer.fingerprint = first.key, first.fingerprint.partition(":")[0]
         try:
             seq = self._tell(answer)

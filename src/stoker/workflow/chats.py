@@ -266,7 +266,7 @@ class _Ask(Work):
 
     def _read(self, entry: Entry) -> tuple[Any, bytes]:
         if self.returns is Reply:
-            self.future._stop = entry.stop
+            self.future._ending = entry.stop, entry.timing.reasoning_tokens if entry.timing else 0
             read = partial(_read_reply, entry.value, entry.finish_reason)
             data = msgspec.json.encode(reply := read())
             if (timing := entry.timing) is not None:
