@@ -432,6 +432,7 @@ class SessionService:
             await self._await_deletion(manager, key, manager.shard.uid_of(key))
             return status
         self._change(events.CloseRequested(session))
+        manager.shard.log.expect_deletion(session.id)
         await self._barrier(manager.shard, session.id)
         await self._delete(manager, session)
         return self._status(session)

@@ -52,8 +52,8 @@ class ShardBlobs:
             raise
         self.trouble = ""
 
-    async def put_chunks(self, blobs: Mapping[str, bytes], can_wait: bool) -> None:
-        """For a compaction, without which nothing that the log names can be deleted."""
+    async def put_chunks(self, blobs: Mapping[str, bytes], can_wait: bool = False) -> None:
+        """For a write that a deletion waits for. All that the log names wait for a compaction."""
         try:
             await self.put(blobs, can_wait)
         except BlobsFull:

@@ -145,6 +145,8 @@ class Spill:
     """The size of its blobs. Until they are made, its weight."""
     seq: int = 0
     """The sequence number of the commit that logged it."""
+    frees_room: bool = False
+    """Its session will be deleted once it has committed, so it may use the disks' reserve."""
 
 
 @dataclass(slots=True)
@@ -237,6 +239,10 @@ class ShardLog:
         if later := [spill for spill in spills if spill.seq > through]:
             self.spills[session] = later
         return [spill.stub for spill in spills if spill.seq <= through]
+
+    def expect_deletion(self, session: str) -> None:
+        for spill in self._spilling.values():
+            spill.frees_room |= spill.session == session
 
     def purge(self, session: str) -> None:
         """Its row is gone, and its records must not bring it back while they are in the log."""

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from weakref import WeakValueDictionary
 
 from stoker.blobs.interface import BlobsUnavailable
@@ -28,27 +28,31 @@ class Spiller:
     ) -> None:
         """It tries for as long as the log takes records."""
         is_long = spill.stub.weight > packing.SLICE_BYTES
-        async with self._turn_of(tenant) if is_long else nullcontext():
-            parts: dict[str, bytes] = {}
-            for _, made in chunks.pack([spill.record]) if log.open else ():
-                parts |= {blobs.name(uid, part): part for part in made}
-                if is_long:
-                    await asyncio.sleep(0)
-            retry_s, now = RETRY_S, asyncio.get_running_loop().time
-            while log.open:
+        parts: dict[str, bytes] = {}
+        retry_s, now = RETRY_S, asyncio.get_running_loop().time
+        while True:
+            # A turn lasts one try, or a record with no room would hold up one that may use more.
+            async with self._turn_of(tenant) if is_long else nullcontext():
+                for _, made in chunks.pack([spill.record]) if log.open and not parts else ():
+                    parts |= {blobs.name(uid, part): part for part in made}
+                    if is_long:
+                        await asyncio.sleep(0)
+                if not log.open:
+                    return
                 began_s = now()
-                try:
-                    await blobs.put(parts)
-                except BlobsUnavailable:
-                    self._counters["spills_retried"] += 1
-                    await asyncio.sleep(retry_s)
-                    retry_s = min(2 * retry_s, RETRY_MAX_S)
-                else:
+                with suppress(BlobsUnavailable):
+                    if spill.frees_room:
+                        await blobs.put_chunks(parts)
+                    else:
+                        await blobs.put(parts)
                     self._counters["records_spilled"] += 1
                     log.on_spilled(spill, tuple(parts), size_of(parts))
                     if is_long:
                         await asyncio.sleep(min(REST * (now() - began_s), REST_MAX_S))
                     return
+            self._counters["spills_retried"] += 1
+            await asyncio.sleep(retry_s)
+            retry_s = min(2 * retry_s, RETRY_MAX_S)
 
     def _turn_of(self, tenant: str) -> asyncio.Semaphore:
         return self._turns.setdefault(tenant, asyncio.Semaphore(AT_ONCE))
