@@ -121,3 +121,16 @@ async def test_only_the_first_start_after_a_forced_one_waits_for_the_other_cells
     assert decode_head(ours.items[head_key(0)]).state == "gone"
     with down():
         await asyncio.wait_for(catch_up(ours, {1: theirs}), 10)
+
+
+@pytest.mark.parametrize(
+    ("theirs", "moves", "ours"),
+    [("sealed", 2, "gone"), ("sealed", 0, "open"), ("gone", 2, "open"), ("open", 1, "open")],
+)
+async def test_a_copy_is_deleted_only_for_a_later_one_that_has_the_data(theirs, moves, ours):
+    heads = Head(1, "", 1, moves=1), Head(9, "", 1, state=theirs, moves=moves)
+    ledger, other = ledgers = MemoryLedger(), MemoryLedger()
+    for each, head in zip(ledgers, heads, strict=True):
+        each.apply([], [Put(head_key(0), stored.encode(head))])
+    await catch_up(ledger, {1: other})
+    assert decode_head(ledger.items[head_key(0)]).state == ours

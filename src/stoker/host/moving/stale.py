@@ -1,7 +1,8 @@
 """Copies of shards that a ledger has again because it was forced back to before they left it.
 
 A head counts its shard's moves. Only a seal lets the count rise, and nothing undoes a seal. So an
-open head is stale if an open one elsewhere has more. See journal/bugs/a-shard-is-in-two-cells.md.
+open head is stale if a cell that still has the shard's data counts more. See
+journal/bugs/a-shard-is-in-two-cells.md.
 """
 
 import logging
@@ -12,7 +13,7 @@ from msgspec import DecodeError
 from stoker.errors import ConfigError
 from stoker.host.moving.transfer import clear
 from stoker.host.shards.heads import decode_head
-from stoker.host.storage.records import HEADS, Head
+from stoker.host.storage.records import HEADS, Head, HeadState
 from stoker.ledger.interface import Items, Ledger, Range
 from stoker.ledger.vetting import IDENTITY_KEY
 
@@ -32,10 +33,10 @@ async def drop_stale_shards(ledger: Ledger, other: list[Items], other_cell: int)
     Raises `Unavailable`, to be repeated."""
     their_cluster, their_items = other
     our_cluster, our_items = await read_holdings(ledger)
-    theirs, values = _open_heads(their_items), dict(our_items)
+    theirs, values = _heads(their_items, "open", "sealed"), dict(our_items)
     stale = {
         int(key[len(HEADS) :]): values[key]
-        for key, head in _open_heads(our_items).items()
+        for key, head in _heads(our_items, "open").items()
         if key in theirs and theirs[key].moves > head.moves
     }
     if stale and their_cluster == our_cluster:
@@ -46,9 +47,9 @@ async def drop_stale_shards(ledger: Ledger, other: list[Items], other_cell: int)
         )  # fmt: skip
 
 
-def _open_heads(items: Items) -> dict[bytes, Head]:
+def _heads(items: Items, *states: HeadState) -> dict[bytes, Head]:
     heads = {}
     for key, value in items:
         with suppress(DecodeError, ConfigError):  # A damaged head shows nothing.
             heads[key] = decode_head(value)
-    return {key: head for key, head in heads.items() if head.state == "open"}
+    return {key: head for key, head in heads.items() if head.state in states}
