@@ -88,3 +88,13 @@ def test_a_turn_that_cut_in_beyond_the_limit_starts_no_further_agents():
 def test_no_new_turn_passes_a_line_that_is_behind():
     host, _ = stalled_crowd(50_000, 400)
     assert not host.call(host.agent(), home="m0").instance
+
+
+@pytest.mark.parametrize(("tenant", "admitted"), [("batch", 0), ("small", 1)])
+def test_one_tenants_late_steps_do_not_keep_a_modest_one_out(tenant, admitted):
+    host = Host(sandboxes=0)
+    for _ in range(90):
+        host.call(host.agent(host.turn(tenant="batch")))
+    host.limit(100, "model", cached=True, strain=1.0, fair_share=100)
+    host.tick()
+    assert host.knock(tenant=tenant) == admitted

@@ -281,7 +281,7 @@ class AdmissionPolicy:
         burst = 1.0
         if use and use.plan.cached:
             burst = (OPENS_AT if use.plan.paced else 1.0) if contended or line.held else SHUTS_AT
-        most = self._ceiling(use, line) - line.wanting - opening if use else inf
+        most = self._ceiling(use, tenant) - line.wanting - opening if use else inf
         if use and is_next:
             return min(burst * use.tolerance * line.limit - line.running - opening, most)
 
@@ -311,11 +311,15 @@ class AdmissionPolicy:
         few = max(TURNS_MIN * self._share, 1.0) - turns - opening - typing / 2
         return max(min(limit - 0.5 - load, most), few)
 
-    def _ceiling(self, use: PoolUse, line: Line) -> float:
+    def _ceiling(self, use: PoolUse, tenant: str) -> float:
         """No session is admitted while so many of this host's agents run or are held."""
-        if line.limit == inf:
+        if (line := use.line(tenant)).limit == inf:
             return inf
-        strain = 1.0 if line.level >= STALLED else line.strain
+        strain, own = line.strain, use.wanting.get(tenant, 0.0)
+        if line.level >= STALLED:
+            strain = 1.0
+        elif strain and 2 * max(use.wanting.values(), default=0) > max(line.wanting, 8 * own):
+            strain = 0.0  # Another tenant has most of the pool, and so most of the late steps.
         strict, generous = STRICT * min(use.plan.steady, 1.0), SHUTS_AT * use.tolerance
         factor = strain * strict + (1 - strain) * generous
         return line.limit + (factor - 1) * line.fleet_limit * self._share
