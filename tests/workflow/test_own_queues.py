@@ -55,3 +55,25 @@ def test_the_agents_own_task_may_leave_other_things_in_a_queue(holds_it):
             send(Driver(main), "hello")
     else:
         send(Driver(main), "hello")
+
+
+def test_a_receiving_tasks_end_marker_or_borrowed_slot_is_no_message():
+    async def main():
+        async def pump():
+            try:
+                while True:
+                    queue.put_nowait(await stoker.receive(str))
+                    slots.put_nowait(await slots.get())
+            finally:
+                queue.put_nowait("the end")
+
+        queue, slots = asyncio.Queue(), asyncio.Queue()
+        slots.put_nowait("a slot")
+        task = asyncio.create_task(pump())
+        await queue.get()
+        stoker.restart()
+        await task
+
+    send(driver := Driver(main), "hello")
+    driver.confirm_cancels()
+    assert driver.run.ended.status is OutcomeStatus.RESTARTED

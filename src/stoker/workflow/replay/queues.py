@@ -41,14 +41,15 @@ def _parts(item: Any) -> Any:
     return (item if isinstance(item, dict) else getattr(item, "__dict__", {})).values()
 
 
-def _line_of(item: Any, run: Any) -> str:
-    """Whatever a side task puts after a message is taken to be made of it. The agent's own task has
-    much else to do, so there the item must hold the message."""
+def _line_of(item: Any, run: Any, was_blocked: bool = False) -> str:
+    """What a side task puts after a message is taken to be made of it, unless it is a slot that the
+    task gives back or a mark of its end. Anything else counts only if it holds the message."""
     task = asyncio.current_task()
     if not isinstance(task, NumberedTask) or task.last_read is None or framework_calls():
         return ""
     line, value, step = task.last_read
-    if task is run.ending.main:
+    is_ending = task.is_being_cancelled() and not was_blocked
+    if task is run.ending.main or is_ending or item is None or item is task.last_got:
         may_be_chance = (value is None or isinstance(value, int)) and step != run.pending.fed
         if may_be_chance or not any(part is value for part in (item, *_parts(item))):
             return ""
@@ -70,9 +71,19 @@ async def _put(self: asyncio.Queue[Any], item: Any) -> None:
         await _plain_put(self, item)
     except asyncio.CancelledError:
         run: Any = asyncio._get_running_loop()
-        if getattr(asyncio.current_task(), "is_leftover", False) and (line := _line_of(item, run)):
+        is_leftover = getattr(asyncio.current_task(), "is_leftover", False)
+        if is_leftover and (line := _line_of(item, run, was_blocked=True)):
             run.queued.unput = line
         raise
 
 
+@wraps(_plain_get_nowait := asyncio.Queue.get_nowait)
+def _get_nowait(self: asyncio.Queue[Any]) -> Any:
+    item, run = _plain_get_nowait(self), asyncio._get_running_loop()
+    if hasattr(run, "queued") and isinstance(task := asyncio.current_task(), NumberedTask):
+        task.last_got = item
+    return item
+
+
+asyncio.Queue.get_nowait = _get_nowait  # type: ignore[method-assign]
 asyncio.Queue.put_nowait, asyncio.Queue.put = _put_nowait, _put  # type: ignore[method-assign]
