@@ -1,15 +1,21 @@
-# A tenant with very large values passes its share by several of them
+# Large values take a tenant past its share
 
-This is open, and `tests/known/test_hosts.py` has its test.
+This bug is open.
 
-**How it showed.** A change to admission moved the start of a simulated test by a moment, and a tenant that should stop below 0.8 of the quota stopped at 0.8001. Each of its values is 0.04 of the quota, which is twice what the manual allows.
+**Who found it.** A test of the ledger's space, on new seeds.
 
-**What I measured.** Over 32 starts spread across 0.2 s, on two hosts, it stopped at 0.76 five times, at 0.80 sixteen times and at 0.88 eleven times. So the test had passed by luck.
+**How it shows.** A tenant whose values are each 4% of the blob quota stops at up to 88%, where 75% is meant.
 
-**Cause.** A host counts a value as if every host had one, but only until that value is written. The other host's sum can arrive a few milliseconds later. In one trace each host took four values from the same known total.
+**Cause.** Each host takes one value before it can know of the others'.
 
-**Wrong guesses.** The bound is not one value for each host. And reading the sums again before a pause ends changed nothing: eleven of 32 still reached 0.88.
+**What did not work.** Each row is eight simulated runs for each number of hosts, from two to four.
 
-**Not built.** A host could count its own growth several times until its next reading. By argument that still allows one value for each host. To stay below 0.8, hosts would have to reserve room in the ledger before each large value.
+| Attempt | Where the tenant stopped | Verdict |
+|---|---|---|
+| None | 76 to 84% | |
+| Near the limit, each host waits for a random time before it resumes the tenant | 76 to 84% | Results are offered again once a second, so hosts that resumed apart still took them together |
+| Any pause lasts until the tenant holds under 67.5% | 68 to 76% | A value counts for its uncompressed size on every host until it commits. That brief pause became a lasting one, so a job that fits at 70% would stop for good |
 
-**What holds.** In each of the eight starts that the live test tries, the store stays under its quota and the other tenant is served. Its bound for this one case is now the pause's 0.75 and four values.
+Passing the share takes nothing from the other tenants' reserved parts, so the lasting pause is the worse bug. An exact limit needs the hosts to agree on each large value, through a guarded write.
+
+**Test.** `tests/known/test_hosts.py::test_a_tenant_with_large_values_stops_below_four_fifths_of_the_quota`.
