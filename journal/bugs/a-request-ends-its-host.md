@@ -12,6 +12,6 @@
 
 **Cost.** One record for each attempt of a model step that was lost before or sent by a takeover, and one more each time that its duration doubles. A step that has lost its machine three times waits before each further attempt. Other steps write nothing.
 
-**Limit.** The request does not wait for that record. If the host always dies within one commit of the engine's getting it, nothing is counted.
+**Limit.** The request does not wait for that record. If the host always dies within one commit of the engine's getting it, nothing is counted. [That was mended later](a-request-ends-its-machine-at-once.md).
 
 **Not built.** Counting takeovers needs no word from the controller, but would blame steps that only waited at the gate.

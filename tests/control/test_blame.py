@@ -230,3 +230,26 @@ def test_no_step_fails_for_a_machine_that_is_killed_round_it(gap_s):
             assert await answers == ["ok"] * 8
 
     sim.run(play())
+
+
+def test_a_request_that_ends_its_machine_at_once_fails(monkeypatch):
+    async def main():
+        fallen = asyncio.Event()
+
+        async def end_machine(self, completion):
+            fallen.set()
+            await asyncio.Future()
+
+        monkeypatch.setattr(Fragile, "complete", end_machine)
+        async with fleet(1) as (_, answer, cluster):
+            asking = asyncio.create_task(answer(0, True))
+            try:
+                for _ in range(12):
+                    await asyncio.wait_for(fallen.wait(), 60)
+                    fallen.clear()
+                    await restart_machine(cluster, 1)
+            except TimeoutError:
+                return await asking
+            asking.cancel()
+
+    assert sim.run(main()) == "CrashesEngine"

@@ -223,9 +223,9 @@ class Controller:
             step.streamed_chars = 0
             self.on_text(run, "")
 
-    def on_trial(self, run: Run, if_lost: Suspicion) -> None:
+    def on_trial(self, run: Run, if_lost: Suspicion, waits: bool = False) -> None:
         if (step := self._running(run)) is not None:
-            self._tell(run, Trial(run.key, step.attempt, if_lost))
+            self._tell(run, Trial(run.key, step.attempt, if_lost, self.name if waits else ""))
 
     def on_warmed(self, order: Warm, result: Result, now: float) -> None:
         if result.suspicion is not None:

@@ -28,7 +28,7 @@ from stoker.control.controller import Controller
 from stoker.control.effects import StartJob, StartWarm
 from stoker.control.executors import Completion, ModelServer, RemoteEngine, TokenEngine
 from stoker.control.request import SentRequest
-from stoker.control.soundness import BUSY_TRIES, Soundness, when_admitted
+from stoker.control.soundness import BUSY_TRIES, Complete, Soundness, when_admitted
 from stoker.control.stalls import HUNG_S, OVERDUE_S, STUCK_S, Silence, StallDetector
 from stoker.control.switchboard import Switchboard
 from stoker.policy.interface import Warm
@@ -58,6 +58,8 @@ COPIES_MIN, SLOTS_PER_COPY = 2, 8
 """These limit new copies, so that a burst of long requests does not double the load."""
 COPY_PAUSES_S = (1.0, 2.0, 4.0, 8.0)
 """Between the tries of a copy that fails. Together they are shorter than the wait for the next."""
+NOTE_PAUSES_S = (0.01, 0.02, 0.04, 0.08, 0.15, 0.3, 0.6, 1.0)
+"""Between questions to a host whether an attempt is in the ledger. Then it is made regardless."""
 STAY_S = (2.0, 6.0)
 """A server that came back for want of peers stays a random time, or all would leave together."""
 WARNING_S = 60.0
@@ -145,7 +147,11 @@ class EngineDriver:
             # It might crash the engine again before any canary had shown that it was back.
             reply, sent_s = asyncio.sleep(0, self._held_back()), inf
         elif suspicion.crashes < SUSPECT_CRASHES:
-            complete = self._complete_copy if run.attempt == COPY_ATTEMPT else self.engine.complete
+            complete: Complete = self.engine.complete
+            if run.attempt == COPY_ATTEMPT:
+                complete = self._complete_copy
+            elif prompt.suspicion is not None:
+                complete = partial(self._complete_once_noted, run, complete)
             reply, sent_s = complete(completion), now
             self._stalls.on_sent(now)
         elif guilty := verdict(suspicion):
@@ -191,7 +197,27 @@ class EngineDriver:
             request.sent_s = request.silence.since_s = self._now()
             self._stalls.on_sent(request.sent_s)
             self._tell_of_watched(request.sent_s)
-            return await when_admitted(self.engine.complete, completion)
+            complete = partial(when_admitted, self.engine.complete)
+            return await self._complete_once_noted(run, complete, completion)
+
+    async def _complete_once_noted(
+        self, run: Run, complete: Complete, completion: Completion
+    ) -> Result:
+        """A request that ends the machine at once would otherwise never be held to account."""
+        request = self._requests[run.key]
+        noted = request.noted = asyncio.Event()
+        for pause_s in NOTE_PAUSES_S:
+            self._tell_if_lost(request, self._now())
+            self._flush()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(noted.wait(), pause_s)
+                break
+        request.noted = None
+        return await complete(completion)
+
+    def on_noted(self, key: str) -> None:
+        if (request := self._requests.get(key)) and request.noted:
+            request.noted.set()
 
     async def _has_engine(self, tries: int = 1) -> bool:
         return self._soundness is None or await self._soundness.has_engine(tries)
@@ -215,7 +241,7 @@ class EngineDriver:
             if_lost = after_crash(if_lost, request.waited_s, now - request.sent_s + self._tick_s)
         elif not self._trials.running:
             return
-        self._board.controllers[self._name].on_trial(request.run, if_lost)
+        self._board.controllers[self._name].on_trial(request.run, if_lost, bool(request.noted))
 
     async def _complete_copy(self, completion: Completion) -> Result:
         """No host retries a copy, and one that failed would pass for one that hangs too."""

@@ -20,7 +20,7 @@ from stoker.protocol.grace import Contact
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result
 from stoker.protocol.signals import Instance
-from stoker.protocol.steps import Discard, Done, Need, Release, Released, Returned, Run, Sync
+from stoker.protocol.steps import Discard, Done, Need, Noted, Release, Released, Returned, Run, Sync
 
 log = logging.getLogger(__name__)
 
@@ -207,6 +207,9 @@ class InstanceNode:
         elif type(message) is Release:
             if self.board.admits(message.shard, message.epoch, sender) and self._sandboxes:
                 self._sandboxes.release(message)
+        elif type(message) is Noted:
+            if driver := self._drivers.get(message.instance):
+                driver.on_noted(message.key)
         elif type(message) is Contact:
             if self._sandboxes and message.node == self._ctx.incarnation:
                 self._ctx.endpoint.send(sender, self._sandboxes.count(message))

@@ -27,6 +27,8 @@ class SentRequest(Struct, gc=False):
     """The same request, sent again to this server."""
     peers: tuple[str, ...] = ()
     """The peers that have been sent a copy."""
+    noted: asyncio.Event | None = None
+    """While the engine waits for the ledger to know of this attempt."""
     checked: bool = False
     """It has failed, and `reply` adds whether the server is to blame."""
 

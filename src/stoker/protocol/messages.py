@@ -8,5 +8,5 @@ Message = (
     | steps.Release | steps.Released | steps.Report | steps.Summarise | steps.Publish
     | moves.Offer | moves.OfferAnswer | requests.Forwarded | requests.Told | requests.Poke
     | requests.Chase | requests.Chased | steps.Trial | steps.Kept | steps.Fetch
-    | direct.Homed | direct.Streamed | grace.Contact | grace.Counted | steps.Departed
+    | direct.Homed | direct.Streamed | grace.Contact | grace.Counted | steps.Departed | steps.Noted
 )  # fmt: skip

@@ -185,6 +185,15 @@ class Trial(Wire):
     key: str
     attempt: int
     if_lost: Suspicion
+    waits_on: str = ""
+    """Its instance, if the engine does not get it until the host has answered with `Noted`."""
+
+
+class Noted(Wire):
+    """Host to controller: the ledger has what a `Trial` has said, or need not have it."""
+
+    instance: str
+    key: str
 
 
 class BlobShares(Wire):

@@ -25,6 +25,7 @@ from stoker.host.core.state import (
     SessionState,
     StepState,
 )
+from stoker.host.core.trials import answer_trial
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.files import warm_until
@@ -96,7 +97,7 @@ class HostCore:
             Returned: reports.on_returned,
             Moved: reports.on_moved,
             Tokens: self._on_tokens,
-            Trial: reports.on_trial,
+            Trial: self._on_trial,
             Released: bindings.on_released,
             ev.Reported: lambda e: state.fleet.on_report(e.address, e.report, state.now),
             ev.Claimed: lambda e: reports.on_claimed(e.instance, e.keys, e.round),
@@ -288,6 +289,10 @@ class HostCore:
                     self._sessions.unpause(session)
 
     # The fleet
+
+    def _on_trial(self, trial: Trial) -> None:
+        self._reports.on_trial(trial)
+        answer_trial(self.state, self.outbox, trial)
 
     def _on_tokens(self, tokens: Tokens) -> None:
         if (step := self._dispatch.streaming(tokens)) is None:
