@@ -8,6 +8,8 @@
 
 **Fix.** From rules 5 it goes directly after the failed call. A callback on the future was too late, since the next call starts first. A sandbox orders calls by number, and the save's number is higher than theirs, so it orders saves apart.
 
-**Cost.** `Call` has the field `keeps`. Another agent's call on a lent object can still come before the save.
+On a lent object, another agent's call could still come first, since the host passed the object on before the agent had heard of the failure. It now waits until that agent has asked for its save, or has caught up without asking.
+
+**Cost.** `Call` has the field `keeps`. After a failure, a lent object's other callers wait for one more step of that agent and for the save.
 
 **Test.** `tests/host/test_unsaved_state.py`.

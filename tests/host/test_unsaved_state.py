@@ -202,3 +202,9 @@ async def test_packs_that_are_sent_together_stay_out_of_the_headroom():
             "p", packs, [], lambda more, _: files.has_room(Need(more), under_quota)
         )
     assert len(stored) == 2
+
+
+@simulated(shards=1)
+async def test_another_agents_call_that_is_undone_takes_no_other_with_it(c):
+    await turn(session := await begin(c), "share")
+    assert await turn(session, "last") == ["raise", "last"]

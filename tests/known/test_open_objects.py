@@ -56,13 +56,6 @@ def test_a_temporary_path_with_a_name_of_its_own_is_refused(tmp_path, monkeypatc
         assert not finish(lifecycle.snapshot(held))
 
 
-@open_bug("a lent object passes to the next agent before the failed call's save is asked for")
-@simulated(shards=1)
-async def test_another_agents_call_that_is_undone_takes_no_other_with_it(c):
-    await turn(session := await begin(c), "share")
-    assert await turn(session, "last") == ["raise", "last"]
-
-
 @open_bug("nothing is saved between the attempts of a call")
 @simulated(shards=1)
 async def test_a_failed_attempts_work_outlives_its_sandbox(c):

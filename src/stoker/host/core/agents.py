@@ -153,7 +153,7 @@ class Agents:
         start, at = child.start, self._proposals.wall(child.session)
         if at > start.at + LATE_START_S and start.loop_rules >= EXACT_RULES:
             child.start, child.cause_at = start._replace(at=at), at
-            self._proposals.propose(child.session, Began(start.agent, at))
+            self._proposals.propose_premise(child.session, Began(start.agent, at))
 
     def restart(self, tree: AgentTree, record: Restarted) -> None:
         agent = tree.live[record.agent]
@@ -256,7 +256,7 @@ class Agents:
     def _store_decisions(self, agent: AgentState) -> None:
         """The log keeps a session's order, so nothing that follows from them commits first."""
         for step, value in agent.decided.items():
-            self._proposals.propose(agent.session, Decided(agent.start.agent, step, value))
+            self._proposals.propose_premise(agent.session, Decided(agent.start.agent, step, value))
         agent.decided.clear()
 
     def _open_future(self, agent: AgentState, call: Call) -> FutureState:

@@ -345,7 +345,9 @@ class Dispatch:
 
     def store_attempts(self, step: StepState, suspicion: Suspicion) -> None:
         agent, call = step.future.owner.start.agent, step.future.call
-        record = Suspected(agent, call.index, call.fingerprint, suspicion, step.failures)
+        record = Suspected(
+            agent, call.index, call.fingerprint, suspicion, step.failures, step.counted
+        )
         self._proposals.propose(step.session, record)
 
     # Time

@@ -86,6 +86,7 @@ def _check_tree(state: HostState, session: SessionState, tree: AgentTree) -> Non
         *tree.paused,
         *tree.receivers,
         *tree.questions.values(),
+        *(f for _, waiting in tree.premises for f in waiting),
         *(f for borrowers in tree.loans.values() for f in borrowers.waiting),
         *tree.sleeps,
         *(f for q in tree.held.values() for f in q),

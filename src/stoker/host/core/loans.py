@@ -7,9 +7,17 @@ See journal/lending-objects.md.
 """
 
 from stoker.host.core.proposals import Proposals
-from stoker.host.core.state import AgentTree, Borrowers, FutureState, HostState, SessionState
+from stoker.host.core.state import (
+    AgentState,
+    AgentTree,
+    Borrowers,
+    FutureState,
+    HostState,
+    SessionState,
+)
 from stoker.host.storage.records import Lent
-from stoker.protocol.outcomes import Entry
+from stoker.protocol.outcomes import OK, Entry
+from stoker.workflow.keeping import SAVE
 
 
 class Loans:
@@ -42,18 +50,26 @@ class Loans:
             borrowers.waiting.pop(future, None)
             if borrowers.running is future:
                 borrowers.running = None
+                if future.call.keeps and entry.status is not OK:
+                    borrowers.saver = future.owner
             self._pass_on(session, tree, future.call.lent)
 
     def _pass_on(self, session: SessionState, tree: AgentTree, object: tuple[str, int]) -> None:
         borrowers, loan = tree.loans[object], session.history.loan(object)
         if borrowers.running is not None or borrowers.changing:
             return
+        save = None
+        if (saver := borrowers.saver) and tree.live.get(saver.start.agent) is saver:
+            save = _open_save(saver, object)
+            if saver.is_behind if save is None else save not in borrowers.waiting:
+                return  # The next call might have to be undone, and take the failed one with it.
+        borrowers.saver = None
         if not borrowers.waiting:
             del tree.loans[object]
             return
         # Until every agent has replayed, the holder may have a call on the sandbox.
         able = (f for f in borrowers.waiting if not tree.waking or _path(f) == loan.holder)
-        if (future := next(able, None)) is None:
+        if (future := save or next(able, None)) is None:
             return
         if _path(future) != loan.holder:
             borrowers.changing = True
@@ -67,6 +83,11 @@ class Loans:
         borrowers.running = future
         tree.todo.append(future)
         self._state.stirred[session] = None
+
+
+def _open_save(agent: AgentState, object: tuple[str, int]) -> FutureState | None:
+    calls = (f for f in agent.futures.values() if f.call.lent == object and not f.settled)
+    return next((f for f in calls if f.call.name.endswith(f".{SAVE}")), None)
 
 
 def _path(future: FutureState) -> str:

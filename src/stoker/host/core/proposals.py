@@ -23,7 +23,15 @@ from stoker.host.core.state import (
 from stoker.host.core.unsaved import note_saved
 from stoker.host.storage.history import weight
 from stoker.host.storage.log import logged_size
-from stoker.host.storage.records import Delivered, EventEmitted, QuestionAnswered, Rebound, Record
+from stoker.host.storage.records import (
+    Began,
+    Decided,
+    Delivered,
+    EventEmitted,
+    QuestionAnswered,
+    Rebound,
+    Record,
+)
 from stoker.limits import MIB, SESSION_BLOBS_MAX, SESSION_BYTES_MAX
 from stoker.protocol.outcomes import Entry, OutcomeStatus, Result, failed
 
@@ -58,6 +66,13 @@ class Proposals:
             session.unsettled_bytes += size
         if session.shard.owned:
             self._outbox.append(Append(session.shard.number, (session.id, record), size))
+
+    def propose_premise(self, session: SessionState, record: Began | Decided) -> None:
+        """No step is sent until it has committed. A replay without it could make another call in
+        that step's place, which would run under another key."""
+        assert session.tree is not None
+        session.tree.premises.append((record, []))
+        self.propose(session, record)
 
     def enter(
         self, agent: AgentState, record: Entry | EventEmitted | Delivered | QuestionAnswered

@@ -178,7 +178,7 @@ class StepReports:
         gives_up = result.retry is Retry.FREE and step.future.call.has_fallback
         if gives_up and findings(step).wait(self._state.now) >= patience_s(step):
             self._accept(step, done, result)
-        elif result.retry is Retry.FREE or moves:
+        elif result.retry is Retry.FREE or moves or done.attempt <= step.counted:
             self._dispatch.drop(done.instance, done.key, done.shard)
             self._counters["retries_free"] += 1
             step.suspicion = result.suspicion or step.suspicion
@@ -187,7 +187,7 @@ class StepReports:
             self._dispatch.drop(done.instance, done.key, done.shard)
             self._counters["retries"] += 1
             delay_s = min(BACKOFF_S * 2 ** min(step.failures, 10), BACKOFF_MAX_S)
-            step.failures += 1
+            step.failures, step.counted = step.failures + 1, done.attempt
             self._dispatch.store_attempts(step, step.stored or _stored_suspicion(step))
             self._dispatch.again(step, delay_s * self._state.rng.uniform(0.5, 1))
         elif result.retry is Retry.PARK or _needs_operator(step, result):

@@ -21,6 +21,8 @@ from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     ROOT,
     Adopted,
+    Began,
+    Decided,
     Delivered,
     Dropped,
     Ending,
@@ -250,6 +252,8 @@ class SessionHandler:
             while todo and count:
                 count -= 1
                 self._act(session, tree, todo.popleft())
+        if tree.loans:
+            self._loans.advance(session, tree)
         if tree.unlaunched:
             self._agents.launch(session, tree)
         if todo or (tree.held and self._calls.may_release(session, tree)):
@@ -285,7 +289,11 @@ class SessionHandler:
             self._heed(session, tree)
             return
         elif future.call.kind in STEP_KINDS:
-            self._calls.offer(tree, future)
+            if tree.premises and not (future.has_waited or _was_sent(tree, future)):
+                future.has_waited = True
+                tree.premises[-1][1].append(future)
+            else:
+                self._calls.offer(tree, future)
             return
         if future.call.kind is CallKind.AGENT:
             self._agents.call(tree, future)
@@ -293,8 +301,7 @@ class SessionHandler:
             self._calls.act(tree, future)
 
     def _must_pause(self, session: SessionState, tree: AgentTree, future: FutureState) -> bool:
-        """A step that an earlier owner sent is adopted, or it would be dropped and run again."""
-        sent = tree.heard is not None and future.owner.key(".", future.call.index) in tree.heard
+        sent = _was_sent(tree, future)
         too_soon = tree.unheeded and future.call.kind in STEP_KINDS
         return not sent and (too_soon or self._calls.must_pause(session, tree, future.call))
 
@@ -491,6 +498,9 @@ class SessionHandler:
                 self._turns.begin(session)
             case Lent() if session.tree is not None:
                 self._loans.on_lent(session, session.tree, record)
+            case Began() | Decided() if session.tree is not None:
+                if (premises := session.tree.premises) and premises[0][0] is record:
+                    session.tree.todo.extend(premises.popleft()[1])
             case EventEmitted():
                 notify(self._outbox, session)
             case Restarted() if session.tree is not None and not session.finishing:
@@ -507,3 +517,8 @@ class SessionHandler:
                 session.shard.live -= 1
                 self._bindings.release(session)
                 notify(self._outbox, session)
+
+
+def _was_sent(tree: AgentTree, future: FutureState) -> bool:
+    """A step that an earlier owner sent is adopted, or it would be dropped and run again."""
+    return tree.heard is not None and future.owner.key(".", future.call.index) in tree.heard

@@ -103,6 +103,8 @@ class Borrowers:
     running: FutureState | None = None
     changing: bool = False
     """A new holder is on the way to the ledger."""
+    saver: AgentState | None = None
+    """Its call has failed on an object that keeps what that did, so its save goes next."""
 
 
 @dataclass(slots=True, eq=False)
@@ -150,6 +152,9 @@ class AgentTree:
     """For agents that have yet to catch up: the first step that no host has run, if it is known."""
     cancelled_unseen: bool = False
     """While it wakes: it was cancelled, and its agents have yet to act on that."""
+    premises: deque[tuple[Record, list[FutureState]]] = field(default_factory=deque)
+    """Records on their way without which a replay would make other calls, each with the steps that
+    wait for it."""
     unheeded: bool = False
     """The ledger may say that no clean-up has begun, so no step may start."""
     heeding: bool = False
@@ -437,6 +442,8 @@ class FutureState(Struct, eq=False):
     unwanted: bool = False
     replayed: bool = False
     """A replay has made it again, so an earlier run may have acted on it."""
+    has_waited: bool = False
+    """It has waited for the `premises` that came before it, and need not wait for later ones."""
     step: StepState | None = None
     timer: Timer[Timed] | None = None
     due_s: float = 0.0
@@ -461,6 +468,7 @@ class StepState(StepInfo):
         "attempt",
         "bounces",
         "claimed_round",
+        "counted",
         "failures",
         "future",
         "gated_s",
@@ -503,6 +511,8 @@ class StepState(StepInfo):
         self.attempt = 0
         """The attempt whose failure counts. 0: one that an earlier owner sent."""
         self.sends = self.failures = self.bounces = self.move = self.claimed_round = 0
+        self.counted = 0
+        """The last attempt among its `failures`."""
         self.held_back = 0
         """How many of its `sends` a controller kept from the server."""
         self.gated_s = 0.0
@@ -517,7 +527,7 @@ class StepState(StepInfo):
         self.result: Result | None = None
         self.timer: Timer[Timed] | None = None
         if future.replayed and (earlier := self.earlier_attempts()):
-            self.failures = earlier.failures
+            self.failures, self.counted = earlier.failures, earlier.attempt
 
     def earlier_attempts(self) -> Suspected | None:
         call, suspects = self.future.call, self.session.history.suspects

@@ -146,6 +146,8 @@ class Suspected(_Record, tag=10):
     fingerprint: int
     suspicion: Suspicion
     failures: int = 0
+    attempt: int = 0
+    """The last of those. Its controller may report it to the next owner too."""
 
 
 class Ticked(_Record, tag=11):
