@@ -202,11 +202,14 @@ async def test_an_http_request_cannot_carry_messages_in_its_body(node):
     assert not b.got
 
 
-async def test_another_protocol_version_is_told_ours_and_refused(node, caplog):
+@pytest.mark.parametrize("version", [pytest.param(7, id="that of 0.5.0"), 99])
+async def test_another_protocol_version_is_told_ours_and_refused(node, caplog, version):
     b = await node()
-    said = await answer_to(b, Hello("new:1", 0, version=99).encode() + stream_of([Told(1, b"")]))
+    said = await answer_to(
+        b, Hello("new:1", 0, version=version).encode() + stream_of([Told(1, b"")])
+    )
     assert read_hello(said)[0] == Hello(b.address, 0)
-    assert "protocol 99" in caplog.text
+    assert f"protocol {version}" in caplog.text
     assert not b.got
 
 
