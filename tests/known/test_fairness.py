@@ -9,6 +9,7 @@ from stoker import sim
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.office import in_office
+from tests.policy.test_overload import stalled_crowd
 
 LONG_CONTEXTS = """
 name = "long-contexts"
@@ -119,3 +120,8 @@ async def test_long_steps_take_only_a_share_from_a_stream_of_short_ones(office):
     await office.work(batch, "tests", 90, agents=16, steps=1)
     await asyncio.sleep(100)
     assert office.p99("user") <= 3 and office.done("batch") >= 12 + 4
+
+
+@known("computing every waiting turn's context in that time would take all of the servers' time")
+def test_no_turn_of_a_crowd_with_long_contexts_stands_still_for_six_minutes():
+    assert len(stalled_crowd(50_000, 360)[1]) == 300

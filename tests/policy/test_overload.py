@@ -98,3 +98,15 @@ def test_one_tenants_late_steps_do_not_keep_a_modest_one_out(tenant, admitted):
     host.limit(100, "model", cached=True, strain=1.0, fair_share=100)
     host.tick()
     assert host.knock(tenant=tenant) == admitted
+
+
+@pytest.mark.parametrize(("tool", "admitted"), [(None, False), ("tool", True)])
+def test_a_lasting_line_of_tickets_leaves_slack_on_model_servers_only(tool, admitted):
+    host, pool = Host(models=not tool, sandboxes=bool(tool)), "sandbox" if tool else "model"
+    for _ in range(88):
+        host.call(host.agent(), tool)
+    host.limit(1, pool)
+    assert host.dispatcher.admit("tenant", "root", 700.0, host.now)
+    for _ in range(2):
+        host.limit(153 if tool else 100, pool, cached=not tool)
+    assert (not host.dispatcher.admit("tenant", "root", 800.0, host.now)) == admitted

@@ -54,9 +54,9 @@ RESERVED = 0.15
 """Held turns leave this share of the limit to tickets. More would be idle until they came back."""
 STRICT = 0.85
 """Under full strain, new sessions leave the rest of the limit to admitted ones that come back."""
-LONG_LINE_S, LONG_STRAIN = 300.0, 0.7
-"""Once tickets are this old the overload is no burst, so the strain rises to this in as long
-again. That keeps a model pool at its limit, before any step is late."""
+LONG_LINE_S = 300.0
+"""Once tickets are this old the overload is no burst, so a model pool's strain rises to 1 in as
+long again. Hosts see too few of the waits in an engine, and its throughput hardly falls."""
 HEAD_START_S = 1e6
 CROWDS_MAX = 8
 """A tenant with at least one ticket in so many has a crowd."""
@@ -265,7 +265,8 @@ class AdmissionPolicy:
         for use in uses:
             line = use.line(flood)
             age_s = (now - tickets[oldest]) % HEAD_START_S
-            line.strain = max(line.strain, LONG_STRAIN * min(age_s / LONG_LINE_S - 1, 1.0))
+            if use.plan.cached:
+                line.strain = max(line.strain, min(age_s / LONG_LINE_S - 1, 1.0))
             line.ticket_level = (use.plan.slowness + rate * age_s) * (1 - line.strain)
             ahead = bisect_left(tickets, now - (line.level - use.plan.slowness) / rate)
             line.reserved = min(line.reserved + ahead, RESERVED * line.limit) * (1 - line.strain)

@@ -118,6 +118,8 @@ class PoolUse:
     wanting: dict[str, float] = field(default_factory=dict)
     """By tenant."""
     steps: int = 0
+    shorts: int = 0
+    """Yet to be added to `short`. A plain count costs each step less."""
     tolerance: float = 1.0
     unspent: float = 1.0
     """Under 1 while its queues make more short steps late than they may."""
@@ -181,6 +183,8 @@ class ConcurrencyLimiter:
         largest = sorted(use.wanting, key=use.wanting.__getitem__)[-TENANTS_NAMED:]
         short, held = self._short.update(now), self._held_short.update(now)
         late, bearable = use.late.update(now), max(ALL_LATE * short - held, QUEUED_LATE * short)
+        use.short.add(use.shorts)
+        use.shorts = 0
         use.unspent = bearable / late if late > bearable else 1.0
         return Demand(
             running=sum(line.running for line in use.lines()),
@@ -298,12 +302,14 @@ class ConcurrencyLimiter:
 
     def time_short(self, step: StepInfo, timing: Timing, service_s: float) -> None:
         """`service_s` leaves out any wait in an engine, which its timing does not."""
-        waited_s = timing.gated_s + timing.queued_s + timing.service_s - service_s
-        missed = waited_s > max(2 * service_s, UNNOTICED_S)
-        for pool in step.agent.notes.turn.pools:
-            self.pools[pool].short.add(1)
-            self.pools[pool].missed.add(missed)
+        pools = step.agent.notes.turn.pools
+        for pool in pools:
+            self.pools[pool].shorts += 1
         self._short.add(1)
+        if (took_s := timing.gated_s + timing.queued_s + timing.service_s) <= 3 * service_s:
+            return
+        for pool in pools if took_s > service_s + UNNOTICED_S else ():
+            self.pools[pool].missed.add(1)
         if timing.gated_s > 2 * timing.service_s:
             self._held_short.add(1)
         elif timing.queued_s + timing.service_s > 3 * service_s:

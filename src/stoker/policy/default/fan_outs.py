@@ -25,7 +25,10 @@ class FanOuts:
         """The modest ones' slots when they last had the most, their sum, and how fresh that is."""
 
     def review(self, fading: float) -> None:
-        modest, self._weight = self._modest(), fading * self._weight
+        self._weight *= fading
+        if len(self._running) <= self._weight * self._total:
+            return
+        modest = self._modest()
         if (total := sum(modest.values())) >= self._weight * self._total:
             self._peak, self._total, self._weight = modest, total, 1.0
 
