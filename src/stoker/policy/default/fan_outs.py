@@ -44,4 +44,6 @@ class FanOuts:
 
     def _modest(self) -> dict[str, int]:
         counts = Counter(map(self._owner, self._running))
+        if max(counts.values(), default=0) <= self._quarter:
+            return counts
         return {name: count for name, count in counts.items() if count <= self._quarter}
