@@ -11,3 +11,5 @@
 **Cost.** One byte a turn, and no new record. For about a second after a turn, and while its tenant is paused, a session is still judged as a working one. A record of its own at each turn's end would narrow that gap but not close it, since a host can die first.
 
 **Test.** The cases that wait 3 s in `tests/host/test_changed_code.py`, and the seeded runs of deploys and rollbacks there.
+
+**The last second.** A host that gives up a shard now stores those records first, so a drain or a clean stop leaves no gap (`test_a_deploy_straight_after_a_turn_ends_no_session`). A host that is killed within that second still does. Its last step has then left no trace, so the new code takes that step as it would for a call that ended during the deploy. Only a commit after every turn could narrow that, and nothing can close it.

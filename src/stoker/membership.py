@@ -48,6 +48,8 @@ class EnrolledNode(Struct, frozen=True):
     """The instances that it carries for a `InstancePlacement`, and not for its file."""
     grace_s: float = 0.0
     """How long its sandboxes' lease may last on hosts' promises. See `protocol.grace`."""
+    code: str = ""
+    """The digest of the app that its sandboxes run."""
 
 
 def _current(

@@ -87,6 +87,18 @@ async def test_a_waiting_session_parks_until_the_rollback(c, flaw, quiet_s):
     assert (await session.next_event()).value == 1
 
 
+@simulated(hosts=1)
+async def test_a_deploy_straight_after_a_turn_ends_no_session(c):
+    session = await waiting_session(c)
+    await asyncio.sleep(0.05)
+    shards = c.hosts["host-0"]._owned_shards
+    for shard in list(shards.managers):
+        shards.give_up(shard)
+    await asyncio.sleep(0.05)
+    await deploy(c, release("return"))
+    await reach_state(session, "parked")
+
+
 @simulated()
 async def test_working_sessions_park_until_the_rollback(c):
     session = await waiting_session(c)
@@ -162,6 +174,20 @@ async def test_a_sandbox_with_other_parameters_fails_no_call(c, other):
     await asyncio.sleep(20)
     assert (await session.status()).state == "working"
     c.app.routines["work"] = routine
+    assert (await session.next_event()).value == 1
+
+
+@pytest.mark.parametrize("parked_s", [0, 300])
+@simulated()
+async def test_a_rollback_of_sandboxes_alone_lifts_their_refusal(c, parked_s):
+    session = await waiting_session(c)
+    sandboxes = [name for name in c.running if name not in c.hosts]
+    await deploy(c, release("refusal"), only=sandboxes)
+    await session.send(1)
+    await reach_state(session, "parked")
+    await asyncio.sleep(parked_s)
+    await deploy(c, release(), only=sandboxes)
+    await asyncio.sleep(30)
     assert (await session.next_event()).value == 1
 
 

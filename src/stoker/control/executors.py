@@ -117,6 +117,8 @@ class NodeSandboxes(Protocol):
 
     @property
     def versions(self) -> tuple[str, ...]: ...
+    @property
+    def code(self) -> str: ...
 
     async def run(self, listener: SandboxListener) -> None:
         """Keep workers and the lease alive until cancelled."""

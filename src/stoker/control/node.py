@@ -147,9 +147,11 @@ class InstanceNode:
         grace_s = 0.0 if self._sandboxes is None else ctx.cluster.lease_grace_s
         place = ctx.endpoint.address, ctx.incarnation
         added = tuple(self._added.carried) if self._added else ()
+        code = "" if self._sandboxes is None else self._sandboxes.code
         return EnrolledNode(
-            ctx.node.name, "instances", *place, instances, versions, grace_s=grace_s, added=added
-        )
+            ctx.node.name, "instances", *place, instances, versions,
+            added=added, grace_s=grace_s, code=code,
+        )  # fmt: skip
 
     def _on_membership(self) -> None:
         membership = self._membership

@@ -347,7 +347,10 @@ class Host:
         if self._running:
             membership, rt = self._membership, self._rt
             self._note_private(membership.settings.under(REMOVED_PRIVATE))
+            code = rt.fleet.code
             rt.handle(events.MembershipChanged(membership.members, membership.draining))
+            for manager in self._owned_shards.managers.values() if code != rt.fleet.code else ():
+                manager.retry_parked()
             self._presence.on_membership()
             self.cells.stir()
             self._operations.on_membership()

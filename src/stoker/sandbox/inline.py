@@ -24,7 +24,7 @@ class InlineRunner:
         self._app = app
         self._objects: dict[str, Any] = {}
         self._tasks: dict[int, asyncio.Task[Result]] = {}
-        self.versions = tuple(app.versions())
+        self.versions, self.code = tuple(app.versions()), app.code
         self.ready = False
         self._allowed_until = -inf
 

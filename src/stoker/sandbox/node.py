@@ -74,6 +74,10 @@ class SandboxNode:
         return self._runner.versions
 
     @property
+    def code(self) -> str:
+        return self._runner.code
+
+    @property
     def ready(self) -> bool:
         return self._runner.ready
 

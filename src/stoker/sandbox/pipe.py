@@ -80,6 +80,8 @@ class Catalog(Wire, tag=3):
     routines: dict[str, dict[str, Traits]]
     one_tenant: str = ""
     """Why the import that it is a copy of may serve only one tenant, if that is so."""
+    code: str = ""
+    """As in `calls.Program`."""
 
     @property
     def refusal(self) -> str:

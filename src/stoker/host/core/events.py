@@ -31,6 +31,12 @@ class ShardRead(Struct):
     live: int
 
 
+class ShardLeaving(Struct):
+    """It is about to be given up, and what is appended now still commits."""
+
+    shard: ShardState
+
+
 class ShardLost(Struct):
     """Another host has it, or is about to. Its sessions stand still until `Unload` reaches them."""
 
@@ -240,7 +246,7 @@ class Flush(Struct):
 
 
 Event = (
-    ShardTaken | ShardRead | ShardLost | Unload | RecordsCommitted
+    ShardTaken | ShardRead | ShardLeaving | ShardLost | Unload | RecordsCommitted
     | OpenRequested | Loaded | Recovered | Replay | ReadFailed | EvictRequested | Deleted
     | Wake | Post | CancelRequested | CloseRequested | Unpark | DropEventsRequested | Listen
     | ReleaseSandbox | ResumeDeferred | AnswerRequested

@@ -71,6 +71,8 @@ class InstanceState:
 class FleetHealth:
     def __init__(self, policy: Dispatcher) -> None:
         self.servers: dict[str, InstanceState] = {}
+        self.code = ""
+        """The digests of the apps that the sandboxes run."""
         self.nodes: dict[str, NodeState] = {}
         """The node at each address."""
         self.pools: set[str] = set()
@@ -98,6 +100,7 @@ class FleetHealth:
         self, members: Mapping[str, EnrolledNode], draining: frozenset[str], now: float
     ) -> None:
         current = {m.address: m for m in members.values() if m.role == "instances"}
+        self.code = " ".join(sorted({member.code for member in current.values()} - {""}))
         for address, node in list(self.nodes.items()):
             member = current.get(address)
             if member is None or member.incarnation != node.member.incarnation:

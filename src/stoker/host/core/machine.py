@@ -67,6 +67,7 @@ class HostCore:
         self._handlers: dict[type, Callable[[Any], None]] = {
             ev.ShardTaken: self._on_shard_taken,
             ev.ShardRead: self._on_shard_read,
+            ev.ShardLeaving: lambda e: turns.timelines.store_due(e.shard),
             ev.ShardLost: self._on_shard_lost,
             ev.Unload: self._on_unload,
             ev.RecordsCommitted: self._on_committed,

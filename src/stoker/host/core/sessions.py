@@ -187,10 +187,8 @@ class SessionHandler:
         if session.tree is not None or session.finishing:
             return
         if session.parked:
-            if (
-                upgrades.halt_has_lapsed(session.history, self._state.code)
-                and not session.unsettled
-            ):
+            codes = self._state.code, self._state.fleet.code
+            if upgrades.halt_has_lapsed(session.history, *codes) and not session.unsettled:
                 self.unpark(session)
             return
         # An entry on its way would settle a call a second time.
@@ -354,6 +352,8 @@ class SessionHandler:
         """Park it so that no takeover runs it again. A resume does, and so does a deploy if the
         halt `lapses`."""
         code = self._state.code if lapses else ""
+        if code and session.tree and session.tree.refusal:
+            code += f" {self._state.fleet.code}"
         unrun = self._agents.unrun(session, session.tree) if session.tree else {}
         self._stop_running(session, reason)
         self._proposals.propose(session, Halted(reason, unrun, code=code, held=session.held()))

@@ -7,7 +7,7 @@ drops its journal, and otherwise wait for a quiet moment. See journal/true-cause
 from collections.abc import Iterable
 
 from stoker.host.core.effects import Append, Outbox
-from stoker.host.core.state import AgentState, HostState, SessionState
+from stoker.host.core.state import AgentState, HostState, SessionState, ShardState
 from stoker.host.storage.history import weight
 from stoker.host.storage.log import is_large
 from stoker.host.storage.packing import pack, unpack
@@ -34,6 +34,12 @@ class Timelines:
         for session, due_s in list(self._due_s.items()):
             if due_s > self._state.now:
                 return
+            del self._due_s[session]
+            self.store_all(session, stopped=False)
+
+    def store_due(self, shard: ShardState) -> None:
+        """The next owner may have other code, and must know which sessions were at rest."""
+        for session in [each for each in self._due_s if each.shard is shard]:
             del self._due_s[session]
             self.store_all(session, stopped=False)
 

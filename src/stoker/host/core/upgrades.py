@@ -36,9 +36,12 @@ def trial_of(history: History, code: str, was_at_rest: bool) -> Trial | None:
     return Trial(is_new_code, at_rest) if (is_new_code or at_rest) and not is_ours else None
 
 
-def halt_has_lapsed(history: History, code: str) -> bool:
-    """Whether the session was halted under other code, so that this code should try it."""
-    return bool(history.halted) and history.halted_code not in ("", code)
+def halt_has_lapsed(history: History, code: str, sandboxes: str = "") -> bool:
+    """Whether the session was halted under other code, so that this code should try it. The code
+    of the `sandboxes` counts too if it is known, and one of them refused a call."""
+    hosts, _, refusers = history.halted_code.partition(" ")
+    has_changed = hosts not in ("", code) or bool(sandboxes and refusers not in ("", sandboxes))
+    return bool(history.halted) and has_changed
 
 
 def needs_adoption(history: History) -> bool:

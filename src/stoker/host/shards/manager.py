@@ -424,6 +424,17 @@ class ShardManager:
             delay_s = 0 if row.updated_at > wall + SKEW_S else max(row.wake_at - wall, 0)
             self.shard.alarms[id] = self._rt.clock.call_later(delay_s, partial(self._ring, id))
 
+    def retry_parked(self) -> None:
+        """The sandboxes' code has changed, which may lift some halts."""
+
+        async def retry() -> None:
+            parked = [id for id, each in self.shard.sessions.items() if each.state == "parked"]
+            for id in parked + [id for id, row in self.shard.rows.items() if row.state == "parked"]:
+                if id not in self.shard.unreadable:
+                    await self._wake(id)
+
+        self._spawn(retry())
+
     def _ring(self, id: str) -> None:
         del self.shard.alarms[id]
         self._spawn(self._wake(id))

@@ -6,7 +6,7 @@ from functools import partial
 from math import inf
 
 from stoker.context import NodeContext
-from stoker.host.core.events import Unload
+from stoker.host.core.events import ShardLeaving, Unload
 from stoker.host.runtime import Runtime
 from stoker.host.shards.maintenance import ShardMaintenance
 from stoker.host.shards.manager import ShardManager
@@ -116,6 +116,7 @@ class OwnedShards:
     def give_up(self, shard: int) -> None:
         if shard in self.managers:
             self._ctx.counters["shards_given"] += 1
+            self._rt.handle(ShardLeaving(self.managers[shard].shard.state))
             self._stop(shard)
             self._logs[shard].leave(self._poke_hosts)
 

@@ -128,7 +128,8 @@ class Halted(_Record, tag=8):
     at: float = 0.0
     """When it was resumed, which is when those steps happen."""
     code: str = ""
-    """If other code could lift the halt, the digest of the code that its host had."""
+    """If other code could lift the halt, the digest of the code that its host had. If a call was
+    refused, those of the sandboxes follow it."""
     held: "LooseEnds | None" = None
     """What its agents had when it halted, which no later host can learn by a replay."""
 

@@ -79,6 +79,7 @@ class ToolWorkerPool:
         self._suspects = Suspects()
         self._logged: set[str] = set()
         """Advice, and the tools that leave something. Each is logged once."""
+        self.code = ""
         self._spawner = Spawner(ctx, self._crews, self)
         self._crew_of = self._spawner.crew_of
 
@@ -416,7 +417,7 @@ class ToolWorkerPool:
         self._spawner.replenish_all()
 
     def _learn(self, catalog: Catalog) -> None:
-        self._routines = catalog.routines
+        self._routines, self.code = catalog.routines, self.code or catalog.code
         self._ctx.warnings.pop("classes", None)
         if refusal := catalog.refusal:
             self._ctx.warnings["classes"] = f"Methods are refused, because {refusal}."

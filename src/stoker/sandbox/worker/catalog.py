@@ -22,11 +22,12 @@ def catalog(app: App, imported: Import) -> Catalog:
         for version, code in app.versions().items()
     }
     if not imported.drawn or app.tenants_share_import:
-        return Catalog(routines)
+        return Catalog(routines, code=app.code)
     return Catalog(
         routines,
         f"importing the app makes {imported.drawn}, which every tenant would have in common. Make "
         "it in a tool or an object, or declare App(..., tenants_share_import=True) if they may",
+        code=app.code,
     )
 
 
