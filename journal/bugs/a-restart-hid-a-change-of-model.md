@@ -13,3 +13,5 @@
 **Cost.** To change such a server's model on purpose, set `model` to the name that it lists. The warning says so.
 
 **Test.** `test_a_server_is_held_to_its_first_model_through_a_restart`.
+
+At first all the addresses of a name in DNS shared one list. A tester showed that a replica with the same weights at another path then never served.

@@ -16,6 +16,4 @@
 
 **It broke something.** A tester found that a `FallbackModel` whose `fallback_on` leaves out `ModelAPIError` now failed its run after 5 s, where it used to wait. My first mend looked only at the classes in `fallback_on`, so a function there never fired. The failure is now shown to `fallback_on`, and if that declines it, the call is made again and waits. A function that accepts it so sees it twice.
 
-**Elsewhere.** LangChain's `with_fallbacks` and `ModelFallbackMiddleware` never fired for a server that fails everything. They now mark their calls too. `with_fallbacks` does so through a run's metadata, which an agent can see, so only under rules 5.
-
-Marking with `with_config` replaced a runnable's own metadata, as a tester found. A binding of its own now holds the mark.
+**Elsewhere.** LangChain's `with_fallbacks` and `ModelFallbackMiddleware` never fired for a server that fails everything. They now mark their calls too. My first mark was in a run's metadata. Testers found that it replaced a runnable's own metadata, and that it outlived a stream's first chunk, after which LangChain uses no fallback. It is now a context variable, which that chunk clears.

@@ -32,3 +32,9 @@ def test_a_server_is_held_to_its_first_model_through_a_restart(monkeypatch, engi
     listed = "a.gguf"
     monkeypatch.setattr(HttpClient, "request", page)
     sim.run(main())
+
+
+def test_each_address_of_a_name_in_dns_has_a_list_of_its_own():
+    names = {"http://10.0.0.1": "m@10.0.0.1", "http://10.0.0.2": "m@10.0.0.2"}
+    configs = [InstanceConfig(name=name, pool="p", url=url) for url, name in names.items()]
+    assert len({open_engine(config).identity for config in configs}) == 2

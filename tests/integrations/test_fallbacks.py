@@ -6,8 +6,8 @@ import pydantic_ai
 import pytest
 from langchain.agents import create_agent
 from langchain.agents.middleware import ModelFallbackMiddleware
-from langchain_core.language_models import FakeListChatModel
-from langchain_core.runnables import RunnableLambda
+from langchain_core.language_models import BaseChatModel, FakeListChatModel
+from langchain_core.runnables import RunnableLambda, RunnablePassthrough
 from pydantic_ai.models.fallback import FallbackModel
 from pydantic_ai.models.test import TestModel as Canned
 
@@ -75,7 +75,7 @@ def test_a_call_waits_only_if_its_failure_would_not_lead_to_the_fallback(monkeyp
     on_fleet(1, main)
 
 
-@pytest.mark.parametrize("way", ["with_fallbacks", "middleware"])
+@pytest.mark.parametrize("way", ["with_fallbacks", "streamed", "middleware"])
 @pytest.mark.parametrize("has_fallback", [True, False], ids=["first", "last"])
 def test_in_langchain_too_only_a_model_that_has_a_fallback_gives_up(monkeypatch, way, has_fallback):
     class Other(FakeListChatModel):
@@ -83,6 +83,8 @@ def test_in_langchain_too_only_a_model_that_has_a_fallback_gives_up(monkeypatch,
             if not has_fallback:
                 raise ConnectionError
             return self._generate(messages)
+
+        _astream, _stream = BaseChatModel._astream, BaseChatModel._stream
 
     graphs = stoker.App("stalls")
     models = [langgraph.model(graphs.model("model")), Other(responses=["second"])]
@@ -93,6 +95,8 @@ def test_in_langchain_too_only_a_model_that_has_a_fallback_gives_up(monkeypatch,
     async def ask(text: str) -> str:
         if way == "with_fallbacks":
             return (await first.with_fallbacks([last]).ainvoke(text)).content
+        if way == "streamed":
+            return "".join([it.content async for it in first.with_fallbacks([last]).astream(text)])
         agent = create_agent(first, middleware=[ModelFallbackMiddleware(last)])
         return (await agent.ainvoke({"messages": [text]}))["messages"][-1].content
 
@@ -116,3 +120,27 @@ def test_a_runnable_that_has_a_fallback_keeps_its_own_config(play):
         return await RunnableLambda(read).with_config(own).with_fallbacks([Graph.model]).ainvoke("")
 
     assert play(Graph, main, []).result == ["eu", "ann"]
+
+
+def test_a_call_waits_once_its_stream_can_no_longer_fall_back(monkeypatch):
+    graphs = stoker.App("stalls")
+    llm = langgraph.model(graphs.model("model"))
+
+    async def reply(fields):
+        return (await llm.ainvoke(fields["text"])).content
+
+    @graphs.agent
+    @langgraph.durable
+    async def ask(text: str) -> str:
+        chain = RunnablePassthrough.assign(reply=reply).with_fallbacks([llm])
+        return [chunk async for chunk in chain.astream({"text": text})][-1]["reply"]
+
+    async def main(fleet):
+        fleet[0].takes = fails("EngineError", Retry.COUNTED)
+        asking = asyncio.create_task(fleet.ask())
+        await asyncio.sleep(20)
+        fleet[0].recover()
+        assert (await asking)[0] == "ok"
+
+    monkeypatch.setattr(test_stalls, "app", graphs)
+    on_fleet(1, main)

@@ -183,11 +183,9 @@ class ProbedServer:
 
     @property
     def identity(self) -> str:
-        """The addresses that DNS gives for one server are replicas of one model."""
         config = self._config
-        server, _, address = config.name.partition("@")
-        url = "" if address else config.url
-        return xxh3_128_hexdigest(msgspec.json.encode([server, url, config.pool, config.model]))
+        named = config.name.partition("@")[0], config.url, config.pool, config.model
+        return xxh3_128_hexdigest(msgspec.json.encode(named))
 
     @property
     def first_list(self) -> list[str]:

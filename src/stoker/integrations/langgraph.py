@@ -41,15 +41,14 @@ from pydantic import BaseModel, Field
 from stoker.errors import BadRequest, ConfigError, StokerError
 from stoker.integrations.chats import ChatAnswer, Fields
 from stoker.integrations.checkpoint_ids import replay_checkpoint_ids
-from stoker.integrations.graph_fallbacks import mark_calls_with_fallbacks
+from stoker.integrations.graph_fallbacks import ask_or_fall_back, mark_calls_with_fallbacks
 from stoker.integrations.graph_order import replay_clocks_and_order
 from stoker.integrations.guard import keep_field_private, keep_private
 from stoker.integrations.replies import HELD_REASONING
 from stoker.integrations.schema_names import name_schemas_by_content
-from stoker.integrations.scope import F, ask, make_durable
+from stoker.integrations.scope import F, make_durable
 from stoker.integrations.tools import Offerable, describe, names_class, stop_if_refused
 from stoker.protocol.deltas import reasoning_of
-from stoker.workflow.calls import HAS_FALLBACK
 from stoker.workflow.chats import Model
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
@@ -215,9 +214,7 @@ class _ChatModel(BaseChatModel):
         **options: Any,
     ) -> ChatResult:
         options |= {"stop": stop} if stop else {}
-        if run_manager and run_manager.metadata.get(HAS_FALLBACK):
-            options[HAS_FALLBACK] = True
-        answer = await ask(self.pool, [*map(_to_openai, messages)], options)
+        answer = await ask_or_fall_back(self.pool, [*map(_to_openai, messages)], options)
         message = _from_answer(answer)
         if current_rules() >= EXACT_RULES:  # LangChain counts usage by this name.
             message.response_metadata["model_name"] = self.pool.pool
