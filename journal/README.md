@@ -202,6 +202,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Auditing agents' workers, reused ids and the new commit path](audit-workers.md)
 - [The upgrade storm, with a control](upgrade-storm.md)
 - [Fault tests that had been loosened](loosened-tests.md)
+- [Tests that were eased for release 0.5.0](eased-tests.md)
 - [A newcomer's review](review.md)
 - [The audit of format 4](audit-of-format-4.md)
 - [Names, and the size of the source](names-and-size.md)

@@ -5,7 +5,6 @@ import contextlib
 import itertools
 import time
 
-from audit.plan import GRACE_S
 from audit.runs import beside
 
 PAUSE_S_MAX = 15
@@ -48,13 +47,11 @@ class Crowd:
                 events += [event["value"] for event in page.body["events"]]
             self.turns.append((self._began[id], time.time()))
 
-    async def goes_on(self, blackout=False):
-        """Whether every session takes a few more turns. After a blackout, objects first wait out
-        the lease's grace, as the docs say."""
-        limit_s = 60 + GRACE_S * (blackout and not self.lab.plan.older)
+    async def goes_on(self):
+        """Whether every session takes a few more turns."""
         counts = {id: len(events) for id, events in self.events.items()}
         return await self.lab.until(
-            lambda: all(len(self.events[id]) > count + 3 for id, count in counts.items()), limit_s
+            lambda: all(len(self.events[id]) > count + 3 for id, count in counts.items()), 60
         )
 
     def victim(self, role):

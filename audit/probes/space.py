@@ -97,7 +97,7 @@ async def _beside_a_glutton(lab, faults):
             going = await crowd.goes_on()
             lab.expect(f"another goes on, after {crowd.longest_turn_s(since):.1f} s", going, True)
             await lab.restart()
-            lab.expect("  also after a blackout", await crowd.goes_on(blackout=True), True)
+            lab.expect("  also after a blackout", await crowd.goes_on(), True)
             opened = await asyncio.wait_for(lab.run("nest", depth=2), 60)
             lab.expect("  and opens a session", opened, 2)
             spare = [id for id in glutton.ids if id not in glutton.taken]

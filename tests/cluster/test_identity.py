@@ -107,6 +107,17 @@ async def test_a_file_that_mixes_the_ledgers_of_two_clusters(file):
     await assert_refused(file("c", 2), [*fresh(), theirs[1]], "cell 0 is empty")
 
 
+async def test_a_node_exchanges_nothing_with_a_wrong_ledger_of_another_cell(file):
+    config, ours, theirs = file("a", 2), fresh(2), fresh(2)
+    cluster = await start(config, ours)
+    await start(file("b", 2), theirs, 1)
+    await Membership(theirs[1], "i").change_settings({"x": b"1"}, 1.0)
+    for wrong in (theirs[1], *fresh()):
+        before = [dict(ours[0].items), dict(wrong.items)]
+        assert await start(config, [ours[0], wrong]) == cluster
+        assert [ours[0].items, wrong.items] == before
+
+
 async def test_nodes_can_be_added_moved_and_started_on_a_new_ledger(file):
     config, ledgers = file("a"), fresh()
     cluster = await start(config, ledgers)

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import contextmanager
+from math import inf
 
 import pytest
 
@@ -251,14 +252,15 @@ def one_disk(monkeypatch):
 
 
 @pytest.mark.usefixtures("one_disk")
+@pytest.mark.parametrize(("size", "count"), [(2_000_000, 12)])  # tests/known has smaller sizes.
 @simulated(tenants={"noisy": TenantConfig(), "quiet": TenantConfig()})
-async def test_a_tenant_that_fills_the_ledger_does_not_delay_anothers_steps(c):
+async def test_a_tenant_that_fills_the_ledger_does_not_delay_anothers_steps(c, size, count):
     async def once(tenant, **args):
         began = asyncio.get_running_loop().time()
         await (await c.user.open("once", args, tenant=tenant)).result()
         return asyncio.get_running_loop().time() - began
 
-    filling = asyncio.gather(*(once("noisy", label=f"{n}", size=2_000_000) for n in range(12)))
+    filling = asyncio.gather(*(once("noisy", label=f"{n}", size=size) for n in range(count)))
     took_s = [await once("quiet", seconds=0.2) for _ in range(10)]
     await filling
     assert max(took_s) <= 0.6
@@ -334,3 +336,18 @@ async def test_a_session_whose_blob_is_lost_can_be_deleted(c):
         await session.delete()
     await asyncio.sleep(SWEPT_S)
     assert not blobs(c) and not await c.user.list()
+
+
+@pytest.mark.parametrize("too_early", [False, True])
+@simulated(shards=1)
+async def test_a_deleted_sessions_blob_stays_while_the_log_names_it(c, monkeypatch, too_early):
+    """With `too_early` the safeguard is removed, to show that the checker would notice."""
+    if too_early:
+        collect = ShardBlobs.collect
+        monkeypatch.setattr(ShardBlobs, "collect", lambda it, _, wait: collect(it, inf, wait))
+    breaches = await watched(c)
+    session = await c.user.open("mirror")
+    assert await turn(session, LARGE) == LARGE
+    await session.delete()
+    await reach(lambda: not blobs(c), within_s=COMPACTED_S)
+    assert ("lost_blob" in str(breaches)) is too_early, breaches

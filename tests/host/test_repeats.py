@@ -11,6 +11,7 @@ from tests.host.rig import simulated
 
 PLAIN = b'"a"'
 NOTED = b'{"$stoker":[{"literal":true}],"value":"a"}'
+NOTED_OTHERWISE = b'{"$stoker":[{"literal":true,"fold":1}],"value":"a"}'
 WITH_CLASS = b'{"$stoker":[{"literal":true},{"kinds":["shop:Tag"],"count":1}],"value":"a"}'
 
 
@@ -24,8 +25,9 @@ async def test_notes_that_only_one_try_has_make_no_conflict(c, first, again):
     ):
         for value in (first, again):
             await c.hosts["host-0"].ask(request(value))
-        with pytest.raises(Conflict):
-            await c.hosts["host-0"].ask(request(again.replace(b'"a"', b'"b"')))
+        for other in (again.replace(b'"a"', b'"b"'), NOTED_OTHERWISE):
+            with pytest.raises(Conflict):
+                await c.hosts["host-0"].ask(request(other))
 
 
 @simulated(hosts=1)
@@ -43,6 +45,8 @@ async def test_a_repeat_may_order_its_keys_anew_and_rename_its_classes(c):
     await send({"b": renamed(email="b"), "a": Patch(name="a")})
     with pytest.raises(Conflict):
         await send({"a": Patch(name="a"), "b": Patch(name="b")})
+    with pytest.raises(Conflict):
+        await send({"a": Patch(name="a", email=""), "b": Patch(email="b")})
 
 
 def test_a_digest_that_format_3_stored_still_knows_its_message():

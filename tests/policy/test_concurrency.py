@@ -163,7 +163,7 @@ def test_an_endless_turn_waits_at_under_one_step_in_a_hundred():
     for _ in range(1000):
         if (step := host.call(agent, "tool")).instance is None:
             holds += 1
-            host.now += 11
+            host.now += 1.1
             host.release()
         host.finish(step, 1.0)
     assert 3 < holds < 10

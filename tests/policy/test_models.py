@@ -210,7 +210,7 @@ def test_a_backlog_of_cold_jobs_spreads_to_a_peer_that_comes_back():
     assert len(server.offered) >= 4
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(24))
 def test_any_order_of_events_keeps_the_books_and_ends_every_job(seed):
     rng, chats = Random(seed), {}
     sizes = {"cache_tokens": 100_000, "slots": rng.choice([1, 3, 16])}

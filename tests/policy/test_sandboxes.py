@@ -102,7 +102,7 @@ def test_a_long_call_gets_its_turn_in_an_endless_crowd_of_short_ones():
     assert job in box.started
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(12))
 def test_any_order_of_events_fills_no_slot_twice_and_starts_every_job(seed):
     rng = Random(seed)
     box, dropped = Sandbox(slots := rng.choice([1, 4, 16])), []

@@ -238,7 +238,8 @@ async def test_undeclared_short_commands_stay_prompt_beside_long_ones_of_the_sam
     await asyncio.sleep(90)
     office.steps.clear()
     await asyncio.sleep(100)
-    assert office.ratios("team", 0.5)[-1] <= 3
+    ratios = office.ratios("team", 0.5)
+    assert len(ratios) > 80 and ratios[-1] <= 3
 
 
 @in_office(slots=8, model_slots=8)

@@ -190,6 +190,12 @@ async def test_a_session_that_cost_a_shared_worker_shares_none_again_and_is_repo
         calls = [rig.call("SharedBox.behave", {"how": ""}, target=on(1, object_id=n)) for n in "ab"]
         assert len({value(await each) for each in calls}) == 2
         assert "SharedBox" in " ".join(rig.ctx.warnings.values())
+        rig.bind(session="other")
+        targets = [on(1, object_id=n) for n in "cd"]
+        calls = [
+            rig.call("SharedBox.behave", {"how": ""}, target=it, session="other") for it in targets
+        ]
+        assert len({value(await each) for each in calls}) == 1, "no other session pays for it"
 
 
 @pytest.mark.parametrize("how", [*(how for how in WAYS if how != "nothing"), *CHANGES])
