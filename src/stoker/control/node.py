@@ -216,12 +216,16 @@ class InstanceNode:
             if self._sandboxes and message.node == self._ctx.incarnation:
                 self._ctx.endpoint.send(sender, self._sandboxes.count(message))
         else:
-            if type(message) is Sync and message.membership is not None:
-                self._membership.on_version(message.membership)
-            if type(message) is Sync and message.shares and self._sandboxes:
-                self._sandboxes.on_shares(message.shares)
+            if type(message) is Sync:
+                self._on_sync(message)
             self.board.on_message(sender, message, self._loop.time())
             self._flush()
+
+    def _on_sync(self, sync: Sync) -> None:
+        if sync.membership is not None:
+            self._membership.on_version(sync.membership)
+        if sync.shares and self._sandboxes:
+            self._sandboxes.on_shares(sync.shares)
 
     def _flush(self) -> None:
         outbox, endpoint = self.board.outbox, self._ctx.endpoint

@@ -7,7 +7,6 @@ switches share their buffers by the same rule, as dynamic thresholds.
 A ledger and its blob store are judged apart, by the same rule.
 """
 
-from collections import Counter
 from collections.abc import Collection, Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -151,12 +150,13 @@ class Quotas:
 
     def shares_of(self, store: Space) -> BlobShares:
         tenants, chunks, log = store.holders().union(self._tenants), store.chunks, store.log
-        charges = Counter(chunks.by_tenant) + Counter(log.by_tenant)
+        parts = chunks.by_tenant, log.by_tenant
+        largest = [name for it in parts for name in sorted(it, key=it.__getitem__)[-_LARGEST_TOLD:]]
         return BlobShares(
             (SHARED if len(tenants) > 1 else ALONE).pause,
             int(RESERVE * store.quota_bytes / (len(tenants) or 1)),
             chunks.total + log.total,
-            dict(charges.most_common(_LARGEST_TOLD)),
+            {name: parts[0].get(name, 0) + parts[1].get(name, 0) for name in largest},
         )
 
     def review(self, ledgers: Iterable[Space]) -> None:
