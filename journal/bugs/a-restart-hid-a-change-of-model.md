@@ -15,3 +15,4 @@
 **Test.** `test_a_server_is_held_to_its_first_model_through_a_restart`.
 
 At first all the addresses of a name in DNS shared one list. A tester showed that a replica with the same weights at another path then never served.
+The list also outlived a server's removal. Adding or removing a server now deletes its lists.

@@ -26,6 +26,9 @@ REMOVED_PRIVATE = "private/"
 SERVER, PLACEMENT = "server/", "placement/"
 """Then the name of an `AddedServer`, or that of an instance with a `InstancePlacement`."""
 
+FIRST_LIST = "first-list/"
+"""Then a server's name, a slash and a digest of its settings. It holds its first model's names."""
+
 RECEIPTS = "receipts/"
 """Then what an operator has changed. It holds digests of the last few requests that did so."""
 RECEIPTS_KEPT = 16

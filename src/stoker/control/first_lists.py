@@ -11,9 +11,7 @@ from stoker.control.executors import ListingEngine
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.membership import POLL_S, Membership
 from stoker.protocol import stored
-
-FIRST_LIST = "first-list/"
-"""A setting's name. The server's `identity` follows."""
+from stoker.settings import FIRST_LIST
 
 
 class FirstLists:
@@ -26,7 +24,8 @@ class FirstLists:
     def on_membership(self) -> None:
         """A node reads the settings before it enrols, and so before it gets any work."""
         for engine in self._unsettled[:]:
-            if entry := self._membership.settings.entries.get(FIRST_LIST + engine.identity):
+            entry = self._membership.settings.entries.get(FIRST_LIST + engine.identity)
+            if entry and entry.value:
                 self._unsettled.remove(engine)
                 engine.hold_to(stored.decode(entry.value, list[str]))
 

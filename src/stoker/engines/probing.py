@@ -184,8 +184,8 @@ class ProbedServer:
     @property
     def identity(self) -> str:
         config = self._config
-        named = config.name.partition("@")[0], config.url, config.pool, config.model
-        return xxh3_128_hexdigest(msgspec.json.encode(named))
+        digest = xxh3_128_hexdigest(msgspec.json.encode([config.url, config.pool, config.model]))
+        return f"{config.name.partition('@')[0]}/{digest}"
 
     @property
     def first_list(self) -> list[str]:

@@ -31,6 +31,7 @@ from stoker.protocol.operations import (
 )
 from stoker.settings import (
     DNS_SCHEME,
+    FIRST_LIST,
     PLACEMENT,
     SERVER,
     AddedServer,
@@ -108,6 +109,10 @@ class ServerAdmin:
                     raise NotFound(f"the change was made, and the server {name!r} is gone")
                 return ServerList([self._view(self._own()[name])])
             server = await self._checked(request)
+            if seen := self._membership.settings.under(prefix := f"{FIRST_LIST}{name}/"):
+                # The operator vouches for whatever is at that address now.
+                await self._set(dict.fromkeys(prefix + digest for digest in seen))
+                continue
             value = {SERVER + name: stored.encode(server), **receipt}
             if await self._membership.change_settings(value, self._ctx.wall(), unchanged):
                 return ServerList([self._view(server)])
