@@ -1,6 +1,7 @@
 """No reply of a model other than the pool's is committed."""
 
 import asyncio
+from time import monotonic
 
 import pytest
 from aiohttp import web
@@ -260,14 +261,17 @@ async def test_a_server_that_chooses_by_name_may_withhold_its_list(status):
         assert (await ask(engine)).status is OutcomeStatus.OK and await engine.describe()
 
 
+@pytest.mark.parametrize("coarse", [False, True], ids=["a fine clock", "a coarse clock"])
 @pytest.mark.parametrize("owner", ["local", "sglang"])
-async def test_a_list_that_was_read_during_a_stream_vouches_for_it(owner, monkeypatch):
+async def test_a_list_that_was_read_during_a_stream_vouches_for_it(owner, coarse, monkeypatch):
     async def last_list(request):
         mock.pages["/v1/models"] = (503, "shutting down")
         draining.set()
         return web.json_response(listing(owner, "p")["/v1/models"])
 
     monkeypatch.setattr(probing, "HOLD_S", 0.1)
+    if coarse:
+        monkeypatch.setattr(asyncio.get_running_loop(), "time", lambda: monotonic() // 0.05 * 0.05)
     draining = asyncio.Event()
     answer = streamed(delta(content="a"), draining, delta("stop", content="b"), DONE)
     async with engine_on(answer, pages=listing(owner, "p")) as (engine, mock):

@@ -66,6 +66,7 @@ class Adapter(Protocol):
     roots: tuple[str, ...]
     context_tokens: int
     shares_cache: bool
+    rereadings: int
 
     @property
     def evidence(self) -> StreamEvidence | None: ...
@@ -88,11 +89,11 @@ class Adapter(Protocol):
         """Raises `EngineError` unless a prompt with a salt may go now."""
 
     async def confirm(
-        self, completion: Completion, sent_name: str, named: str, result: Result, begun_s: float
+        self, completion: Completion, sent_name: str, named: str, result: Result, begun_after: float
     ) -> None:
         """Raises unless the reply is the pool's model's. Removes what the model did not write."""
 
-    async def reread_list(self, since_s: float) -> None: ...
+    async def reread_list(self, after: float) -> None: ...
     def takes_tenants(self) -> bool: ...
     async def post(self, path: str, body: object) -> bytes: ...
     def salts(self, quirks: frozenset[str]) -> bool: ...
@@ -108,7 +109,7 @@ class ChatCall(asyncio.Future[Result]):
     __slots__ = (
         "_adapter",
         "_answer",
-        "_begun_s",
+        "_begun_after",
         "_bytes",
         "_check",
         "_completion",
@@ -153,8 +154,8 @@ class ChatCall(asyncio.Future[Result]):
     def _send(self, stream: bool, now: float) -> None:
         completion, adapter = self._completion, self._adapter
         self._reply = None
-        self._begun_s = inf
-        """When its stream began, if the list of models must vouch for it."""
+        self._begun_after = inf
+        """The `rereadings` when its stream began, if the list of models must vouch for it."""
         if stream:
             self._reply = ReplyReader(completion, adapter.endings.unknown, adapter.evidence)
         self._stop_timer()
@@ -195,10 +196,10 @@ class ChatCall(asyncio.Future[Result]):
     def _feed(self, reply: ReplyReader, data: bytes) -> None:
         """Read the list as a stream begins. A server that shuts down may refuse it by the end."""
         reply.feed_events(data)
-        if self._begun_s == inf and reply.begun and not self.done():
-            self._begun_s = self.get_loop().time()
+        if self._begun_after == inf and reply.begun and not self.done():
+            self._begun_after = self._adapter.rereadings
             self._stop_listing()
-            self._listing = asyncio.create_task(self._adapter.reread_list(self._begun_s))
+            self._listing = asyncio.create_task(self._adapter.reread_list(self._begun_after))
 
     def _stop_listing(self) -> None:
         if self._listing:
@@ -320,7 +321,7 @@ class ChatCall(asyncio.Future[Result]):
         self._start_timer()
         try:
             await self._adapter.confirm(
-                self._completion, self._sent_name, self._named, result, self._begun_s
+                self._completion, self._sent_name, self._named, result, self._begun_after
             )
         except (EngineError, ReplyTooLarge, OSError) as error:
             self._fail(ENGINE_DOWN, error, Retry.FREE)

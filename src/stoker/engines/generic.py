@@ -83,11 +83,11 @@ class OpenAIEngine(ProbedServer):
         return self._engine == LLAMACPP and refuses_echo(completion.options)
 
     async def confirm(
-        self, completion: Completion, sent_name: str, named: str, result: Result, begun_s: float
+        self, completion: Completion, sent_name: str, named: str, result: Result, begun_after: float
     ) -> None:
         if completion.verbatim and self._may_echo(completion):
             await self._echo.remove(completion.messages[-1], result)
-        await self._check_model(sent_name, named, begun_s)
+        await self._check_model(sent_name, named, begun_after)
 
     def salts(self, quirks: frozenset[str]) -> bool:
         return bool(self.takes_salt) and NO_SALT not in quirks

@@ -108,8 +108,9 @@ class ProbedServer:
         """When a reply last began to wait for that list."""
         self._confirmed_name = ""
         """The `model` of the last reply that was found to be the pool's model's."""
-        self._reread_s = self._vouched_s = -inf
-        """When `reread_list` last began a reading, and the last one that showed the right model."""
+        self.rereadings = self._reread = self._vouched = 0
+        """How many readings `reread_list` has begun, the last to end, and the last to show the
+        right model. The loop's clock is too coarse to tell if one began after a stream did."""
         self._by_name_s = -inf
         """When a request for a made-up model last showed that its replies' names can be trusted."""
         self._took_any_name = False
@@ -234,23 +235,23 @@ class ProbedServer:
             return True
         return self._owner == VLLM and bool(vllm_takes_salt(self._version, self._weights))
 
-    async def reread_list(self, since_s: float) -> None:
-        """Read its list of models, unless a reading has begun since then."""
+    async def reread_list(self, after: float) -> None:
+        """Read its list of models, unless a reading after that one has ended."""
         async with self._model_lock:
-            if self._reread_s <= since_s:
-                began_s = asyncio.get_running_loop().time()
+            if self._reread <= after:
+                self.rereadings += 1
                 with suppress(TimeoutError):
                     page = await self._read_list()
                     if page and listed_in(page) is not None and not self._model.in_doubt:
-                        self._vouched_s = began_s
-                self._reread_s = began_s
+                        self._vouched = self.rereadings
+                self._reread = self.rereadings
 
-    async def _check_model(self, sent_name: str, named: str, begun_s: float) -> None:
+    async def _check_model(self, sent_name: str, named: str, begun_after: float) -> None:
         """Raises unless a list that was asked for after a reply shows that it is the model's.
 
         `named` is the reply's `model`. Those who wait together share the next reading. A list that
         is only slow may be queued behind chats, so it is waited for as a reply is. If it fails, one
-        will do that was asked for after `begun_s`, since no stream changes its model midway.
+        will do that came after the reading `begun_after`, since no stream changes its model midway.
         """
         now, model = asyncio.get_running_loop().time, self._model
         asked_s = self._held_s = now()
@@ -263,7 +264,7 @@ class ProbedServer:
                     if (page and listed_in(page) is not None) or not model.has_listed:
                         self._model_s = began_s
                         break
-                    if self._vouched_s > begun_s:
+                    if self._vouched > begun_after:
                         break
                     may_stand = page and is_usual and self._may_withhold(page)
                     if may_stand and await self._name_shows_model(named, asked_s):
