@@ -8,6 +8,7 @@ import pytest
 from stoker.workflow.calls import Trial
 from stoker.workflow.trials import why_changed
 from tests.workflow.driver import Driver, echo
+from tests.workflow.hosting import replay
 
 NEW_CODE = Trial(is_new_code=True, at_rest=False)
 
@@ -43,6 +44,14 @@ async def in_a_groups_task(settings):
         group.create_task(nap())
 
 
+async def raised_again(settings):
+    try:
+        await asyncio.sleep(settings["seconds"])
+    except Exception:
+        await echo()
+        raise
+
+
 WAITS = [
     lambda task, call: asyncio.sleep(1),
     lambda task, call: task,
@@ -51,7 +60,7 @@ WAITS = [
     lambda task, call: asyncio.wait([task]),
     lambda task, call: echo("new"),
 ]
-PROGRAMS = [in_a_group, *(partial(behind, wait) for wait in WAITS)]
+PROGRAMS = [in_a_group, raised_again, *(partial(behind, wait) for wait in WAITS)]
 
 
 def judged(program, settings, trial=NEW_CODE, **more):
@@ -81,14 +90,27 @@ def test_only_an_error_that_the_old_code_lacked_counts(program, rules):
     assert "KeyError" in judged(program, {}, rules=rules, decided=decided)
 
 
-def test_an_earlier_releases_session_may_be_in_an_except_block():
+@pytest.mark.parametrize("rules", [4, 5])
+def test_a_step_whose_record_was_never_stored_may_be_in_an_except_block(rules):
     async def program(settings):
         try:
             settings["seconds"]
         except KeyError:
             await echo()
 
-    assert not judged(program, {}, rules=4)
+    assert not judged(program, {}, rules=rules)
+
+
+def test_a_calls_failure_is_not_new_in_a_step_whose_record_was_never_stored():
+    async def main():
+        try:
+            await echo()
+        finally:
+            await echo()
+
+    (first := Driver(main)).fail(0)
+    driver = replay(Driver(main, replaying=True, trial=NEW_CODE), first.journal)
+    assert not why_changed(driver.run, NEW_CODE)
 
 
 @pytest.mark.parametrize("decided", [(), ((0, b""),)])

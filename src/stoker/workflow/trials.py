@@ -35,7 +35,7 @@ def _changed_outcome(run: WorkflowRun, trial: Trial) -> str:
         if not doubt.is_confirmed:
             return f"drop a value that it may once have accepted, since {doubt.why}"
     errors, run.new_errors = run.new_errors, []
-    is_winding_down = any(task.is_being_cancelled() for task in run.tasks)
+    is_winding_down = not run.lacks_records() and any(t.is_being_cancelled() for t in run.tasks)
     for each in errors:
         work = getattr(each.future, "_work", None)
         is_for_the_user = work is not None and work.call.kind in FROM_THE_USER

@@ -34,7 +34,8 @@ class NewError(NamedTuple):
         if not asyncio.Future.done(self.future):
             return self.line is None or self.line[1] in _lines_of_clean_ups(self.line[0])
         has_failed = isinstance(self.future, asyncio.Task) and self.future._exception is not None
-        return has_failed and not self.line and (self.future._log_traceback or is_winding_down)
+        is_unhandled = self.future._log_traceback and self.line is None
+        return has_failed and (is_unhandled or is_winding_down)
 
 
 @dataclass(slots=True)
@@ -73,8 +74,8 @@ def record(decisions: Decisions, error: Exception) -> bool:
 
 
 def unrecorded_error(future: asyncio.Future[Any], error: Exception) -> NewError | None:
-    """Earlier releases kept no records. There only an error of the agent's own counts, and only
-    in a block that will raise it again."""
+    """For a step that may have had the error and left no record. Only an error of the agent's own
+    counts there, and only in a block that will raise it again."""
     if error.__traceback__ is None or isinstance(error, CallFailed | TimeoutError):
         return None
     frame, failure = error.__traceback__.tb_frame, msgspec.json.encode(describe(error))
@@ -89,6 +90,8 @@ def _lines_of_clean_ups(path: str) -> set[int]:
             match node:
                 case ast.Try(finalbody=[first, *_] as body):
                     lines.update(range(first.lineno, (body[-1].end_lineno or 0) + 1))
+                case ast.ExceptHandler(body=[*_, ast.Raise() as last]):
+                    lines.update(range(node.lineno, last.lineno))
                 case ast.AsyncWith(body=[first, *_]):
                     lines.update(range(node.lineno, first.lineno))
     return lines
