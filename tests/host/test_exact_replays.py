@@ -1,6 +1,7 @@
 """What a host stores so that each replay shows an agent what it saw."""
 
 import asyncio
+import time
 from contextlib import suppress
 from typing import Annotated
 
@@ -8,10 +9,11 @@ import pydantic
 import pytest
 
 import stoker
+from stoker.host.core.agents import Agents
 from stoker.host.core.machine import HostCore
 from stoker.host.core.sessions import SessionHandler
 from stoker.host.execution.interface import AgentParked
-from stoker.workflow.calls import Blocking
+from stoker.workflow.calls import Blocking, Parked
 from tests.host.rig import crash_hosts, noise, reach, reach_state, simulated, turn
 
 
@@ -242,3 +244,120 @@ async def test_a_new_host_knows_how_many_retries_a_call_has_had(c):
     await crash_hosts(c)
     await reach_state(session, "failed", 600)
     assert c.runs["failures"] == 4
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@simulated(hosts=1)
+async def test_a_replay_sends_a_child_just_the_cancels_that_it_has_not_had(c, restarts):
+    @c.app.agent
+    async def worker(again: bool = False) -> None:
+        if not again:
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(3600)
+            asyncio.current_task().uncancel()
+            if restarts:
+                stoker.restart(True)
+        try:
+            await asyncio.sleep(3600)
+        finally:
+            c.runs["stopped"] += not stoker.info().replaying
+
+    @c.app.agent
+    async def boss() -> None:
+        child = worker()
+        for _ in range(2):
+            c.runs[await stoker.receive(str)] += 1
+            child.cancel()
+        await asyncio.wait([child])
+
+    await crash_hosts(c)
+    await (session := await c.user.open("boss", {})).send("first")
+    await asyncio.sleep(2)
+    await crash_hosts(c)
+    await asyncio.sleep(20)
+    assert not c.runs["stopped"]
+    with pytest.MonkeyPatch.context() as patch:  # Its host dies before it can pass this one on.
+        patch.setattr(Agents, "cancel", lambda *_: None)
+        await session.send("second")
+        await reach(lambda: c.runs["second"])
+        await crash_hosts(c)
+    await reach_state(session, "done")
+
+
+@simulated(hosts=1)
+async def test_a_second_cancel_reaches_an_awaited_child_that_has_gone_back_to_work(c):
+    @c.app.agent
+    async def worker() -> None:
+        with suppress(asyncio.CancelledError):
+            await asyncio.sleep(3600)
+        await asyncio.sleep(3600)
+
+    @c.app.agent
+    async def boss() -> None:
+        await worker()
+
+    await crash_hosts(c)
+    session = await c.user.open("boss", {})
+    for _ in range(2):
+        await asyncio.sleep(2)
+        await session.cancel()
+    await reach_state(session, "cancelled")
+
+
+@pytest.mark.parametrize("halts", [False, True])
+@simulated(hosts=1)
+async def test_a_timeout_does_not_count_the_time_spent_parked(c, halts):
+    @c.app.tool
+    async def check() -> None:
+        if c.runs["bad deploy"]:
+            raise Parked("mend the code")
+
+    @c.app.agent
+    async def asks() -> None:
+        await asyncio.sleep(1 if halts else 1 + c.runs["bad deploy"])
+        with suppress(TimeoutError):
+            async with asyncio.timeout(100):
+                await stoker.emit("asked")
+                await stoker.receive()
+                await check()
+                await stoker.ask_user("Refund?")
+
+    await crash_hosts(c)
+    await (session := await c.user.open("asks", {})).next_event()
+    c.runs["bad deploy"] = 1
+    await crash_hosts(c)
+    await session.send("wake up")
+    await reach_state(session, "parked")
+    for _ in range(2):
+        await asyncio.sleep(100)
+        await crash_hosts(c)
+    c.runs["bad deploy"] = 0
+    await session.resume()
+    await asyncio.sleep(30)
+    await crash_hosts(c)
+    await asyncio.sleep(30)
+    assert (await session.status()).state == "waiting"
+    await asyncio.sleep(50)
+    assert (await session.status()).state == "done"
+
+
+@pytest.mark.parametrize("replayed", [False, True])
+@simulated(hosts=1)
+async def test_an_agent_that_has_carried_on_from_a_cancel_is_not_taken_to_be_ending(c, replayed):
+    @c.app.agent
+    async def desk() -> None:
+        with suppress(asyncio.CancelledError):
+            await stoker.receive()
+        stoker.emit(await stoker.receive())
+        await asyncio.sleep(20)
+        time.sleep(600)  # noqa: ASYNC251
+
+    await crash_hosts(c)
+    session = await c.user.open("desk", {})
+    await asyncio.sleep(1)
+    await session.cancel()
+    await asyncio.sleep(1)
+    await turn(session, "more")
+    if replayed:
+        await crash_hosts(c)
+    await reach_state(session, "parked")

@@ -14,28 +14,6 @@ def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@open_bug("timers that were set before a park go on counting")
-@simulated(hosts=1)
-async def test_a_timeout_does_not_count_the_time_spent_parked(c):
-    @c.app.agent
-    async def asks() -> None:
-        await asyncio.sleep(1 + c.runs["bad deploy"])
-        await asyncio.wait_for(stoker.ask_user("Refund?"), 100)
-
-    await crash_hosts(c)
-    session = await c.user.open("asks", {})
-    await session.next_event()
-    c.runs["bad deploy"] = 1
-    await crash_hosts(c)
-    await session.send("wake up")
-    await reach_state(session, "parked")
-    await asyncio.sleep(200)
-    c.runs["bad deploy"] = 0
-    await session.resume()
-    await asyncio.sleep(5)
-    assert (await session.status()).state == "waiting"
-
-
 @open_bug("leftover tasks are not cancelled while a clean-up runs")
 def test_a_clean_up_that_waits_for_an_endless_task_ends():
     async def main():

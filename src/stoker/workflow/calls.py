@@ -139,6 +139,8 @@ class RunStart(NamedTuple):
     decided: tuple[tuple[int, bytes], ...] = ()
     """Its stored decisions, each with the number of its step. See `decisions`."""
     trial: Trial | None = None
+    parks: tuple[tuple[float, float], ...] = ()
+    """When its session was parked, from and until. Its timeouts do not count that time."""
 
 
 class RunEnded(NamedTuple):

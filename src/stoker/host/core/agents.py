@@ -34,6 +34,7 @@ from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Failure, OutcomeSt
 from stoker.protocol.requests import CANCEL, END, RESTART, TIMEOUT, Span
 from stoker.workflow.calls import LOOP_RULES, OF_A_TIMEOUT, Call, CallKind, RunEnded, RunStart
 from stoker.workflow.decisions import add_decision
+from stoker.workflow.replay.receives import receive_call
 from stoker.workflow.rules import EXACT_RULES
 
 SMALL_END_BYTES = 1000
@@ -49,6 +50,7 @@ OUTAGE_S = 5.0
 """A longer delay than a takeover causes."""
 UNHANDLED_CHARS_MAX = 300
 """The limit on a failure's message. Each host keeps all its sessions' rows in memory."""
+_RECEIVE = receive_call().fingerprint
 _SLEEP, _AGENT = CallKind.SLEEP, CallKind.AGENT
 _ENDINGS: dict[OutcomeStatus, Ending] = {
     OutcomeStatus.OK: "done",
@@ -81,7 +83,7 @@ class Agents:
     ) -> AgentState:
         """Siblings are added together, so the policy knows of them all before their first step."""
         history = session.history
-        start = history.current_start(start)
+        start = history.current_start(start, tree.woke_at)
         if start.trial and caller and not _came_before_waking(tree, caller):
             start = start._replace(trial=None)
         is_new = (tree.first or not tree.waking) and not (caller and caller.replayed)
@@ -90,13 +92,19 @@ class Agents:
         agent = AgentState(
             start, history.opened.version, session, f"{start.uid}/{start.agent}", caller
         )
+        if again := history.restarts.get(start.agent):
+            agent.last_cancel = again.last_cancel
         for entry in history.journals.get(start.agent, ()):
             if entry.timing is not None:
                 agent.steps_done += 1
             elif entry.index == CANCEL_INDEX:
                 agent.cancels += 1
-                if caller is None and agent.cancels == 1:
-                    session.cancelled_at = entry.at
+                if caller is not None:
+                    agent.last_cancel = max(agent.last_cancel, entry.fingerprint, 1)
+                else:
+                    session.cancelled_at = session.cancelled_at or entry.at
+            elif session.cancelled_at and entry.fingerprint == _RECEIVE and entry.status is OK:
+                session.forget_cancel()
         # No replay shows the objects that only children which have ended called.
         agent.states = dict.fromkeys(history.loans.get(start.agent, ()))
         tree.live[start.agent] = agent
@@ -116,10 +124,9 @@ class Agents:
         path = f"{parent.start.agent}.{call.index}"
         if (child := tree.live.get(path)) is None:
             child = self.add(parent.session, tree, child_start(parent.start, call), future)
-            if child.cancelled:  # A replay repeats no cancellation.
-                return
-        if future.unwanted:
-            self.cancel(child)
+        if future.cancels > child.last_cancel:  # A replay repeats none that the child has had.
+            child.last_cancel = future.cancels
+            self.cancel(child, future.cancels)
             if child in tree.dormant:
                 del tree.dormant[child]
                 tree.unlaunched.append(child)
@@ -162,19 +169,20 @@ class Agents:
             agent.caller.replayed = False  # No earlier run can have begun this one.
         again = self.add(agent.session, tree, agent.start._replace(trial=None), agent.caller)
         again.cancels, again.uncommitted = agent.cancels - record.cancels_spent, agent.uncommitted
+        again.last_cancel = agent.last_cancel
         if agent.cancelled and not again.cancelled and agent.caller is None:
-            agent.session.clean_up_limit, agent.session.cancelled_at = 0, 0.0
+            agent.session.forget_cancel()
 
     def cancel(self, agent: AgentState, digest: int = 0) -> None:
-        """`digest` is the `cancel_digest` of a client's request."""
+        """`digest` is the `cancel_digest` of a client's request, or a child's `last_cancel`."""
         restarts = agent.ended is not None and agent.ended.status is OutcomeStatus.RESTARTED
         if (not agent.cancelled or _may_cancel_again(agent)) and (restarts or not agent.ending):
             agent.cancels += 1
             at = self._proposals.wall(agent.session)
-            if agent.caller is None and agent.cancels == 1:
-                agent.session.cancelled_at = at
+            if agent.caller is None:
+                agent.session.cancelled_at = agent.session.cancelled_at or at
             entry = Entry(agent.start.agent, CANCEL_INDEX, digest, OutcomeStatus.CANCELLED, b"", at)
-            if digest:
+            if digest and agent.caller is None:
                 agent.session.posting[cancel_id(digest)] = 0
             self._proposals.enter(agent, entry)
 
@@ -225,6 +233,7 @@ class Agents:
         for index in ran.cancels:
             if (unwanted := agent.futures.get(index)) is not None:
                 unwanted.unwanted, unwanted.span.cancelled_by = True, agent.cause
+                unwanted.cancels += 1
                 if is_first and unwanted.call.kind is not _SLEEP:
                     unwanted.span.cancelled_first, is_first = True, False
                 if not replaying:
@@ -389,7 +398,8 @@ class Agents:
         new = LOOP_RULES if agent.caller is None and not frozen else old
         path, spent = agent.start.agent, _cancels_spent(agent)
         call = agent.caller.call.fingerprint if agent.caller else 0
-        return Restarted(path, ended.value, ended.next_index, at, new, old, newer, spent, call)
+        run = path, ended.value, ended.next_index, at
+        return Restarted(*run, new, old, newer, spent, call, agent.last_cancel)
 
     def _leave(self, session: SessionState, path: str, status: OutcomeStatus) -> None:
         left = session.holding.pop(path, NO_LOOSE_ENDS)

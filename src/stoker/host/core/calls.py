@@ -91,6 +91,8 @@ class CallHandler:
             future = tree.receivers.popleft()
             future.settled, tree.last_receive = True, future.call.index
             session.unclaimed_messages -= 1
+            if 0 < future.owner.cancels <= future.owner.cancels_heard and not future.unwanted:
+                session.forget_cancel()
             call, at = future.call, self._proposals.wall(session)
             record = Delivered(future.owner.start.agent, call.index, call.fingerprint, at)
             self._proposals.enter(future.owner, record)

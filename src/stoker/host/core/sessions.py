@@ -39,6 +39,7 @@ from stoker.host.storage.records import (
     Replayed,
     Restarted,
     Row,
+    Stood,
     Traced,
     Unheeded,
 )
@@ -202,6 +203,9 @@ class SessionHandler:
             self.park(session, Parked(reason))
             return
         tree = session.tree = AgentTree(heard=heard, first=first, in_doubt=in_doubt)
+        if history.parked_at:
+            tree.woke_at = self._proposals.wall(session)
+            self._proposals.propose(session, Stood(tree.woke_at, is_parked=False))
         tree.unread = session.held().unread
         session.holding.clear()
         tree.cancelled_unseen = tree.unheeded = history.unheeded
@@ -214,7 +218,8 @@ class SessionHandler:
             tree.rested_at = history.updated_at if trial and trial.at_rest else None
             start = start._replace(trial=trial)
         session.was_at_rest = session.outcome_changed = False
-        if self._agents.add(session, tree, start, None).cancelled:
+        self._agents.add(session, tree, start, None)
+        if session.cancelled_at:
             self._allow_clean_up(session)
         self._state.stirred[session] = None
 
@@ -337,7 +342,7 @@ class SessionHandler:
         if isinstance(reason, Unconfirmed):
             self._halt(session, str(reason), lapses=False)
             self._proposals.propose(session, Adopted(confirmed=True))
-        elif tree and tree.live[ROOT].cancelled and hopeless:
+        elif tree and session.cancelled_at and hopeless:
             self.close(session, "cancelled")  # as if the cancellation had come after the parking
         elif blocking:
             self._halt(session, str(reason))
@@ -363,6 +368,8 @@ class SessionHandler:
         self._state.counters["parked"] += 1
         session.parked = Failure("Parked", reason)
         self._turns.timelines.store_all(session, stopped=session.turn is not None)
+        if session.tree is not None or not session.history.parked_at:
+            self._proposals.propose(session, Stood(self._proposals.wall(session), is_parked=True))
         if session.tree is not None:
             unread.count_at_stop(session, session.tree)
         else:

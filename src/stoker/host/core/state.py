@@ -165,6 +165,8 @@ class AgentTree:
     """While it wakes after a takeover: what controllers have said of its steps."""
     rested_at: float | None = None
     """If it woke from waiting, its `History.updated_at` then."""
+    woke_at: float = 0.0
+    """If it had been parked, the wall time at which that ended."""
     deferred: bool = False
     """A `Resume` is on its way."""
     doubt_shown: bool = False
@@ -350,6 +352,10 @@ class SessionState:
         """It has a timer that the host's clock cannot ring."""
         return self.wall(now, wall) > wall + SKEW_S and bool(self.wake_at())
 
+    def forget_cancel(self) -> None:
+        """Its first agent has carried on from each cancellation, so it is not cleaning up."""
+        self.clean_up_limit, self.cancelled_at = 0, 0.0
+
     def held(self) -> LooseEnds:
         return sum(self.holding.values(), NO_LOOSE_ENDS)
 
@@ -401,6 +407,8 @@ class AgentState(AgentTask):
     """How many cancellations are in its journal, or on the way there."""
     cancels_heard: int = 0
     """How many of them it had before its run ended."""
+    last_cancel: int = 0
+    """For a child: how many times its caller had cancelled it, as of the last that it was sent."""
     mid_step: bool = False
     """It has reported some pieces of a step, but not the last."""
     decided: dict[int, bytes] = field(default_factory=dict)
@@ -440,6 +448,8 @@ class FutureState(Struct, eq=False):
     settled: bool = False
     """An outcome is on the way to the ledger, or has committed. The first one wins."""
     unwanted: bool = False
+    cancels: int = 0
+    """How often its agent has cancelled it."""
     replayed: bool = False
     """A replay has made it again, so an earlier run may have acted on it."""
     has_waited: bool = False

@@ -32,6 +32,7 @@ from stoker.host.storage.records import (
     Replayed,
     Restarted,
     Spilled,
+    Stood,
     Suspected,
     Ticked,
     Traced,
@@ -217,6 +218,10 @@ class History(Struct):
     """As in `Replayed`."""
     halted_with: LooseEnds | None = None
     """While it is halted: `Halted.held`."""
+    parks: list[tuple[float, float]] = []
+    """When each began and ended, since its first agent last restarted."""
+    parked_at: float = 0.0
+    """Unless 0: when the park that has yet to end began."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -239,8 +244,12 @@ class History(Struct):
         opened = self.opened
         return RunStart(name, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at)
 
-    def current_start(self, start: RunStart) -> RunStart:
-        """Given the start of any run of an agent, return that of the run whose journal is here."""
+    def current_start(self, start: RunStart, woke_at: float = 0.0) -> RunStart:
+        """Given the start of any run of an agent, return that of the run whose journal is here.
+        `woke_at` is the end of a park, whose record may still be on its way."""
+        if self.parks or self.parked_at:
+            ending = [(self.parked_at, woke_at)] if self.parked_at and woke_at else []
+            start = start._replace(parks=(*self.parks, *ending))
         confirmed = self.adopted is not None and self.adopted.confirmed
         start = start._replace(loop_rules=self.loop_rules, args_rules=0, confirmed=confirmed)
         start = start._replace(decided=(*self.decided.get(start.agent, {}).items(),))
@@ -299,7 +308,8 @@ class History(Struct):
                 # A cancellation outlives a restart, or the two could race and lose it.
                 cancels = [entry for entry in self._forget(agent) if entry.index == CANCEL_INDEX]
                 self.restarts[agent] = record
-                self.restart_count += agent == ROOT
+                if agent == ROOT:
+                    self.restart_count, self.parks = self.restart_count + 1, []
                 if record.version:
                     self.opened = replace(self.opened, version=record.version)
                 self.size += weight(record)
@@ -321,10 +331,16 @@ class History(Struct):
             case Halted(reason, unrun, at, code):
                 if not reason:
                     self._postpone(at)
+                    self._end_park(at)
                 self.halted, self.unrun, self.halted_code = reason, unrun, code
                 self.halted_with = record.held
             case Replayed(code, rested_at):
                 self.opened, self.rested_at = replace(self.opened, code=code), rested_at
+            case Stood(at, True):
+                is_in_vain = self.parks and self.parks[-1][1] > self.updated_at
+                self.parked_at = self.parked_at or (self.parks.pop()[0] if is_in_vain else at)
+            case Stood(at):
+                self._end_park(at)
             case Rebound(binding, change):
                 self.binding = None if change == "over" else binding
                 self.revoked = change == "revoked"
@@ -412,6 +428,11 @@ class History(Struct):
                 del self.message_ids[id]
                 self.size -= RECORD_BYTES
 
+    def _end_park(self, at: float) -> None:
+        if 0 < self.parked_at < at:
+            self.parks.append((self.parked_at, at))
+        self.parked_at = 0.0
+
     def _postpone(self, at: float) -> None:
         """A step that has never run takes the time of the resume, or its timers would be spent."""
         for agent, step in self.unrun.items():
@@ -432,7 +453,7 @@ class History(Struct):
         if self.questions:
             self._close_questions(entry.agent, entry.index)
         if entry.timing is None:
-            if entry.index == CANCEL_INDEX and entry.fingerprint:
+            if entry.index == CANCEL_INDEX and entry.fingerprint and entry.agent == ROOT:
                 self.size += RECORD_BYTES * (cancel_id(entry.fingerprint) not in self.message_ids)
                 self.message_ids[cancel_id(entry.fingerprint)] = None
             self._forget(f"{entry.agent}.{entry.index}")  # if this is a child's result

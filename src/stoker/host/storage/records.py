@@ -103,6 +103,8 @@ class Restarted(_Record, tag=5):
     """How many cancellations the run has had and carried on from. The next run gets any others."""
     fingerprint: int = 0
     """For a child, that of the call which began it. 0 before format 5."""
+    last_cancel: int = 0
+    """For a child, how many of its caller's cancellations it has been sent."""
 
 
 class Finished(_Record, tag=6):
@@ -232,6 +234,13 @@ class Replayed(_Record, tag=22):
     """If it woke from waiting and has done no work since, its `History.updated_at` then."""
 
 
+class Stood(_Record, tag=23):
+    """The session has parked, or is being tried again. Its timeouts stand still in between."""
+
+    at: float
+    is_parked: bool
+
+
 class Spilled(_Record, tag=15):
     """Stands for a large record, in the log and in chunks. The core never applies one."""
 
@@ -269,7 +278,7 @@ class Traced(_Record, tag=19):
 Record = (
     Entry | Opened | Posted | Delivered | EventEmitted | Restarted | Finished | Rebound | Halted
     | Purged | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | QuestionAnswered
-    | Lent | Traced | Decided | Began | Replayed
+    | Lent | Traced | Decided | Began | Replayed | Stood
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""

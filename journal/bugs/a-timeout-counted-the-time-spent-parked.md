@@ -1,0 +1,13 @@
+# A timeout counted the time that its session spent parked
+
+**Who found it.** A tester of sessions.
+
+**How it showed.** A deploy parked a session for longer than its question's timeout. The user could not answer meanwhile, and the timeout fired as soon as it resumed.
+
+**Cause.** Timers follow the journal's clock, which is the wall's.
+
+**Fix.** The record `Stood` marks each park's start and end, and a run is told of them. At its first entry after a park, it puts off asyncio's and anyio's timeouts by that long. Sleeps keep their times, since one may be meant to end at a certain hour. Holding back the alarm on the host was the first idea, but any other entry moves the clock past the deadline too.
+
+**Cost.** Two small records for each try of a parked session. `Timeout.when()` still gives the first deadline.
+
+**Test.** `test_a_timeout_does_not_count_the_time_spent_parked` in `tests/host/test_exact_replays.py`.
