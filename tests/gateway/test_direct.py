@@ -2,7 +2,7 @@
 
 import asyncio
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 from random import Random
 from types import SimpleNamespace
@@ -296,4 +296,36 @@ def test_a_long_request_outlasts_the_drain_of_its_server():
             await c.cluster.sessions()[1].ask(rq.Drain(f"m{n}"))
         assert json.loads((await call).value).get("content") == "long"
 
+    run(scenario)
+
+
+@pytest.mark.parametrize("way", ["no replies", "a session for each key", "some keys"])
+def test_a_chat_keeps_its_server_whatever_its_keys_and_replies(monkeypatch, way):
+    async def note(self, completion, complete=Parrot.complete):
+        servers[completion.messages[0]].add(self)
+        await asyncio.sleep(0.1)
+        return await complete(self, completion)
+
+    async def talk(c, name):
+        messages = []
+        for turn in range(6):
+            messages.append(user(f"{name} {turn}"))
+            body = {"model": "model", "messages": messages}
+            if way == "no replies" or (way == "some keys" and turn % 2):
+                chat = read_request(json.dumps(body).encode())
+                call = DirectCall(
+                    "default", "", "", "model", chat.messages, b"{}", chat.replies, 0, None
+                )
+                await c.cluster.hosts["host-0"].direct.call(call)
+            else:
+                await asker(c.cluster)(body, f"{name}-{turn}", name if way == "some keys" else "")
+            messages += [{"role": "assistant", "content": "ok"}] * (way != "no replies")
+            await asyncio.sleep(0.3)
+
+    async def scenario(c):
+        await asyncio.gather(*(talk(c, f"chat{n}") for n in range(8)))
+        assert [len(each) for each in servers.values()] == [1] * 8
+
+    servers = defaultdict(set)
+    monkeypatch.setattr(Parrot, "complete", note)
     run(scenario)

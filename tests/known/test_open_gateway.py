@@ -6,27 +6,13 @@ import pytest
 
 from stoker.errors import Refused
 from stoker.gateway import calls, relay
-from stoker.host.serving.homes import Homes, Keys
 from stoker.protocol import operations as op
-from stoker.protocol.direct import DirectCall, Home
-from stoker.protocol.transcript import Transcript
 from tests.cells.test_one_cluster import chat
 from tests.gateway import test_busy_sessions as keyed
 from tests.gateway import test_direct as unkeyed
 from tests.gateway import test_keys
-from tests.host.rig import simulated
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only replies mark earlier requests")
-def test_a_conversation_that_leaves_out_replies_keeps_its_server():
-    def request(*messages):
-        call, transcript = DirectCall("t", "", "", "m", messages, b"{}", [], 0, None), Transcript()
-        transcript.extend(list(messages))
-        return call, Keys(call, transcript)
-
-    homes, home = Homes(), Home(1, "server", 0.0)
-    homes.settle("t", request(b"{}")[1], home)
-    assert homes.claim(*request(b"{}", b"{}"))[0] == home
+from tests.gateway.rig import asker
+from tests.host.rig import Parrot, simulated
 
 
 def known(reason):
@@ -73,3 +59,18 @@ def test_an_old_sessions_replay_does_not_watch_each_open_call(monkeypatch):
     monkeypatch.setattr(relay, "_compose", old)
     monkeypatch.setattr(calls, "current_rules", lambda: 4)
     test_keys.test_the_agent_does_not_watch_each_open_call(monkeypatch)
+
+
+@known("a session's id alone decides its cell")
+@simulated(cells=2, shards=12)
+async def test_a_conversation_with_a_session_for_each_key_stays_in_one_cell(c, monkeypatch):
+    async def note(self, completion, complete=Parrot.complete):
+        cells.add((await self.describe()).name.partition(".")[2])
+        return await complete(self, completion)
+
+    cells, messages = set(), []
+    monkeypatch.setattr(Parrot, "complete", note)
+    for turn in range(8):
+        messages.append({"role": "user", "content": f"{turn}"})
+        await asker(c)({"messages": messages}, f"k{turn}", "")
+    assert len(cells) == 1

@@ -50,6 +50,8 @@ class ChatState:
     home: str | None = None
     """The host's to write: the instance that last held the first `home_count` messages."""
     home_count: int = 0
+    is_borrowed: bool = False
+    """The host's to write: its home holds those messages under another chat's name."""
     pool: str = ""
     """The host's to write: the only pool whose servers may see it."""
 

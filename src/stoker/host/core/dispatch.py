@@ -85,6 +85,8 @@ class Dispatch:
         if step.chat is not None and step.chat not in state.chats:
             assert step.future.call.chat is not None
             step.future.call.chat.pool = step.pool
+            if step.session.is_gateway and step.session.caller is None:
+                state.take_home(step)
             state.chats[step.chat] = step.future.call.chat, step.session
         self._fresh.append(step)
 
@@ -265,13 +267,15 @@ class Dispatch:
     def _prompt(self, step: StepState, whole: bool) -> ChatDelta:
         session, call, transcript = step.session, step.future.call, step.transcript
         assert call.chat is not None and transcript is not None and step.chat is not None
+        if (verbatim := session.history.opened.agent == GATEWAY_AGENT) and not session.caller:
+            whole, call.chat.is_borrowed = whole or call.chat.is_borrowed, False
+            self._state.give_home(step)
         known = call.chat.home == step.instance and not whole
         base = min(call.chat.home_count, len(transcript.messages)) if known else 0
         salt, optional = session.salt
         return ChatDelta(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
-            salt, self._is_followed(session), step.suspicion, optional,
-            verbatim=session.history.opened.agent == GATEWAY_AGENT,
+            salt, self._is_followed(session), step.suspicion, optional, verbatim,
         )  # fmt: skip
 
     def _is_followed(self, session: SessionState) -> bool:

@@ -565,6 +565,9 @@ class HostState:
     previous: frozenset[str] = frozenset()
     """The versions that the app keeps only for their sessions."""
     new_sessions_version: Callable[[], str] = str
+    take_home: Callable[[StepState], None] = lambda _: None
+    give_home: Callable[[StepState], None] = lambda _: None
+    """These let a gateway session's calls share their servers with requests outside it."""
     lineage: str = ""
     """Set once, before any shard is taken."""
     ever_private: frozenset[str] = frozenset()

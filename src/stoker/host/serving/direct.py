@@ -12,7 +12,7 @@ from stoker.config import SANDBOX_POOL
 from stoker.errors import OverBudget, Refused, Unavailable
 from stoker.host.core.direct import root_of
 from stoker.host.core.events import CallerLeft, DirectCalled
-from stoker.host.core.state import DirectCaller
+from stoker.host.core.state import DirectCaller, StepState
 from stoker.host.operations.budgets import Budgets
 from stoker.host.runtime import Runtime
 from stoker.host.serving.admission import REFUSALS_MAX, AdmissionControl
@@ -52,6 +52,7 @@ class DirectService:
         self._tickets: OrderedDict[str, str] = OrderedDict()
         """Kept for refused clients, who do not know to bring one back."""
         self._resting = False
+        runtime.state.take_home, runtime.state.give_home = self._take_home, self._give_home
 
     def has_pool(self, name: str) -> bool:
         return name != SANDBOX_POOL and (name in self._pools or name in self._rt.fleet.pools)
@@ -119,6 +120,16 @@ class DirectService:
                 self.homes.settle(tenant, keys, Home(number, instance, rt.wall()))
                 self._tell_peers()
 
+    def _take_home(self, step: StepState) -> None:
+        home, count = self.homes.claim(*_as_direct(step))
+        if home and (chat := step.future.call.chat):
+            chat.home, chat.home_count, chat.is_borrowed = home.instance, count, True
+
+    def _give_home(self, step: StepState) -> None:
+        home = Home(self._rt.rng.getrandbits(63), step.instance or "", self._rt.wall())
+        self.homes.settle(step.session.tenant, _as_direct(step)[1], home)
+        self._tell_peers()
+
     async def _enter(self, call: DirectCall, name: str) -> None:
         ticket, began_s = self._tickets.pop(name, ""), self._rt.now()
         admit = partial(
@@ -142,6 +153,14 @@ class DirectService:
             for address in (peers := self._peers()):
                 self._rt.send(address, news)
             self._rt.clock.call_later(NEWS_GAP_S * max(len(peers), 1), self._tell_peers, True)
+
+
+def _as_direct(step: StepState) -> tuple[DirectCall, Keys]:
+    """A call of a gateway session, as far as homes know one."""
+    transcript = step.transcript
+    assert transcript is not None
+    call = DirectCall(step.session.tenant, "", "", step.pool, transcript.messages, b"", [], 0, None)
+    return call, Keys(call, transcript)
 
 
 def _resolve(answer: asyncio.Future[Result], result: Result) -> None:

@@ -18,6 +18,8 @@ HOMES_MAX = 400_000
 EVICTED_AT_ONCE = 2000
 REPLIES_SEARCHED = 8
 """A chat is still found if its last few requests went unheard of."""
+MESSAGES_SEARCHED = 32
+"""It is also found by its last request if that is so few messages shorter, with no reply after."""
 
 _ADMITTED = Home(0, "", 0.0)
 
@@ -55,7 +57,8 @@ class Homes:
         """The chat's home, and how many of the messages are there. Until `settle`, any other
         request that would go on with it is a chat of its own."""
         homes = self._tenants[call.tenant]
-        for count in (len(call.messages), *call.replies[: -REPLIES_SEARCHED - 1 : -1]):
+        latest = range(len(call.messages), 0, -1)[:MESSAGES_SEARCHED]
+        for count in (*latest, *call.replies[: -REPLIES_SEARCHED - 1 : -1]):
             if home := homes.get(key := keys.of_first(count)):
                 self._change(call.tenant, key, None)
                 break
