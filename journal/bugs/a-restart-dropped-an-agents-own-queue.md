@@ -8,8 +8,8 @@
 
 **Fix.** Each task remembers the last message that it read, and `replay/queues.py` notes what such a task puts in a queue. A restart parks if any of that is still there, or if a task was waiting for room. Handing the message on was the other option, but the task may have acknowledged it or put it in two queues, and would do that again.
 
-The first version also parked for an end marker that such a task put as it was cancelled, and for a slot that it gave back.
+The first version also parked for an end marker that such a task put as it was cancelled, for a slot that it gave back, and, as a tester found, for a bell and for the work of a later step.
 
-**Cost.** Three methods of `Queue` are wrapped in each process that runs agents. A program that meant to drop such items must now take them out. A message in a list or a variable is ordinary state, which the agent passes to `restart`.
+**Cost.** Three methods of `Queue` are wrapped in each process that runs agents. A program that meant to drop such items must now take them out. An item that is made of the message only after a call is not followed. A message in a list or a variable is ordinary state, which the agent passes to `restart`.
 
 **Test.** `tests/workflow/test_own_queues.py`.

@@ -77,3 +77,19 @@ def test_a_receiving_tasks_end_marker_or_borrowed_slot_is_no_message():
     send(driver := Driver(main), "hello")
     driver.confirm_cancels()
     assert driver.run.ended.status is OutcomeStatus.RESTARTED
+
+
+def test_nor_is_a_bell_or_what_a_later_step_finds():
+    async def main():
+        async def turn():
+            heard.append(await stoker.receive(str))
+            await queue.put(True)
+            await queue.put(await echo("search"))
+
+        queue, heard = asyncio.Queue(), []
+        await asyncio.create_task(turn())
+        stoker.restart()
+
+    send(driver := Driver(main), "hello")
+    driver.answer(out(driver)["search"], "a page")
+    assert driver.run.ended.status is OutcomeStatus.RESTARTED

@@ -4,11 +4,15 @@ It cannot hand them on, since the agent may have acted on them too. So it parks.
 """
 
 import asyncio
+import sys
 from collections import deque
 from functools import wraps
+from traceback import walk_stack
 from typing import Any
 
 from stoker.workflow.replay.loop import NumberedTask, framework_calls
+
+_OURS = __name__, "asyncio.queues"
 
 
 class Queued:
@@ -35,21 +39,29 @@ class Queued:
         return self.unput
 
 
+def _is_constant(item: Any) -> bool:
+    """Whether it is written out in the code that puts it, as a signal to wake up is."""
+    frames = (frame for frame, _ in walk_stack(sys._getframe(1)))
+    caller = next(each for each in frames if each.f_globals.get("__name__") not in _OURS)
+    return any(item is each for each in caller.f_code.co_consts)
+
+
 def _parts(item: Any) -> Any:
     if isinstance(item, tuple | list):
         return item
     return (item if isinstance(item, dict) else getattr(item, "__dict__", {})).values()
 
 
-def _line_of(item: Any, run: Any, was_blocked: bool = False) -> str:
-    """What a side task puts after a message is taken to be made of it, unless it is a slot that the
-    task gives back or a mark of its end. Anything else counts only if it holds the message."""
+def _line_of(item: Any, run: Any) -> str:
+    """What a side task puts straight after a message is taken to be made of it, unless it is a
+    constant, a slot that the task gives back or a mark of its end. Anything else counts only if it
+    holds the message."""
     task = asyncio.current_task()
     if not isinstance(task, NumberedTask) or task.last_read is None or framework_calls():
         return ""
     line, value, step = task.last_read
-    is_ending = task.is_being_cancelled() and not was_blocked
-    if task is run.ending.main or is_ending or item is None or item is task.last_got:
+    is_relaying = task is not run.ending.main and step == run.pending.fed
+    if not is_relaying or task.is_being_cancelled() or item is task.last_got or _is_constant(item):
         may_be_chance = (value is None or isinstance(value, int)) and step != run.pending.fed
         if may_be_chance or not any(part is value for part in (item, *_parts(item))):
             return ""
@@ -67,14 +79,16 @@ def _put_nowait(self: asyncio.Queue[Any], item: Any) -> None:
 
 @wraps(_plain_put := asyncio.Queue.put)
 async def _put(self: asyncio.Queue[Any], item: Any) -> None:
+    run: Any = asyncio._get_running_loop()
+    line = _line_of(item, run) if hasattr(run, "queued") and self.full() else ""
     try:
         await _plain_put(self, item)
     except asyncio.CancelledError:
-        run: Any = asyncio._get_running_loop()
-        is_leftover = getattr(asyncio.current_task(), "is_leftover", False)
-        if is_leftover and (line := _line_of(item, run, was_blocked=True)):
+        if line and getattr(asyncio.current_task(), "is_leftover", False):
             run.queued.unput = line
         raise
+    if line:
+        run.queued.add(self, item, line)
 
 
 @wraps(_plain_get_nowait := asyncio.Queue.get_nowait)
