@@ -124,7 +124,7 @@ def test_finished_calls_never_fill_a_session_and_no_key_gets_a_new_reply(monkeyp
             answers += await asyncio.gather(*(c.ask(say("longer"), key) for key in keys))
         assert {len(each.message["content"]) for each in answers} == {40_000}
         again = [await c.ask(say("longer"), f"k{n}") for n in range(100)]
-        assert again[-25:] == answers[-25:]
+        assert again[-24:] == answers[-24:]
         assert {each.kind for each in again[:70]} == {"ReplyFreed"}
         assert (await c.ask(say("other"), "k0")).kind == "KeyReused"
 

@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
+from stoker import sim
+from stoker.config import InstanceConfig
 from stoker.errors import Refused
-from stoker.gateway import calls, relay
+from stoker.gateway import agent, calls, relay
 from stoker.protocol import operations as op
 from tests.cells.test_one_cluster import chat
 from tests.gateway import test_busy_sessions as keyed
@@ -62,15 +64,20 @@ def test_an_old_sessions_replay_does_not_watch_each_open_call(monkeypatch):
 
 
 @known("a session's id alone decides its cell")
-@simulated(cells=2, shards=12)
-async def test_a_conversation_with_a_session_for_each_key_stays_in_one_cell(c, monkeypatch):
-    async def note(self, completion, complete=Parrot.complete):
-        cells.add((await self.describe()).name.partition(".")[2])
-        return await complete(self, completion)
+def test_a_conversation_with_a_session_for_each_key_stays_in_one_cell():
+    class Model(Parrot):
+        async def complete(self, completion):
+            servers.add(self)
+            return await super().complete(completion)
 
-    cells, messages = set(), []
-    monkeypatch.setattr(Parrot, "complete", note)
-    for turn in range(8):
-        messages.append({"role": "user", "content": f"{turn}"})
-        await asker(c)({"messages": messages}, f"k{turn}", "")
-    assert len(cells) == 1
+    async def main():
+        groups = [[InstanceConfig(name="model", pool="model")]]
+        config = sim.layout("gateway", groups, shards=12, cells=2)
+        async with sim.SimCluster(config, agent.app, Model, 0) as c:
+            for turn in range(8):
+                messages.append({"role": "user", "content": f"{turn}"})
+                await asker(c)({"messages": messages}, f"k{turn}", "")
+
+    servers, messages = set(), []
+    sim.run(main())
+    assert len(servers) == 1
