@@ -62,7 +62,7 @@ EDITS = {
         )
     ],
     "early-end": [("workflow/replay/run.py", "elif not pending.open and not", "elif not")],
-    "late-cancel": [("host/core/agents.py", "        if future.unwanted:", "        if False:")],
+    "late-cancel": [("host/core/agents.py", "if future.cancels > child.last_cancel:", "if False:")],
     "unhandled": [("workflow/calls.py", "\nLOOP_RULES = ", "\nLOOP_RULES = 1  # ")],
     "whole-replies": [
         ("engines/endings.py", "if meaning in _KEPT:", "if meaning in (*_KEPT, ABORT):")

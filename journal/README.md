@@ -217,6 +217,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 
 - [Tenants shared the cache of a vLLM whose name a proxy hid](open-a-proxy-hides-a-vllm-from-salts.md)
 - [Open bugs in clean-up](open-clean-up.md)
+- [Open in agents, deploys and frameworks](open-agents-and-deploys.md)
 - [Open in the ledger](open-ledger.md)
 - [Open in tokens, sessions and cells](open-sessions-and-cells.md)
 - [Open bugs with messages and held failures](open-messages.md)

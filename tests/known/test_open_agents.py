@@ -92,3 +92,20 @@ async def test_a_parked_session_counts_no_message_that_it_has_read(c):
     await crash_hosts(c)
     await reach_state(session, "parked")
     assert (await session.status()).unread == 0
+
+
+@open_bug("the search for a cycle is bounded")
+def test_a_dropped_generator_in_a_large_cycle_is_closed():
+    async def pages(owner):
+        try:
+            yield
+        finally:
+            echo("closed")
+
+    async def main():
+        (owner := [None] * 1000).append(pages(owner))
+        await anext(owner[-1])
+        del owner
+        await stoker.receive()
+
+    assert "closed" in out(Driver(main))
