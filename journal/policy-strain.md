@@ -18,9 +18,15 @@ The scale is 0.01, which is four servers, or 0.02 for the trace and the usual lo
 | And held agents count against a ceiling | 3.01 / 217 / 1,040 / 49 | | 1.2 / 300 / 682 / 21 | 3.1 / 733 / 2,122 / 408 | 2.3 / 299 / 2,462 / 7.3 |
 | And old tickets add strain, and 0.75% is allowed in place of 0.8% | 2.95 / 217 / 1,036 / 51 | | | | |
 | And the limit's peaks are ignored | 2.85 / 217 / 1,018 / 50 | | | 2.97 / 392 / 2,184 / 517 | 2.3 / 299 / 2,462 / 7.3 |
-| **Kept:** and cold prompts yield for at most 150 s | | | | 2.98 / 338 / 2,227 / 489 | |
+| And cold prompts yield for at most 150 s | | | | 2.98 / 338 / 2,227 / 489 | |
 
-The account is an integral, so the share of late steps settles at the allowance wherever admission can affect it. At the usual loads it is never overdrawn, so they are unchanged.
+The account is an integral, so the share of late steps settles at the allowance wherever admission can affect it. At the usual loads of the `gpu-` scenarios it is seldom overdrawn, so they are unchanged.
+
+Up to here old tickets raised the strain to 0.7. On seeds 902 and 903 the trace then gave 2.98 and 3.02, because hosts see only about four fifths of its late steps. **The kept design** raises it to 1, and only on model servers, where that costs little. It gave 2.88 on both. With no strain from old tickets, seed 72 gave 3.2.
+
+An allowance of 0.9% kept the slowdown of `shared-prefixes` at 1.4 in place of 10, but its short steps were then 3.12. It also gave 3.11 where one tool's calls are short or long at random, on 64 sandbox slots. That scenario has 2.2 to 2.6 with 0.75%, and 4.3 under 0.5.0. The promise won.
+
+While one tenant has most of a pool, much smaller ones are spared the strain. Even so, the kind `coding` in `noisy-tenant` at scale 0.005 was refused 3,430 times, against 47 under 0.5.0. Its slowdown went from 1.44 to 1.50, and its short steps from 3.4 to 3.8.
 
 My first guess was that the account alone would do. On `gpu-peak` it failed, because a held turn makes nothing late until minutes later. The account read 0 while admission piled up five times the limit.
 
@@ -50,3 +56,40 @@ The kept design has the throughput of 0.5.0, and stalls that are a third to a ha
 Charging the forced holds to the budget of late steps made draw 502 worse, at 208 / 324 / 2,405 / 49. With fewer chosen holds the pool ran over its limit, and more were forced.
 
 A limit on sessions that open idle was not built. It would have to refuse users of an idle fleet on a guess at whether they will ever speak, and [sessions that are never closed](strict-door.md) would keep it shut.
+
+## The 30 draws
+
+Those with long lines of tickets ran on the kept design, and the others just before its last changes. Release 0.5.0 ran again only on most of those that refuse sessions.
+
+| Draw | Now | Release 0.5.0 |
+|---|---|---|
+| 60911 | 151.44 / 613 / 2,645 / 93.7 | 5.07 / 1,668 / 2,596 / 104.6 |
+| 60912 | 1.89 / 322 / 1,133 / 29.9 | 2.22 / 474 / 1,092 / 21.9 |
+| 60913 | 2.81 / 210 / 402 / 7.7 | 3.29 / 254 / 390 / 5.4 |
+| 60914 | 1.17 / 14 / 1,230 / 2.2 | |
+| 60915 | 1.20 / 6 / 849 / 2.0 | |
+| 60916 | 3.58 / 26 / 3,397 / 2.9 | 3.79 / 23 / 3,407 / 2.6 |
+| 60917 | 2.30 / 227 / 2,584 / 38.9 | 2.53 / 313 / 2,611 / 21.8 |
+| 60918 | 459.62 / 535 / 426 / 220.1 | 1,226.55 / 396 / 764 / 24.3 |
+| 60919 | 1.13 / 20 / 692 / 4.1 | |
+| 60920 | 2.99 / 315 / 1,313 / 48.1 | 3.19 / 351 / 1,456 / 21.3 |
+| 60921 | 2.46 / 41 / 1,535 / 1.6 | |
+| 60922 | 1.45 / 320 / 2,581 / 17.7 | 1.66 / 360 / 2,758 / 15.5 |
+| 60923 | 2.91 / 317 / 23,052 / 24.9 | 2.60 / 361 / 23,292 / 18.3 |
+| 60924 | 2.94 / 22 / 20,806 / 1.4 | |
+| 60925 | 1.20 / 11 / 1,531 / 2.5 | |
+| 60926 | 1.26 / 301 / 7,304 / 103.8 | 1.27 / 305 / 8,875 / 3.7 |
+| 60927 | 47.92 / 586 / 20,767 / 42.3 | 1.41 / 860 / 20,479 / 40.6 |
+| 60928 | 1.20 / 316 / 233 / 3.5 | |
+| 60929 | 1.54 / 1 / 13,248 / 1.8 | |
+| 60930 | 2.70 / 226 / 1,369 / 3.5 | 2.75 / 220 / 1,357 / 3.5 |
+| 60931 | 2.13 / 4 / 2,035 / 2.1 | |
+| 60932 | 1.20 / 326 / 637 / 3.1 | 1.20 / 300 / 639 / 3.0 |
+| 60933 | 1.55 / 7 / 1,026 / 2.5 | |
+| 60934 | 2.62 / 27 / 597 / 3.5 | |
+| 60935 | 1.51 / 122 / 627 / 3.8 | |
+| 60936 | 1.58 / 228 / 7,108 / 14.5 | 1.73 / 304 / 6,360 / 7.9 |
+| 60937 | 1.29 / 52 / 1,487 / 2.7 | |
+| 60938 | 2.48 / 19 / 8,940 / 2.7 | 2.56 / 14 / 9,384 / 1.6 |
+| 60939 | 1.52 / 9 / 425 / 2.8 | |
+| 60940 | 1.37 / 6 / 1,098 / 2.2 | |
