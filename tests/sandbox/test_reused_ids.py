@@ -6,13 +6,15 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 import psutil
 import pytest
 
 from stoker.sandbox.pipe import INTERRUPT
+from stoker.sandbox.pool import process
 from tests.needs import cannot_run
-from tests.sandbox.rig import sandboxes, value
+from tests.sandbox.rig import sandboxes, until, value
 
 OWN_IDS = ["unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
 
@@ -44,7 +46,32 @@ async def resume_beside_a_stranger(action):
     assert stranger.returncode == 0
 
 
-@pytest.mark.parametrize("action", ["kill", "interrupt", "programs"])
+async def resume_before_reading_the_id():
+    late, strangers, read_line = [], [], process._read_line
+
+    async def read_late(fate):
+        line = await read_line(fate)
+        if line.startswith(b"pid") and not late:
+            late.append(int(line.split()[1]))
+            await asyncio.sleep(0.02)  # Births are counted in hundredths of a second.
+            # Another worker that is starting could take the id instead.
+            await until(lambda: sum(not each.ready for each in workers) == 1)
+            strangers.append(replace_with_a_stranger(*late))
+        return line
+
+    async with sandboxes() as rig:
+        value(await rig.call("pid"))
+        await rig.until_no_worker_is_starting()
+        with patch.object(process, "_read_line", read_late):
+            for worker in (workers := rig.boxes._runner._crew_of):
+                worker.kill()
+            await until(lambda: not any(each.killed for each in workers))
+            value(await rig.call("pid"))
+            await until(lambda: strangers)
+    assert strangers[0].communicate(b"alive")[0] == b"alive"
+
+
+@pytest.mark.parametrize("action", ["kill", "interrupt", "programs", "start"])
 def test_a_resumed_node_leaves_a_stranger_with_its_worker_s_id_alone(action):
     if not shutil.which("unshare") or subprocess.call([*OWN_IDS, "true"]):
         cannot_run("this user cannot have process ids of its own")
@@ -53,4 +80,7 @@ def test_a_resumed_node_leaves_a_stranger_with_its_worker_s_id_alone(action):
 
 
 if __name__ == "__main__":
-    asyncio.run(resume_beside_a_stranger(sys.argv[1]))
+    (action,) = sys.argv[1:]
+    asyncio.run(
+        resume_before_reading_the_id() if action == "start" else resume_beside_a_stranger(action)
+    )

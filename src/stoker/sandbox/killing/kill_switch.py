@@ -62,6 +62,12 @@ class KillSwitch:
         _, owner = struct.unpack("ii", fcntl.fcntl(self.ends[0], _F_GETOWN_EX, bytes(8)))
         return not owner or not exists(-self.group)
 
+    def disarm(self) -> None:
+        """Close it without killing the group. Linux only."""
+        for end in self.ends:
+            fcntl.fcntl(end, fcntl.F_SETFL, 0)
+        self.cut()
+
     def cut(self) -> None:
         if self.ends and not KERNEL_KILL_SWITCHES and exists(-self.group):
             os.killpg(self.group, signal.SIGKILL)

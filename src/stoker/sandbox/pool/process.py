@@ -17,7 +17,7 @@ from stoker.protocol.outcomes import Result
 from stoker.sandbox.jobs import SandboxJob
 from stoker.sandbox.killing.kill_switch import KillSwitch
 from stoker.sandbox.killing.memory import shared_memory
-from stoker.sandbox.killing.trees import children_of, kill_tree
+from stoker.sandbox.killing.trees import birth_of, children_of, kill_tree
 from stoker.sandbox.killing.watchdog import LeaseWatchdog
 from stoker.sandbox.pipe import (
     IN_THREADS,
@@ -157,10 +157,15 @@ class ToolWorker:
             stack.callback(writer.close)
             if not (line := await _read_line(fate)).startswith(b"pid"):
                 return _exit_code(line)
-            self._pid = pid = int(line.split()[1])
+            _, number, *birth = line.split()
+            self._pid = pid = int(number)
             stack.callback((kill_switch := KillSwitch(pid)).cut)
             with suppress(psutil.Error):
                 self._has_pid = psutil.Process(pid).is_running
+            if birth and birth_of(pid) not in (*birth, b""):
+                # The node was paused before it read the line, and a stranger has the id by now.
+                kill_switch.disarm()
+                self._has_pid = bool
             death = asyncio.create_task(_read_line(fate))
             death.add_done_callback(lambda _: self._ending.set())
             stack.callback(death.cancel)

@@ -3,8 +3,9 @@
 Its arguments are the app, the hosts' commit period, the folders to hide, the node's socket,
 the file of the app's source, the place in the app's import at which to fork, and `Import.held`.
 A request says whether the worker is shared. It brings a socket for the worker's fate, which gets
-the line `pid N` and later `exit N`, and then the worker's descriptors. Each worker has a reaper
-between it and the forker. One that says `free N` for `exit N` takes a request on that socket.
+the line `pid N BIRTH` and later `exit N`, and then the worker's descriptors. Each worker has a
+reaper between it and the forker. One that says `free N` for `exit N` takes a request on that
+socket.
 """
 
 import contextlib
@@ -22,7 +23,13 @@ import traceback
 from functools import partial
 from typing import NoReturn
 
-from stoker.sandbox.killing.trees import adopt_orphans, children_of, kill_children, resume_tree
+from stoker.sandbox.killing.trees import (
+    adopt_orphans,
+    birth_of,
+    children_of,
+    kill_children,
+    resume_tree,
+)
 from stoker.sandbox.pipe import FORK_SHARED
 from stoker.sandbox.worker import children
 from stoker.sandbox.worker.calls import NodeLink, become_worker, serve
@@ -203,7 +210,7 @@ def _lead_a_group(shared: bool, fate: int) -> None:
         # tools would outweigh all the nodes on the machine.
         os.setpgid(0, 0)
         _give_way()
-    os.write(fate, b"pid %d\n" % os.getpid())
+    os.write(fate, b"pid %d %b\n" % (os.getpid(), birth_of(os.getpid())))
     os.close(fate)
 
 
