@@ -24,14 +24,15 @@ Paths are under `tests/`. "Policy" is `known/test_open_policy.py`, and "limits" 
 | The audit's `half_replies` | A failure in 90 s, in place of a warning in 45 s | The subject is gone, since aborts are no longer retried for ever. `test_a_server_that_keeps_aborting_is_reported` has the warning. |
 | `test_long_steps_take_only_a_share_from_a_stream_of_short_ones` | It became an expected failure | Open, in `known/test_fairness.py`. |
 | `test_no_turn_waits_over_a_minute_while_the_caches_are_full`, `test_a_small_idle_fleet_admits_a_hundred_sessions_within_two_seconds` | Deleted, though their bugs were open | Both are back, in policy. |
-| About 90 tests of the old policy | Deleted with it | Three were followed up, and the rest were not. Short commands beside long ones has a successor in `policy/test_slots.py`, which has its count of steps back. A session with much slack is covered by `test_every_call_gets_a_slot_under_any_stream_while_an_endless_call_runs`. A waking crowd no longer starts in exact order, by design; in a trial of 130 sessions none was over four places out. |
+| About 90 tests of the old policy | Deleted with it | They were run again, but most call that policy's own classes, or give hints that today's policy does not read. Short commands beside long ones has a successor in `policy/test_slots.py`, which has its count of steps back. A session with much slack has only a weaker successor, `test_every_call_gets_a_slot_under_any_stream_while_an_endless_call_runs`, which allows minutes where it allowed 5 s. A waking crowd no longer starts in exact order, by design; in a trial of 130 sessions none was over four places out. |
 | The random events of `policy/test_models.py` and `policy/test_sandboxes.py` | 24 and 12 seeds became 12 and 8 | Restored. |
 | A heavy crowd, siblings, and a backlog of cold jobs | 9 admitted became 10, one server became two, and 5 offers in 2 s became 4 in 3 s | All three are open, in policy. |
+| `test_beside_a_full_pool_a_host_admits_only_what_the_spare_one_can_serve` | 16 admitted became 20. The reading had missed this one | Open, in policy. |
 | `test_a_cancelled_request_leaves_nothing_behind` | Its session keeps its place in the replay | Open, in limits. |
 | `host/test_several_ledgers.py` | Deleted | The subject is gone, since a node has one ledger. `test_no_sum_is_wrong_while_cells_come_and_go` has the same load and check. |
 | `host/test_bulk_pacing.py` | Deleted | Open, in limits. Beside 12 MB of values of 60 KB or 500 KB, on a disk of 5 MB a second, a neighbour's step of 0.2 s takes 2.2 s or 1.0 s. The passing test had only values of 2 MB. Those of 500 KB are paced, and why they still delay it is not known. |
 | `test_a_returning_host_replays_one_shard_at_a_time` | Deleted | The subject is gone. `test_working_shards_move_in_rounds_of_a_few_sessions_an_heir` has an exact bound for the new rounds. |
 | Three tests of `gateway/test_busy_sessions.py` | Deleted | `test_the_calls_of_a_dead_host_are_aborted_and_no_others` has the same check for calls with no key. A call with a key is meant to outlive its host, so that a retry can join it. |
 | `test_a_class_that_cost_a_shared_worker_shares_none_again_and_operators_are_told` | Renamed, since only that session is set apart | Kept, so that one call cannot change how a tool runs for others. It now checks that side too, and the promises say that each such session can cost its neighbours a pause. |
-| About 360 tests of agents, objects, values and imports | Deleted or rewritten for narrower rules | They were not read one by one. Three expected failures that had been deleted still fail, and are back in limits: a new volume, an older session's Pydantic dataclass, and a future inside a validated record. The other losses that are known have tests in `known/test_open_agents.py` and `known/test_open_objects.py`. |
+| About 360 tests of agents, objects, values and imports | Deleted or rewritten for narrower rules | Those of `workflow/` and `known/` were run again. Most fail on a renamed internal, or meet a refusal or a park of the narrower rules. About 40 fail in other ways, of which five were read and showed no new loss. Three expected failures that had been deleted still fail, and are back in limits: a new volume, an older session's Pydantic dataclass, and a future inside a validated record. `test_a_value_that_one_call_may_take_can_go_to_many` also fails, but it depends on the machine's speed and was not put back. The other losses that are known have tests in `known/test_open_agents.py` and `known/test_open_objects.py`. |
 | `host/test_held_for_space.py` | Admission control was turned off | It had been restored before the release. |

@@ -10,8 +10,10 @@ from tests.host.rig import simulated
 from tests.known.test_open_agents import open_bug
 from tests.policy import test_on_hosts as on_hosts
 from tests.policy.hosts import Host
+from tests.policy.office import in_office
 from tests.policy.server import Server, chat
 from tests.policy.test_concurrency import begin, full_host
+from tests.policy.test_opening import fill_the_sandbox
 from tests.policy.test_routing import report
 from tests.policy.test_waiting_for_admission import OPENING
 
@@ -76,3 +78,11 @@ def test_five_cold_jobs_go_to_a_returning_peer_within_two_seconds():
     server.peers = {"peer": Load("peer")}
     server.wait(2)
     assert len(server.offered) >= 5
+
+
+@open_bug("it lets in twenty")
+@in_office(slots=16)
+async def test_beside_a_full_pool_a_host_admits_no_more_than_the_spare_one_has_slots(office):
+    await fill_the_sandbox(office)
+    opened = await asyncio.gather(*(office.open("user") for _ in range(200)))
+    assert 8 <= sum(session is not None for session in opened) <= 16
