@@ -14,6 +14,7 @@ from stoker.host.storage.records import Posted, Record
 from stoker.ledger.interface import Put, Range
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import crash_hosts, reach, simulated, stored, turn
+from tests.host.test_directories import crash_sandboxes, declare_writer
 
 COMPACTED_S = 200
 
@@ -206,3 +207,19 @@ async def test_a_damaged_shard_holds_up_no_drain(c):
             await c.user.drain(name, undo=True)
     await crash_hosts(c)
     assert await turn(bad, 3) == 3
+
+
+@simulated(shards=1)
+async def test_its_deletion_leaves_another_tenants_session_of_that_id_its_sandbox(c):
+    declare_writer(c, keep_warm=500)
+    await crash_sandboxes(c)
+    bad, good = [await c.user.open("writer", id="bad", tenant=name) for name in ("ann", "bob")]
+    for session in bad, good:
+        await turn(session, "a")
+    await asyncio.sleep(COMPACTED_S)
+    (kept,) = (each for each in stored(c, b"binding/") if each[0].startswith(b"binding/bad~bob~"))
+    overwrite(c, **BAD_VALUES["chunk"])
+    await crash_hosts(c)
+    await bad.delete()
+    assert stored(c, b"binding/") == [kept] and len(stored(c, b"revoked/")) == 1
+    assert await turn(good, "b") == ["ab", 0]

@@ -514,6 +514,7 @@ class ShardManager:
         uid, so nothing need wait until the revocation has been seen."""
         shard, bound = self.shard, Range.prefix(binding_key(f"{id}~"))
         held = await read_past_damage(self._ledger, [bound, Range.prefix(REVOCATIONS)])
+        # That prefix also covers other tenants' sessions of the same id.
         bindings = {it for it in decode_bindings(chain(*held)) if session_of(it.session) == id}
         if not shard.owned:
             return
@@ -522,7 +523,9 @@ class ShardManager:
         # If its tenant is unknown, the tombstone must bar a late opening by any.
         names = [] if shard.rows[id].agent else [id_in(id)]
         deletion = self._deletion(shard.tombstones.count + 1, {id: row}, purge=True, barred=names)
-        deletion.writes.extend([bound, *(Put(revocation_key(it), encode(it)) for it in bindings)])
+        for binding in bindings:
+            deletion.writes.append(Range.key(binding_key(binding.session)))
+            deletion.writes.append(Put(revocation_key(binding), encode(binding)))
         await commit_background_writes(shard.log, [deletion])
         for binding in bindings:
             over = BackgroundWrite([Range.key(revocation_key(binding))], 0)
