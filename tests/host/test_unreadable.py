@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import contextmanager, nullcontext
 from functools import partial
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -12,6 +13,7 @@ from stoker.host.storage import chunks, packing
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Posted, Record
 from stoker.ledger.interface import Put, Range
+from stoker.protocol.bindings import binding_key
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import crash_hosts, reach, simulated, stored, turn
 from tests.host.test_directories import crash_sandboxes, declare_writer
@@ -223,3 +225,16 @@ async def test_its_deletion_leaves_another_tenants_session_of_that_id_its_sandbo
     await bad.delete()
     assert stored(c, b"binding/") == [kept] and len(stored(c, b"revoked/")) == 1
     assert await turn(good, "b") == ["ab", 0]
+
+
+@simulated(shards=1, hosts=1)
+async def test_only_its_own_sandbox_keeps_its_shard_from_moving(c):
+    await turn(await c.user.open("mirror", id="bad"), 1)
+    await asyncio.sleep(COMPACTED_S)
+    overwrite(c, **BAD_VALUES["row"])
+    await crash_hosts(c)
+    await asyncio.sleep(5)
+    (host,), target = c.hosts.values(), SimpleNamespace(lacks=lambda _: ())
+    for uid, is_its_own in ("bad~bob~1", False), ("bad~1", True):
+        c.ledgers[0].store.apply([], [Put(binding_key(uid), b"")])
+        assert bool(await host._exporter._obstacle(host.shards[0], target)) == is_its_own

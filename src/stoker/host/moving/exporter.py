@@ -166,7 +166,9 @@ class Exporter:
 
     async def _obstacle(self, shard: Shard, target: TargetCell) -> str:
         for id in list(shard.unreadable):
-            if (await self._ctx.ledger.read([Range.prefix(binding_key(f"{id}~"))]))[0]:
+            (held,) = await self._ctx.ledger.read([Range.prefix(binding_key(f"{id}~"))])
+            # The prefix also covers other tenants' sessions of the same id.
+            if any(key.rpartition(b"~")[0] == binding_key(id) for key, _ in held):
                 return f"session {id} cannot be read, and so cannot give its sandbox up"
         return shard.damage or self._lacking(shard, target) or self._saving(shard)
 
