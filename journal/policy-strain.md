@@ -55,6 +55,8 @@ The kept design has the throughput of 0.5.0, and stalls that are a third to a ha
 
 Charging the forced holds to the budget of late steps made draw 502 worse, at 208 / 324 / 2,405 / 49. With fewer chosen holds the pool ran over its limit, and more were forced.
 
+Letting a new agent run on to its first step that is nearly sure to be long brought `gpu-peak` from 55 to 4.2. It gained nothing on the trace or the draws, and made 15% of short steps late on `gpu-prefixes`.
+
 A limit on sessions that open idle was not built. It would have to refuse users of an idle fleet on a guess at whether they will ever speak, and [sessions that are never closed](strict-door.md) would keep it shut.
 
 ## The 30 draws

@@ -57,19 +57,22 @@ def test_strain_keeps_nobody_from_a_fleet_that_has_room():
     assert host.knock()
 
 
-def stalled_crowd(tokens, seconds):
-    """Ten agents never end, and 300 turns wait. Returns those that were let go."""
+def keep_full(host, seconds):
+    for _ in range(seconds):
+        host.now += 1
+        host.limit(4, "model", cached=True, cache_fill=1.0, instances=4)
+        host.release()
+
+
+def stalled_crowd(tokens, seconds, count=300):
+    """Ten agents never end, and so many turns wait. Returns those that were let go."""
     host, prompt = Host(sandboxes=0), chat(("text", tokens))
     for _ in range(10):
         host.call(host.agent())
-    full = {"cached": True, "cache_fill": 1.0, "instances": 4}
-    host.limit(4, "model", **full)
-    steps = [host.call(host.agent(), transcript=prompt) for _ in range(300)]
+    keep_full(host, 1)
+    steps = [host.call(host.agent(), transcript=prompt) for _ in range(count)]
     assert not any(step.instance for step in steps)
-    for _ in range(seconds):
-        host.now += 1
-        host.limit(4, "model", **full)
-        host.release()
+    keep_full(host, seconds)
     return host, [step for step in steps if step.instance]
 
 
@@ -110,3 +113,13 @@ def test_a_lasting_line_of_tickets_leaves_slack_on_model_servers_only(tool, admi
     for _ in range(2):
         host.limit(153 if tool else 100, pool, cached=not tool)
     assert (not host.dispatcher.admit("tenant", "root", 800.0, host.now)) == admitted
+
+
+def test_one_prompt_that_seems_huge_does_not_stop_later_turns_from_cutting_in():
+    """An image's bytes are taken for text."""
+    host, _ = stalled_crowd(5_000_000, 330, count=40)
+    for step in list(host.dispatcher._limiter.held):
+        host.dispatcher.step_ended(step, None, host.now)
+    steps = [host.call(host.agent()) for _ in range(300)]
+    keep_full(host, 350)
+    assert all(step.instance for step in steps)

@@ -140,7 +140,8 @@ class PoolUse:
             return 0.0
         part = line.limit / sum(each.fleet_limit for each in self.lines())
         k = step.agent.notes.context_bytes * self.plan.costs.k_per_byte
-        return self.plan.costs.prefill(0.0, k) / (CUT_SHARE * part * self.plan.instances)
+        saving_s = self.plan.costs.prefill(0.0, k) / (CUT_SHARE * part * self.plan.instances)
+        return min(saving_s, STALL_S)  # An estimate that takes an image for text can be hours.
 
     def count(self, tenant: str, running: float, wanting: float) -> None:
         line = self.line(tenant)
