@@ -313,3 +313,21 @@ def test_a_sweep_removes_only_the_folders_that_nobody_holds(tmp_path):
     sweep(str(tmp_path))
     assert {each.name for each in tmp_path.rglob("*")} == {"stoker-data", Path(path).name, "new"}
     heir.remove()
+
+
+async def test_a_save_with_no_room_replaces_the_layers_that_hold_dead_data(bench, monkeypatch):
+    size, result = 1_000_000, Result(OK, b"", Timing())
+    monkeypatch.setattr(layers, "MERGE_BYTES_MAX", size // 10)
+    monkeypatch.setattr(layers, "INLINE_BYTES_MAX", size // 10)
+    for _ in range(2):
+        (bench.path / "data").write_bytes(os.urandom(size))
+        await bench.save()
+    (bench.path / "data").write_bytes(last := os.urandom(size))
+
+    def within_share(space, need):
+        return space.used_bytes + need.more - need.replaced < 2.5 * size
+
+    await bench.files.save(result, layer_prefix("s", 1, 99), programs, within_share)
+    bench.root = manifest_in(result.state_version)
+    await bench.move()
+    assert result.holds.layers == (99,) and (bench.path / "data").read_bytes() == last

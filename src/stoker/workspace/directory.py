@@ -39,6 +39,8 @@ from stoker.workspace.watching import mapped_inodes, open_inodes
 T = TypeVar("T")
 
 PACKS_AT_ONCE = 3
+DEAD_FACTOR = 1.25
+"""A save that has no room replaces all the layers, if they would hold this many times its files."""
 ROUNDS_MAX = 3
 """A save ends with a scan that finds nothing new, and is then a picture of one moment. Programs
 that never stop writing get this many tries."""
@@ -137,8 +139,21 @@ class DurableDirectory:
     ) -> None:
         """Write what has changed as blobs, and name them in a call's result. `prefix` begins the
         names of a new layer. Raises `TooLarge`, `NoRoom` and `OSError`."""
+        try:
+            await self._save(result, prefix, pids, admits, whole=False)
+        except NoRoom:
+            stored_bytes = sum(layer.stored_bytes for layer in self._stack)
+            changed = filter(None, map(self._tree.stamps.get, self._dirty))
+            if stored_bytes + sum(it.size for it in changed) <= DEAD_FACTOR * self._tree.size:
+                raise
+            # The first try's names have been deleted, and so must not be used again.
+            await self._save(result, f"{prefix}w", pids, admits, whole=True)
+
+    async def _save(
+        self, result: Result, prefix: str, pids: Programs, admits: Admits, whole: bool
+    ) -> None:
         written: list[str] = []
-        if plan := await self._offload(self._plan, pids):
+        if plan := await self._offload(self._plan, pids, whole):
             below, paths = plan
             packer = Packer(self._top, self._tree, below, self._options.max_bytes)
             merged = self._stack[len(below) :]
@@ -295,13 +310,14 @@ class DurableDirectory:
         # A deploy may have excluded some of what was saved. The next save drops that.
         self._dirty = {it for it in self._dirty - self._tree.stamps.keys() if find(self._stack, it)}
 
-    def _plan(self, pids: Programs) -> tuple[list[Layer], set[bytes]] | None:
+    def _plan(self, pids: Programs, whole: bool) -> tuple[list[Layer], set[bytes]] | None:
         tree, stack = self._tree, self._stack
         paths = self._differing(list(pids()))
         if stack and not paths:
             return None
         new_cost = cost_of(it.size if it else 0 for it in map(tree.stamps.get, paths))
         keep = layers_to_keep(stack, new_cost, tree.size + ITEM_BYTES * len(tree.stamps))
+        keep = 0 if whole else keep
         return stack[:keep], paths.union(*(layer.manifest.items for layer in stack[keep:]))
 
     def _packs(self, packer: Packer, paths: set[bytes]) -> Generator[bytes, None, None]:
