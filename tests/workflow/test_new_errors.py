@@ -124,3 +124,27 @@ def test_an_earlier_releases_session_may_hold_a_failed_task(decided):
         await echo()
 
     assert not judged(program, {}, rules=4, decided=decided)
+
+
+async def retrying(settings):
+    for attempt in range(3):
+        try:
+            settings["seconds"]
+        except KeyError:
+            if attempt < 2:
+                await asyncio.sleep(1)
+                continue
+            raise
+
+
+async def caught_by_a_caller(settings):
+    try:
+        await raised_again(settings)
+    except (OSError, LookupError):
+        await echo()
+
+
+@pytest.mark.parametrize("rules", [4, 5])
+@pytest.mark.parametrize("program", [retrying, caught_by_a_caller])
+def test_an_unrecorded_error_that_the_agent_will_get_over_parks_nothing(program, rules):
+    assert not judged(program, {}, rules=rules)

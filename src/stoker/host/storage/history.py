@@ -53,6 +53,8 @@ LONG_JOURNAL = 50_000
 compaction."""
 TRACES_BYTES_MAX, TURN_TIMES_MAX = 2 << 20, 2000
 """Past either, the accounts of a session's oldest turns are forgotten."""
+_RETRY_S_MAX = 5.0
+"""A session that parks again this soon, with no new entry, counts as having stayed parked."""
 _REFORMAT_BYTES_MAX = 64_000
 _decode_exactly = msgspec.json.Decoder(float_hook=Decimal).decode
 _encode_sorted = msgspec.json.Encoder(order="sorted", decimal_format="number").encode
@@ -337,7 +339,8 @@ class History(Struct):
             case Replayed(code, rested_at):
                 self.opened, self.rested_at = replace(self.opened, code=code), rested_at
             case Stood(at, True):
-                is_in_vain = self.parks and self.parks[-1][1] > self.updated_at
+                woke_at = self.parks[-1][1] if self.parks else 0.0
+                is_in_vain = woke_at > max(self.updated_at, at - _RETRY_S_MAX)
                 self.parked_at = self.parked_at or (self.parks.pop()[0] if is_in_vain else at)
             case Stood(at):
                 self._end_park(at)
