@@ -10,6 +10,7 @@ import pytest
 
 import stoker
 from stoker.blobs.interface import BlobsFull, BlobSpace
+from stoker.host.execution.local import LocalExecutor
 from stoker.sandbox.directories import Directories
 from stoker.workflow.calls import Parked
 from stoker.workspace.directory import DurableDirectory, Need, NoRoom, under_quota
@@ -116,12 +117,18 @@ async def test_a_drain_waits_for_a_retry_after_a_takeover(c):
     assert await turn(session, "last") == ["retry"] * 10 + ["last"]
 
 
+@pytest.mark.parametrize("crash_after_s", [None, 1, 100])
 @simulated(shards=1)
-async def test_a_parked_session_saves_when_it_is_resumed(c):
+async def test_a_parked_session_saves_when_it_is_resumed(c, monkeypatch, crash_after_s):
     session = await begin(c)
     await session.send("park")
     await reach_state(session, "parked")
+    if crash_after_s:
+        await asyncio.sleep(crash_after_s)
+        await crash_hosts(c)
     await asyncio.sleep(100)
+    start, later = LocalExecutor.start, asyncio.get_running_loop().call_later
+    monkeypatch.setattr(LocalExecutor, "start", lambda *given: later(2, start, *given))
     c.runs["mended"] = 1
     await session.resume()
     await session.next_event()

@@ -4,7 +4,7 @@ import logging
 from collections import deque
 from functools import partial
 
-from stoker.host.core import unread, upgrades
+from stoker.host.core import unread, unsaved, upgrades
 from stoker.host.core.agents import Agents
 from stoker.host.core.backlog import Heard
 from stoker.host.core.bindings import Bindings
@@ -102,6 +102,7 @@ class SessionHandler:
         if history.binding is not None:
             self._bindings.on_committed(session)
         if row.state == "parked":
+            unsaved.note_parked_elsewhere(session, self._state.now)
             self.wake(session, in_turn=True)  # to learn why, or that it can go on
 
     def recover(
@@ -112,6 +113,8 @@ class SessionHandler:
         if session.parked:  # Only a resume replays it.
             unread.count_without_replay(session, session.history.unrun.get(ROOT, 0), 0)
         self._bindings.on_committed(session)
+        if session.parked or (row is not None and row.state == "parked"):
+            unsaved.note_parked_elsewhere(session, self._state.now)
         heard = shard.backlog.take(id) if id in shard.backlog else None
         self.wake(session, in_turn=True, heard=heard)
         if session.tree is None:
@@ -374,6 +377,8 @@ class SessionHandler:
             unread.count_at_stop(session, session.tree)
         else:
             unread.count_without_replay(session, 0, 0)
+        if session.tree is not None and session.tree.heard is not None:
+            unsaved.note_parked_elsewhere(session, self._state.now)
         self._unload(session)
         self._bindings.release(session)
         notify(self._outbox, session)
@@ -381,6 +386,7 @@ class SessionHandler:
     # Clients' requests
 
     def unpark(self, session: SessionState) -> None:
+        unsaved.note_resumed(session, self._state.now)
         if session.history.halted:  # The replay must see the times that this record sets.
             self._proposals.propose(session, Halted("", at=self._proposals.wall(session)))
         else:

@@ -8,6 +8,8 @@ from stoker.workflow.keeping import KEEP_WARM_S, SAVE
 
 SAVE_WAIT_S = 60.0
 """How long a binding is kept for a retry or a save that has not begun."""
+_ANY = ""
+"""In place of an object's name, on a host that has not seen the session's calls end."""
 
 
 def note_end(step: StepState, was_sent: bool, is_settled: bool, now: float) -> None:
@@ -23,12 +25,26 @@ def note_end(step: StepState, was_sent: bool, is_settled: bool, now: float) -> N
             unsaved[name] = attempt, now
 
 
+def note_parked_elsewhere(session: SessionState, now: float) -> None:
+    """Its last owner may have kept the sandbox because that holds something unsaved."""
+    if session.history.binding is not None:
+        session.lease.unsaved[_ANY] = None, now
+
+
+def note_resumed(session: SessionState, now: float) -> None:
+    """Its replay needs time to reach the save."""
+    if holds_its_sandbox(session, now, is_wanted=False):
+        unsaved = session.lease.unsaved
+        unsaved.update({name: (attempt, now) for name, (attempt, _) in unsaved.items()})
+
+
 def note_saved(step: StepState) -> None:
     step.session.lease.unsaved.pop(_object_of(step), None)
 
 
 def would_save(step: StepState) -> bool:
-    return _object_of(step) in step.session.lease.unsaved
+    unsaved = step.session.lease.unsaved
+    return _ANY in unsaved or _object_of(step) in unsaved
 
 
 def holds_its_sandbox(session: SessionState, now: float, is_wanted: bool) -> bool:
