@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_list_that_was_read_during_a_stream_vouches_for_it`, now also with a coarse clock.
+
+The same tester then found that such a stream still queued behind an unstreamed reply that waited for the failing list. It no longer does.

@@ -11,3 +11,5 @@
 **Cost.** One message to the other hosts after a keyed call, as after any other. Keys with no `X-Session-ID` have sessions in any cell, so with several cells such a chat can still move.
 
 **Test.** `test_a_chat_keeps_its_server_whatever_its_keys_and_replies`.
+
+At first a call wrote its home when it was sent. A tester showed that parallel samples of one prompt then piled up on one server, so it does that at its end.

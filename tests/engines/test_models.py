@@ -279,3 +279,24 @@ async def test_a_list_that_was_read_during_a_stream_vouches_for_it(owner, coarse
         result = await asyncio.wait_for(ask(engine, on_text=[].append), 10)
         assert result.status is OutcomeStatus.OK
         assert failure(await ask(engine, on_text=[].append)) == ("EngineDown", Retry.FREE)
+
+
+async def test_a_stream_that_is_vouched_for_does_not_wait_behind_a_reply_that_is_not():
+    async def list_once(request):
+        mock.pages["/v1/models"] = refuse
+        listed.set()
+        return web.json_response(listing("sglang", "p")["/v1/models"])
+
+    async def refuse(request):
+        held.set()
+        return web.Response(status=503)
+
+    listed, held = asyncio.Event(), asyncio.Event()
+    answer = streamed(delta(content="a"), held, delta("stop", content="b"), DONE)
+    async with engine_on(answer, said(), pages=listing("sglang", "p")) as (engine, mock):
+        mock.pages["/v1/models"] = list_once
+        stream = ask(engine, on_text=[].append)
+        await listed.wait()
+        whole = ask(engine)
+        assert (await stream).status is OutcomeStatus.OK and not whole.done()
+        whole.cancel()

@@ -329,3 +329,22 @@ def test_a_chat_keeps_its_server_whatever_its_keys_and_replies(monkeypatch, way)
     servers = defaultdict(set)
     monkeypatch.setattr(Parrot, "complete", note)
     run(scenario)
+
+
+def test_parallel_keyed_samples_of_one_prompt_do_not_follow_one_another(monkeypatch):
+    async def note(self, completion, complete=Parrot.complete):
+        servers[self] += 1
+        await asyncio.sleep(2)
+        return await complete(self, completion)
+
+    async def sample(c, n):
+        await asyncio.sleep(0.05 * n)
+        await asker(c.cluster)({"messages": [user("a")]}, f"k{n}", "")
+
+    async def scenario(c):
+        await asyncio.gather(*(sample(c, n) for n in range(8)))
+        assert max(servers.values()) <= 5
+
+    servers = Counter()
+    monkeypatch.setattr(Parrot, "complete", note)
+    run(scenario)

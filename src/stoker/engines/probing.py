@@ -253,6 +253,17 @@ class ProbedServer:
         is only slow may be queued behind chats, so it is waited for as a reply is. If it fails, one
         will do that came after the reading `begun_after`, since no stream changes its model midway.
         """
+        model = self._model
+        # A stream that is vouched for does not queue behind replies that wait for a failing list.
+        if self._vouched <= begun_after or model.in_doubt or not self._model_lock.locked():
+            await self._await_list(named, begun_after)
+        if sent_name != model.name:
+            raise WrongModel(f"it must be asked for {model.name!r}, and not {sent_name!r}")
+        if model.lists_every_name and not model.knows(named):
+            raise WrongModel(f"it answered as {named!r}, and not as {sent_name!r}")
+        self._confirmed_name = named
+
+    async def _await_list(self, named: str, begun_after: float) -> None:
         now, model = asyncio.get_running_loop().time, self._model
         asked_s = self._held_s = now()
         is_usual = model.knows(named) or named == self._confirmed_name
@@ -277,11 +288,6 @@ class ProbedServer:
                 await asyncio.sleep(HOLD_S / 20)
             async with asyncio.timeout(HOLD_S):
                 await model.require()
-        if sent_name != model.name:
-            raise WrongModel(f"it must be asked for {model.name!r}, and not {sent_name!r}")
-        if model.lists_every_name and not model.knows(named):
-            raise WrongModel(f"it answered as {named!r}, and not as {sent_name!r}")
-        self._confirmed_name = named
 
     def _may_withhold(self, page: HttpResponse) -> bool:
         """The last list stands for a server that is not known to answer to any name."""

@@ -22,8 +22,8 @@ from stoker.workflow.rules import is_upgraded
 
 T = TypeVar("T")
 
-_FALLBACK: ContextVar[list[bool] | None] = ContextVar("stoker.fallback", default=None)
-"""Set within a runnable that has a fallback. It is emptied once that can no longer be used."""
+_FALLBACK: ContextVar[tuple[list[bool], ...]] = ContextVar("stoker.fallback", default=())
+"""A list for each enclosing runnable with a fallback. It is emptied once that cannot be used."""
 
 
 def mark_calls_with_fallbacks(model_class: type) -> None:
@@ -34,18 +34,18 @@ def mark_calls_with_fallbacks(model_class: type) -> None:
 
 async def ask_or_fall_back(pool: Model, messages: list[Fields], options: Fields) -> ChatAnswer:
     """Make a model call, which waits for a server unless its failure leads to a fallback."""
-    if (usable := _FALLBACK.get()) and is_upgraded():
+    if any(usable := _FALLBACK.get()) and is_upgraded():
         try:
             return await ask(pool, messages, options | {HAS_FALLBACK: True})
         except CallFailed as failure:
-            if usable or failure.kind not in OUTAGES:
+            if any(usable) or failure.kind not in OUTAGES:
                 raise
     return await ask(pool, messages, options)
 
 
 async def _within(usable: list[bool], work: Awaitable[T]) -> T:
     before = _FALLBACK.get()
-    _FALLBACK.set(usable)
+    _FALLBACK.set((*before, usable))
     try:
         return await work
     finally:

@@ -267,9 +267,8 @@ class Dispatch:
     def _prompt(self, step: StepState, whole: bool) -> ChatDelta:
         session, call, transcript = step.session, step.future.call, step.transcript
         assert call.chat is not None and transcript is not None and step.chat is not None
-        if (verbatim := session.history.opened.agent == GATEWAY_AGENT) and not session.caller:
+        if verbatim := session.history.opened.agent == GATEWAY_AGENT:
             whole, call.chat.is_borrowed = whole or call.chat.is_borrowed, False
-            self._state.give_home(step)
         known = call.chat.home == step.instance and not whole
         base = min(call.chat.home_count, len(transcript.messages)) if known else 0
         salt, optional = session.salt

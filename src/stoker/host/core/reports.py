@@ -212,6 +212,8 @@ class StepReports:
         result.timing.instance = step.instance  # The journal keeps it, so share the one string.
         result.timing.gated_s = step.gated_s
         result.timing.attempts = step.attempts
+        if step.chat and step.session.is_gateway and step.session.caller is None:
+            self._state.give_home(step)  # Only now, or parallel samples would follow one another.
         if step.stateful and result.status is OK:
             item = step.future.call.object
             assert item is not None
