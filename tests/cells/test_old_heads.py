@@ -134,3 +134,33 @@ async def test_a_copy_is_deleted_only_for_a_later_one_that_has_the_data(theirs, 
         each.apply([], [Put(head_key(0), stored.encode(head))])
     await catch_up(ledger, {1: other})
     assert decode_head(ledger.items[head_key(0)]).state == ours
+
+
+@pytest.mark.parametrize(
+    ("theirs", "moves", "ours"),
+    [("open", 3, "gone"), ("importing", 3, "sealed"), ("open", 1, "sealed")],
+)
+async def test_so_is_a_copy_that_was_sealed_for_a_cell_of_the_past(theirs, moves, ours):
+    heads = (
+        Head(1, "", 1, state="sealed", cell=1, moves=1),
+        Head(9, "", 1, state=theirs, moves=moves),
+    )
+    ledger, other = ledgers = MemoryLedger(), MemoryLedger()
+    for each, head in zip(ledgers, heads, strict=True):
+        each.apply([], [Put(head_key(0), stored.encode(head))])
+    await catch_up(ledger, {2: other})
+    assert decode_head(ledger.items[head_key(0)]).state == ours
+
+
+def test_a_forced_start_is_no_debt_to_cells_that_are_added_later(monkeypatch, tmp_path):
+    monkeypatch.setattr(joining, "check_free", lambda *_: None)
+
+    async def main():
+        c = cluster(cells=1, data=str(tmp_path))
+        await joining.start_afresh(c.config, *c.stores)
+        c.stores[0].apply([], [Put(FOUNDING_KEY, stored.encode(f"first{RESCUE}second"))])
+        await joining.join(c.config, c.config.nodes, c.stores, {})
+        with patch.object(later := MemoryLedger(), "read", side_effect=LedgerUnavailable("down")):
+            await asyncio.wait_for(catch_up(c.stores[0], {1: later}), 10)
+
+    sim.run(main())

@@ -78,8 +78,7 @@ async def join(
     if serves_clients:
         await until_answered(partial(renew_format, ledger))
         # An old disk may take a cell for retired that has been added again, so all are asked.
-        if others := {number: it for number, it in by_cell.items() if number != cell}:
-            await catch_up(ledger, others)
+        await catch_up(ledger, {number: it for number, it in by_cell.items() if number != cell})
     for mark in marks:
         mark.set(identity.id)
     return Joined(identity.id, shape.ledgers)

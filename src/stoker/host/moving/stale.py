@@ -1,7 +1,7 @@
 """Copies of shards that a ledger has again because it was forced back to before they left it.
 
 A head counts its shard's moves. Only a seal lets the count rise, and nothing undoes a seal. So an
-open head is stale if a cell that still has the shard's data counts more. See
+open or sealed head is stale if a cell that still has the shard's data counts more. See
 journal/bugs/a-shard-is-in-two-cells.md.
 """
 
@@ -36,7 +36,7 @@ async def drop_stale_shards(ledger: Ledger, other: list[Items], other_cell: int)
     theirs, values = _heads(their_items, "open", "sealed"), dict(our_items)
     stale = {
         int(key[len(HEADS) :]): values[key]
-        for key, head in _heads(our_items, "open").items()
+        for key, head in _heads(our_items, "open", "sealed").items()
         if key in theirs and theirs[key].moves > head.moves
     }
     if stale and their_cluster == our_cluster:
