@@ -1,6 +1,7 @@
 """Only the time that a session has spent parked is left out, and only of a relative timeout."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
@@ -13,6 +14,9 @@ from tests.workflow.hosting import ring
 @pytest.mark.parametrize("is_fixed", [False, True])
 def test_a_fixed_deadline_is_not_put_off(is_fixed):
     async def main():
+        with suppress(TimeoutError):
+            async with asyncio.timeout(0):  # It sets no timer.
+                await asyncio.Event().wait()
         async with asyncio.timeout_at(150) if is_fixed else asyncio.timeout(50):
             await echo()
 
