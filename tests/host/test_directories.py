@@ -368,3 +368,17 @@ async def test_a_cancelled_save_is_swept_while_its_session_works(c, monkeypatch)
     await asyncio.sleep(COMPACTED_S)
     assert [name in blobs(c) for name in written] == [False, True]
     assert (await session.next_event()).value == ["b", 0] and not breaches
+
+
+@simulated(shards=1)
+async def test_a_session_waits_for_a_sound_sandbox_that_is_away(c, monkeypatch):
+    session, _ = await begin(c)
+    away, *_ = (it for it in c.config.nodes if any(i.pool == "sandbox" for i in it.instances))
+    sound = {each.name for each in away.instances}
+    spoil_disks(monkeypatch, errno.EROFS, lambda name: name not in sound)
+    with c.faulty("kill", "node", [away.name]):
+        await asyncio.sleep(10)
+        await session.send("a")
+        await asyncio.sleep(60)
+    async with asyncio.timeout(20):
+        assert (await session.next_event()).value[0] == "a"

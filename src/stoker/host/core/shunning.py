@@ -3,6 +3,7 @@
 Only that session leaves, since its directory may be too large for every disk.
 """
 
+from stoker.config import SANDBOX_POOL
 from stoker.host.core.fleet import InstanceState
 from stoker.host.core.state import HostState, SessionState
 
@@ -11,9 +12,13 @@ SHUN_S = 30.0
 
 
 def shun(session: SessionState, instance: str, state: HostState) -> bool:
-    """Returns whether the session has somewhere else to go."""
-    session.lease.shunned[instance] = state.now + SHUN_S
-    return bool(in_place_of(instance, session, state))
+    """Returns whether the session has another sandbox to try, now or once that is up."""
+    shunned, now, servers = session.lease.shunned, state.now, state.fleet.servers
+    shunned[instance] = now + SHUN_S
+    listed = {it.name: it.pool for node in state.config.nodes for it in node.instances}
+    listed |= {name: "" if it.draining else it.instance.pool for name, it in servers.items()}
+    sandboxes = (name for name, pool in listed.items() if pool == SANDBOX_POOL)
+    return any(shunned.get(name, now) <= now for name in sandboxes)
 
 
 def in_place_of(instance: str, session: SessionState, state: HostState) -> list[InstanceState]:
