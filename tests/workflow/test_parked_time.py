@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 
+import anyio
 import pytest
 
 from stoker.host.storage.history import History
@@ -22,6 +23,45 @@ def test_a_fixed_deadline_is_not_put_off(is_fixed):
 
     ring(driver := Driver(main, parks=((110, 190),)))
     assert bool(driver.cancels) is is_fixed
+
+
+@pytest.mark.parametrize(
+    ("scope", "is_fixed"),
+    [
+        (lambda: anyio.CancelScope(deadline=150), True),
+        (lambda: anyio.fail_after(50), False),
+        (lambda: anyio.move_on_after(50), False),
+    ],
+)
+def test_anyios_deadline_is_put_off_only_if_it_was_given_as_a_delay(scope, is_fixed):
+    async def main():
+        with scope():
+            await echo()
+
+    ring(driver := Driver(main, parks=((110, 190),)))
+    assert bool(driver.cancels) is is_fixed
+
+
+def test_an_agents_own_timer_is_not_put_off_whatever_its_name():
+    async def main():
+        def _on_timeout():
+            call.cancel()
+
+        asyncio.get_running_loop().call_at(150, _on_timeout)
+        await (call := echo())
+
+    ring(driver := Driver(main, parks=((110, 190),)))
+    assert driver.cancels
+
+
+@pytest.mark.parametrize("wait", [asyncio.wait_for, lambda it, s: asyncio.wait([it], timeout=s)])
+def test_a_wait_with_a_limit_is_put_off(wait):
+    async def main():
+        await wait(echo(), 50)
+        raise ValueError("the wait is over")
+
+    ring(driver := Driver(main, parks=((110, 190),)))
+    assert not driver.cancels
 
 
 @pytest.mark.parametrize(("again", "parks"), [(21, [(10, 50)]), (40, [(10, 20), (40, 50)])])
