@@ -4,9 +4,12 @@ import asyncio
 
 import pytest
 
+from stoker.host.shards.ownership import Ownership
+from stoker.host.storage.history import History
 from tests.host import test_ledger_space as space
 from tests.host.rig import make_app, simulated
 from tests.host.test_absent_nodes import restart_all_on
+from tests.host.test_containment import plant
 
 
 def known(reason):
@@ -33,3 +36,19 @@ def test_a_tenant_with_large_values_stops_below_four_fifths_of_the_quota():
         space.test_a_tenant_that_fills_its_share_stops_only_itself(
             agent="keeper", args={"size": 1_000_000}, count=24, phase_s=phase_s, most=0.8
         )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(ExceptionGroup, AssertionError), reason="nothing contains an error there"
+)
+@pytest.mark.parametrize(("owner", "name"), [(History, "apply"), (Ownership, "_tend")])
+@simulated(hosts=1)
+async def test_an_error_in_a_record_or_in_ownership_ends_no_host(
+    c, monkeypatch, internal_errors, owner, name
+):
+    host = c.hosts["host-0"]
+    plant(monkeypatch, owner, name)
+    await c.user.open("counter")
+    await asyncio.sleep(60)
+    internal_errors.clear()
+    assert c.hosts["host-0"] is host

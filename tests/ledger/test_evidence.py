@@ -420,12 +420,14 @@ async def test_a_proof_does_not_count_while_its_witness_is_silent(trio, until):
     assert await trio.stays_out(B, until)
 
 
-async def test_an_operators_word_counts_beside_a_member_that_cannot_commit(trio, useless):
+async def test_an_operators_word_counts_beside_a_member_that_cannot_commit(trio, useless, until):
     await useless(C)
     await trio.write(5)
     trio.crash(B)
     force_start(trio.config, B, alone=False)
     trio.start(B)
+    await until(partial(has_decided, trio, B))
+    assert await with_retries(partial(trio.client.txn, [], []), 25)
     assert await trio.read() == trio.confirmed
 
 

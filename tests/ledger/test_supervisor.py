@@ -457,4 +457,5 @@ async def test_two_of_three_resume_once_both_their_disks_have_room(make_members,
         msgspec.json.decode(await reports.fetch(address, "/v1/report", None), type=SupervisorReport)
     for filler in fillers:
         filler.unlink()
+    assert await with_retries(partial(trio.client.txn, [], []), 10)
     assert await trio.read() == trio.confirmed

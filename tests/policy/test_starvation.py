@@ -36,6 +36,26 @@ def test_short_calls_starve_no_other(length, due_s, count):
     raise AssertionError("it never started")
 
 
+def test_a_long_call_that_was_let_ahead_starves_no_other():
+    slots, running = Slots(8, {}), deque()
+    build, other = call("build", "t", Length.LONG), call("other", "t", Length.LONG)
+    arrivals = {5: build, 8: other}
+    for n in range(12):
+        slots.wait(call(str(n), "t", Length.SHORT), 0)
+    for now in range(1, 100):
+        slots.review(now)
+        if now in arrivals:
+            slots.wait(arrivals[now], now)
+        while job := slots.next(now):
+            if job is not build:  # It runs for the whole test.
+                running.append(job)
+        if other in running:
+            break
+        slots.release(done := running.popleft(), 1)
+        slots.wait(call(done.session, "t", Length.SHORT), now - 1)
+    assert now - 8 <= 30
+
+
 def test_endless_calls_in_half_of_the_slots_starve_no_other_long_call():
     slots, running = Slots(8, {}), deque()
     waiting = {call(f"build {n}", "t", Length.LONG) for n in range(5)}
