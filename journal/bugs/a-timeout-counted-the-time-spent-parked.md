@@ -8,8 +8,10 @@
 
 **Fix.** The record `Stood` marks each park's start and end, and a run is told of them. At its first entry after a park, it puts off asyncio's and anyio's timeouts by that long. Sleeps keep their times, since one may be meant to end at a certain hour. Holding back the alarm on the host was the first idea, but any other entry moves the clock past the deadline too.
 
-**What the first fix got wrong.** A tester found that it put off `timeout_at` too, and joined two parks with no entry between them, however long the session had been open meanwhile.
+**What the first fix got wrong.** A tester found that it put off `timeout_at` too, and joined two parks with no entry between them, however long the session had been open meanwhile. The second fix still chose timers by their callback's name and made an exception of `timeout_at`. So another tester's message was accepted after an anyio `CancelScope`'s fixed deadline, and an agent's own callback named `_on_timeout` was put off as well. Now a timer keeps its time unless it is known to end a timeout that was given as a delay.
+
+**What stays open.** `Timeout.reschedule` is given a time, and nothing shows whether that is now plus a delay or a fixed hour. It keeps its time, as in 0.5.0.
 
 **Cost.** Two small records for each try of a parked session. `Timeout.when()` still gives the first deadline.
 
-**Test.** `test_a_timeout_does_not_count_the_time_spent_parked` in `tests/host/test_exact_replays.py`.
+**Test.** `test_a_timeout_does_not_count_the_time_spent_parked` in `tests/host/test_exact_replays.py`, and `tests/workflow/test_parked_time.py`.
