@@ -1,12 +1,21 @@
 """A tool gets its arguments as a Pydantic AI hook left them, or is not called."""
 
 from datetime import UTC, datetime
+from decimal import Decimal
 from typing import Annotated
 from zoneinfo import ZoneInfo
 
 import pydantic_ai
 import pytest
-from pydantic import AfterValidator, BaseModel, Field, PlainSerializer, SecretStr, model_validator
+from pydantic import (
+    AfterValidator,
+    BaseModel,
+    Field,
+    PlainSerializer,
+    PlainValidator,
+    SecretStr,
+    model_validator,
+)
 from pydantic_ai.capabilities import AbstractCapability
 
 import stoker
@@ -89,6 +98,19 @@ def in_tokyo(given):
     given["at"] = given["at"].astimezone(ZoneInfo("Asia/Tokyo"))
 
 
+def tip(amount: Annotated[int, PlainValidator(lambda dollars: int(dollars) * 100)]) -> str:
+    return f"{amount} cents"
+
+
+class Bill(BaseModel):
+    amount: Cents
+    rate: Annotated[Decimal, PlainValidator(lambda rate: Decimal(rate))]
+
+
+def settle(bill: Bill) -> str:
+    return f"{bill.amount} {bill.rate!r}"
+
+
 def setting(argument, **fields):
     return lambda given: [setattr(given[argument], *each) for each in fields.items()]
 
@@ -97,6 +119,8 @@ def setting(argument, **fields):
     ("function", "written", "change", "result"),
     [
         (refund, {"amount": 80}, cap, "5000 cents "),
+        (tip, {"amount": 80}, cap, "5000 cents"),
+        (settle, {"bill": {"amount": 5, "rate": "2"}}, setting("bill", amount=7), "7 Decimal('2')"),
         (pay, {"order": {"amount": 5}}, setting("order", note="checked"), "500 cents"),
         (log_in, {"login": {"password": "pw"}}, setting("login", user="ann"), "ann pw"),
         (unlock, {"key": "a"}, lambda given: given.update(key=SecretStr("b")), "b"),

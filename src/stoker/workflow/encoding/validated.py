@@ -11,7 +11,7 @@ from stoker.errors import BadRequest
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.checked import write_noted
 from stoker.workflow.encoding.codecs import Codec
-from stoker.workflow.encoding.lenient import without_validators
+from stoker.workflow.encoding.lenient import as_made
 from stoker.workflow.encoding.models import is_model
 
 MARK = " (validated)"
@@ -30,7 +30,7 @@ class ValidatedCodec(NamedTuple):
         return write_noted(given.value, what)
 
     def decode(self, data: Any, what: str) -> Any:
-        return without_validators(partial(self.codec.decode, data, what))
+        return as_made(partial(self.codec.decode, data, what))
 
 
 def revealed(value: Any) -> Any:
