@@ -33,6 +33,6 @@ Paths are under `tests/`. "Policy" is `known/test_open_policy.py`, and "limits" 
 | `host/test_bulk_pacing.py` | Deleted | Open, in limits. Beside 12 MB of values of 60 KB or 500 KB, on a disk of 5 MB a second, a neighbour's step of 0.2 s takes 2.2 s or 1.0 s. The passing test had only values of 2 MB. Those of 500 KB are paced, and why they still delay it is not known. |
 | `test_a_returning_host_replays_one_shard_at_a_time` | Deleted | The subject is gone. `test_working_shards_move_in_rounds_of_a_few_sessions_an_heir` has an exact bound for the new rounds. |
 | Three tests of `gateway/test_busy_sessions.py` | Deleted | `test_the_calls_of_a_dead_host_are_aborted_and_no_others` has the same check for calls with no key. A call with a key is meant to outlive its host, so that a retry can join it. |
-| `test_a_class_that_cost_a_shared_worker_shares_none_again_and_operators_are_told` | Renamed, since only that session is set apart | Kept, so that one call cannot change how a tool runs for others. It now checks that side too, and the promises say that each such session can cost its neighbours a pause. |
+| `test_a_class_that_cost_a_shared_worker_shares_none_again_and_operators_are_told` | Renamed, since only that session is set apart | Kept, so that one call cannot change how a tool runs for others. It now checks that side too, and the README lists it as a bug that each such session can cost its neighbours a pause. |
 | About 360 tests of agents, objects, values and imports | Deleted or rewritten for narrower rules | Those of `workflow/` and `known/` were run again. Most fail on a renamed internal, or meet a refusal or a park of the narrower rules. About 40 fail in other ways, of which five were read and showed no new loss. Three expected failures that had been deleted still fail, and are back in limits: a new volume, an older session's Pydantic dataclass, and a future inside a validated record. `test_a_value_that_one_call_may_take_can_go_to_many` also fails, but it depends on the machine's speed and was not put back. The other losses that are known have tests in `known/test_open_agents.py` and `known/test_open_objects.py`. |
 | `host/test_held_for_space.py` | Admission control was turned off | It had been restored before the release. |
