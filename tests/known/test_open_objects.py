@@ -20,11 +20,8 @@ from tests.host.test_unsaved_state import begin
 from tests.sandbox.rig import on, sandboxes, step, value
 from tests.sandbox.test_import_and_objects import THREAD
 from tests.sandbox.test_tenants_apart import app_in, imports
-from tests.workflow import test_deploying_objects
 from tests.workflow.objects import finish
-from tests.workflow.test_exact_snapshots import Box, again, caught
-
-node, deploy = test_deploying_objects.node, test_deploying_objects.deploy
+from tests.workflow.test_exact_snapshots import Box
 
 
 def open_bug(reason):
@@ -154,23 +151,3 @@ async def test_aborted_tool_calls_are_not_committed_from_a_server_set_as_openai(
             engine, b'{"tools": [{"type": "function", "function": {"name": "pay"}}]}'
         )
     assert result.status is not OK
-
-
-@open_bug("a cause that is not data is left out of the save")
-def test_an_exceptions_cause_is_saved_or_refused():
-    error = caught("raise ValueError('bad row') from KeyError(threading.Lock())")
-    with suppress(BadRequest):
-        assert again(error).__cause__ is not None
-
-
-@open_bug("the whole object is refused when it is loaded")
-def test_a_value_whose_class_is_gone_parks_only_the_call_that_uses_it(deploy):
-    main = """
-class Doc: pass  # old
-class It:
-    def use(self, x):
-        self.doc = Doc()  # old
-        return x == 2 and self.doc.title
-"""
-    _, unused, used = deploy(main, "onn")
-    assert unused is False and used.startswith("Parked: the object holds a saved Doc")

@@ -162,7 +162,7 @@ class It:
     assert deploy(main, "onoon")[-1] == [[1, 4], True]
 
 
-def test_a_value_whose_class_is_gone_parks_the_next_call(deploy):
+def test_a_value_whose_class_is_gone_parks_only_the_call_that_uses_it(deploy):
     main = """
 class Doc: pass  # old
 class It:
@@ -170,8 +170,54 @@ class It:
         self.doc = Doc()  # old
         return x == 2 and self.doc.title
 """
-    _, *answers = deploy(main, "onn")
-    assert all(each.startswith("Parked: the object holds a saved Doc") for each in answers)
+    _, unused, used = deploy(main, "onn")
+    assert unused is False and used.startswith("Parked: the object holds a saved Doc")
+
+
+HOLDS_A_DOC = """
+import copy, dataclasses, threading
+class Doc: pass  # old
+class Helper: pass
+@dataclasses.dataclass
+class It:
+    docs: list = None
+    def use(self, x):
+        if not x:
+            self.docs, self.helper, self.n = [Doc()], Helper(), 0  # old
+            self.helper.owner = self
+        if x == 1:
+            {}
+        if x == 2: return [type(each).__name__ for each in self.docs]
+"""
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "return self.docs[0] is None",
+        "return isinstance(self.helper.owner.docs[0], Helper)",
+        "return getattr(self, 'do' + 'cs', [None])[0] is None",
+        "return [each is None for each in [*vars(self).values()][0]]",
+        "return copy.copy(self).docs[0] is None",
+        "return dataclasses.astuple(self)",
+        "self.docs += [1]",
+        "(t := threading.Thread(target=lambda: self.docs[0] is None)).start(); t.join()",
+    ],
+)
+def test_a_call_parks_however_it_reads_its_way_to_a_lost_value(deploy, use):
+    assert deploy(HOLDS_A_DOC.format(use))[1].startswith("Parked: the object holds a saved Doc")
+
+
+@pytest.mark.parametrize(
+    ("use", "last", "kinds"),
+    [
+        ("self.helper.owner.n += 1", "o", ["Doc"]),
+        ("self.docs = [1]; self.docs.append(2)", "n", ["int", "int"]),
+        ("del self.docs; self.docs = []", "n", []),
+    ],
+)
+def test_a_lost_value_is_kept_for_a_rollback_or_may_be_replaced(deploy, use, last, kinds):
+    assert deploy(HOLDS_A_DOC.format(use), "on" + last)[1:] == [None, kinds]
 
 
 def test_a_class_that_moves_to_another_module_is_found_there(deploy):

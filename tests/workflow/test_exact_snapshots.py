@@ -168,9 +168,14 @@ def test_a_classs_own_snapshot_is_saved_by_value(monkeypatch):
         assert again(LOCKED, Own) is LOCKED
 
 
-def test_an_exception_is_saved_without_a_cause_that_is_not_data():
-    back = again(caught("raise ValueError('bad row') from KeyError(threading.Lock())"))
-    assert back.args == ("bad row",) and back.__cause__ is None
+def test_text_stands_for_a_cause_that_is_not_data():
+    error = caught("raise ValueError('bad row') from KeyError(threading.Lock())")
+    error.__context__, error.__cause__.__cause__ = error.__cause__, OSError(2, "gone")
+    error.__cause__.__context__ = error.__cause__
+    back = again(again(error))
+    assert back.args == ("bad row",) and back.__context__ is back.__cause__
+    assert str(back.__cause__).startswith("KeyError: <unlocked _thread.lock")
+    assert "only its text" in str(back.__cause__) and back.__cause__.__cause__.errno == 2
 
 
 CLIENT, JOBS = httpx.Client(transport=httpx.BaseTransport()), queue.Queue()

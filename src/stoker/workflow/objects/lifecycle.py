@@ -176,14 +176,14 @@ class Lifecycle:
         refuse(refusal)
 
     def why_parked(self, state: bytes) -> str:
-        """Say why a snapshot does not open, if so. It runs no constructor, method or `adopt`."""
+        """Say why a call could park on a snapshot. It runs no constructor, method or `adopt`."""
         unknown = UnknownParts()
         try:
             if isinstance(found := self._read(state, unknown), Older):
                 if self._adopt:
                     return ""
                 self._convert(found, unknown)
-                unknown.park_if_in_reach()
+            unknown.park_if_in_reach()
         except Exception as error:
             return str(error) or repr(error)
         return ""
@@ -256,7 +256,8 @@ class Lifecycle:
         """A `LiveObject`, an `Older`, or else what to give to the class's `restore`. If this code
         cannot read the snapshot, the session parks until code that can is deployed."""
         try:
-            if not isinstance(found := self._decode(state, unknown), Older):
+            found = self._decode(state, unknown)
+            if not (isinstance(found, Older) or unknown.is_tripwired):
                 unknown.park_if_in_reach()
             return found
         except (Parked, MemoryError):

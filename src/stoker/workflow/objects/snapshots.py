@@ -62,11 +62,13 @@ def save_own(value: Any, cls: type, imported: Imported, unknown: UnknownParts) -
 
 
 def load(snapshot: Snapshot, cls: type, imported: Imported, unknown: UnknownParts) -> Any:
-    values = GraphReader(cls, imported, snapshot.state, unknown).read()
+    values = (reader := GraphReader(cls, imported, snapshot.state, unknown)).read()
     if OWN_DATA in values:
         return values[OWN_DATA]
     if constructors.is_older(cls, snapshot.constructors):
         fitting.add_defaults(values[SELF], snapshot.deleted)
+    if unknown.lost_in_reach:
+        reader.set_tripwires()
     return values[SELF]
 
 

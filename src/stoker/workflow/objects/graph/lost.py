@@ -2,10 +2,14 @@
 
 from __future__ import annotations
 
+import sys
+from opcode import opmap
 from typing import Any, NoReturn
 
 from stoker.workflow.calls import Parked
 from stoker.workflow.objects.graph.stored import GraphNode
+
+_READ_NOTHING = opmap["STORE_ATTR"], opmap["DELETE_ATTR"]
 
 
 class Lost:
@@ -27,3 +31,36 @@ class Lost:
     __getattr__ = __call__ = __eq__ = __bool__ = __iter__ = __getitem__ = _refuse
     __len__ = __contains__ = __repr__ = _refuse
     __hash__ = object.__hash__
+
+
+class Tripwire(str):
+    """The name, in an object's `__dict__`, of an attribute that leads to a lost value.
+
+    `is` and `isinstance` ask nothing of a value, so the call must park before it has that value.
+    Python compares this name with the one that it is looking for, and so reading it parks.
+    """
+
+    lost: Lost
+    space: dict[Any, Any]
+    held: Any
+
+    @classmethod
+    def set_in(cls, space: dict[Any, Any], behind: dict[str, Lost]) -> None:
+        """Replace these names, and keep the order of all."""
+        attributes = dict(space)
+        space.clear()
+        for name, held in attributes.items():
+            if name in behind:
+                name, lost = cls(name), behind[name]
+                name.lost, name.space, name.held = lost, space, held
+            space[name] = held
+
+    def __eq__(self, other: object) -> bool:
+        if (is_equal := str.__eq__(self, other) is True) and self.space.get(self) is self.held:
+            asker = sys._getframe(1)
+            is_stokers = asker.f_globals.get("__name__", "").startswith("stoker.")
+            if not is_stokers and asker.f_code.co_code[asker.f_lasti] not in _READ_NOTHING:
+                self.lost._refuse()
+        return is_equal
+
+    __hash__ = str.__hash__

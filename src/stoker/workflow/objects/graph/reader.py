@@ -11,9 +11,10 @@ from typing import Any
 from msgspec.structs import replace
 
 from stoker.errors import BadRequest
+from stoker.workflow.encoding.models import is_model
 from stoker.workflow.objects.graph import fitting, hashing, layouts, stored
 from stoker.workflow.objects.graph.layouts import ABSENT, BY_NAME
-from stoker.workflow.objects.graph.lost import Lost
+from stoker.workflow.objects.graph.lost import Lost, Tripwire
 from stoker.workflow.objects.graph.names import Finder
 from stoker.workflow.objects.graph.records import fields_of
 from stoker.workflow.objects.graph.stored import Graph, GraphNode, pairs
@@ -46,18 +47,36 @@ class GraphReader:
             spare_from_finalizers(value for node, value in made if node.kind in BY_NAME)
         self._unknown.lost += (value for value in self.made if type(value) is Lost)
         if self._unknown.lost:
-            self._unknown.lost_in_reach += (it for it in self._in_reach() if type(it) is Lost)
+            self._unknown.lost_in_reach += self._lost_in_reach([*self._graph.values.values()])
         return {name: self._value(value) for name, value in self._graph.values.items()}
 
-    def _in_reach(self) -> list[Any]:
-        """Return the values that the code can come to without a field that a deploy has removed,
-        or an attribute that it never names."""
-        waiting, seen = [*self._graph.values.values()], set[int]()
+    def set_tripwires(self) -> None:
+        """Let the calls that read no lost value go on, if every way to one can be watched. A
+        library may list a record's `__dict__` without looking up any name."""
+        [number] = root = self._graph.values[stored.SELF]
+        node, instance = self._graph.nodes[number], self.made[number]
+        space = layouts.space_of(instance)
+        if space is None or is_model(self._cls) or self._imported.named & {"vars", "__dict__"}:
+            return
+        behind, others = {}, [node.space, *node.items]
+        for name, part in pairs(node.attributes):
+            if type(name) is not str or name not in space:
+                others.append(part)
+            elif lost := self._lost_in_reach([part], root):
+                behind[name] = lost[0]
+        if not self._lost_in_reach(others, root):
+            Tripwire.set_in(space, behind)
+            self._unknown.is_tripwired = True
+
+    def _lost_in_reach(self, waiting: list[Any], avoided: Iterable[int] = ()) -> list[Lost]:
+        """Return those that the code can come to from these values, without a field that a deploy
+        has removed or an attribute that it never names."""
+        seen = set(avoided)
         while waiting:
             if type(part := waiting.pop()) is list and part[0] not in seen:
                 seen.add(part[0])
                 waiting += self._present_parts(self._graph.nodes[part[0]], self.made[part[0]])
-        return [self.made[number] for number in sorted(seen)]
+        return [self.made[number] for number in sorted(seen) if type(self.made[number]) is Lost]
 
     def _present_parts(self, node: GraphNode, value: Any) -> list[Any]:
         items, removed = node.items, list[str]()

@@ -22,6 +22,8 @@ class UnknownParts:
     lost: list[Lost] = field(default_factory=list)
     lost_in_reach: list[Lost] = field(default_factory=list)
     """Those that something other than a removed field leads to."""
+    is_tripwired: bool = False
+    """A call parks as soon as it reads an attribute of `self` that leads to one of those."""
     _fields: dict[int, tuple[Any, dict[str, Carried]]] = field(default_factory=dict)
     """By the `id` of each record, which is held so that no other value gets that id."""
 

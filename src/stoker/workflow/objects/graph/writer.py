@@ -8,6 +8,7 @@ import logging
 import queue
 import sqlite3
 import sys
+import traceback
 import typing
 import weakref
 from collections import deque
@@ -24,11 +25,12 @@ from msgspec import msgpack
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from stoker.errors import StokerError
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.ordered import OrderedSet
 from stoker.workflow.objects.graph import hashing, layouts, stored
 from stoker.workflow.objects.graph.layouts import ABSENT, ValueLayout, per_class
-from stoker.workflow.objects.graph.lost import Lost
+from stoker.workflow.objects.graph.lost import Lost, Tripwire
 from stoker.workflow.objects.graph.names import goes_by_name, look_up
 from stoker.workflow.objects.graph.records import fields_of
 from stoker.workflow.objects.graph.stored import Graph, GraphNode
@@ -57,7 +59,7 @@ _CHANGED = (
 )
 _FOR_A_HASH = "Work the hash out each time, and do not cache it"
 _OF_THE_RAISE = ("__cause__", "__context__", "obj")
-"""Like its traceback, these tell where an exception was raised. They are saved if they are data."""
+"""These tell where an exception was raised, so it is not refused for what they hold."""
 _STORES = (io.StringIO, io.BytesIO, queue.Queue, asyncio.Queue, sqlite3.Connection)
 """Handles that can hold the app's data, which their name would not save."""
 _FOR_A_SNAPSHOT = "Have `snapshot` return only data, and make the rest in `__init__` or `restore`"
@@ -106,6 +108,8 @@ class GraphWriter:
         """What libraries keep in the app's values, such as the set of a model's given fields."""
         finalizers = list(vars(weakref.finalize)["_registry"].values())
         self._finalized = {id(each.weakref()) for each in finalizers}
+        self._stand_ins: dict[int, StokerError] = {}
+        """By the `id` of each exception that led to another and is not data."""
         self._title = ""
         self._inner = False
         """It is writing the private parts of a library's value."""
@@ -162,6 +166,8 @@ class GraphWriter:
             return value
         if cls is str or cls is bytes:
             return self._text(value)
+        if cls is Tripwire:
+            return self._text(str(value))
         if (number := self._numbers.get(key := id(value))) is None:
             number = self._numbers[key] = len(self.met)
             self.met.append(value)
@@ -270,11 +276,23 @@ class GraphWriter:
             raise TypeError(why) from None
 
     def _of_an_exception(self, error: BaseException) -> dict[str, Any]:
-        return {
-            name: part
-            for name, part in layouts.exception_fields(error).items()
-            if name not in _OF_THE_RAISE or (self._known is None and self._can_write(part))
-        }
+        fields = {}
+        for name, part in layouts.exception_fields(error).items():
+            if name not in _OF_THE_RAISE or (self._known is None and self._can_write(part)):
+                fields[name] = part
+            elif self._known is None and name != "obj":
+                fields[name] = self._stand_in(part)
+        return fields
+
+    def _stand_in(self, cause: BaseException) -> StokerError:
+        """An error that has the cause's class and message as text, and its place in the chain."""
+        if id(cause) not in self._stand_ins:
+            text = "".join(traceback.format_exception_only(cause)).strip()
+            made = StokerError(f"{text} (only its text was saved, since it is not data)")
+            made.__cause__, made.__context__ = cause.__cause__, cause.__context__
+            made.__suppress_context__ = cause.__suppress_context__
+            self._stand_ins[id(cause)] = made
+        return self._stand_ins[id(cause)]
 
     def _why_not(self, value: Any) -> str:
         cls = type(value)
