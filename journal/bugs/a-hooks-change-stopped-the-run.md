@@ -10,6 +10,6 @@
 
 **What the first fix got wrong.** A tester's hook set a field that has `exclude=True`, and the tool got its default. We wrote the value with its serializers, and then compared two such dumps. Now no serializer has a say, and what would arrive must equal the hook's value itself.
 
-**Cost.** A private attribute that a hook sets stops the run. The value is read up to three times more in the agent. A value of the wrong type also stops the run.
+**Since replaced.** A private attribute or a value of another type still stopped the run. `a-hooks-value-was-converted.md` has how the marked value travels now.
 
 **Test.** `tests/integrations/test_hooks.py`.

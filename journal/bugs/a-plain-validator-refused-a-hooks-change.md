@@ -8,8 +8,6 @@
 
 **Fix.** In that read, a number or a text stays as it is if its plain validator gives the same type. Skipping plain validators altogether was the first idea, but they are all that makes some types from JSON. A replay's reads are left as they were, since a serializer may have turned their values back.
 
-**What stays open.** A plain validator that alters a value of another type each time, such as a list or a `Decimal`, still stops the run.
-
-**Cost.** One more call for each plain validator, in lenient reads only.
+**Since replaced.** That fix left out lists and other values. `a-hooks-value-was-converted.md` has the rule that took its place.
 
 **Test.** `test_a_changed_value_is_not_validated_twice` in `tests/integrations/test_hooks.py`.

@@ -1,8 +1,11 @@
 """A tool gets its arguments as a Pydantic AI hook left them, or is not called."""
 
+import math
 from datetime import UTC, datetime
 from decimal import Decimal
-from typing import Annotated
+from enum import Enum
+from threading import Lock
+from typing import Annotated, NamedTuple
 from zoneinfo import ZoneInfo
 
 import pydantic_ai
@@ -11,6 +14,7 @@ from pydantic import (
     AfterValidator,
     BaseModel,
     Field,
+    HttpUrl,
     PlainSerializer,
     PlainValidator,
     SecretStr,
@@ -20,7 +24,9 @@ from pydantic_ai.capabilities import AbstractCapability
 
 import stoker
 from stoker.testing import tool_call
-from stoker.workflow.encoding.validated import MARK
+from stoker.workflow.encoding.signatures import Signature
+from stoker.workflow.encoding.validated import MARK, Validated
+from stoker.workflow.rules import following
 from tests.integrations.app import Pydantic
 
 Cents = Annotated[int, AfterValidator(lambda dollars: dollars * 100)]
@@ -124,7 +130,6 @@ def setting(argument, **fields):
         (pay, {"order": {"amount": 5}}, setting("order", note="checked"), "500 cents"),
         (log_in, {"login": {"password": "pw"}}, setting("login", user="ann"), "ann pw"),
         (unlock, {"key": "a"}, lambda given: given.update(key=SecretStr("b")), "b"),
-        (unlock, {"key": "a"}, lambda given: given.update(key="b"), "b"),
         (remind, {"at": "2030-01-01T00:00:00Z"}, in_tokyo, "09 JST"),
     ],
 )
@@ -137,11 +142,75 @@ def test_a_model_cannot_pass_a_value_off_as_validated(rehearse):
     assert session.calls == ["coder", "coder"]
 
 
-def test_a_value_that_does_not_fit_its_type_stops_the_run(rehearse):
-    session = hooked(rehearse, refund, {"amount": 80}, lambda given: given.update(amount="all"))
+class Colour(Enum):
+    RED = "r"
+    GREEN = "g"
+
+
+class Rush(Order):
+    days: int = 1
+
+
+class Place(NamedTuple):
+    x: Cents
+    y: int = 0
+
+
+def hundredfold(numbers):
+    return [100 * n for n in numbers]
+
+
+@pytest.mark.parametrize(
+    ("hint", "written", "value"),
+    [
+        (float, 1.5, 2),
+        (float, 1.5, math.inf),
+        (str, "ab", b"ab\xff"),
+        (Colour, "r", "g"),
+        (Cents, 80, "all"),
+        (Annotated[int, Field(le=10)], 1, 50),
+        (Annotated[Decimal, AfterValidator(lambda it: round(it, 2))], "1.5", Decimal("2.5")),
+        (Annotated[list[int], PlainValidator(hundredfold)], [1], [100, 5]),
+        (Order, {"amount": 1}, Rush(amount=2, days=5)),
+        (Place, [1, 2], Place(7)),
+        (HttpUrl, "http://a.example", HttpUrl("https://b.example/x")),
+    ],
+)
+def test_the_tool_gets_the_very_value_that_a_hook_left(rehearse, hint, written, value):
+    def show(it: hint) -> str:
+        return repr(it)
+
+    session = hooked(rehearse, show, {"it": written}, lambda given: given.update(it=value))
+    assert session.requests[1].text == repr(value)
+
+
+def test_a_value_that_is_not_data_stops_the_run(rehearse):
+    session = hooked(rehearse, refund, {"amount": 80}, lambda given: given.update(amount=Lock()))
     with pytest.raises(stoker.CallFailed, match="a hook changed `amount`"):
         _ = session.result
     assert session.calls == ["coder"]
+
+
+def test_a_changed_value_is_sent_alike_after_a_deploy_renames_the_modules():
+    def sent(suffix):
+        class Local(Order):
+            __module__ = "shapes" + suffix
+
+        def ship(order: Local) -> None: ...
+
+        ship.__module__ = "tools" + suffix
+        signature, order = Signature("ship", ship), Local(amount=1)
+        data = signature.encode((), {"order" + MARK: Validated(order)})
+        assert signature.decode(data) == {"order": order}
+        return data
+
+    assert sent("") == sent("_v1")
+
+
+def test_the_json_that_an_older_sessions_hook_leaves_is_read_by_the_tools_type():
+    arguments = Pydantic.integration._Arguments(stoker.App("a").tool(unlock))
+    with following(4):
+        assert arguments._with_changes({}, {"key": "b"}) == {"key": "b"}
 
 
 def test_a_default_within_an_annotation_is_used(rehearse):
@@ -164,13 +233,12 @@ class Payment(BaseModel):
 
 
 def charge(payment: Payment) -> str:
-    return f"{payment.card} {payment.dry_run} {payment._bank}"
+    return f"{payment.card} {payment.dry_run} {payment._bank}{payment._approver}"
 
 
-def test_a_changed_value_keeps_what_its_json_leaves_out_or_is_not_sent(rehearse):
+def test_a_changed_value_keeps_what_its_json_leaves_out(rehearse):
     written = {"payment": {"card": "41"}}
     session = hooked(rehearse, charge, written, setting("payment", dry_run=True))
     assert session.requests[1].text == "41 True 4"
     session = hooked(rehearse, charge, written, setting("payment", _approver="Ann"))
-    with pytest.raises(stoker.CallFailed, match="a hook changed `payment`"):
-        _ = session.result
+    assert session.requests[1].text == "41 False 4Ann"

@@ -71,11 +71,3 @@ async def test_a_remote_mcp_server_s_restart_is_told():
             results.append(await connection.call("note", {"text": text}))
     await connection.__stoker_close__()
     assert "restarted" in results[1]
-
-
-@known("a private attribute is no part of a value's JSON, so the call is refused")
-def test_a_hook_can_set_a_private_attribute(rehearse):
-    from tests.integrations.test_hooks import charge, hooked, setting
-
-    written, change = {"payment": {"card": "41"}}, setting("payment", _approver="Ann")
-    assert "charge" in hooked(rehearse, charge, written, change).calls

@@ -2,9 +2,8 @@
 
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import Executor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from copy import deepcopy
-from datetime import datetime, time
 from functools import partial, wraps
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -17,7 +16,7 @@ from pydantic_ai.exceptions import ModelAPIError, ModelRetry, ToolFailed
 from pydantic_ai.models.fallback import FallbackModel
 from pydantic_ai.models.openai import OpenAIChatModel
 from pydantic_ai.providers.openai import OpenAIProvider
-from pydantic_core import SchemaValidator, core_schema, to_jsonable_python
+from pydantic_core import SchemaValidator, core_schema
 
 from stoker.errors import BadRequest, ConfigError
 from stoker.integrations.guard import keep_private
@@ -33,10 +32,9 @@ from stoker.integrations.tools import (
 )
 from stoker.workflow.calls import HAS_FALLBACK, OUTAGES
 from stoker.workflow.chats import Model
-from stoker.workflow.encoding.records import copied
 from stoker.workflow.encoding.signatures import _own_copy
 from stoker.workflow.encoding.state_digest import state_digest
-from stoker.workflow.encoding.validated import MARK, Validated, revealed
+from stoker.workflow.encoding.validated import MARK, Validated
 from stoker.workflow.encoding.writing import is_plain
 from stoker.workflow.failures import CallFailed, also
 from stoker.workflow.replay.run import WorkflowRun, current
@@ -191,39 +189,32 @@ class _Arguments:
         return self._with_changes(kept, changed) if changed else sent
 
     def _with_changes(self, kept: dict[str, Any], changed: dict[str, Any]) -> dict[str, Any]:
-        """Validators may be needed to make a value again, or may alter it if they run twice. So
-        each way to send it is tried. Raises `ConfigError`, since no model can correct a hook."""
-        plain = {name: revealed(value) for name, value in changed.items()}
-        marked = {name + MARK: Validated(value) for name, value in plain.items()}
-        for form in changed, plain, marked:
-            try:
-                arriving = completed(self._offered, kept | form)
-            except BadRequest as error:
-                why = str(error)
-                continue
+        """They go as any others do if they would arrive just as they are, and otherwise past their
+        validators. Raises `ConfigError`, since no model can correct a hook."""
+        with suppress(BadRequest):
+            arriving = completed(self._offered, kept | changed)
             if all(_is_as_left(arriving[name], value) for name, value in changed.items()):
-                return kept | form
-            why = "it would not arrive as it is"
-        raise ConfigError(
-            f"a hook changed `{'`, `'.join(changed)}`, and "
-            f"{self._offered.schema()['function']['name']} cannot be given the new value: "
-            f"{why}. Make the change in the tool's body"
-        )
+                return kept | changed
+        sent = kept | {name + MARK: Validated(value) for name, value in changed.items()}
+        try:
+            completed(self._offered, sent)
+        except BadRequest as error:
+            raise ConfigError(
+                f"a hook changed `{'`, `'.join(changed)}`, and "
+                f"{self._offered.schema()['function']['name']} cannot be given the new value: "
+                f"{error}. Make the change in the tool's body"
+            ) from None
+        return sent
 
 
 def _is_as_left(arriving: Any, value: Any) -> bool:
-    """A hook may leave plain data, such as the text of a date, for the tool's type to read."""
-    if arriving == value:
-        return _offsets(arriving) == _offsets(value)
-    plain = partial(to_jsonable_python, bytes_mode="hex", serialize_unknown=True)
-    return is_plain(value) and plain(revealed(arriving)) == value
-
-
-def _offsets(value: Any) -> list[Any]:
-    """Equality ignores the zones of its times."""
-    parts: list[Any] = []
-    copied(revealed(value), parts.append)
-    return [each.utcoffset() for each in parts if isinstance(each, datetime | time)]
+    if arriving is value:  # An MCP server reads its own arguments.
+        return True
+    if current_rules() < EXACT_RULES and is_plain(value) and not is_plain(arriving):
+        return True  # Hooks that were written for 0.5.0 leave JSON, such as the text of a date.
+    size = len(repr(value))
+    state = state_digest(value, size).whole
+    return state is not None and state == state_digest(arriving, size).whole
 
 
 def _is_same(value: Any, default: Any) -> bool:

@@ -20,7 +20,6 @@ T = TypeVar("T")
 LENIENT = ContextVar("stoker.lenient", default=False)
 _RAISED: ContextVar[bool] = ContextVar("stoker.raised", default=False)
 _SKIPS = ContextVar("stoker.skips", default=False)
-_KEEPS_SCALARS = ContextVar("stoker.keeps_scalars", default=False)
 _PASSED_OVER = ("function-before", "function-after", "function-wrap")
 
 
@@ -40,15 +39,6 @@ def without_validators(read: Callable[[], T]) -> T:
         return leniently(read)
     finally:
         _SKIPS.reset(token)
-
-
-def as_made(read: Callable[[], T]) -> T:
-    """As `without_validators`, for a value that no serializer has turned back into its input."""
-    token = _KEEPS_SCALARS.set(True)
-    try:
-        return without_validators(read)
-    finally:
-        _KEEPS_SCALARS.reset(token)
 
 
 def is_refused_by_own_code(read: Callable[[], object]) -> bool:
@@ -80,9 +70,6 @@ def relaxed(schema: dict[str, Any]) -> dict[str, Any]:
         own = schema["function"]
         validator = partial(_validate, own["function"], kind == "function-wrap")
         return schema | {"function": own | {"function": validator}}
-    if kind == "function-plain":
-        own = schema["function"]
-        return schema | {"function": own | {"function": partial(_convert, own["function"])}}
     if kind in ("model", "dataclass") and (hook := schema.get("post_init")):
         inner = {key: each for key, each in schema.items() if key not in ("post_init", "ref")}
         finish = partial(_finish, "__post_init__" if hook is True else hook)
@@ -98,14 +85,6 @@ def _validate(validator: Any, wraps: bool, value: Any, *more: Any) -> Any:
         except Exception:
             _RAISED.set(True)
     return more[0](value) if wraps else value
-
-
-def _convert(validator: Any, value: Any, *more: Any) -> Any:
-    """A plain validator must run, since nothing else makes its type from JSON. But a number or a
-    text that has that type already needs no making."""
-    made = validator(value, *more)
-    is_made = type(made) is type(value) and isinstance(value, int | float | str)
-    return value if is_made and _KEEPS_SCALARS.get() else made
 
 
 def _is_pydantics_own(validator: Any) -> bool:

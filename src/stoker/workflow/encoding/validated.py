@@ -1,58 +1,89 @@
 """A tool's argument that has been through its validators already, as a framework's hook leaves it.
 
-It travels under its parameter's name with `MARK` behind it. Only a `Validated` can be sent so,
-which neither a model nor a client can make.
+It travels as an object's snapshot does, so no validator, serializer or annotation has a say in
+what arrives. Its key is its parameter's name with `MARK` behind it. Only a `Validated` can be sent
+so, which neither a model nor a client can make.
 """
 
-from functools import partial
-from typing import Any, NamedTuple
+from collections import Counter
+from collections.abc import Callable
+from typing import Any, NamedTuple, get_type_hints
+
+import msgspec
 
 from stoker.errors import BadRequest
-from stoker.workflow.encoding import records
-from stoker.workflow.encoding.checked import write_noted
-from stoker.workflow.encoding.codecs import Codec
-from stoker.workflow.encoding.lenient import as_made
-from stoker.workflow.encoding.models import is_model
+from stoker.workflow.encoding.records import all_types_within
+from stoker.workflow.objects.graph.layouts import tuple_fields
+from stoker.workflow.objects.graph.names import Finder
+from stoker.workflow.objects.graph.reader import GraphReader
+from stoker.workflow.objects.graph.records import fields_of
+from stoker.workflow.objects.graph.stored import Graph, GraphNode
+from stoker.workflow.objects.graph.unknown import UnknownParts
+from stoker.workflow.objects.graph.writer import GraphWriter, Unsavable
+from stoker.workflow.objects.imported import Imported
 
 MARK = " (validated)"
+
+_ANNOTATED = "<annotation>"
+"""In place of a module: the class is one that the parameter's annotation leads to."""
 
 
 class Validated(NamedTuple):
     value: Any
 
 
-class ValidatedCodec(NamedTuple):
-    codec: Codec
+class ValidatedCodec:
+    """A replay must write the same bytes after a deploy has renamed the app's modules to keep an
+    earlier version. So the tool's module, and those of its annotation's classes, are not named."""
+
+    def __init__(self, function: Callable[..., Any], parameter: str) -> None:
+        self._imported = Imported("")  # No global is listed, so every value is copied.
+        self._imported.home = function.__module__
+        hint = get_type_hints(function, include_extras=True).get(parameter)
+        classes = [each for each in all_types_within(hint) if isinstance(each, type)]
+        counts = Counter(each.__qualname__ for each in classes)
+        self._classes = {it.__qualname__: it for it in classes if counts[it.__qualname__] == 1}
 
     def encode(self, given: Any, what: str, holes: list[Any] | None = None) -> bytes:
         if type(given) is not Validated:
             raise BadRequest(f"{what} is given under another name")
-        return write_noted(given.value, what)
+        writer = _Writer(self._imported, self._classes)
+        try:
+            writer.add("", given.value, what)
+            graph = writer.finish()
+        except Unsavable as error:
+            raise BadRequest(str(error).partition(". ")[0]) from None  # Its advice is for objects.
+        graph.home = ""
+        return msgspec.json.encode(msgspec.msgpack.encode(graph))
 
     def decode(self, data: Any, what: str) -> Any:
-        return as_made(partial(self.codec.decode, data, what))
+        graph = msgspec.msgpack.decode(msgspec.json.decode(data, type=bytes), type=Graph)
+        reader = GraphReader(object, self._imported, graph, unknown := UnknownParts())
+        reader._finder = _Finder(self._imported, graph, self._classes)
+        value = reader.read()[""]
+        if unknown.lost:
+            raise BadRequest(f"{what} holds a {unknown.lost[0]._lost_name}, which cannot be found")
+        return value
 
 
-def revealed(value: Any) -> Any:
-    """The value as a model would write it, with its records as dicts and its secrets as text. No
-    serializer has a say, since one may mask a field or leave it out."""
-    if hasattr(value, "get_secret_value"):
-        return value.get_secret_value()
-    if is_model(value.__class__):
-        if type(value).__pydantic_root_model__:
-            return revealed(value.root)
-        return revealed(_given_fields(value) | (value.__pydantic_extra__ or {}))
-    if (names := records.field_names(type(value))) is not None:
-        return {name: revealed(getattr(value, name)) for name in names}
-    if isinstance(value, dict):
-        return {key: revealed(each) for key, each in value.items()}
-    return [*map(revealed, value)] if isinstance(value, list | tuple) else value
+class _Writer(GraphWriter):
+    def __init__(self, imported: Imported, classes: dict[str, type]) -> None:
+        super().__init__(imported)
+        self._annotated = classes
+
+    def _by_name(self, value: Any) -> GraphNode | None:
+        if isinstance(value, type) and self._annotated.get(value.__qualname__) is value:
+            fields = tuple_fields(value) or fields_of(value)
+            return self._named(_ANNOTATED, value.__qualname__, fields)
+        return super()._by_name(value)
 
 
-def _given_fields(model: Any) -> dict[str, Any]:
-    given = {}
-    for name, field in type(model).model_fields.items():
-        value, alias = getattr(model, name), field.validation_alias
-        if name in model.model_fields_set or value != field.default:
-            given[alias if isinstance(alias, str) else name] = value
-    return given
+class _Finder(Finder):
+    def __init__(self, imported: Imported, graph: Graph, classes: dict[str, type]) -> None:
+        super().__init__(imported, graph)
+        self._annotated = classes
+
+    def named(self, key: str, qualified_name: str) -> Any:
+        if key == _ANNOTATED:
+            return self._annotated[qualified_name]
+        return super().named(key, qualified_name)
