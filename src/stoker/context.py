@@ -47,6 +47,8 @@ class NodeContext:
     """The addresses that the file gives for the hosts of the other cells."""
     open_ledger: Callable[[LedgerConfig], Ledger] | None = None
     """Opens another cell's ledger. The caller closes it."""
+    note_departures: Callable[[Mapping[int, int]], None] | None = None
+    """Keeps, outside the ledger, how many moves some shards had made before they left the cell."""
 
     @property
     def born(self) -> range:

@@ -1,6 +1,7 @@
 """Moves that meet a head from before a forced start, or from before an upgrade."""
 
 import asyncio
+from contextlib import nullcontext
 from functools import partial
 from unittest.mock import patch
 
@@ -9,12 +10,16 @@ import pytest
 
 from stoker import sim
 from stoker.cluster.data import joining
-from stoker.cluster.data.catching_up import catch_up
+from stoker.cluster.data.catching_up import catch_up, keep_settling
+from stoker.cluster.data.departures import Departures
+from stoker.config import ClusterConfig
 from stoker.host.cluster.atlas import Atlas, retired_entry
 from stoker.host.moving import cleanup
+from stoker.host.moving.transfer import ShardTransfer
 from stoker.host.shards.heads import decode_head
 from stoker.host.storage.owner_versions import new_versions
-from stoker.host.storage.records import Head, head_key
+from stoker.host.storage.records import Head, head_key, log_key
+from stoker.ledger.history import DOUBT_KEY, new_doubt
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.supervisor.admission import RESCUE
@@ -106,21 +111,60 @@ def test_no_host_starts_before_the_last_stale_shard_is_gone(monkeypatch, tmp_pat
     assert sim.run(main()) == [{"gone"}, {"gone"}]
 
 
-@in_virtual_time
-async def test_only_the_first_start_after_a_forced_one_waits_for_the_other_cells():
+@pytest.mark.parametrize("sign", ["forced alone", "forced", "seen to leave"])
+def test_only_the_first_start_of_a_ledger_in_doubt_waits_for_the_other_cells(sign, tmp_path):
+    sim.run(start_in_doubt(sign, tmp_path))
+
+
+async def start_in_doubt(sign, folder):
     ours, theirs = MemoryLedger(), MemoryLedger()
+    notes = [Departures(ClusterConfig(app="", data=str(folder)), "", "ours")]
     down = partial(patch.object, theirs, "read", side_effect=LedgerUnavailable("it is down"))
     for moves, ledger in enumerate((ours, theirs)):
         ledger.apply([], [Put(head_key(0), stored.encode(Head(1, "", 1, moves=moves)))])
-    ours.apply([], [Put(FOUNDING_KEY, stored.encode(f"first{RESCUE}second"))])
+    if sign == "forced alone":
+        ours.apply([], [Put(FOUNDING_KEY, stored.encode(f"first{RESCUE}second"))])
+    elif sign == "forced":
+        ours.apply([], [new_doubt()])
+    else:
+        notes[0].save({0: 0})
     with down():
-        starting = asyncio.create_task(catch_up(ours, {1: theirs}))
+        starting = [asyncio.create_task(catch_up(ours, {1: theirs}, notes))]
+        await asyncio.sleep(1)
+        starting.append(asyncio.create_task(catch_up(ours, {1: theirs})))  # It has no note.
         await asyncio.sleep(600)
-        assert not starting.done()
-    await starting
+        assert not any(each.done() for each in starting)
+    await asyncio.gather(*starting)
     assert decode_head(ours.items[head_key(0)]).state == "gone"
     with down():
-        await asyncio.wait_for(catch_up(ours, {1: theirs}), 10)
+        await asyncio.wait_for(catch_up(ours, {1: theirs}, notes), 10)
+
+
+@pytest.mark.parametrize(
+    ("cluster_id", "head", "is_undone"),
+    [
+        ("ours", Head(9, "", 1, moves=1), True),
+        ("ours", Head(9, "", 1, moves=3), False),
+        ("ours", Head(9, "", 1, state="sealed", moves=1), False),
+        ("restored", Head(9, "", 1, moves=1), False),
+    ],
+)
+async def test_a_note_doubts_only_a_stay_that_had_ended(cluster_id, head, is_undone, tmp_path):
+    config, ledger = ClusterConfig(app="", data=str(tmp_path)), MemoryLedger()
+    Departures(config, "", "ours").save({0: 1})
+    ledger.apply([], [Put(head_key(0), stored.encode(head))])
+    assert await Departures(config, "", cluster_id).are_undone_in(ledger) == is_undone
+
+
+async def test_an_import_keeps_nothing_of_one_that_an_old_disk_had_half_written():
+    source, target = MemoryLedger(), MemoryLedger()
+    sealed = Head(9, "", 1, state="sealed", cell=1, moves=2)
+    source.apply([], [Put(head_key(0), stored.encode(sealed))])
+    importing = Put(head_key(0), stored.encode(Head(0, "", 1, state="importing", cell=0)))
+    target.items.update([importing, *((log_key(0, seq), b"old") for seq in range(300))])
+    await ShardTransfer(source, 0, target, 1).finish([0])
+    assert decode_head(target.items[head_key(0)]).state == "open"
+    assert not [key for key in target.items if key.startswith(b"log/")]
 
 
 @pytest.mark.parametrize(
@@ -164,3 +208,16 @@ def test_a_forced_start_is_no_debt_to_cells_that_are_added_later(monkeypatch, tm
             await asyncio.wait_for(catch_up(c.stores[0], {1: later}), 10)
 
     sim.run(main())
+
+
+@in_virtual_time
+async def test_a_host_that_serves_through_a_forced_start_ends_the_doubt_once_all_cells_answer():
+    ours, theirs = MemoryLedger(), MemoryLedger()
+    ours.apply([], [new_doubt()])
+    with patch.object(theirs, "read", side_effect=LedgerUnavailable("it is down")):
+        settling = asyncio.create_task(keep_settling(ours, partial(nullcontext, {1: theirs})))
+        await asyncio.sleep(60)
+        assert DOUBT_KEY in ours.items
+    await asyncio.sleep(60)
+    settling.cancel()
+    assert DOUBT_KEY not in ours.items

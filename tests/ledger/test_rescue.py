@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from stoker.cluster import members
 from stoker.cluster.configuration.layout import free_port
-from stoker.ledger.interface import LedgerUnavailable, Put
+from stoker.ledger.history import DOUBT_KEY
+from stoker.ledger.interface import LedgerUnavailable, Put, read_key
 from stoker.ledger.supervisor.admission import (
     Barrier,
     Log,
@@ -101,6 +102,7 @@ async def test_a_rescued_disk_does_not_evict_old_ones_that_were_forced_to_go_on(
     await forked.renew_client()
     forked.confirmed = await forked.read()
     await forked.write(5)
+    assert await read_key(forked.client, DOUBT_KEY)
     forked.start(C)
     await until(partial(forked.waits, C, "another cluster"))
     assert await forked.read() == forked.confirmed

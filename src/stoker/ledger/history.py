@@ -16,6 +16,12 @@ Read = Callable[[pb.RangeRequest], Awaitable[pb.RangeResponse]]
 
 _MARKS = Range.prefix(b"ledger/term/")
 _TERMS_KEPT = 10_000
+DOUBT_KEY = b"ledger/doubt"
+"""While a ledger has it, it may have gone back, and has not been compared with the other cells."""
+
+
+def new_doubt() -> Put:
+    return Put(DOUBT_KEY, stored.encode(secrets.token_bytes(8)))
 
 
 async def mark_term(ledger: Ledger, term: int) -> None:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from stoker.cluster.data.admission import copy_facts, elder, mixed, refuse_if_lost
 from stoker.cluster.data.catching_up import catch_up
+from stoker.cluster.data.departures import Departures
 from stoker.cluster.data.identity import RUNNING_NODES, ClusterIdentity, Mark
 from stoker.cluster.data.served_with import SERVED_WITH_KEY, record_served_with
 from stoker.cluster.data.shape import (
@@ -78,7 +79,8 @@ async def join(
     if serves_clients:
         await until_answered(partial(renew_format, ledger))
         # An old disk may take a cell for retired that has been added again, so all are asked.
-        await catch_up(ledger, {number: it for number, it in by_cell.items() if number != cell})
+        others = {number: it for number, it in by_cell.items() if number != cell}
+        await catch_up(ledger, others, [Departures(config, it.name, identity.id) for it in nodes])
     for mark in marks:
         mark.set(identity.id)
     return Joined(identity.id, shape.ledgers)

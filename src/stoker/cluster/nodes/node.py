@@ -5,11 +5,13 @@ import contextlib
 import logging
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from functools import cache, partial
 from pathlib import Path
 
 from stoker.api.server import serve
+from stoker.cluster.data.catching_up import keep_settling
+from stoker.cluster.data.departures import Departures
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.data.shape import until_answered
@@ -83,6 +85,8 @@ async def run_nodes(
             stack.push_async_callback(endpoint.close)
             incarnation = f"{node.name}.{secrets.token_hex(6)}"
             policy = load_policy(config.policy)
+            departures = Departures(config, node.name, cluster)
+            tasks.create_task(departures.keep_saving())
             ctx = NodeContext(
                 config.of_cell(cell),
                 node,
@@ -99,6 +103,7 @@ async def run_nodes(
                 vetting=NodeVetting(config, ledger),
                 other_hosts=config.hosts_beyond(cell),
                 open_ledger=partial(_open_other_cell, config, identity),
+                note_departures=departures.note,
             )
             ctx.tenants.follow(membership.settings)
             if part := _start(ctx, tasks, stack):
@@ -112,6 +117,20 @@ async def run_nodes(
         on_ready()
         if hosts:
             tasks.create_task(seal_old_values(ledger))
+            tasks.create_task(keep_settling(ledger, partial(_other_cells, config, identity, cell)))
+
+
+@contextlib.asynccontextmanager
+async def _other_cells(
+    config: ClusterConfig, identity: bytes, own: int
+) -> AsyncIterator[dict[int, EtcdLedger]]:
+    others = (each for each in config.ledgers if each.cell != own)
+    ledgers = {each.cell: _open_other_cell(config, identity, each) for each in others}
+    try:
+        yield ledgers
+    finally:
+        for ledger in ledgers.values():
+            await ledger.close()
 
 
 def _open_other_cell(config: ClusterConfig, identity: bytes, other: LedgerConfig) -> EtcdLedger:

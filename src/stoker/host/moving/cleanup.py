@@ -55,6 +55,8 @@ class Cleanup:
                 self._unswept[shard] = None
             else:
                 self._under_way[shard] = head, self._rt.now()
+        if departed and self._ctx.note_departures:
+            self._ctx.note_departures({shard: heads[shard].moves for shard in departed})
         if departed and not self._rank():
             self._tell_nodes(departed)
 

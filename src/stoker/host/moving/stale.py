@@ -33,10 +33,10 @@ async def drop_stale_shards(ledger: Ledger, other: list[Items], other_cell: int)
     Raises `Unavailable`, to be repeated."""
     their_cluster, their_items = other
     our_cluster, our_items = await read_holdings(ledger)
-    theirs, values = _heads(their_items, "open", "sealed"), dict(our_items)
+    theirs, values = heads_in(their_items, "open", "sealed"), dict(our_items)
     stale = {
         int(key[len(HEADS) :]): values[key]
-        for key, head in _heads(our_items, "open", "sealed").items()
+        for key, head in heads_in(our_items, "open", "sealed").items()
         if key in theirs and theirs[key].moves > head.moves
     }
     if stale and their_cluster == our_cluster:
@@ -47,7 +47,7 @@ async def drop_stale_shards(ledger: Ledger, other: list[Items], other_cell: int)
         )  # fmt: skip
 
 
-def _heads(items: Items, *states: HeadState) -> dict[bytes, Head]:
+def heads_in(items: Items, *states: HeadState) -> dict[bytes, Head]:
     heads = {}
     for key, value in items:
         with suppress(DecodeError, ConfigError):  # A damaged head shows nothing.

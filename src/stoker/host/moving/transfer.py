@@ -101,11 +101,21 @@ class ShardTransfer:
         await self._copy_blobs(items, inf)
         if self.unreadable:
             raise Unavailable(min(self.unreadable.values()))
+        await self._drop_strays(importing, items)
         for puts in in_batches(items, TXN_OPS_MAX, ROOM_BYTES):
             await _write(self._target, importing, {}, puts)
         # The target's uptime may be a step behind, and no session may seem older than it is.
         shift_s = await read_uptime(self._source) - await read_uptime(self._target) - STEP_MAX_S
         await _write(self._target, importing, {n: _opened(h, shift_s) for n, h in sealed.items()})
+
+    async def _drop_strays(self, importing: Found, items: Items) -> None:
+        """A target that has gone back in time may have part of an earlier import. Only keys that
+        the source lacks are deleted, since another host may be writing the rest."""
+        found = chain.from_iterable(await self._target.read(_ranges_of(importing)))
+        strays = sorted(dict(found).keys() - dict(items).keys())
+        for start in range(0, len(strays), TXN_OPS_MAX):
+            keys = map(Range.key, strays[start : start + TXN_OPS_MAX])
+            await _write(self._target, importing, {}, keys)
 
     async def _read(self, shards: Iterable[int]) -> Items:
         return list(chain.from_iterable(await self._source.read(_ranges_of(shards))))

@@ -14,7 +14,7 @@ from stoker.errors import Unavailable
 from stoker.ledger.binary import Version
 from stoker.ledger.clocks import clock_put
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.history import mark_term
+from stoker.ledger.history import mark_term, new_doubt
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Log, NotYet, SupervisorReport, starters
@@ -257,6 +257,9 @@ class EtcdProcess:
             if status.raft_term > self._marked_term and not status.is_learner:
                 await mark_term(self._membership.ledger, status.raft_term)
                 self._marked_term = status.raft_term
+            if self._folder.forced_mark.exists():
+                await self._membership.ledger.txn([], [new_doubt()])
+                self._folder.forced_mark.unlink(missing_ok=True)
         except LedgerUnavailable as error:
             return error.full
         return True

@@ -56,6 +56,8 @@ class MemberFolder:
         self.blobs = path / "blobs"
         self.learner_mark = path / "learner"
         """There from before the member gives up its seat until it is promoted."""
+        self.forced_mark = self.data / "forced"
+        """There from a forced start beside other members until the ledger has a note of it."""
         self._override = path / "force-start"
         self._stamp = self.data / "stamp"  # Inside, so that it goes wherever the data goes.
 
@@ -128,6 +130,10 @@ class MemberFolder:
         """Before etcd makes the disk its ledger's only voter."""
         founding = self.read_stamp().founding + RESCUE + secrets.token_hex(8)
         self.amend_stamp(founding=founding, alone=True, members=members)
+
+    def mark_forced(self) -> None:
+        with durable_file(self.forced_mark):
+            pass
 
     def leave_override(self, start: StartMode) -> None:
         draft = self._override.with_suffix(".draft")

@@ -347,6 +347,8 @@ class Supervisor:
                 log.warning("starting on an operator's word: confirmed writes may be lost")
                 with contextlib.suppress(LedgerUnavailable):
                     await self._witnesses.dismiss(name)
+            if forced is StartMode.RESUME:
+                self._folder.mark_forced()
             return forced
         if self._moved:
             return NotYet(
