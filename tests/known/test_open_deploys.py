@@ -4,10 +4,9 @@ import asyncio
 from contextlib import suppress
 
 import stoker
-from stoker.protocol import requests as rq
 from stoker.workflow.calls import Trial
 from stoker.workflow.trials import why_changed
-from tests.host.rig import reach_state, simulated
+from tests.host.rig import simulated
 from tests.host.test_changed_code import release, waiting_session
 from tests.host.test_shipping import deploy
 from tests.known.test_open_agents import open_bug
@@ -41,18 +40,6 @@ def test_a_calls_failure_that_new_code_no_longer_catches_is_seen_behind_a_clean_
     (first := Driver(old)).fail(0)
     trial = Trial(is_new_code=True, at_rest=False)
     assert why_changed(replay(Driver(new, replaying=True, trial=trial), first.journal).run, trial)
-
-
-@open_bug("a resume has no id, so its copy counts as a new one")
-@simulated(hosts=1)
-async def test_a_late_copy_of_a_resume_accepts_no_later_failure(c):
-    session = await waiting_session(c)
-    await c.hosts["host-0"].ask(request := rq.Resume(session.id, session.tenant))
-    await deploy(c, release("failure"))
-    await reach_state(session, "parked")
-    await c.hosts["host-0"].ask(request)
-    await asyncio.sleep(20)
-    assert (await session.status()).state == "parked"
 
 
 @open_bug("data files are not copied, so the host can only refuse the import and exit")

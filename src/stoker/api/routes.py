@@ -354,9 +354,8 @@ async def close_session(request: web.Request, query: queries.OfSession) -> web.S
 @_route("POST /v1/sessions/{id}/resume", queries.OfSession, bodies.Status)
 async def resume_session(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """Replay a parked session again."""
-    return await _answer(
-        request, _pinned(request, requests.Resume(*_session(request, query)), query)
-    )
+    resume = requests.Resume(*_session(request, query), request_id=_request_id(request))
+    return await _answer(request, _pinned(request, resume, query))
 
 
 @_route("GET /v1/sessions/{id}/timeline", queries.OfTurn, bodies.Timeline)

@@ -121,6 +121,9 @@ class Close(SessionRequest):
 class Resume(SessionRequest):
     """Replay a parked session again."""
 
+    request_id: str = ""
+    """Of the copies that share one, only the first resumes."""
+
 
 class DropEvents(SessionRequest):
     """Forget the events up to this number. A session that has ended keeps those that it has."""
@@ -438,7 +441,7 @@ OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
     | DropEvents | ReadMessages | ReadChats | ReadQuestions
 )  # fmt: skip
-ChangeWithId = SetTenant | RemoveTenant | AddServer | RemoveServer | Drain | Cancel
+ChangeWithId = SetTenant | RemoveTenant | AddServer | RemoveServer | Drain | Cancel | Resume
 """These have a `request_id`, since nothing else tells a late copy from a new request."""
 Request = OfSession | ListSessions | ReadStats | Drain | Forget | Operation | CatchUp
 Reply = (

@@ -174,7 +174,7 @@ class Agents:
             agent.session.forget_cancel()
 
     def cancel(self, agent: AgentState, digest: int = 0) -> None:
-        """`digest` is the `cancel_digest` of a client's request, or a child's `last_cancel`."""
+        """`digest` is the `request_digest` of a client's request, or a child's `last_cancel`."""
         restarts = agent.ended is not None and agent.ended.status is OutcomeStatus.RESTARTED
         if (not agent.cancelled or _may_cancel_again(agent)) and (restarts or not agent.ending):
             agent.cancels += 1

@@ -146,9 +146,10 @@ class CloseRequested(Struct):
 
 
 class Unpark(Struct):
-    """Nothing of it may be on the way to the ledger."""
+    """If it is parked, nothing of it may be on the way to the ledger."""
 
     session: SessionState
+    request_id: str = ""
 
 
 class DropEventsRequested(Struct):

@@ -83,7 +83,7 @@ class HostCore:
             ev.AnswerRequested: lambda e: calls.answer(e.future, e.question, e.value, e.digest),
             ev.CancelRequested: lambda e: sessions.cancel(e.session, e.request_id),
             ev.CloseRequested: lambda e: sessions.close(e.session, "closed"),
-            ev.Unpark: lambda e: sessions.unpark(e.session),
+            ev.Unpark: lambda e: sessions.resume(e.session, e.request_id),
             ev.DropEventsRequested: lambda e: sessions.drop_events(e.session, e.through),
             ev.Listen: lambda e: sessions.listen(e.session),
             ev.ReleaseSandbox: lambda e: bindings.release(e.session),

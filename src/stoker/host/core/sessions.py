@@ -16,7 +16,7 @@ from stoker.host.core.replies import surplus_through
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import AgentTree, FutureState, HostState, SessionState, ShardState
 from stoker.host.core.turns import Turns
-from stoker.host.storage.history import History, cancel_digest, cancel_id
+from stoker.host.storage.history import History, cancel_id, request_digest
 from stoker.host.storage.records import (
     NO_LOOSE_ENDS,
     ROOT,
@@ -38,6 +38,7 @@ from stoker.host.storage.records import (
     Record,
     Replayed,
     Restarted,
+    ResumeAsked,
     Row,
     Stood,
     Traced,
@@ -216,7 +217,9 @@ class SessionHandler:
             self._turns.begin(session, since=history.turn_at)
         tree.spans_from = history.traced_through or history.turn_times[0]
         start = history.first_start(session.name)
-        if not (first or session.outcome_changed):  # Only a resume wakes the latter.
+        if session.outcome_changed:  # A resume has accepted that, on whichever host has this code.
+            self._proposals.propose(session, Replayed(self._state.code))
+        elif not first:
             trial = upgrades.trial_of(history, self._state.code, session.was_at_rest)
             tree.rested_at = history.updated_at if trial and trial.at_rest else None
             start = start._replace(trial=trial)
@@ -385,6 +388,19 @@ class SessionHandler:
 
     # Clients' requests
 
+    def resume(self, session: SessionState, request_id: str) -> None:
+        """Its id is stored even if there is nothing to resume, since the session may park later."""
+        digest = request_digest(request_id)
+        if digest in session.history.resumes or _resume_id(digest) in session.posting:
+            return
+        if session.parked and not session.finishing:
+            self.unpark(session)
+        else:
+            self.wake(session)
+        if digest and not session.finishing:
+            session.posting[_resume_id(digest)] = 0
+            self._proposals.propose(session, ResumeAsked(digest))
+
     def unpark(self, session: SessionState) -> None:
         unsaved.note_resumed(session, self._state.now)
         if session.history.halted:  # The replay must see the times that this record sets.
@@ -404,7 +420,7 @@ class SessionHandler:
             self._calls.hand_out_messages(session, session.tree)  # in the same commit
 
     def cancel(self, session: SessionState, request_id: str) -> None:
-        digest = cancel_digest(request_id)
+        digest = request_digest(request_id)
         if any(cancel_id(digest) in ids for ids in (session.history.message_ids, session.posting)):
             return
         self.wake(session)
@@ -507,6 +523,8 @@ class SessionHandler:
                 self.wake(session, in_turn=True, first=True)
             case Posted(message_id):
                 del session.posting[message_id]
+            case ResumeAsked(digest):
+                del session.posting[_resume_id(digest)]
             case Delivered() | QuestionAnswered() if session.tree is not None:
                 self._turns.begin(session)
             case Lent() if session.tree is not None:
@@ -530,6 +548,11 @@ class SessionHandler:
                 session.shard.live -= 1
                 self._bindings.release(session)
                 notify(self._outbox, session)
+
+
+def _resume_id(digest: int) -> str:
+    """Its key in `SessionState.posting`. No message's id has this form."""
+    return f"?resume {digest}"
 
 
 def _was_sent(tree: AgentTree, future: FutureState) -> bool:

@@ -95,6 +95,9 @@ class RequestRouter:
             )
         if isinstance(request, Poll):
             return await poll_one_session(self._route, request)
+        if isinstance(request, rq.Cancel | rq.Resume) and not request.request_id:
+            # This host may route it more than once.
+            request = replace(request, request_id=self._rt.rng.randbytes(16).hex())
         if isinstance(request, Change) and not request.generation:
             return await self._change_one_session(request)
         return await self._route(request)

@@ -125,7 +125,7 @@ class SessionService:
                 await self._await_advancing_replay(shard, session)
                 self._change(events.CloseRequested(session))
             case rq.Resume():
-                await self._resume(shard, session)
+                await self._resume(shard, session, request.request_id)
             case rq.DropEvents():
                 _check_cursor(session, request.through, request.cursor_at)
                 await self._drop_events(shard, session, request.through)
@@ -460,10 +460,11 @@ class SessionService:
             raise Conflict(f"session {session.name!r} has no event {through}: its last is {count}")
         self._change(events.DropEventsRequested(session, through))
 
-    async def _resume(self, shard: Shard, session: SessionState) -> None:
+    async def _resume(self, shard: Shard, session: SessionState, request_id: str) -> None:
+        if session.tree is not None and session.tree.woke_at:  # It may be about to park again.
+            await self._await_advancing_replay(shard, session)
         await self._settle_if_parked(shard, session)
-        if session.parked:
-            self._change(events.Unpark(session))
+        self._change(events.Unpark(session, request_id))
         await self._await_replay(shard, session)
 
     # Reading

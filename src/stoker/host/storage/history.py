@@ -31,6 +31,7 @@ from stoker.host.storage.records import (
     Record,
     Replayed,
     Restarted,
+    ResumeAsked,
     Spilled,
     Stood,
     Suspected,
@@ -48,6 +49,7 @@ RECORD_BYTES = 96
 """What a record is taken to weigh besides its values."""
 MESSAGE_IDS_KEPT = 10_000
 """Dropping events forgets older ones, or they alone would fill a session in the end."""
+RESUMES_KEPT = 1000
 LONG_JOURNAL = 50_000
 """Emptying more entries would hold the event loop, so their memory waits for the next
 compaction."""
@@ -140,8 +142,8 @@ def answer_id(question: int) -> str:
     return f"{_ANSWER_MARK}{question}"
 
 
-def cancel_digest(request_id: str) -> int:
-    """The fingerprint of the entry that a client's cancel makes. 0 if the request has no id."""
+def request_digest(request_id: str) -> int:
+    """What is stored of a cancel's id, as its entry's fingerprint, or a resume's. 0 for no id."""
     return xxh3_64_intdigest(request_id.encode()) >> 1 if request_id else 0
 
 
@@ -224,6 +226,8 @@ class History(Struct):
     """When each began and ended, since its first agent last restarted."""
     parked_at: float = 0.0
     """Unless 0: when the park that has yet to end began."""
+    resumes: list[int] = []
+    """The `request_digest` of each of the latest resumes."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -344,6 +348,9 @@ class History(Struct):
                 self.parked_at = self.parked_at or (self.parks.pop()[0] if is_in_vain else at)
             case Stood(at):
                 self._end_park(at)
+            case ResumeAsked(digest):
+                self.resumes.append(digest)
+                del self.resumes[:-RESUMES_KEPT]
             case Rebound(binding, change):
                 self.binding = None if change == "over" else binding
                 self.revoked = change == "revoked"

@@ -241,6 +241,12 @@ class Stood(_Record, tag=23):
     is_parked: bool
 
 
+class ResumeAsked(_Record, tag=24):
+    """A client has asked for a resume, so later copies of that request do nothing."""
+
+    digest: int
+
+
 class Spilled(_Record, tag=15):
     """Stands for a large record, in the log and in chunks. The core never applies one."""
 
@@ -278,7 +284,7 @@ class Traced(_Record, tag=19):
 Record = (
     Entry | Opened | Posted | Delivered | EventEmitted | Restarted | Finished | Rebound | Halted
     | Purged | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | QuestionAnswered
-    | Lent | Traced | Decided | Began | Replayed | Stood
+    | Lent | Traced | Decided | Began | Replayed | Stood | ResumeAsked
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""
