@@ -3,6 +3,7 @@
 import asyncio
 import gzip
 import subprocess
+from contextlib import suppress
 from typing import Any
 
 import stoker
@@ -84,3 +85,21 @@ async def driver(kind: str) -> None:
             stoker.emit(await call)
         except (stoker.CallFailed, asyncio.CancelledError) as error:
             stoker.emit(getattr(error, "kind", "Cancelled"))
+
+
+@app.stateful(retries=1)
+class Project(stoker.Workspace):
+    async def preview(self) -> None:
+        await self.shell("export KEPT=yes; sleep 600 & (setsid sleep 600 &); touch up")
+        raise RuntimeError("the server did not answer")
+
+
+@app.agent
+async def previewer(is_first: bool) -> stoker.Output:
+    project = Project()
+    if not is_first:
+        await project.shell("sleep 700 &")
+    with suppress(stoker.CallFailed):
+        await project.preview()
+    await project.shell("true")  # It takes what bash says about its jobs.
+    return await project.shell("echo $KEPT; cat /proc/*/cmdline | grep -zx '[67]00' | tr -d '\\0'")

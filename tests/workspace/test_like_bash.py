@@ -205,9 +205,12 @@ def test_a_volume_that_is_mounted_later_cannot_be_written(workspace, tmp_path):
 
 
 @pytest.mark.parametrize("guard", ["set -u\ncd $UNSET", "cd ${UNSET:?}", "# why\n: ${UNSET?}"])
-async def test_no_line_runs_after_a_variable_is_found_missing(workspace, guard):
+@pytest.mark.parametrize(
+    "form", ["{}", "alias a=b\n{}", "{}\nalias a=b", "shopt -s extglob\n{}\n: !(a)"]
+)
+async def test_no_line_runs_after_a_variable_is_found_missing(workspace, guard, form):
     box = workspace()
-    assert (await box.shell(f"{guard}\ntouch went-on")).exit_code
+    assert (await box.shell(f"{form.format(guard)}\ntouch went-on")).exit_code
     assert await box.shell("ls") == Output(0, "")
 
 
@@ -230,6 +233,9 @@ async def test_a_command_sees_the_last_ones_exit_code(workspace, command):
     ("first", "second", "text"),
     [
         ("true", "alias rm='echo would remove'\nrm f", "would remove f\n"),
+        ("true", "if :; then\n alias a=echo\nfi\nfalse; unalias -a x; ! :\necho $?", "1\n"),
+        ("true", "if :; then\n alias a=echo\nfi\na b\nalias a='echo c'\na d\n", "b\nc d\n"),
+        ("set -e", "cat <<END\nalias a\nEND\nalias a=b; ! :\necho c", "alias a\nc\n"),
         ("IFS=0", "echo a", "a\n"),
         ("set -x", "true\n", "++ true\n"),
     ],
@@ -238,3 +244,29 @@ async def test_what_wraps_a_command_does_not_show(workspace, first, second, text
     box = workspace(timeout_s=20)
     await box.shell(first)
     assert await box.shell(second) == Output(0, text)
+
+
+@pytest.mark.parametrize("number", [3, 4])
+async def test_the_shell_keeps_a_descriptor(workspace, number):
+    box = workspace()
+    await box.shell(f"exec {number}>lock; flock {number}")
+    assert await box.shell(f"echo kept >&{number}; cat lock") == Output(0, "kept\n")
+    assert (await box.run("flock -n lock true")).exit_code == 1
+
+
+async def test_a_cancel_while_the_jail_starts_loses_no_shell(workspace):
+    box = workspace()
+    call = asyncio.create_task(box.shell("true"))
+    await asyncio.sleep(0)
+    call.cancel()
+    await asyncio.wait([call])
+    assert await box.shell("true") == Output(0, "")
+
+
+async def test_a_killed_write_leaves_no_draft(workspace, monkeypatch):
+    kill = "import os, runpy; os.replace = lambda *_: os.kill(os.getpid(), 9)\n"
+    run = f"runpy.run_path({ready._FILES[-1]!r}, run_name='__main__')"
+    monkeypatch.setattr(ready, "_FILES", (*ready._FILES[:-1], "-c", kill + run))
+    with pytest.raises(OSError, match="killed"):
+        await workspace().write("folder/file", "text")
+    assert not os.listdir(ready.directory() / "folder")

@@ -106,14 +106,17 @@ class Objects:
                     held = None
                     await own.files.prepare(root)
             held = held or await routine.open(call.object.init_args, call.object.state, bool(root))
-            older = own.programs()
+            older, if_failed = own.programs(), keeping.IfFailed()
+            stack.callback(keeping.IF_FAILED.reset, keeping.IF_FAILED.set(if_failed))
             try:
                 value = await routine.call(call.args, held)
                 state = await routine.snapshot(held)
             except BaseException:
                 if kept.failures:
                     own.held = held
-                    own.kill_programs(older)
+                    spared = [it for it in own.programs() if it.pid in if_failed.spared]
+                    own.kill_programs(older + spared)
+                    if_failed.end()
                 raise
             if why := routine.why_parked(state):
                 raise BadRequest(f"the snapshot after {call.name} cannot be loaded again: {why}")

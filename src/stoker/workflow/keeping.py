@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextvars import ContextVar
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
@@ -19,6 +20,23 @@ SAVE = "_save"
 """The method, which does nothing, that follows a failed call to commit what that has kept."""
 
 CURRENT: ContextVar[str] = ContextVar("stoker.directory", default="")
+
+
+@dataclass(slots=True)
+class IfFailed:
+    """What to do if a call fails and its object lives on, besides killing the call's programs."""
+
+    spared: set[int] = field(default_factory=set)
+    """The processes that it has started for the object as a whole, such as a workspace's jail."""
+    endings: list[Callable[[], None]] = field(default_factory=list)
+    """Each kills programs that one of the object's processes has started for the call."""
+
+    def end(self) -> None:
+        while self.endings:
+            self.endings.pop()()
+
+
+IF_FAILED: ContextVar[IfFailed] = ContextVar("stoker.if_failed")
 
 
 class Directory(Struct, frozen=True, kw_only=True):

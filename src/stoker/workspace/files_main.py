@@ -19,8 +19,8 @@ def read(path: str, max_bytes: int) -> bytes:
         return file.read(max_bytes)
 
 
-def write(path: str, size: int) -> bytes:
-    """However it is stopped, the file is wholly old or wholly new."""
+def write(path: str, size: int, draft: str) -> bytes:
+    """However it is stopped, the file is wholly old or wholly new. The jail removes the draft."""
     if len(data := sys.stdin.buffer.read()) != size:
         raise OSError(0, "The text did not arrive whole")
     folder = os.path.dirname(real := os.path.realpath(path))
@@ -33,26 +33,21 @@ def write(path: str, size: int) -> bytes:
         raise OSError(0, "Not a regular file")
     if mode is not None:
         os.close(os.open(real, os.O_WRONLY))  # A rename would not ask the file's permissions.
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # The rest is brief, and leaves no draft behind.
-    draft = os.path.join(folder, f".stoker-{os.urandom(6).hex()}")
-    with open(draft, "xb") as file:
-        try:
-            if mode is not None:
-                os.chmod(draft, stat.S_IMODE(mode))
-            file.write(data)
-            file.flush()
-            os.replace(draft, real)
-        except OSError:
-            os.unlink(draft)
-            raise
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # The rest is brief.
+    with open(draft := os.path.join(folder, draft), "xb") as file:
+        if mode is not None:
+            os.chmod(draft, stat.S_IMODE(mode))
+        file.write(data)
+    os.replace(draft, real)
     return b""
 
 
 if __name__ == "__main__":
-    action, name, count = sys.argv[1:]
+    action, name, count, draft = sys.argv[1:]
     with open(3, "wb") as answer:
         try:
-            answer.write((read if action == "read" else write)(name, int(count)))
+            size = int(count)
+            answer.write(read(name, size) if action == "read" else write(name, size, draft))
         except OSError as error:
             answer.write(os.fsencode(f"{name}: {error.strerror}"))
             sys.exit(1)

@@ -2,11 +2,13 @@
 
 As a program it needs only the standard library. Its standard input is a socket that carries lines
 of JSON: first the settings, then orders, each of which a `null` may stop. It answers an order with
-strings of output and last with an object. See journal/one-jail-for-each-workspace.md.
+strings of output and last with an object. An `end` kills what an earlier command has left running,
+and has no answer. See journal/one-jail-for-each-workspace.md.
 """
 
 from __future__ import annotations
 
+import _socket
 import codecs
 import ctypes
 import fcntl
@@ -50,7 +52,7 @@ _CONFINED = os.getpid() == 1
 _SHELL = "bash", "--norc", "--noprofile", "--noediting", "+H", "-i"
 _TRAP = "trap 'builtin test $_busy && trap - INT && kill -INT $$' USR1; "
 _VOLATILE = (
-    "@(_|_busy|_code|_new|BASHPID|BASH_@(COMMAND|LINENO|REMATCH|CMDS|SOURCE)|FUNCNAME"
+    "@(_|_busy|_code|_new|_part|BASHPID|BASH_@(COMMAND|LINENO|REMATCH|CMDS|SOURCE)|FUNCNAME"
     "|EPOCH@(REALTIME|SECONDS)|HISTCMD|LINENO|PIPESTATUS|?(S)RANDOM|SECONDS)"
 )
 """The variables that change though no command assigns them."""
@@ -65,15 +67,24 @@ _SET_UP = _TRAP + (
     """_ended() { [[ $(_state "$@") == "$_new" ]] && builtin echo same; """
     'builtin echo "$_code"; }; '
     '_recall() { builtin return "$_code"; }; readonly -f _state _ended _recall; '
-    """readonly PROMPT_COMMAND='_code=$? _busy=; _ended $- "$@" >&3'; """
+    """readonly PROMPT_COMMAND='_code=$? _busy=; _ended $- "$@" >&0'; """
     "PS2= _code=$-; readonly _new=$(_state $_code)\n"
 )
+# The shell reports on its standard input, a socket, so descriptors from 3 up are the commands' own.
 # The `&&` keeps `set -e` from acting on the status of `eval` itself. It still acts inside.
 _LINE = _TRAP + (
     "builtin eval '[[ 1 ]]' && builtin :; "  # If the next `[[` is to fail, let it be this one.
-    "_busy=1; builtin echo begun >&3; _recall && builtin :; "
-    "builtin eval -- {} </dev/null >&4 2>&4 3>&- 4>&- && builtin :\n"
+    "_busy=1; builtin echo begun >&0; _recall && builtin :; "
+    "builtin eval -- {} </dev/null 2>&1 >&2 && builtin :\n"
 )
+_PART = (
+    'if {{ builtin test "$_part" = {}; }} 2>/dev/null; then '
+    "{{ _recall && builtin :; }} 2>/dev/null; {}\n\n"
+    "{{ _code=$? _part={}; _recall && builtin :; }} 2>/dev/null; "
+    "else {{ ! builtin :; }} 2>/dev/null; fi\n"
+)
+_STATEMENT_LINES_MAX = 40
+"""How far past a line with `alias` its statement's end is looked for. Each line starts a bash."""
 
 
 def _read(path: str) -> bytes:
@@ -161,22 +172,24 @@ def _set_number(pid: int, number: int) -> None:
             resource.prlimit(pid, _RLIMIT_LOCKS, (number, resource.RLIM_INFINITY))
 
 
-def _is_older(pid: int, number: int) -> bool:
-    """Whether an earlier command than this one started it, or it is beyond our reach."""
+def _number_of(pid: int) -> int:
+    """That of the command that started it. What is beyond our reach counts as older than all."""
     try:
-        return _FIRST_NUMBER <= resource.prlimit(pid, _RLIMIT_LOCKS)[0] < number
+        return resource.prlimit(pid, _RLIMIT_LOCKS)[0]
     except OSError:
-        return True
+        return _FIRST_NUMBER
 
 
 def _drain(descriptor: int) -> bytes:
     """All that it holds, though a program may have made its pipe larger."""
     held = int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
-    return os.read(descriptor, max(held, 1 << 16))
+    with suppress(ConnectionError):
+        return os.read(descriptor, max(held, 1 << 16))
+    return b""
 
 
 def _write(descriptor: int, data: bytes, close: bool = False) -> None:
-    with suppress(BrokenPipeError), open(descriptor, "wb", closefd=close) as file:
+    with suppress(ConnectionError), open(descriptor, "wb", closefd=close) as file:
         file.write(data)
 
 
@@ -204,24 +217,43 @@ def _spawn(words: Sequence[str], env: Mapping[str, str], *descriptors: int) -> i
         signal.pthread_sigmask(signal.SIG_SETMASK, ())
         os.execvpe(words[0], [*words], env)
     except OSError as error:
-        os.write(descriptors[-1], f"{words[0]}: {error.strerror}\n".encode())
+        os.write(3 if len(descriptors) > 3 else 1, f"{words[0]}: {error.strerror}\n".encode())
     finally:
         os._exit(127)
 
 
-def _as_one(command: str) -> str:
-    """After an error such as an unset variable, an interactive bash goes on to the next line. In
-    braces it gives up all of them. Lines that do not parse together, or that may change how
-    the next ones parse, are left to run in turn."""
-    if "\n" not in command or re.search(r"\b(un)?alias\s", command):
-        return command
+def _parses(lines: str) -> bool:
     heard, said = os.pipe()
-    check = _spawn(["bash", "-nc", "--", command], {"PATH": os.environ["PATH"]}, heard, said, said)
+    words = ["bash", "-O", "extglob", "-nc", "--", lines]
+    check = _spawn(words, {"PATH": os.environ["PATH"]}, heard, said, said)
     os.close(said)
     with open(heard, "rb") as complaints:
         is_sound = not complaints.read()
     os.waitpid(check, 0)
-    return f"{{ {{ _recall && builtin :; }} 2>/dev/null; {command}\n\n}}" if is_sound else command
+    return is_sound
+
+
+def _parts(command: str) -> list[str]:
+    """Cut it after each statement that may change how the next ones parse."""
+    parts, lines, tries = list[str](), list[str](), 0
+    *earlier, last = command.split("\n")
+    for line in earlier:
+        lines.append(line)
+        tries = _STATEMENT_LINES_MAX if re.search(r"alias\s|extglob", line) else max(0, tries - 1)
+        if tries and not line.endswith("\\") and _parses(part := "\n".join(lines)):
+            parts.append(part)
+            lines, tries = [], 0
+    return [*parts, "\n".join([*lines, last])]
+
+
+def _as_one(command: str) -> str:
+    """After an error such as an unset variable, an interactive bash goes on to the next line. In
+    an `if` it gives up all of them. So each part is an `if`, and runs only if the one before has
+    come to its end. Lines that do not parse are left to run in turn."""
+    if "\n" not in command or not _parses((parts := _parts(command))[-1]):
+        return command
+    ifs = (_PART.format(number, part, number + 1) for number, part in enumerate(parts))
+    return "{ _part=0; } 2>/dev/null\n" + "".join(ifs)
 
 
 class _Command:
@@ -230,6 +262,7 @@ class _Command:
     def __init__(self, kept_bytes: int, shown: bool) -> None:
         self.pid = self.output = -1
         self.begun = self.is_new_shell = False
+        self.draft = ""
         self.changed = True
         """It has left the shell with another folder, variables or functions than a new one has."""
         self.exit_code: int | None = None
@@ -266,7 +299,7 @@ class _Command:
 class _Init:
     def __init__(self) -> None:
         self._command: _Command | None = None
-        self._shell = self._to_shell = self._marks = self._shell_output = -1
+        self._shell = self._shell_link = self._shell_output = -1
         self._next_in_shell: _Command | None = None
         """It takes what the shell's background programs print until it begins."""
         self._number, self._heard = _FIRST_NUMBER, bytearray()
@@ -302,7 +335,9 @@ class _Init:
                 command.add(data)
             elif descriptor == self._shell_output and self._next_in_shell:
                 self._next_in_shell.add(data)
-            elif descriptor == self._marks and command and command.output == self._shell_output:
+            elif (
+                descriptor == self._shell_link and command and command.output == self._shell_output
+            ):
                 for mark in data.split():
                     if command.begun and mark.isdigit():
                         command.exit_code = int(mark)
@@ -319,6 +354,8 @@ class _Init:
                 self._command.stopped = self._command.stopped or "time"
         elif "command" in order:
             self._begin(**order)
+        elif "end" in order:
+            self._end_programs(_FIRST_NUMBER + order["end"])
         else:
             os.environ.clear()
             os.environ.update(order.pop("env"))
@@ -347,10 +384,10 @@ class _Init:
 
     def _begin(
         self, command: str, in_shell: bool, stdin: str, kept: int, shown: bool, needs_state: bool,
-        words: list[str],
+        words: list[str], draft: str, number: int,
     ) -> None:  # fmt: skip
         self._command = begun = (in_shell and self._next_in_shell) or _Command(kept, shown)
-        self._number += 1
+        self._number = _FIRST_NUMBER + number
         self._in_use.set()
         if in_shell:
             self._next_in_shell = _Command(kept, shown)
@@ -363,9 +400,10 @@ class _Init:
                 begun.is_new_shell = True
             begun.pid, begun.output = self._shell, self._shell_output
             _set_number(self._shell, self._number)
-            return _feed(os.dup(self._to_shell), _LINE.format(shlex.quote(_as_one(command))))
+            return _feed(os.dup(self._shell_link), _LINE.format(shlex.quote(_as_one(command))))
         (given, feed), (begun.output, output) = os.pipe(), os.pipe()
         if words:
+            begun.draft = os.path.join(os.path.dirname(os.path.realpath(command)), draft)
             begun.pid = _spawn(words, {}, given, self._terminal, self._terminal, output)
         else:
             begun.pid = _spawn(["bash", "-c", "--", command], os.environ, given, output, output)
@@ -375,14 +413,14 @@ class _Init:
         _feed(feed, stdin)
 
     def _start_shell(self) -> None:
-        if self._marks >= 0:
-            self._close(self._to_shell, self._marks, self._shell_output)
-        (lines, self._to_shell), (self._marks, marks) = os.pipe(), os.pipe()
+        if self._shell_link >= 0:
+            self._close(self._shell_link, self._shell_output)
+        self._shell_link, link = (end.detach() for end in _socket.socketpair())
         self._shell_output, output = os.pipe()
-        self._shell = _spawn(_SHELL, os.environ, lines, output, self._terminal, marks, output)
-        self._close(lines, marks, output)
-        self._watched |= {self._marks, self._shell_output}
-        _write(self._to_shell, _SET_UP.encode())
+        self._shell = _spawn(_SHELL, os.environ, link, output, self._terminal)
+        self._close(link, output)
+        self._watched |= {self._shell_link, self._shell_output}
+        _write(self._shell_link, _SET_UP.encode())
 
     def _reap(self) -> None:
         with suppress(ChildProcessError):
@@ -394,8 +432,21 @@ class _Init:
                     self._shell = -1
 
     def _commands_processes(self) -> list[int]:
+        older = range(_FIRST_NUMBER, self._number)
         pids = _descendants()
-        return [pid for pid in pids if pid != self._shell and not _is_older(pid, self._number)]
+        return [pid for pid in pids if pid != self._shell and _number_of(pid) not in older]
+
+    def _end_programs(self, number: int) -> None:
+        """It waits a little for their deaths, since the next command may need their ports."""
+        until = time.monotonic() + GRACE_S
+        while pids := [
+            it for it in _descendants() if it != self._shell and _number_of(it) == number
+        ]:
+            _signal(pids, signal.SIGKILL)
+            if time.monotonic() > until:
+                return
+            time.sleep(0.001)
+            self._reap()
 
     def _stop(self, command: _Command) -> None:
         if command.kill_at is None:
@@ -415,6 +466,9 @@ class _Init:
         self._listen(0)  # One read empties a pipe.
         if command.output != self._shell_output:
             self._close(command.output)
+        if command.draft and command.exit_code:
+            with suppress(OSError):
+                os.unlink(command.draft)
         command.show(last=True)
         self._command = None
         _say(command.outcome() | {"has_shell": self._shell > 0})

@@ -6,12 +6,15 @@ import subprocess
 import sys
 import weakref
 from contextlib import suppress
+from functools import partial
+from itertools import count
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from stoker.errors import ConfigError
+from stoker.workflow.keeping import IF_FAILED, IfFailed
 from stoker.workflow.showing import show
 from stoker.workspace.confinement import WAYS_OUT, Confinement
 
@@ -35,6 +38,10 @@ class JailCommand(msgspec.Struct):
     """It must not run in a new shell."""
     words: list[str] = []
     """A program of Stoker's own, to run in place of the command and with none of its variables."""
+    draft: str = ""
+    """The name of a file that this program makes beside the file `command`, and must not leave."""
+    number: int = 0
+    """Counts the jail's commands."""
 
 
 class JailOutcome(msgspec.Struct):
@@ -64,7 +71,9 @@ class Jail:
             self._process = subprocess.Popen(
                 words, stdin=end, stdout=end, stderr=end, cwd="/", env={}
             )
+        IF_FAILED.get(IfFailed()).spared.add(self._process.pid)
         self._socket.settimeout(SEND_S)
+        self._numbers = count(1)
         self._heard = bytearray()
         self._is_ready = False
         self._ended: JailOutcome | None = None
@@ -76,10 +85,11 @@ class Jail:
 
     async def run(self, order: JailCommand, timeout_s: float) -> JailOutcome:
         """Cancelling it stops only this command."""
-        self._ended = None
+        await self.start()
+        self._ended, order.number = None, next(self._numbers)
+        if order.in_shell:
+            IF_FAILED.get(IfFailed()).endings.append(partial(self._end_programs, order.number))
         try:
-            if not self._is_ready:
-                await self._set_up()
             self._send(order)
             try:
                 with suppress(TimeoutError):
@@ -93,6 +103,20 @@ class Jail:
             if self._ended is None or self._ended.stopped in ("memory", "processes"):
                 self.close()  # That also frees its temporary files.
         return self._ended or JailOutcome(137, "", 0, "time", has_shell=False)
+
+    async def start(self) -> None:
+        """Wait until it can run a command. If that fails or is cancelled, it is closed."""
+        try:
+            if not self._is_ready:
+                await self._set_up()
+        except BaseException:
+            self.close()
+            raise
+
+    def _end_programs(self, number: int) -> None:
+        """What that command has left running is killed before the next one begins."""
+        if self.alive:
+            self._send({"end": number})
 
     async def _set_up(self) -> None:
         limits = self._confinement

@@ -1,6 +1,7 @@
 """The ready class for a coding agent: a durable directory, with confined commands and a shell."""
 
 import asyncio
+import os
 import sys
 from collections.abc import Sequence
 from contextvars import ContextVar
@@ -110,7 +111,8 @@ class Workspace:
     async def _on_file(self, action: str, path: str, size: int, stdin: str = "") -> str:
         """It is confined too, so no path or link leads to a file that a command cannot reach."""
         order = JailCommand(path, False, stdin, TEXT_BYTES_MAX, shown=False)
-        order.words = [*_FILES, action, path, str(size)]
+        order.draft = f".stoker-{os.urandom(6).hex()}"
+        order.words = [*_FILES, action, path, str(size), order.draft]
         outcome = await self._obey(order, None)
         data = outcome.data.encode("latin-1")
         if outcome.omitted:
@@ -131,6 +133,7 @@ class Workspace:
             if self._jail is None or not self._jail.alive:
                 self._note_shell(False)
                 self._jail = Jail(self.confinement, directory())
+                await self._jail.start()
             run = self._run_in_shell if order.in_shell else Jail.run
             outcome = await run(self._jail, order, min(timeout_s or longest_s, longest_s))
         self._note_shell(outcome.has_shell and self._jail.alive)

@@ -16,7 +16,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, wraps
 from typing import Any, NamedTuple
@@ -104,11 +104,11 @@ def prune(children: list[Subprocess]) -> None:
                     kill_switch.cut()
 
 
-async def kill_all(call: int, children: list[Subprocess]) -> None:
-    await asyncio.get_running_loop().run_in_executor(_searcher, _kill_all, call, children)
+async def kill_all(call: int, children: list[Subprocess], spared: Collection[int] = ()) -> None:
+    await asyncio.get_running_loop().run_in_executor(_searcher, _kill_all, call, children, spared)
 
 
-def _kill_all(call: int, children: list[Subprocess]) -> None:
+def _kill_all(call: int, children: list[Subprocess], spared: Collection[int]) -> None:
     kill_switches: list[KillSwitch] = []
     while children:
         process, its_kill_switches, _ = children.pop()
@@ -116,14 +116,14 @@ def _kill_all(call: int, children: list[Subprocess]) -> None:
         if process.returncode is None:
             kill_tree(process.pid)
     # Before the groups die: a dying parent has no mark, and its children are not yet adopted.
-    _kill_marked(str(call))
+    _kill_marked(str(call), spared)
     for kill_switch in kill_switches:
         kill_switch.cut()
 
 
-def _kill_marked(mark: str) -> None:
+def _kill_marked(mark: str, spared: Collection[int]) -> None:
     """Looks again while new orphans come, or one shows no environment, as during its `exec`."""
-    judged: set[int] = set()
+    judged = set(spared)
     for _ in range(_LOOKS_MAX):
         unjudged = set(_children_and_orphans()) - judged
         for pid in unjudged:

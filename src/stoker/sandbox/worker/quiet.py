@@ -17,6 +17,7 @@ from stoker.sandbox.killing.trees import children_of, kill_tree
 from stoker.sandbox.worker import children
 from stoker.sandbox.worker.attempts import ATTEMPT, OF_THREADS, Attempt
 from stoker.sandbox.worker.scopes import CURRENT, UNOWNED, Scope
+from stoker.workflow.keeping import IF_FAILED, IfFailed
 from stoker.workflow.objects.kinds import is_installed
 from stoker.workflow.objects.leftovers import own_name, task_name, threads
 
@@ -66,7 +67,9 @@ class NewWork:
         """`package` is that of the object's class."""
         self._attempt, self._scope, self._package = Attempt(), scope, package
         self._older_pids = set(children_of(os.getpid()))
+        self._if_failed = IfFailed()
         ATTEMPT.set(self._attempt)
+        IF_FAILED.set(self._if_failed)
 
     async def end(self) -> None:
         """Returns only when none of it is left. A library's own tasks and threads are spared, since
@@ -87,7 +90,7 @@ class NewWork:
                     thread.cancel()
             await self._kill_programs()
             if not (work or running):
-                return
+                return self._if_failed.end()
             await asyncio.sleep(_POLL_S)
 
     def _must_end(self, work: Any) -> bool:
@@ -102,12 +105,13 @@ class NewWork:
 
     async def _kill_programs(self) -> None:
         mark, scope, marks = self._attempt.mark, self._scope, children.living()
-        for pid in set(children_of(os.getpid())) - self._older_pids:
+        spared = self._if_failed.spared
+        for pid in set(children_of(os.getpid())) - self._older_pids - spared:
             if marks.get(pid) in (None, str(mark)):  # A fork has no mark.
                 kill_tree(pid)
-        new = [child for child in scope.children if child.mark == mark]
-        scope.children = [child for child in scope.children if child.mark != mark]
-        await children.kill_all(mark, new)
+        new = [it for it in scope.children if it.mark == mark and it.process.pid not in spared]
+        scope.children = [child for child in scope.children if child not in new]
+        await children.kill_all(mark, new, spared)
 
 
 async def cancel_orphans(scope: Scope, within_s: float) -> None:
