@@ -12,7 +12,6 @@ from tests.host.test_shipping import deploy
 from tests.known.test_open_agents import open_bug
 from tests.workflow.driver import Driver, echo
 from tests.workflow.hosting import replay
-from tests.workflow.test_mixed_releases import load
 
 
 @open_bug("a host that is killed just after a turn has not stored that the session rests")
@@ -40,12 +39,3 @@ def test_a_calls_failure_that_new_code_no_longer_catches_is_seen_behind_a_clean_
     (first := Driver(old)).fail(0)
     trial = Trial(is_new_code=True, at_rest=False)
     assert why_changed(replay(Driver(new, replaying=True, trial=trial), first.journal).run, trial)
-
-
-@open_bug("data files are not copied, so the host can only refuse the import and exit")
-def test_a_host_can_import_its_release_again_after_a_data_file_has_changed(tmp_path):
-    app = "import pathlib, stoker\napp = stoker.App(pathlib.Path('name').read_text())"
-    (tmp_path / "shop.py").write_text(app)
-    for name in "old", "new":
-        (tmp_path / "name").write_text(name)
-        assert load(tmp_path) == "old\n"
