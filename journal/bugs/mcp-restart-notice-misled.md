@@ -8,6 +8,6 @@
 
 **Fix.** `Error: ` goes first. A remote server's notice says only that the connection is new. The agent tells each call whether an earlier one was made.
 
-**Cost.** A remote server that keeps no sessions can still restart unnoticed, since its replies do not show it.
+**Cost.** A remote server that keeps no sessions could still restart unnoticed: see `a-sessionless-mcp-server-lost-its-memory-unseen.md`.
 
 **Test.** `test_a_restart_after_the_first_call_is_told_and_hides_no_error`.

@@ -44,3 +44,20 @@ async def test_reasoning_and_signatures_go_back_as_they_came(gateway, client, th
             back = mock.chats[-1]["messages"][-2]
             assert back["tool_calls"][0]["extra_content"] == call["extra_content"]
             assert {name: back[name] for name in back if "reasoning" in name} == thought
+
+
+async def test_langchain_s_older_output_joins_two_seals_and_both_are_read(gateway):
+    def add(a: int, b: int) -> str:
+        """Add two numbers."""
+        return f"sum {a + b}"
+
+    call = CALL | {"extra_content": {"google": {"thought_signature": "c2ln"}}}
+    pieces = delta(reasoning="hm"), delta(tool_calls=[call | {"index": 0}]), delta("tool_calls")
+    whole = said(None, "tool_calls", tool_calls=[call], reasoning="hm")
+    first, options = either(streamed(*pieces, DONE), whole), {"output_version": "v0"}
+    async with mocked(first, said("It is 5.")) as mock, gateway(mock.url) as cluster:
+        url = str(cluster.client().base_url).removesuffix("/v1/")
+        await by_langgraph(url, "coder", "2 + 3?", add, True, use_responses_api=True, **options)
+        back = mock.chats[-1]["messages"][-2]
+        assert back["tool_calls"][0]["extra_content"] == call["extra_content"]
+        assert back["reasoning"] == "hm"

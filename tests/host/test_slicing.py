@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from stoker.host.storage import chunks, packing
+from stoker.host.storage import chunks, packing, slicing
 from stoker.host.storage.history import History
 from stoker.host.storage.records import (
     Delivered,
@@ -16,6 +16,8 @@ from stoker.host.storage.records import (
     Posted,
     Restarted,
     Row,
+    Suspected,
+    Suspicion,
 )
 from stoker.protocol.outcomes import Entry, OutcomeStatus, Timing
 from tests.host.rig import crash_hosts, noise, reach, simulated, stored, turn
@@ -75,6 +77,15 @@ def test_a_history_that_changes_while_it_is_packed_comes_back_whole(monkeypatch,
     assert not later and max(size for size, _ in whole) <= 2000
     loaded, slices = load(whole, chunks.pack(stored_later))
     assert loaded == history and slices > 40
+
+
+def test_a_packed_history_has_the_suspects_that_it_had_when_packing_began(monkeypatch):
+    monkeypatch.setattr(packing, "SLICE_BYTES", 10)
+    history = History.begin(OPENED)
+    history.apply(Suspected("0", 0, 1, Suspicion()))
+    before, parts = deepcopy(history), slicing.encode(history)
+    history.apply(Suspected("0", 1, 1, Suspicion()))
+    assert packing.decode(b"".join(parts), History).suspects == before.suspects
 
 
 @pytest.mark.parametrize("count", [0, 15, 16, 70_000])

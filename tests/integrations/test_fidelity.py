@@ -6,6 +6,7 @@ import errno
 from typing import Annotated
 
 import agents
+import httpx2
 import pydantic_ai
 import pytest
 from langchain.agents import create_agent
@@ -282,6 +283,35 @@ def test_structured_output_uses_the_method_that_was_asked_for(play, method, sent
     options = session.requests[0].options
     assert session.result == [True, None, True]
     assert options["response_format"]["type"] == sent and "tools" not in options
+
+
+@pytest.mark.parametrize("words", ["", "Here it is:\n"])
+def test_json_in_a_block_of_markdown_is_read_unless_it_is_cut(play, words):
+    async def main():
+        model = Graph.model.with_structured_output(method="json_mode", include_raw=True)
+        return [(await model.ainvoke("?"))["parsed"] for _ in range(3)]
+
+    script = [words + '```json\n{"n": 1}\n```', words + '```json\n{"n": 1', '{"n": "```2```"}']
+    assert play(Graph, main, script).result == [{"n": 1}, None, {"n": "```2```"}]
+
+
+def test_a_class_can_be_bound_as_the_response_format(play):
+    async def main():
+        reply = await Graph.model.bind(response_format=Verdict).ainvoke("?")
+        return reply.additional_kwargs["parsed"].good
+
+    session = play(Graph, main, [{"good": True}])
+    shape = session.requests[0].options["response_format"]["json_schema"]
+    assert session.result is True and "good" in shape["schema"]["properties"]
+
+
+@pytest.mark.parametrize("seconds", [30, None])
+def test_a_frameworks_timeout_may_be_that_of_an_http_client(play, seconds):
+    async def main():
+        settings = {"timeout": httpx2.Timeout(seconds, connect=5)}
+        return (await pydantic_ai.Agent(Pydantic.model).run("?", model_settings=settings)).output
+
+    assert play(Pydantic, main, ["done"]).result == "done"
 
 
 def test_astream_events_has_each_reply_once(play):

@@ -1,17 +1,21 @@
 import json
+import socket
+import subprocess
 import sys
 import threading
-from contextlib import suppress
+import time
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import mcp
 import pytest
 
 import stoker
-from stoker.integrations.mcp import RESTARTED, mcp_server
+from stoker.cluster.configuration.layout import free_port
+from stoker.integrations.mcp import RECONNECTED, RESTARTED, _Connection, mcp_server
 from stoker.testing import tool_call
 from stoker.testing.clock import living_children
-from tests.integrations.app import FRAMEWORKS, Sdk, notes
+from tests.integrations.app import FRAMEWORKS, NOTES, Sdk, notes
 
 
 @pytest.mark.parametrize("kind", FRAMEWORKS)
@@ -74,7 +78,8 @@ def test_a_server_s_own_errors_are_results_and_it_keeps_its_memory(play):
 BARE_SERVER = """
 import json, sys
 def page(*names, **rest):
-    return {"tools": [{"name": each, "inputSchema": {"type": "object"}} for each in names], **rest}
+    schemas = dict.fromkeys(["inputSchema", "outputSchema"], {"type": "object"})
+    return {"tools": [{"name": each, **schemas} for each in names], **rest}
 for asked in map(json.loads, sys.stdin):
     given = asked.get("params") or {}
     if given.get("name") == "die":
@@ -85,6 +90,7 @@ for asked in map(json.loads, sys.stdin):
         "tools/list": page("last") if "cursor" in given else page("die", "pay", nextCursor=""),
         "tools/call": {"content": [{"type": "text", "text": "declined"}], "isError": True},
     }.get(asked["method"])
+    result = given.get("arguments", {}).get("answer", result)
     answer = {"result": result} if result else {"error": {"code": -32601, "message": "no"}}
     if "id" in asked:
         print(json.dumps({"jsonrpc": "2.0", "id": asked["id"], **answer}), flush=True)
@@ -123,6 +129,17 @@ def test_a_restart_after_the_first_call_is_told_and_hides_no_error(on_bare_serve
         return await tools["pay"]()
 
     assert on_bare_server(use) == f"Error: {RESTARTED}declined"
+
+
+def test_an_answer_that_is_no_error_is_never_shown_as_one(on_bare_server):
+    async def use(tools):
+        paid = {"type": "text", "text": "paid"}
+        off_schema = await tools["pay"](answer={"content": [paid]})
+        with pytest.raises(stoker.CallFailed, match="McpServerLost"):
+            await tools["pay"](answer={"content": [paid, {"type": "hologram"}]})
+        return off_schema
+
+    assert on_bare_server(use) == "paid"
 
 
 def test_a_server_s_output_is_logged_and_not_stored(on_bare_server, capfd):
@@ -185,3 +202,29 @@ def test_a_call_that_the_server_did_not_answer_is_retried(rehearse, fault):
                 assert (session.result, server.faults) == ("receipt", [])
         finally:
             server.shutdown()
+
+
+@contextmanager
+def serving(program, port):
+    with subprocess.Popen([sys.executable, program, str(port)]) as server:
+        try:
+            while server.poll() is None:
+                with socket.socket() as probe:
+                    if probe.connect_ex(("127.0.0.1", port)) == 0:
+                        break
+                time.sleep(0.05)
+            yield
+        finally:
+            server.kill()
+
+
+async def test_a_remote_server_s_restart_is_told_once():
+    class Remote(_Connection):
+        _locate, _stateless = staticmethod(lambda: f"http://127.0.0.1:{port}/mcp"), False
+
+    port, connection, results = free_port(), Remote({}), []
+    for texts in "ab", "cd":
+        with serving(NOTES, port):
+            results += [await connection.call("note", {"text": text}) for text in texts]
+    await connection.__stoker_close__()
+    assert results == [" a", " a b", RECONNECTED + " c", " c d"]

@@ -1,15 +1,11 @@
 """Open bugs of the frameworks' integrations and of MCP connections."""
 
-import socket
-import subprocess
-import sys
-import time
-from contextlib import contextmanager
+import threading
+from http.server import ThreadingHTTPServer
 
 import pytest
 
 import stoker
-from stoker.cluster.configuration.layout import free_port
 from tests.integrations.conftest import play  # noqa: F401
 
 
@@ -43,31 +39,22 @@ def test_a_replay_does_not_repeat_a_write_to_an_open_file(play, tmp_path):  # no
     assert len((tmp_path / "effects").read_text()) <= 1
 
 
-@contextmanager
-def serving(program, port):
-    with subprocess.Popen([sys.executable, program, str(port)]) as server:
-        try:
-            while server.poll() is None:
-                with socket.socket() as probe:
-                    if probe.connect_ex(("127.0.0.1", port)) == 0:
-                        break
-                time.sleep(0.05)
-            yield
-        finally:
-            server.kill()
-
-
-@known("an HTTP server that keeps no sessions does not show that it has restarted")
-async def test_a_remote_mcp_server_s_restart_is_told():
+@known("such a server answers after a restart exactly as it did before")
+async def test_the_restart_of_a_remote_mcp_server_with_no_session_and_no_stream_is_told():
     from stoker.integrations.mcp import _Connection
-    from tests.integrations.app import NOTES
+    from tests.integrations.test_mcp import Shop
 
     class Remote(_Connection):
         _locate, _stateless = staticmethod(lambda: f"http://127.0.0.1:{port}/mcp"), False
 
-    port, connection, results = free_port(), Remote({}), []
-    for text in "ab":
-        with serving(NOTES, port):
-            results.append(await connection.call("note", {"text": text}))
+    port, connection, results = 0, Remote({}), []
+    for _ in range(2):
+        with ThreadingHTTPServer(("127.0.0.1", port), Shop) as server:
+            port, server.faults = server.server_port, []
+            threading.Thread(target=server.serve_forever, args=[0.01]).start()
+            try:
+                results.append(await connection.call("pay", {}))
+            finally:
+                server.shutdown()
     await connection.__stoker_close__()
     assert "restarted" in results[1]

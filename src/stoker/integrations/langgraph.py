@@ -1,6 +1,7 @@
 """Runs LangGraph's graphs, and LangChain's agents, durably. See docs/langgraph.md."""
 
 import json
+import re
 from collections.abc import Sequence
 from functools import partial, wraps
 from operator import itemgetter
@@ -58,6 +59,8 @@ __all__ = ["durable", "model", "tool"]
 
 _CHOICES = {True: "required", "any": "required"} | {n: n for n in ("auto", "none", "required")}
 _METHODS = "function_calling", "json_mode", "json_schema"
+_FENCED = re.compile(r'[^`"{\[]*```(?:json)?(.*)```[^`]*', re.DOTALL)
+"""JSON in a block of Markdown, with any words around it."""
 
 keep_private(InMemorySaver, "delete_thread", "get_tuple", "list", "put", "put_writes", since=0)
 keep_private(InMemoryStore, "abatch", "batch", since=0)
@@ -187,9 +190,7 @@ class _ChatModel(BaseChatModel):
         if method == "json_mode":
             asked: Runnable[Any, Any] = self.bind(response_format={"type": "json_object"})
         elif method == "json_schema":
-            shape = dict(convert_to_openai_tool(schema, strict=strict)["function"])
-            shape["schema"] = shape.pop("parameters", None) or schema["schema"]
-            asked = self.bind(response_format={"type": "json_schema", "json_schema": shape})
+            asked = self.bind(response_format=_response_format(schema, strict))
         else:
             asked = self.bind_tools([schema], tool_choice="any", strict=strict)
             name = convert_to_openai_tool(schema)["function"]["name"]
@@ -214,8 +215,13 @@ class _ChatModel(BaseChatModel):
         **options: Any,
     ) -> ChatResult:
         options |= {"stop": stop} if stop else {}
+        form = options.get("response_format") if current_rules() >= EXACT_RULES else None
+        if isinstance(form, type):
+            options["response_format"] = _response_format(form, options.pop("strict", None))
         answer = await ask_or_fall_back(self.pool, [*map(_to_openai, messages)], options)
         message = _from_answer(answer)
+        if names_class(BaseModel, form) and not (message.tool_calls or message.invalid_tool_calls):
+            message.additional_kwargs["parsed"] = _parse(form, message)  # As `ChatOpenAI` does.
         if current_rules() >= EXACT_RULES:  # LangChain counts usage by this name.
             message.response_metadata["model_name"] = self.pool.pool
         if run_manager:  # With `_astream`, LangChain would complete arguments that were cut short.
@@ -261,7 +267,14 @@ def _parse(schema: Any, message: AIMessage) -> Any:
     """LangChain's parsers would complete JSON that was cut short."""
     _insist_on_whole(message)
     read = schema.model_validate_json if names_class(BaseModel, schema) else json.loads
-    return read(message.text)
+    fenced = _FENCED.fullmatch(message.text) if current_rules() >= EXACT_RULES else None
+    return read(fenced[1] if fenced else message.text)
+
+
+def _response_format(schema: Any, strict: bool | None) -> Fields:
+    shape = dict(convert_to_openai_tool(schema, strict=strict)["function"])
+    shape["schema"] = shape.pop("parameters", None) or schema["schema"]
+    return {"type": "json_schema", "json_schema": shape}
 
 
 def _to_openai(message: BaseMessage) -> Fields:

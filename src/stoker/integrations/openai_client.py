@@ -79,6 +79,8 @@ class ChatClient(openai.AsyncOpenAI):
     async def _ask(self, messages: list[Fields], options: Fields) -> ChatAnswer:
         """A framework's `timeout` covers the wait for a server too, so that a fallback is tried."""
         given = options.get("timeout")
+        if isinstance(given, openai.Timeout) and current_rules() >= EXACT_RULES:
+            given = options["timeout"] = given.read  # Its other limits are for a connection.
         limit_s = given if isinstance(given, int | float) else self._limit_s
         try:
             async with asyncio.timeout(limit_s if current_rules() >= EXACT_RULES else None):

@@ -109,13 +109,13 @@ class Seal(Struct, omit_defaults=True):
         )
 
     @classmethod
-    def read(cls, text: str | None) -> "Seal | None":
-        """None: another provider made it."""
+    def read(cls, text: str | None) -> "list[Seal]":
+        """Empty if another provider made it. LangChain can join all of a reply's into one text."""
         if not (text and text.startswith(_SEALED)):
-            return None
+            return []
         try:
-            json = check_value("a signature", b64decode(text.removeprefix(_SEALED), validate=True))
-            return msgspec.json.decode(json, type=cls)
+            each = (b64decode(part, validate=True) for part in text.split(_SEALED)[1:])
+            return [msgspec.json.decode(check_value("a signature", it), type=cls) for it in each]
         except (ValueError, msgspec.DecodeError):
             raise BadRequest("the signature of earlier reasoning has been altered") from None
 
@@ -148,17 +148,18 @@ class ChatBuilder:
             raise BadRequest("the chat has reasoning that another provider encrypted: leave it out")
 
     def reason(self, text: str, opaque: str | None) -> None:
-        seal = Seal.read(opaque)
+        seals = Seal.read(opaque)
         if opaque and not text:
             self.check_readable(opaque)
         if text:
-            reply, field = self._open_reply(), (seal and seal.field) or REASONING_FIELDS[0]
+            reply = self._open_reply()
+            field = next((seal.field for seal in seals if seal.field), REASONING_FIELDS[0])
             if field not in REASONING_FIELDS:
                 raise BadRequest("the signature of earlier reasoning has been altered")
             reply.setdefault(field, []).append(text)
-        if seal:
+        if seals:
             self._open_reply()
-            self._seals.append(seal)
+            self._seals += seals
 
     def call(self, id: str, name: str, arguments: str) -> None:
         call = {"id": id} | function(name, arguments=arguments)

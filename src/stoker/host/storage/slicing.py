@@ -86,8 +86,8 @@ def encode(value: History | list[Record]) -> Iterator[bytes]:
         return iter([packing.encode(value)])
     fields = {name: copy(field) for name, field in asdict(value).items()}
     fields["journals"] = {agent: journal[:] for agent, journal in value.journals.items()}
-    fields["loans"] = {maker: dict(loans) for maker, loans in value.loans.items()}
-    fields["decided"] = {agent: dict(steps) for agent, steps in value.decided.items()}
+    for name in "loans", "decided", "suspects":
+        fields[name] = {agent: dict(each) for agent, each in fields[name].items()}
     return _history_fields(fields)
 
 
