@@ -8,6 +8,6 @@
 
 **Fix.** A save that has no room tries once more as a single layer, if much of the stack would be dead. The layers that it replaces do not count against its tenant's share.
 
-**Cost.** Such a save writes the whole directory. The old and new layers must still fit under the quota together, so a rewritten file of over a third of it still waits. Saving everything whenever most files have changed would avoid that, but would write a large log again at each append.
+**Cost.** Such a save writes the whole directory. The old and new layers must still fit under the quota together, so a rewritten file of over a third of it still waited, [until a later fix](a-directory-missed-its-last-chance-to-merge.md). Saving everything whenever most files have changed would avoid that, but would write a large log again at each append.
 
 **Test.** `tests/workspace/test_directory.py::test_a_save_with_no_room_replaces_the_layers_that_hold_dead_data`.

@@ -13,7 +13,7 @@ from xxhash import xxh3_64_digest
 from stoker.config import InstanceConfig, TenantConfig
 from stoker.errors import Unauthorized
 from stoker.ledger.replica import Replica, newer
-from stoker.ledger.tentative import standing
+from stoker.ledger.tentative import ABSENT, standing
 from stoker.protocol import stored
 from stoker.protocol.cells import TableEntry
 from stoker.protocol.requests import Credential
@@ -79,6 +79,8 @@ class Tenants(dict[str, TenantConfig]):
         self.by_digest: dict[str, str] = {}
         self.catch_up: Callable[[], Awaitable[None]] | None = None
         """A host sets this. It brings the table up to date, or raises `Unavailable`."""
+        self.note_rights: Callable[[dict[str, TableEntry]], None] | None = None
+        """A host sets this too. It is given the settings of tokens and promotions."""
         self._in_file = in_file
         self._stored: Mapping[str, TableEntry] = {}
         self._heard: dict[str, TableEntry] = {}
@@ -100,6 +102,19 @@ class Tenants(dict[str, TenantConfig]):
         if (entries := standing({**self._stored, **self._heard}, TENANT)) != self._entries:
             self._entries = entries
             self._rebuild()
+        if self.note_rights:
+            self.note_rights(self._rights())
+
+    def ended_by(self, noted: Mapping[str, TableEntry]) -> dict[str, TableEntry]:
+        """Pick the noted settings that are later than the ledger's, and end a right it gives."""
+        ended = {}
+        for key, entry in noted.items():
+            name, _, field = key.removeprefix(TENANT).rpartition("/")
+            held = getattr(self.get(name), field, None)
+            is_later = entry.at_us > self._stored.get(key, ABSENT).at_us
+            if held and is_later and entry.value != stored.encode(held):
+                ended[key] = entry
+        return ended
 
     def revocations_due(self) -> dict[str, TableEntry]:
         """Return the settings that end each token and promotion which the file's token has
@@ -117,6 +132,15 @@ class Tenants(dict[str, TenantConfig]):
             or (credential.operator and not self[credential.tenant].operator)
         ):
             raise Unauthorized("the bearer token is not known, or has lost its rights")
+
+    def _rights(self) -> dict[str, TableEntry]:
+        """A removal is given as a revocation, and a change that does not stand as none at all."""
+        rights = {}
+        for key, entry in {**self._stored, **self._heard}.items():
+            if key.startswith(TENANT) and (none := _NO_RIGHTS.get(key.rpartition("/")[2])):
+                lacking = ABSENT if entry.value else TableEntry(entry.at_us, none)
+                rights[key] = self._entries.get(key.removeprefix(TENANT), lacking)
+        return rights
 
     def _rebuild(self) -> None:
         for table in (self, self.weights, self.by_digest, self._replaced):

@@ -5,10 +5,13 @@ from types import SimpleNamespace
 
 import pytest
 
+from stoker import sim
 from stoker.blobs.names import name_blob
 from stoker.host.moving import exporter
+from stoker.ledger.interface import Put
 from tests.cells.test_growing import add, counts, first_cell, in_virtual_time
-from tests.host.rig import reach, turn
+from tests.host.rig import crash_hosts, reach, turn
+from tests.host.test_unreadable import overwrite
 
 
 async def trouble_with_leaving(c):
@@ -111,3 +114,30 @@ async def test_a_shard_with_a_lost_blob_moves_once_the_session_that_it_names_is_
         await c.user.session("bad").delete()
         await c.growth.retire(0, c.said.append)
         assert await turn(good, 1) == 2
+
+
+@pytest.mark.parametrize("mended_in", [0, 1])
+def test_a_damaged_shard_gives_its_sandboxes_up_and_moves_as_it_is(mended_in):
+    def keys(store, *prefixes):
+        return [key for key in store.items if key.startswith(prefixes)]
+
+    async def main():
+        async with first_cell(shards=1) as c:
+            await turn(session := await c.user.open("counter", {"size": 90_000}), 1)
+            assert keys(old := c.stores[0], b"binding/")
+            key, sound = overwrite(c, b"log/0000/", b"\x02\x01")
+            await crash_hosts(c)
+            await add(c, 1, 0)
+            assert "giving its sandboxes up" in await trouble_with_leaving(c)
+            assert keys(old, b"revoked/") and not keys(old, b"binding/")
+            if mended_in:
+                await c.growth.retire(0, c.said.append)
+                assert not keys(old, b"revoked/", b"log/")
+            else:
+                await c.growth.replan({0: 1, 1: 0})
+            assert c.stores[mended_in].items[key] == b"\x02\x01"
+            c.stores[mended_in].apply([], [Put(key, sound)])
+            await crash_hosts(c)
+            assert await turn(session, 1) == 2
+
+    sim.run(main())

@@ -118,7 +118,7 @@ def test_only_the_first_start_of_a_ledger_in_doubt_waits_for_the_other_cells(sig
 
 async def start_in_doubt(sign, folder):
     ours, theirs = MemoryLedger(), MemoryLedger()
-    notes = [Departures(ClusterConfig(app="", data=str(folder)), "", "ours")]
+    note = partial(Departures, ClusterConfig(app="", data=str(folder)), "", "ours")
     down = partial(patch.object, theirs, "read", side_effect=LedgerUnavailable("it is down"))
     for moves, ledger in enumerate((ours, theirs)):
         ledger.apply([], [Put(head_key(0), stored.encode(Head(1, "", 1, moves=moves)))])
@@ -127,9 +127,9 @@ async def start_in_doubt(sign, folder):
     elif sign == "forced":
         ours.apply([], [new_doubt()])
     else:
-        notes[0].save({0: 0})
+        note().save({0: 0})
     with down():
-        starting = [asyncio.create_task(catch_up(ours, {1: theirs}, notes))]
+        starting = [asyncio.create_task(catch_up(ours, {1: theirs}, [note()]))]
         await asyncio.sleep(1)
         starting.append(asyncio.create_task(catch_up(ours, {1: theirs})))  # It has no note.
         await asyncio.sleep(600)
@@ -137,7 +137,7 @@ async def start_in_doubt(sign, folder):
     await asyncio.gather(*starting)
     assert decode_head(ours.items[head_key(0)]).state == "gone"
     with down():
-        await asyncio.wait_for(catch_up(ours, {1: theirs}, notes), 10)
+        await asyncio.wait_for(catch_up(ours, {1: theirs}, [note()]), 10)
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,6 @@
 """Open bugs of cells, backups and the operator's commands."""
 
 import asyncio
-from contextlib import suppress
 from functools import partial
 from itertools import islice
 
@@ -23,27 +22,10 @@ from stoker.observe.logs import redact
 from stoker.protocol import stored
 from stoker.settings import Tenants
 from tests.cells.test_growing import add, counts, first_cell
-from tests.host.rig import crash_hosts, turn
-from tests.host.test_unreadable import replaced
 
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_bug("nobody can tell which sandboxes a damaged shard holds, so it never moves")
-def test_a_cell_with_a_damaged_shard_can_be_retired():
-    async def main():
-        async with first_cell(shards=1) as c:
-            await turn(await c.user.open("counter"), 1)
-            with replaced(c, b"log/0000/", b"\x02\x01"):
-                await crash_hosts(c)
-                await add(c, 1)
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(c.growth.retire(0, print), 60)
-            return (await c.growth.survey()).retired
-
-    assert sim.run(main()) == {0}
 
 
 @open_bug("only the first spare id is tried once the id is free, and it depends on the shards")
@@ -67,7 +49,7 @@ def test_a_web_password_that_reads_as_a_port_and_a_path_is_blanked():
     assert "abcd" not in redact("http://me:1234/abcd@proxy")
 
 
-@open_bug("the only record of the revocation is in the ledger that the restore replaces")
+@open_bug("with no host's folder, the only record of the revocation was in the lost ledger")
 async def test_a_restore_leaves_a_later_revocation_in_force(tmp_path):
     config, old, new = ClusterConfig(app="", shards=1), MemoryLedger(), MemoryLedger()
     await start_afresh(config, old)

@@ -1,19 +1,15 @@
 """Sessions that cannot stop or go on for lack of room."""
 
 import asyncio
-import os
 from contextlib import suppress
 
 import pytest
 
 import stoker
-from stoker.blobs.interface import HEADROOM, BlobsFull
-from stoker.workspace import layers
-from stoker.workspace.directory import NoRoom
+from stoker.blobs.interface import BlobsFull
 from tests.host.rig import simulated
 from tests.host.test_clean_ups_in_a_pause import add_read, cancel_in_a_pause
 from tests.host.test_history_in_blobs import LARGE, failing, watched
-from tests.workspace.test_directory import Bench
 
 
 def known(reason):
@@ -53,19 +49,3 @@ async def test_a_clean_up_that_has_spent_its_room_still_ends(c, monkeypatch):
     session, _ = await cancel_in_a_pause(c, monkeypatch)
     await asyncio.sleep(200)
     assert (await session.status()).state != "working"
-
-
-@known("the dead layer is freed only by a save, which must fit beside it")
-async def test_a_file_of_two_fifths_of_the_quota_can_be_rewritten_twice(tmp_path, monkeypatch):
-    size, bench, saves = 1_000_000, Bench(tmp_path), 0
-    monkeypatch.setattr(layers, "MERGE_BYTES_MAX", size // 10)
-    monkeypatch.setattr(layers, "INLINE_BYTES_MAX", size // 10)
-    bench.blobs.quota_bytes = int(HEADROOM * size * 5 / 2)
-    await bench.files.prepare("")
-    with suppress(NoRoom):
-        while saves < 3:
-            (bench.path / "data").write_bytes(os.urandom(size))
-            await bench.save()
-            saves += 1
-    await bench.files.remove()
-    assert saves == 3

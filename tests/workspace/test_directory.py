@@ -16,6 +16,7 @@ import psutil
 import pytest
 
 import stoker
+from stoker.blobs.interface import HEADROOM
 from stoker.blobs.memory import MemoryBlobs
 from stoker.blobs.names import layer_prefix, parse_layer
 from stoker.protocol.outcomes import OK, Result, Timing, manifest_in
@@ -331,3 +332,17 @@ async def test_a_save_with_no_room_replaces_the_layers_that_hold_dead_data(bench
     bench.root = manifest_in(result.state_version)
     await bench.move()
     assert result.holds.layers == (99,) and (bench.path / "data").read_bytes() == last
+
+
+async def test_a_file_of_two_fifths_of_the_quota_can_be_rewritten_often(bench, monkeypatch):
+    size = 1_000_000
+    monkeypatch.setattr(layers, "MERGE_BYTES_MAX", size // 10)
+    monkeypatch.setattr(layers, "INLINE_BYTES_MAX", size // 10)
+    bench.blobs.quota_bytes = int(HEADROOM * size * 5 / 2)
+    (bench.path / "other").write_bytes(b"kept")
+    for _ in range(5):
+        (bench.path / "data").write_bytes(os.urandom(size))
+        await bench.save()
+    saved = describe(bench.path, sockets=False)
+    await bench.move()
+    assert describe(bench.path) == saved

@@ -75,8 +75,9 @@ async def restore_backup(config: ClusterConfig, path: Path) -> str:
     said = f"Restored the ledger as it was at {taken:%Y-%m-%d %H:%M:%S} UTC, as a new cluster."
     if names := sorted(tenants.by_digest.values()):
         said += (
-            f"\nThese tenants have the tokens that they had then: {', '.join(names)}. If you have "
-            "revoked or replaced one since, do so again before clients can reach the hosts."
+            f"\nThese tenants have the tokens that they had then: {', '.join(names)}. A host that "
+            "has kept its data folder ends those that were revoked or replaced since. If none "
+            "has, do that again yourself before clients can reach the hosts."
         )
     if served.tenants is None and not config.token_holders:
         said += (

@@ -29,6 +29,7 @@ from stoker.protocol.outcomes import Holds, Result
 from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.keeping import Directory
 from stoker.workflow.objects.leftovers import Programs
+from stoker.workspace import layers
 from stoker.workspace.copying import Packer, Unpacker, differing
 from stoker.workspace.excluding import Exclusion
 from stoker.workspace.folders import OwnedFolder
@@ -142,12 +143,28 @@ class DurableDirectory:
         try:
             await self._save(result, prefix, pids, admits, whole=False)
         except NoRoom:
-            stored_bytes = sum(layer.stored_bytes for layer in self._stack)
-            changed = filter(None, map(self._tree.stamps.get, self._dirty))
-            if stored_bytes + sum(it.size for it in changed) <= DEAD_FACTOR * self._tree.size:
+            if not self._may_be_much_dead():
                 raise
             # The first try's names have been deleted, and so must not be used again.
             await self._save(result, f"{prefix}w", pids, admits, whole=True)
+
+    def _changed_bytes(self) -> int:
+        return sum(it.size for it in map(self._tree.stamps.get, self._dirty) if it)
+
+    def _may_be_much_dead(self) -> bool:
+        """Of the layers, if one more is added."""
+        stored_bytes = sum(layer.stored_bytes for layer in self._stack)
+        return stored_bytes + self._changed_bytes() > DEAD_FACTOR * self._tree.size
+
+    async def _is_last_chance(self, admits: Admits) -> bool:
+        """Whether all the layers can be replaced now, and could not once one more is added."""
+        if self._tree.size <= layers.MERGE_BYTES_MAX or not self._may_be_much_dead():
+            return False
+        space, size = await with_retries(self._blobs.space, inf), self._tree.size
+        if space.fits(size + self._changed_bytes()):
+            return False
+        replaced = self._size_of(name for it in self._stack for name in it.manifest.packs)
+        return admits(space, Need(size, replaced=replaced))
 
     async def _save(
         self, result: Result, prefix: str, pids: Programs, admits: Admits, whole: bool
@@ -155,6 +172,8 @@ class DurableDirectory:
         written: list[str] = []
         if plan := await self._offload(self._plan, pids, whole):
             below, paths = plan
+            if below and await self._is_last_chance(admits):
+                below, paths = [], paths.union(*(layer.manifest.items for layer in below))
             packer = Packer(self._top, self._tree, below, self._options.max_bytes)
             merged = self._stack[len(below) :]
             replaced = self._size_of(name for it in merged for name in it.manifest.packs)

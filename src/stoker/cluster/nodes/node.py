@@ -14,6 +14,7 @@ from stoker.cluster.data.catching_up import keep_settling
 from stoker.cluster.data.departures import Departures
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
+from stoker.cluster.data.rights import recall_rights
 from stoker.cluster.data.shape import until_answered
 from stoker.cluster.nodes.mounts import Mounts
 from stoker.cluster.nodes.private import fail_if_replaced, private_folders
@@ -75,6 +76,8 @@ async def run_nodes(
         identity = await until_answered(partial(read_key, ledger, IDENTITY_KEY)) or b""
         for other in (each for each in ledgers if each is not ledger):
             await other.close()
+        names = [node.name for node in nodes if node.role == "host"]
+        rights = {name: await recall_rights(config, name, ledger) for name in names}
         membership = Membership(ledger, "")
         await with_retries(membership.refresh)  # No node may accept a token that has been revoked.
         with_app = []
@@ -103,8 +106,11 @@ async def run_nodes(
                 vetting=NodeVetting(config, ledger),
                 other_hosts=config.hosts_beyond(cell),
                 open_ledger=partial(_open_other_cell, config, identity),
-                note_departures=departures.note,
+                note_departures=departures.update,
             )
+            if note := rights.get(node.name):
+                ctx.tenants.note_rights = note.update
+                tasks.create_task(note.keep_saving())
             ctx.tenants.follow(membership.settings)
             if part := _start(ctx, tasks, stack):
                 with_app.append(part)

@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
+from weakref import WeakKeyDictionary
 
 from stoker.blobs.names import parse_name
 from stoker.context import NodeContext
@@ -24,13 +25,16 @@ from stoker.host.runtime import Runtime
 from stoker.host.shards.manager import ShardManager
 from stoker.host.shards.owned import OwnedShards
 from stoker.host.shards.recovery import Unreadable
+from stoker.host.shards.revoking import bindings_under, forget, kept_s, revoking
 from stoker.host.shards.shard import Shard
+from stoker.host.storage.log import BackgroundWrite
 from stoker.host.storage.records import ENDINGS
 from stoker.ledger.interface import Ledger, Put, Range
 from stoker.ledger.retry import with_retries
 from stoker.limits import MIB
 from stoker.protocol import stored
-from stoker.protocol.bindings import binding_key
+from stoker.protocol.bindings import Binding, binding_key
+from stoker.protocol.sharding import shard_of
 
 LOOK_S, POLL_S = 1.0, 0.01
 BATCH_BYTES = 64 * MIB
@@ -93,6 +97,7 @@ class Exporter:
         self._owned = owned
         self._open_ledger = open_ledger
         self._intents = Intents(ctx.ledger)
+        self._revoked = WeakKeyDictionary[Shard, set[Binding]]()
         self._unbinding: list[Shard] = []
         """The shards that this pass asked to give up their sandboxes. They take no new ones until a
         pass leaves them out, or a slow method would be started and stopped for ever."""
@@ -170,7 +175,25 @@ class Exporter:
             # The prefix also covers other tenants' sessions of the same id.
             if any(key.rpartition(b"~")[0] == binding_key(id) for key, _ in held):
                 return f"session {id} cannot be read, and so cannot give its sandbox up"
-        return shard.damage or self._lacking(shard, target) or self._saving(shard)
+        if shard.damage:
+            return await self._revoke_all(shard)
+        return self._lacking(shard, target) or self._saving(shard)
+
+    async def _revoke_all(self, shard: Shard) -> str:
+        """A damaged shard moves as it is, once the ledger shows that it holds no sandbox."""
+        count, held = self._ctx.cluster.shards, await bindings_under(self._ctx.ledger, "")
+        held = [it for it in held if shard_of(it.session, count) == shard.number]
+        revoked = self._revoked.setdefault(shard, set())
+
+        def on_revoked(binding: Binding) -> None:
+            self._rt.clock.call_later(kept_s(binding), forget, shard.log, binding)
+
+        for it in held:
+            if it not in revoked:
+                revoked.add(it)
+                write = BackgroundWrite(revoking(it), 0, partial(on_revoked, it))
+                shard.log.add_background_write(write)
+        return f"the damaged shard {shard.number} is giving its sandboxes up" if held else ""
 
     def _saving(self, shard: Shard) -> str:
         """A retry may be long, and the shard's other sessions need their sandboxes meanwhile."""

@@ -29,6 +29,7 @@ from stoker.host.shards.contents import rebuilding
 from stoker.host.shards.expiry import due_s, is_idle
 from stoker.host.shards.maintenance import TICK_S, ShardMaintenance
 from stoker.host.shards.recovery import RETRY_S, Recovery, Unreadable
+from stoker.host.shards.revoking import bindings_under, forget, kept_s, revoking
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of, names_of
 from stoker.host.storage import chunks
@@ -40,12 +41,8 @@ from stoker.host.storage.slicing import drive
 from stoker.host.storage.stored import Stored
 from stoker.host.storage.uptime import Uptime
 from stoker.host.storage.usage import packed_bytes
-from stoker.ledger.checksums import read_past_damage
-from stoker.ledger.interface import Ledger, Put, Range, Write
-from stoker.limits import LEASE_WAIT_S
-from stoker.protocol.bindings import REVOCATIONS, binding_key, decode_bindings, revocation_key
+from stoker.ledger.interface import Ledger, Range, Write
 from stoker.protocol.sharding import id_in
-from stoker.protocol.stored import encode
 
 logger = logging.getLogger(__name__)
 
@@ -71,8 +68,6 @@ SLICE_ROWS = 2000
 DELETES_AT_ONCE = 500
 DELETES_A_BACKGROUND_WRITE = 8
 """With their tombstone, they must fit in a commit's `SHARD_OPS_MAX` writes."""
-REVOCATION_KEPT_S = 10 * LEASE_WAIT_S
-"""Of a session that was deleted while it had a sandbox. It is far longer than any lease."""
 CLOSES_MAX = 1000
 """Of idle sessions, in one pass. Each stays in memory until the next."""
 
@@ -512,10 +507,9 @@ class ShardManager:
     async def _delete_unreadable(self, id: str) -> None:
         """It cannot give its sandbox up, so the same commit revokes that. No later session has its
         uid, so nothing need wait until the revocation has been seen."""
-        shard, bound = self.shard, Range.prefix(binding_key(f"{id}~"))
-        held = await read_past_damage(self._ledger, [bound, Range.prefix(REVOCATIONS)])
+        shard, held = self.shard, await bindings_under(self._ledger, f"{id}~")
         # That prefix also covers other tenants' sessions of the same id.
-        bindings = {it for it in decode_bindings(chain(*held)) if session_of(it.session) == id}
+        bindings = [it for it in held if session_of(it.session) == id]
         if not shard.owned:
             return
         self._compactor.bill()
@@ -523,14 +517,10 @@ class ShardManager:
         # If its tenant is unknown, the tombstone must bar a late opening by any.
         names = [] if shard.rows[id].agent else [id_in(id)]
         deletion = self._deletion(shard.tombstones.count + 1, {id: row}, purge=True, barred=names)
-        for binding in bindings:
-            deletion.writes.append(Range.key(binding_key(binding.session)))
-            deletion.writes.append(Put(revocation_key(binding), encode(binding)))
+        deletion.writes.extend(chain(*map(revoking, bindings)))
         await commit_background_writes(shard.log, [deletion])
         for binding in bindings:
-            over = BackgroundWrite([Range.key(revocation_key(binding))], 0)
-            end = partial(shard.log.add_background_write, over)
-            self._rt.clock.call_later(REVOCATION_KEPT_S + 2 * binding.grace_s, end)
+            self._rt.clock.call_later(kept_s(binding), forget, shard.log, binding)
 
     async def _tidy_tombstones(self) -> None:
         if (tombstones := self.shard.tombstones).is_untidy(now := self._rt.now()):

@@ -1,0 +1,48 @@
+"""What a host remembers on its own disk, in case its ledger goes back in time or is restored."""
+
+import asyncio
+import logging
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import Generic, TypeVar
+
+import msgspec
+
+from stoker.system.durable import durable_file
+
+log = logging.getLogger(__name__)
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+
+class Note(Generic[K, V]):
+    """A table in a file. A node needs no disk, so one that cannot use the file goes on."""
+
+    def __init__(self, path: Path, subject: str, kind: type[dict[K, V]]) -> None:
+        """A file about another `subject`, such as another cluster, counts as empty."""
+        self.entries: dict[K, V] = {}
+        self._path, self._subject = path, subject
+        self._changed = asyncio.Event()
+        with suppress(OSError, msgspec.DecodeError):
+            about, entries = msgspec.json.decode(path.read_bytes(), type=tuple[str, msgspec.Raw])
+            if about == subject:
+                self.entries = msgspec.json.decode(entries, type=kind)
+
+    def update(self, entries: Mapping[K, V]) -> None:
+        if not entries.items() <= self.entries.items():
+            self.entries = {**self.entries, **entries}
+            self._changed.set()
+
+    async def keep_saving(self) -> None:
+        while await self._changed.wait():
+            self._changed.clear()
+            await asyncio.to_thread(self.save, self.entries)
+
+    def save(self, entries: dict[K, V]) -> None:
+        try:
+            with durable_file(self._path) as file:
+                file.write(msgspec.json.encode((self._subject, entries)))
+        except OSError as error:
+            log.warning("cannot write %s: %s", self._path, error.strerror)
