@@ -126,6 +126,29 @@ def test_those_who_give_up_do_not_keep_others_from_an_idle_fleet():
     assert host.knock(3) == 3
 
 
+@pytest.mark.parametrize("tries", [1, 3])
+def test_a_line_of_clients_that_give_up_ends_soon_after_an_outage(tries):
+    """Five sessions a second work for 1 s each, on 16 slots that stand still for the first 40 s."""
+    host, running, refused_s = Host(models=0, sandboxes=1), deque(), 0.0
+    knocks = [(n / 5, n / 5, tries) for n in range(5 * 200)]
+    while knocks:
+        host.now += 0.05
+        host.limit(24)
+        while host.now > 40 and running and running[0][0] <= host.now:
+            host.finish(step := running.popleft()[1])
+            host.end(step.agent)
+        while knocks and knocks[0][0] <= host.now:
+            _, first_s, left = heappop(knocks)
+            retry_s = host.dispatcher.admit("tenant", "root", host.now - first_s, host.now)
+            if not retry_s:
+                running.append((host.now + 1, host.call(host.agent(), "tool")))
+            elif left := left - (retry_s > MOMENT_S):
+                heappush(knocks, (host.now + retry_s, first_s, left))
+            else:
+                refused_s = host.now
+    assert 30 < refused_s < 60
+
+
 def test_sessions_that_open_and_stay_silent_soon_take_no_place():
     host, admitted = small_fleet(), []
     for _ in range(20):

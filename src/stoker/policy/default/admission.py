@@ -19,6 +19,7 @@ from stoker.policy.default.concurrency import STALLED, ConcurrencyLimiter, Line,
 from stoker.policy.default.estimates import Average, Rate
 from stoker.policy.default.habits import Habits
 from stoker.policy.default.tables import remember
+from stoker.policy.default.turnout import Turnout
 from stoker.policy.interface import TurnInfo, pool_named_by
 
 SPARE_DEVIATIONS = 1.2
@@ -50,6 +51,8 @@ BURST_S, WAITERS_MAX = 8.0, 256
 RETRY_MIN_S, RETRY_MAX_S = 0.25, 60.0
 LAPSE_S = 3.0
 """Room that those in line have not come for in this time goes to anybody."""
+SOON_S = 0.5
+"""While some tickets give up, room is kept only for those that are due within this time."""
 RESERVED = 0.15
 """Held turns leave this share of the limit to tickets. More would be idle until they came back."""
 STRICT = 0.85
@@ -73,7 +76,11 @@ class Entrance:
     """How many in a row have opened, and then neither taken a step nor ended their turn."""
     typing: OrderedDict[str, float] = field(default_factory=OrderedDict)
     tickets: list[float] = field(default_factory=list)
-    due: list[tuple[float, float, str]] = field(default_factory=list)
+    due: list[tuple[float, float, float, str]] = field(default_factory=list)
+    """When each is to come back, its place in line, when it first asked, and its tenant."""
+    soon: list[float] = field(default_factory=list)
+    later: list[tuple[float, float]] = field(default_factory=list)
+    """The tickets that are due within `SOON_S`, and a heap of the others by when they are due."""
     tenants: Counter[str] = field(default_factory=Counter)
     crowds: list[tuple[str, int]] = field(default_factory=list)
     """The few tenants that had the most tickets at the last tick."""
@@ -107,6 +114,7 @@ class AdmissionPolicy:
         self._try_s: OrderedDict[str, float] = OrderedDict()
         """When what is known of each root agent's pools is next in doubt."""
         self._entrances: defaultdict[tuple[frozenset[str], str], Entrance] = defaultdict(Entrance)
+        self._turnout = Turnout()
         self._thinking: OrderedDict[str, float] = OrderedDict()
         self._usual: dict[Line, Average] = {}
         self._working, self._active = Average(MEMORY_S), Average(MEMORY_S)
@@ -134,12 +142,13 @@ class AdmissionPolicy:
         crowded = entrance.is_crowded_for(tenant)
         first = crowded and self._is_modest(tenant, pools)
         first = first and entrance.ahead_until_s.get(tenant, 0) <= now
-        came_s = now - waited_s
+        self._turnout.heard(came_s := now - waited_s)
         ticket = came_s - first * HEAD_START_S
-        ahead = bisect_left(entrance.tickets, ticket)
+        ahead = bisect_left(entrance.tickets, ticket) * self._turnout.share
         firsts = bisect_left(entrance.tickets, now - HEAD_START_S / 2)
         is_oldest = bisect_left(entrance.tickets, came_s) == firsts
-        full = frozenset(pool for pool, places in room.items() if places <= ahead)
+        kept = self._coming(entrance, ticket)
+        full = frozenset(pool for pool, places in room.items() if places <= kept)
         if (
             not full
             or now > entrance.full_s + LAPSE_S
@@ -166,7 +175,8 @@ class AdmissionPolicy:
         retry_s = max(RETRY_MIN_S, min(retry_s, RETRY_MAX_S))
         if len(entrance.tickets) < TICKETS_MAX:
             insort(entrance.tickets, ticket)
-            heappush(entrance.due, (now + retry_s, ticket, tenant))
+            heappush(entrance.due, (now + retry_s, ticket, came_s, tenant))
+            heappush(entrance.later, (now + retry_s, ticket))
             entrance.tenants[tenant] += 1
         if first:
             remember(entrance.ahead_until_s, tenant, now + retry_s, USERS_MAX)
@@ -202,6 +212,7 @@ class AdmissionPolicy:
             entrance.crowds = entrance.tenants.most_common(CROWDS_MAX)
             if not (entrance.tickets or entrance.typing or entrance.opening):
                 del self._entrances[key]
+        self._turnout.review(now)
         self._stayed_silent.update(now)
         self._came_back.update(now)
         self._working.update(limiter.wanting, now)
@@ -217,6 +228,11 @@ class AdmissionPolicy:
         for (pools, flood), entrance in self._entrances.items():
             if entrance.tickets and (uses := self._uses(pools)):
                 self._reserve(entrance, uses, flood, now)
+
+    def _coming(self, entrance: Entrance, ticket: float) -> float:
+        """The places to keep for the tickets that are ahead of this one."""
+        tickets = entrance.tickets if self._turnout.is_whole else entrance.soon
+        return bisect_left(tickets, ticket) * self._turnout.share
 
     def _was_passed(self, tenant: str, came_s: float, full: frozenset[str]) -> bool:
         """Each pool that has no room for it last admitted a much newer session. The oldest ticket
@@ -268,7 +284,7 @@ class AdmissionPolicy:
             if use.plan.cached:
                 line.strain = max(line.strain, min(age_s / LONG_LINE_S - 1, 1.0))
             line.ticket_level = (use.plan.slowness + rate * age_s) * (1 - line.strain)
-            ahead = bisect_left(tickets, now - (line.level - use.plan.slowness) / rate)
+            ahead = self._coming(entrance, now - (line.level - use.plan.slowness) / rate)
             line.reserved = min(line.reserved + ahead, RESERVED * line.limit) * (1 - line.strain)
 
     def _places(self, pool: str, tenant: str, root: str, is_next: bool, contended: bool) -> float:
@@ -333,9 +349,13 @@ class AdmissionPolicy:
 
     def _expire(self, entrance: Entrance, now: float) -> None:
         """A ticket that is due comes back, or has given up."""
+        while entrance.later and entrance.later[0][0] <= now + SOON_S:
+            insort(entrance.soon, heappop(entrance.later)[1])
         while entrance.due and entrance.due[0][0] <= now:
-            _, ticket, tenant = heappop(entrance.due)
-            del entrance.tickets[bisect_left(entrance.tickets, ticket)]
+            _, ticket, came_s, tenant = heappop(entrance.due)
+            self._turnout.expect(came_s, now)
+            for tickets in entrance.tickets, entrance.soon:
+                del tickets[bisect_left(tickets, ticket)]
             entrance.tenants[tenant] -= 1
             if not entrance.tenants[tenant]:
                 del entrance.tenants[tenant]
