@@ -12,4 +12,4 @@
 
 **The same at a worker's start.** A node that was paused between a worker's fork and the reading of its id noted whoever had the id by then. The fixer of the eased tests reproduced that, with the action `start` of the same test: the stranger was killed in three runs of three. The worker now sends its start time with its id. The node arms its kill switch, compares the two times, and disarms it if they differ. Comparing first would leave a gap before the arming. It costs two reads of `/proc`, of 8 µs each, for each worker.
 
-**What is left, by reading.** The lease's watchdog aims each new alarm by number, so an id that is reused between two renewals gets one, which rings only if the watchdog is frozen. That was not reproduced.
+The lease's watchdog had [the same mistake](the-watchdog-aimed-at-a-stranger.md).

@@ -47,11 +47,12 @@ async def test_what_a_library_remembers_lasts_or_is_refused(tmp_path):
     assert not first.state or value(second) == "text/odd"
 
 
-@open_bug("only mktemp's default name is recognised")
-def test_a_temporary_path_with_a_name_of_its_own_is_refused(tmp_path, monkeypatch):
+@open_bug("Python is not told what a script runs")
+def test_a_temporary_path_that_a_script_has_named_is_refused(tmp_path, monkeypatch):
+    (script := tmp_path / "script").write_text(f"mktemp {tmp_path}/job.XXXXXX")
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     held = finish((lifecycle := Lifecycle(Box)).open(None, dict))
-    held.instance.it = subprocess.check_output(["mktemp", tmp_path / "job.XXXXXX"], text=True)
+    held.instance.it = subprocess.check_output(["sh", script], text=True)
     with suppress(BadRequest):
         assert not finish(lifecycle.snapshot(held))
 
@@ -74,14 +75,6 @@ async def test_a_new_worker_does_not_reset_the_apps_data(tmp_path):
         for n in range(imports(tmp_path) + 6):  # More workers end than can have been ready.
             await rig.call("alone", {"text": "os.chdir('/')"}, session=str(n))
     assert (tmp_path / "rows").read_text()
-
-
-@open_bug("the check of the import does not see numpy's draws")
-async def test_tenants_do_not_share_a_name_that_numpy_drew_at_import(tmp_path):
-    app = app_in(tmp_path, "import numpy; NAME = f'job-{numpy.random.default_rng().random()}'")
-    async with sandboxes(app=app) as rig:
-        one, other = [await rig.call("alone", {"text": "NAME"}, tenant=it) for it in "ab"]
-    assert other.status is not OK or value(one)[1] != value(other)[1]
 
 
 @open_bug("a rehearsal runs every call in one process")
@@ -151,3 +144,11 @@ async def test_aborted_tool_calls_are_not_committed_from_a_server_set_as_openai(
             engine, b'{"tools": [{"type": "function", "function": {"name": "pay"}}]}'
         )
     assert result.status is not OK
+
+
+@open_bug("the check of the import knows a name from numpy by its digits")
+async def test_tenants_do_not_share_letters_that_numpy_drew_at_import(tmp_path):
+    app = app_in(tmp_path, "import numpy; NAME = ''.join(numpy.random.choice([*'abcd'], 40))")
+    async with sandboxes(app=app) as rig:
+        one, other = [await rig.call("alone", {"text": "NAME"}, tenant=it) for it in "ab"]
+    assert other.status is not OK or value(one)[1] != value(other)[1]

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -11,6 +12,8 @@ from unittest.mock import patch
 import psutil
 import pytest
 
+from stoker.sandbox.killing import watchdog_main
+from stoker.sandbox.killing.timer import watchdog_clock
 from stoker.sandbox.pipe import INTERRUPT
 from stoker.sandbox.pool import process
 from tests.needs import cannot_run
@@ -71,7 +74,29 @@ async def resume_before_reading_the_id():
     assert strangers[0].communicate(b"alive")[0] == b"alive"
 
 
-@pytest.mark.parametrize("action", ["kill", "interrupt", "programs", "start"])
+async def watch_beside_a_stranger(action):
+    """The worker dies before the lease watchdog reads its request, or between two renewals."""
+    worker = await asyncio.create_subprocess_exec("sleep", "600", process_group=0)
+    await asyncio.sleep(0.02)
+    watchdog = watchdog_main._LeaseWatchdog(memoryview(bytearray(8)).cast("d"))
+    watchdog.postpone(watchdog_clock() + 600)
+    answer, asker = socket.socketpair()
+    if action == "renewal":
+        watchdog.take(worker.pid, asker)
+    answer.close()
+    stranger = replace_with_a_stranger(worker.pid)
+    if action == "request":
+        watchdog.take(worker.pid, asker)
+    with patch.object(watchdog_main, "LIFE_S", 0):
+        watchdog.tend()
+    assert not watchdog._groups, "its alarm would kill the stranger"
+    assert stranger.communicate(b"alive")[0] == b"alive"
+
+
+OF_THE_WATCHDOG = "request", "renewal"
+
+
+@pytest.mark.parametrize("action", ["kill", "interrupt", "programs", "start", *OF_THE_WATCHDOG])
 def test_a_resumed_node_leaves_a_stranger_with_its_worker_s_id_alone(action):
     if not shutil.which("unshare") or subprocess.call([*OWN_IDS, "true"]):
         cannot_run("this user cannot have process ids of its own")
@@ -81,6 +106,5 @@ def test_a_resumed_node_leaves_a_stranger_with_its_worker_s_id_alone(action):
 
 if __name__ == "__main__":
     (action,) = sys.argv[1:]
-    asyncio.run(
-        resume_before_reading_the_id() if action == "start" else resume_beside_a_stranger(action)
-    )
+    play = watch_beside_a_stranger if action in OF_THE_WATCHDOG else resume_beside_a_stranger
+    asyncio.run(resume_before_reading_the_id() if action == "start" else play(action))

@@ -134,6 +134,20 @@ async def test_with_two_tenants_an_import_that_makes_a_name_is_refused(draw, tmp
         await rig.boxes.run(rig)
 
 
+@pytest.mark.parametrize(
+    "draw",
+    [
+        "f'job-{numpy.random.default_rng().integers(1 << 60, 1 << 61)}'",
+        "HERE / str(numpy.random.randint(1 << 60, 1 << 61))",
+        "(R := numpy.random.default_rng()).bytes(32).hex()",
+    ],
+)
+async def test_a_name_from_numpy_is_refused_too(draw, tmp_path):
+    rig = Rig(open_sandboxes, app_in(tmp_path, f"import numpy; DRAWN = {draw}"), 1, tenants="ab")
+    with pytest.raises(ConfigError, match=r"DRAWN from numpy.*tenants_share_import=True"):
+        await asyncio.wait_for(rig.boxes.run(rig), 20)
+
+
 async def test_tenants_that_a_command_added_count_too(tmp_path):
     rig = Rig(open_sandboxes, app_in(tmp_path, "DRAWN = uuid.uuid4()"), 1, tenants="a")
     rig.ctx.tenants["b"] = TenantConfig()
@@ -200,6 +214,9 @@ def test_adding_a_second_tenant_checks_the_import_first(tmp_path):
     [
         "import logging, multiprocessing; tempfile.gettempdir(); logging.warning('loaded')",
         "import numpy; R = numpy.random.default_rng()",
+        "import numpy; R = numpy.random.default_rng(); NAME = str(7 ** 20)",
+        "import numpy; NAME = str(numpy.random.default_rng(7).random())",
+        "import numpy; WEIGHTS, NAME = numpy.random.rand(3), HERE / 'model-2024'",
         "random.seed(7); DATA = [random.random(), random.Random(8).random()]",
         "BEGAN, PID = time.time(), os.getpid(); print(f'{datetime.datetime.now()}: started')",
     ],

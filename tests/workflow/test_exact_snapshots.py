@@ -12,6 +12,7 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
+from contextvars import copy_context
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cached_property, partial
@@ -23,6 +24,7 @@ import stoker
 from stoker.errors import BadRequest
 from stoker.workflow.calls import Parked
 from stoker.workflow.objects.constructors import park_if_added
+from stoker.workflow.objects.leftovers import note_temporary_files
 from stoker.workflow.objects.lifecycle import Lifecycle, forget_classes
 from stoker.workflow.rules import following
 from tests.workflow.objects import finish, load, save
@@ -219,12 +221,16 @@ def test_a_change_that_ends_with_a_cached_connection_is_refused(tmp_path, sql):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="it needs GNU's stat")
-def test_a_path_that_the_call_got_from_mktemp_is_refused(tmp_path, monkeypatch):
+@pytest.mark.parametrize("template", ["", "job.XXXXXX", "XXX-a.txt"])
+def test_a_path_that_the_call_got_from_mktemp_is_refused(tmp_path, monkeypatch, template):
     if subprocess.check_output(["stat", "-c", "%W", tmp_path]).strip() == b"0":
         pytest.skip("this file system does not record when a file was made")
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     held = finish((lifecycle := Lifecycle(Box)).open(None, dict))
-    held.instance.it = subprocess.check_output(["mktemp", "-dp", tmp_path], text=True).strip()
+    if template:  # As a guarded call does.
+        (context := copy_context()).run(note_temporary_files, held.temporary)
+    run = partial(context.run, subprocess.getoutput) if template else subprocess.getoutput
+    held.instance.it = run(f"mktemp -dp {tmp_path} {template}") + "/file"
     with pytest.raises(BadRequest, match="temporary"):
         finish(lifecycle.snapshot(held))
     time.sleep(0.02)

@@ -36,6 +36,14 @@ def exists(target: int) -> bool:
     return True
 
 
+def birth_of(pid: int) -> bytes:
+    """The tick at which it started, which tells apart processes that have had one id. It is empty
+    if the process has gone, or the system has no `/proc`."""
+    with contextlib.suppress(OSError, IndexError), open(f"/proc/{pid}/stat", "rb", 0) as stat:
+        return stat.read(4096).rpartition(b")")[2].split()[19]
+    return b""
+
+
 class KillSwitch:
     """Kills a process group when cut, or when the process that holds it dies.
 

@@ -46,14 +46,6 @@ def only_child_test(parent: int) -> Callable[[], bool]:
     return is_only_child
 
 
-def birth_of(pid: int) -> bytes:
-    """The tick at which it started, which tells apart processes that have had one id. It is empty
-    if the process has gone, or the system has no `/proc`."""
-    with contextlib.suppress(OSError, IndexError), open(f"/proc/{pid}/stat", "rb", 0) as stat:
-        return stat.read(4096).rpartition(b")")[2].split()[19]
-    return b""
-
-
 def children_of(pid: int) -> list[int]:
     """`psutil` reads every process of the machine for this, so it is the last resort."""
     found: list[int] = []

@@ -15,7 +15,7 @@ import socket
 import sys
 
 from .alarm import LIFE_S, SHORTEST_S, Alarm, reserve_port
-from .kill_switch import KillSwitch, exists
+from .kill_switch import KillSwitch, birth_of, exists
 from .timer import KernelTimer, watchdog_clock
 
 
@@ -26,11 +26,17 @@ class _ProcessGroup:
     def __init__(self, number: int) -> None:
         self.kill_switch = KillSwitch(number)
         self.alarm: Alarm | None = None
+        self._birth = birth_of(number)
 
     @property
     def ended(self) -> bool:
         """A process can make its group for as long as it lives."""
         return not exists(self.kill_switch.group) and self.kill_switch.outlived
+
+    @property
+    def is_a_strangers(self) -> bool:
+        """Its id has been reused, which the kernel does only once the group is empty."""
+        return birth_of(self.kill_switch.group) not in (self._birth, b"")
 
     def replace_alarm(self, alarm: Alarm | None) -> None:
         if self.alarm:
@@ -61,6 +67,9 @@ class _LeaseWatchdog:
             group = _ProcessGroup(number)
         except OSError:
             return asker.close()
+        if _has_hung_up(asker):  # It has died since it asked, so a stranger may have the id.
+            group.kill_switch.disarm()
+            return asker.close()
         self._groups.append(group)
         self._askers.append(asker)
         group.alarm = self._alarm(number)
@@ -74,12 +83,12 @@ class _LeaseWatchdog:
     def tend(self) -> None:
         groups, self._groups = self._groups, []
         for group in groups:
-            if group.ended:
+            due = not group.alarm or watchdog_clock() > group.alarm.started + LIFE_S
+            if group.ended or (due and group.is_a_strangers):
                 group.replace_alarm(None)
                 group.kill_switch.cut()
                 continue
             self._groups.append(group)
-            due = not group.alarm or watchdog_clock() > group.alarm.started + LIFE_S
             if due and self._time_for_an_alarm:
                 group.replace_alarm(self._alarm(group.kill_switch.group))
 
@@ -117,6 +126,12 @@ def main() -> None:
             for asker in askers:
                 watchdog.take(int(number), socket.socket(fileno=asker))
         watchdog.answer()
+
+
+def _has_hung_up(asker: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(asker, select.POLLHUP)
+    return bool(poller.poll(0))
 
 
 def _newest_deadline(node: socket.socket) -> float:

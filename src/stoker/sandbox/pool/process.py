@@ -15,9 +15,9 @@ import psutil
 
 from stoker.protocol.outcomes import Result
 from stoker.sandbox.jobs import SandboxJob
-from stoker.sandbox.killing.kill_switch import KillSwitch
+from stoker.sandbox.killing.kill_switch import KillSwitch, birth_of
 from stoker.sandbox.killing.memory import shared_memory
-from stoker.sandbox.killing.trees import birth_of, children_of, kill_tree
+from stoker.sandbox.killing.trees import children_of, kill_tree
 from stoker.sandbox.killing.watchdog import LeaseWatchdog
 from stoker.sandbox.pipe import (
     IN_THREADS,

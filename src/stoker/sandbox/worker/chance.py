@@ -44,7 +44,7 @@ class RandomGenerators:
         _for_the_seeded[:] = [partial(self._seed, each) for each in self._seeded.values()]
         if (torchs := _torchs()) is not None and torchs.initial_seed() >= _TORCH_ENTROPY_LEAST:
             self._renewals.append(torchs.seed)
-        for each in _numpys():
+        for each in numpys():
             if is_seeded := has_a_seed(each):
                 copied.append(partial(state_of, each))
             (_for_the_seeded if is_seeded else self._renewals).append(partial(_renew_numpy, each))
@@ -63,7 +63,7 @@ def renewals_of_the_seeded() -> list[Callable[[], object]]:
         *_for_the_seeded,
         random.seed,
         *(partial(random.Random.seed, each) for each in own),
-        *(partial(_renew_numpy, each) for each in _numpys()),
+        *(partial(_renew_numpy, each) for each in numpys()),
         *([] if (torchs := _torchs()) is None else [torchs.seed]),
     ]
 
@@ -72,7 +72,7 @@ def _torchs() -> Any:
     return getattr(sys.modules.get("torch"), "default_generator", None)
 
 
-def _numpys() -> list[Any]:
+def numpys() -> list[Any]:
     kind = getattr(sys.modules.get("numpy.random"), "BitGenerator", None)
     return [each for each in gc.get_objects() if issubclass(type(each), kind)] if kind else []
 

@@ -3,6 +3,7 @@
 Every fork would have the same one, so tenants would meet in a folder that each takes for its own.
 """
 
+import linecache
 import os
 import random
 import re
@@ -15,7 +16,9 @@ from pathlib import PurePath
 from types import FrameType, ModuleType
 from typing import Any
 
+from stoker.sandbox.worker.chance import numpys
 from stoker.workflow.copies import is_installed, is_standard
+from stoker.workflow.objects.generators import has_a_seed, state_of
 from stoker.workflow.objects.graph.layouts import space_of
 
 _TEMPORARY = (
@@ -31,6 +34,8 @@ _READINGS = (
 _DIRECT = frozenset(_CHANCE + _READINGS)
 """Functions in C. Libraries call them for ends of their own, so only the app's calls count."""
 _NAME_CHARACTERS_MAX = 300
+_USES_NUMPYS = re.compile(r"\b(np|numpy)\.random\b|from numpy import .*\brandom\b")
+_ODD_WORD = re.compile(r"(?=[A-Za-z]*\d)[A-Za-z\d]{4,}")
 _LINES_SHOWN = 3
 
 
@@ -44,6 +49,8 @@ class Draws:
     def __init__(self, package: str) -> None:
         self._package = package
         self._seeded: set[int] = set()
+        self._numpys_made = 0
+        """How many generators with no seed the app's own code has had numpy make."""
         self._drawn_in = ""
         self._read_at: float | None = None
         self._read_in: dict[str, None] = {}
@@ -59,11 +66,38 @@ class Draws:
         """What the import has made that tenants may not share, and where, if anything."""
         if self._drawn_in:
             return f"a random value or a temporary name ({self._drawn_in})"
+        return self._from_numpy() or self._from_a_reading()
+
+    def _spaces(self) -> list[dict[str, Any]]:
+        spaces = (vars(each) for each in list(sys.modules.values()) if type(each) is ModuleType)
+        return list(filter(self._owns, spaces))
+
+    def _from_numpy(self) -> str:
+        """numpy's draws cannot be seen, and most are data. So one counts only if a module that uses
+        `numpy.random` has a name with a word that is not in the source or the environment."""
+        if "numpy.random" not in sys.modules:
+            return ""
+        sources = [(it, "".join(linecache.getlines(it["__file__"]))) for it in self._spaces()]
+        known = " ".join([*(text + it["__file__"] for it, text in sources), *os.environ.values()])
+        for space, source in sources:
+            for variable, name in _names_in(space) if _USES_NUMPYS.search(source) else ():
+                if any(word not in known for word in _ODD_WORD.findall(name)):
+                    found = f"the name in {variable} from numpy's numbers ({space['__file__']})"
+                    return found if self._has_numpy_drawn() else ""
+        return ""
+
+    def _has_numpy_drawn(self) -> bool:
+        """Whether a generator with no seed has moved, or has been used and dropped."""
+        unseeded = [each for each in numpys() if not has_a_seed(each) and each._seed_seq]
+        moved = (state_of(each) != state_of(type(each)(each._seed_seq)) for each in unseeded)
+        own = sys.modules["numpy.random.mtrand"]._rand._bit_generator
+        return self._numpys_made > sum(each is not own for each in unseeded) or any(moved)
+
+    def _from_a_reading(self) -> str:
         if self._read_at is None:
             return ""
         marks = _marks(self._read_at, time.time())
-        spaces = (vars(each) for each in list(sys.modules.values()) if type(each) is ModuleType)
-        names = (name for space in spaces if self._owns(space) for name in _names_in(space))
+        names = (name for space in self._spaces() for name in _names_in(space))
         variable = next((variable for variable, name in names if marks.search(name)), None)
         lines = "; ".join(islice(self._read_in, _LINES_SHOWN))
         return (
@@ -75,7 +109,9 @@ class Draws:
             if (name := called.__name__) in _DIRECT:
                 if id(called.__self__) not in self._seeded:
                     self._note(_caller(frame), by_chance=name in _CHANCE)
-            elif name == "urandom" and not (_seeds_numpy(frame) or _labels_a_message(frame)):
+            elif name == "urandom" and _seeds_numpy(frame):
+                self._numpys_made += self._owns(frame.f_back.f_globals) if frame.f_back else 0
+            elif name == "urandom" and not _labels_a_message(frame):
                 self._note(_statement(frame), by_chance=True)
         elif event == "call":
             if frame.f_code.co_filename == tempfile.__file__ and frame.f_code in _TEMPORARY:

@@ -23,9 +23,9 @@ import traceback
 from functools import partial
 from typing import NoReturn
 
+from stoker.sandbox.killing.kill_switch import birth_of
 from stoker.sandbox.killing.trees import (
     adopt_orphans,
-    birth_of,
     children_of,
     kill_children,
     resume_tree,

@@ -17,6 +17,8 @@ from contextvars import Context, ContextVar
 from functools import cache, partial
 from typing import Any
 
+from stoker.workflow import keeping
+from stoker.workflow.objects.graph import stored
 from stoker.workflow.objects.kinds import is_the_apps
 
 Programs = Callable[[], Collection[int]]
@@ -26,6 +28,9 @@ Running = dict[Any, str]
 
 _FILE_CLOCK_S = 0.01
 """How far the times of files may be behind the clock."""
+_STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn"})
+_BY_MKTEMP = ""
+"""Stands for the paths that a command with `mktemp` in it has made, which Python is not told."""
 _TEMPORARY: ContextVar[list[Any]] = ContextVar("stoker.temporary")
 
 
@@ -105,20 +110,34 @@ def _listen() -> None:
     def note(event: str, arguments: tuple[Any, ...]) -> None:
         if event in {"tempfile.mkdtemp", "tempfile.mkstemp"}:
             _TEMPORARY.get([]).append(arguments[0])
+        elif event in _STARTS and "mktemp" in str(arguments[:2]):
+            _TEMPORARY.get([]).append(_BY_MKTEMP)
 
     sys.addaudithook(note)
 
 
-def names_a_new_mktemp(state: bytes, earlier: bytes, since: float) -> bool:
-    """Whether a snapshot has gained a path that the program `mktemp` has made since that time."""
-    if b"/tmp." not in state:
+def names_a_new_mktemp(state: bytes, earlier: bytes, since: float, made: list[Any]) -> bool:
+    """Whether a snapshot has gained a path that the program `mktemp` has made since that time.
+    If the call is known to have run that program, a text that is a path may have any name."""
+    is_known = _BY_MKTEMP in made
+    if not (is_known or b"/tmp." in state):
         return False
-    pattern = re.escape(os.fsencode(tempfile.gettempdir())) + rb"/tmp\.[0-9A-Za-z]{10}"
-    if not (paths := [path for path in set(re.findall(pattern, state)) if path not in earlier]):
+    folder, durable = re.escape(tempfile.gettempdir()), keeping.CURRENT.get()
+    pattern = re.compile(rf"^{folder}/[^/\n\0]+|" * is_known + rf"{folder}/tmp\.[0-9A-Za-z]{{10}}")
+    new = _found(pattern, state) - _found(pattern, earlier)
+    if not (paths := [it for it in new if os.path.exists(it) and not durable.startswith(it)]):
         return False
     # Python cannot read when a file was made on Linux.
-    births = subprocess.run([b"stat", b"-c", b"%.3W", *paths], capture_output=True).stdout
+    births = subprocess.run(["stat", "-c", "%.3W", *paths], capture_output=True).stdout
     return any(float(each.replace(b",", b".")) > since - _FILE_CLOCK_S for each in births.split())
+
+
+def _found(pattern: re.Pattern[str], state: bytes) -> set[str]:
+    """All the matches in a snapshot's texts."""
+    nodes = snapshot.state.nodes if (snapshot := stored.decode(state)) else ()
+    parts = (part for node in nodes for part in (*node.items, *node.attributes))
+    texts = (os.fsdecode(part) for part in parts if type(part) in (str, bytes))
+    return {match for text in texts for match in pattern.findall(text)}
 
 
 def temporary_files(made: list[Any]) -> list[str]:

@@ -164,7 +164,9 @@ class Lifecycle:
                 unknown=held.unknown,
             )
             is_exact = current_rules() >= EXACT_RULES
-            if is_exact and leftovers.names_a_new_mktemp(state, held.state, held.opened_at):
+            if is_exact and leftovers.names_a_new_mktemp(
+                state, held.state, held.opened_at, held.temporary
+            ):
                 raise Unsavable(cls.__name__, TEMPORARY)
             held.state = state
         except Unsavable as error:

@@ -1,0 +1,13 @@
+# Tenants shared a name that numpy drew at import
+
+**Who found it.** A tester of the check of the import.
+
+**How it showed.** With `NAME = f"job-{numpy.random.default_rng().random()}"`, two tenants' tools had the same folder, and nothing refused that.
+
+**Cause.** The check follows Python's calls, and numpy's generators are compiled.
+
+**Fix.** The check looks at what the import has left. It refuses if a generator with no seed has moved or has been dropped, and a module that uses `numpy.random` has a short text or a path with a word that holds a digit and is in neither the source nor the environment. Refusing every unseeded draw would be simpler, but would stop apps that only make random weights. An earlier rule of this kind was undone because a false alarm repeated the import. It is now only a refusal, which names the variable.
+
+**Cost.** A module that draws such data and also makes an unrelated name, such as a digest, needs `tenants_share_import=True`. A drawn name with no digit is still [not seen](../open-objects.md).
+
+**Test.** `test_a_name_from_numpy_is_refused_too` in `tests/sandbox/test_tenants_apart.py`, and the imports there that must pass.
