@@ -13,3 +13,5 @@
 **Test.** The cases that wait 3 s in `tests/host/test_changed_code.py`, and the seeded runs of deploys and rollbacks there.
 
 **The last second.** A host that gives up a shard now stores those records first, so a drain or a clean stop leaves no gap (`test_a_deploy_straight_after_a_turn_ends_no_session`). A host that is killed within that second still does. Its last step has then left no trace, so the new code takes that step as it would for a call that ended during the deploy. Only a commit after every turn could narrow that, and nothing can close it.
+
+**A killed host, after all.** "Nothing can close it" was wrong for the usual turn. An agent that emits its reply and then receives is already waiting when the event is proposed, so the event's own record now names that step. New code parks if it has returned, or has begun work, by that step. Marking the session as at rest was the first idea, but a task may await the event and then work for minutes, beside another that receives. The cost is a byte for each event. A turn that ends with an awaited event, or with none, still has its second ([open](../open-agents-and-deploys.md)). The test is `test_a_deploy_that_kills_a_host_straight_after_a_turn_ends_no_session`.

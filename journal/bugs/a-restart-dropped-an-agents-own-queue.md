@@ -10,6 +10,8 @@
 
 The first version also parked for an end marker that such a task put as it was cancelled, for a slot that it gave back, and, as a tester found, for a bell and for the work of a later step.
 
-**Cost.** Three methods of `Queue` are wrapped in each process that runs agents. A program that meant to drop such items must now take them out. An item that is made of the message only after a call is not followed. A message in a list or a variable is ordinary state, which the agent passes to `restart`.
+That left out an item that a call had made of the message, such as its translation. Nothing shows what an item was made of, and in the tester's false park the message had gone to a call too. What tells them apart is the queue. So after a call, an item counts if its queue is older than the message and the task only fills it. A turn's own list of work is newer, and a task takes from a pool before it gives back.
+
+**Cost.** Four methods of `Queue` are wrapped in each process that runs agents. A program that meant to drop such items must now take them out. A message in a list or a variable is ordinary state, which the agent passes to `restart`.
 
 **Test.** `tests/workflow/test_own_queues.py`.

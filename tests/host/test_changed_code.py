@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from contextlib import suppress
 from dataclasses import replace
 
 import pytest
@@ -293,3 +294,73 @@ async def test_a_chat_that_a_restart_carried_has_words_that_a_release_meant(c, o
         await reach_state(session, "parked")
     else:
         assert [await turn(session, n) for n in range(2)] == [sent, sent]
+
+
+@pytest.mark.parametrize("flaw", ["return", "a call", "harmless"])
+@simulated()
+async def test_a_deploy_that_kills_a_host_straight_after_a_turn_ends_no_session(c, flaw):
+    session = await waiting_session(c)
+    await deploy(c, release(flaw))
+    await asyncio.sleep(20)
+    assert (await session.status()).state == ("waiting" if flaw == "harmless" else "parked")
+    await deploy(c, release())
+    assert await turn(session, 1) == 1
+
+
+@simulated()
+async def test_work_that_follows_an_event_beside_an_open_receive_survives_a_deploy(c):
+    def release(code):
+        app = stoker.App("rig")
+        app.code = code
+
+        @app.tool
+        async def work() -> str:
+            return await asyncio.sleep(60, "done")
+
+        @app.agent
+        async def main() -> str:
+            stop = asyncio.ensure_future(stoker.receive())
+            await stoker.emit("working")
+            result = await work()
+            stop.cancel()
+            return result
+
+        return app
+
+    await deploy(c, release("first"))
+    await (session := await c.user.open("main")).next_event()
+    await deploy(c, release("harmless"))
+    assert await session.result() == "done"
+
+
+@pytest.mark.parametrize("is_read_late", [False, True])
+@simulated()
+async def test_a_failure_that_a_deploy_stops_catching_parks_behind_a_clean_up(c, is_read_late):
+    def release(code, caught):
+        app = stoker.App("rig")
+        app.code = code
+
+        @app.tool
+        async def work(seconds: int) -> float:
+            return await asyncio.sleep(seconds, 60 / seconds)
+
+        @app.agent
+        async def main() -> float:
+            try:
+                with suppress(*caught):
+                    failing = work(0)
+                    await asyncio.sleep(2 * is_read_late)
+                    await failing
+            finally:
+                result = await work(60)
+            return result
+
+        return app
+
+    await deploy(c, release("first", [stoker.CallFailed]))
+    session = await c.user.open("main")
+    await asyncio.sleep(10)
+    await deploy(c, release("broken", []))
+    await reach_state(session, "parked")
+    await deploy(c, release("mended", [stoker.CallFailed]))
+    assert await session.result() == 1

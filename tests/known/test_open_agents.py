@@ -1,15 +1,13 @@
 """Open bugs of agents and their replay."""
 
 import asyncio
-from contextlib import suppress
 
 import pytest
 
 import stoker
-from stoker.workflow.calls import Parked
 from tests.host.rig import crash_hosts, reach_state, simulated, turn
 from tests.workflow.driver import Driver, echo
-from tests.workflow.hosting import finish, out, send
+from tests.workflow.hosting import finish, out
 
 
 def open_bug(reason):
@@ -111,19 +109,3 @@ def test_a_dropped_generator_in_a_large_cycle_is_closed():
         await stoker.receive()
 
     assert "closed" in out(Driver(main))
-
-
-@open_bug("a message is followed into a queue only until its task makes a call")
-def test_a_restart_drops_no_queued_item_that_a_call_made_from_a_message():
-    async def main():
-        async def pump():
-            await queue.put(await echo(await stoker.receive(str)))
-
-        queue = asyncio.Queue()
-        await asyncio.create_task(pump())
-        stoker.restart()
-
-    send(d := Driver(main), "hello")
-    with suppress(Parked):
-        d.answer(out(d)["hello"], "HELLO")
-    assert d.run.ended is None

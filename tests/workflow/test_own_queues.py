@@ -79,17 +79,36 @@ def test_a_receiving_tasks_end_marker_or_borrowed_slot_is_no_message():
     assert driver.run.ended.status is OutcomeStatus.RESTARTED
 
 
-def test_nor_is_a_bell_or_what_a_later_step_finds():
+def test_nor_is_a_bell_a_borrowed_slot_or_a_turns_own_work():
     async def main():
         async def turn():
             heard.append(await stoker.receive(str))
             await queue.put(True)
-            await queue.put(await echo("search"))
+            slot, frontier = await slots.get(), asyncio.Queue()
+            await frontier.put(await echo("search"))
+            await queue.put(await queue.get())
+            await slots.put(slot)
 
-        queue, heard = asyncio.Queue(), []
+        queue, slots, heard = asyncio.Queue(), asyncio.Queue(), []
+        slots.put_nowait(object())
         await asyncio.create_task(turn())
         stoker.restart()
 
     send(driver := Driver(main), "hello")
     driver.answer(out(driver)["search"], "a page")
     assert driver.run.ended.status is OutcomeStatus.RESTARTED
+
+
+@pytest.mark.parametrize("wrap", [str, str.title, lambda it: {"text": it}])
+def test_a_restart_drops_no_queued_item_that_a_call_made_from_a_message(wrap):
+    async def main():
+        async def pump():
+            await queue.put(wrap(await echo(await stoker.receive(str))))
+
+        queue = asyncio.Queue()
+        await asyncio.create_task(pump())
+        stoker.restart()
+
+    send(driver := Driver(main), "hello")
+    with pytest.raises(Parked, match=r"still in an asyncio\.Queue"):
+        driver.answer(out(driver)["hello"], "HELLO")

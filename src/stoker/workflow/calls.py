@@ -117,6 +117,8 @@ class Trial(NamedTuple):
     recorded: int = -1
     """The last step with a stored decision. A replay that moves to another worker also gets those
     that it has made itself, which say nothing of the earlier run."""
+    waited_at: int = -1
+    """A step of this turn after which it had neither returned nor any work under way."""
 
 
 class RunStart(NamedTuple):

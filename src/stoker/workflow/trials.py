@@ -25,6 +25,10 @@ def why_changed(run: WorkflowRun, trial: Trial) -> str:
 
 
 def _changed_outcome(run: WorkflowRun, trial: Trial) -> str:
+    waited_at = trial.waited_at if trial.is_new_code else -1
+    has_returned = run.ended.status is OutcomeStatus.OK if run.ended else run.ending.has_result
+    if has_returned and run.ending.settled_at <= waited_at:
+        return "end"
     if (ended := run.ended) is not None:
         if ended.status is OutcomeStatus.FAILED:
             return f"fail with {located(ended.value)}"
@@ -42,8 +46,10 @@ def _changed_outcome(run: WorkflowRun, trial: Trial) -> str:
         if not is_for_the_user and each.may_fail_the_agent(is_winding_down):
             return f"go on with a new error, {located(each.failure)}"
     # Earlier rules put off some calls of their own.
-    if trial.at_rest and trial.is_new_code and run.rules >= CONTRACT_RULES:
+    if trial.is_new_code and run.rules >= CONTRACT_RULES:
         for work in run.pending.open.values():
-            if work.started >= 0 and work.call.kind in _WORK:
+            # Past `waited_at` it may have gone on, and that step's events may not all be stored.
+            is_new = work.started <= waited_at and work.call.kind is not CallKind.EMIT
+            if work.started >= 0 and work.call.kind in _WORK and (trial.at_rest or is_new):
                 return f"start {describe_call(work.call.kind, work.call.name)}"
     return ""

@@ -18,6 +18,7 @@ from stoker.host.core.state import (
     OVER,
     SETTLED,
     SKEW_S,
+    AgentState,
     AgentTree,
     FutureState,
     HostState,
@@ -25,10 +26,10 @@ from stoker.host.core.state import (
     StepState,
 )
 from stoker.host.core.turns import Turns
-from stoker.host.storage.records import Delivered, EventEmitted, QuestionAnswered, Ticked
+from stoker.host.storage.records import ROOT, Delivered, EventEmitted, QuestionAnswered, Ticked
 from stoker.limits import OPEN_QUESTIONS_MAX
 from stoker.protocol.outcomes import OutcomeStatus, failed
-from stoker.workflow.calls import Call, CallKind
+from stoker.workflow.calls import FROM_THE_USER, Call, CallKind
 from stoker.workflow.encoding.outlines import ask_the_same
 
 STEPS_BEYOND_SLOTS = 32
@@ -39,6 +40,9 @@ calls grow longer, or its commits slower, it falls below that rate and gets them
 OTHERS_S = 5.0
 """A session counts as alone on its host once no other has been seen at work for this long."""
 STEP_KINDS = frozenset((CallKind.MODEL, CallKind.TOOL, CallKind.METHOD))
+_KINDS_AT_REST = frozenset((*FROM_THE_USER, CallKind.EMIT, CallKind.SLEEP))
+_FEW_CALLS = 32
+"""Looking through more for each event would make a burst of events take quadratic time."""
 _ORDERS = {CallKind.EMIT: "out", CallKind.QUESTION: "out", CallKind.RECEIVE: "in"}
 """The kinds of calls that keep their order among each other."""
 
@@ -47,6 +51,18 @@ def _is_wanted(tree: AgentTree, path: str, index: int) -> bool:
     """A question counts as withdrawn as soon as its agent has cancelled it."""
     future = tree.live[path].futures.get(index) if path in tree.live else None
     return future is None or not future.unwanted
+
+
+def _step_at_rest(agent: AgentState) -> int:
+    """Return `EventEmitted.waited_at`. The record that says so for every turn comes a second later,
+    and by then other code may have taken over."""
+    futures = agent.futures.values()
+    if agent.caller or agent.mid_step or agent.end_cause is not None or len(futures) > _FEW_CALLS:
+        return -1
+    kinds = {each.call.kind for each in futures}
+    if kinds.isdisjoint(FROM_THE_USER) or not kinds <= _KINDS_AT_REST:
+        return -1
+    return len(agent.session.history.journals.get(ROOT, ())) - agent.unfed
 
 
 class CallHandler:
@@ -151,6 +167,7 @@ class CallHandler:
             future.settled = call.kind is CallKind.EMIT
             path, at = agent.start.agent, self._proposals.wall(agent.session)
             record = EventEmitted(path, call.index, call.fingerprint, at, call.args, call.schema)
+            record.waited_at = _step_at_rest(agent)
             self._proposals.offer(agent.session, record)
 
     def _withdraw(self, tree: AgentTree, future: FutureState) -> None:

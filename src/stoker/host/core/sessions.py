@@ -218,7 +218,7 @@ class SessionHandler:
         tree.spans_from = history.traced_through or history.turn_times[0]
         start = history.first_start(session.name)
         if session.outcome_changed:  # A resume has accepted that, on whichever host has this code.
-            self._proposals.propose(session, Replayed(self._state.code))
+            self._proposals.propose(session, Replayed(self._state.code, is_accepted=True))
         elif not first:
             trial = upgrades.trial_of(history, self._state.code, session.was_at_rest)
             tree.rested_at = history.updated_at if trial and trial.at_rest else None

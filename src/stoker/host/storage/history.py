@@ -228,6 +228,8 @@ class History(Struct):
     """Unless 0: when the park that has yet to end began."""
     resumes: list[int] = []
     """The `request_digest` of each of the latest resumes."""
+    waited_at: int = -1
+    """As in the last `EventEmitted`, until the user's next input."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -265,8 +267,9 @@ class History(Struct):
             is_replaced = bool(again and again.fingerprint not in (0, start.trial.fingerprint))
             recorded = max(self.decided.get(start.agent, ()), default=-1)
             trial = start.trial._replace(
-                entries=entries, is_replaced=is_replaced, recorded=recorded
-            )
+                entries=entries, is_replaced=is_replaced, recorded=recorded,
+                waited_at=self.waited_at if start.agent == ROOT else -1,
+            )  # fmt: skip
             start = start._replace(trial=trial)
         if again := self.restarts.get(start.agent):
             start = start._replace(
@@ -284,6 +287,7 @@ class History(Struct):
         match record:
             case EventEmitted(agent, index, fingerprint, at, value, schema):
                 self.events.append((at, value))
+                self.waited_at = record.waited_at
                 self.size += weight(record)
                 if not schema:
                     return self._journal(
@@ -315,7 +319,7 @@ class History(Struct):
                 cancels = [entry for entry in self._forget(agent) if entry.index == CANCEL_INDEX]
                 self.restarts[agent] = record
                 if agent == ROOT:
-                    self.restart_count, self.parks = self.restart_count + 1, []
+                    self.restart_count, self.parks, self.waited_at = self.restart_count + 1, [], -1
                 if record.version:
                     self.opened = replace(self.opened, version=record.version)
                 self.size += weight(record)
@@ -342,6 +346,8 @@ class History(Struct):
                 self.halted_with = record.held
             case Replayed(code, rested_at):
                 self.opened, self.rested_at = replace(self.opened, code=code), rested_at
+                if record.is_accepted:
+                    self.waited_at = -1
             case Stood(at, True):
                 woke_at = self.parks[-1][1] if self.parks else 0.0
                 is_in_vain = woke_at > max(self.updated_at, at - _RETRY_S_MAX)
@@ -399,7 +405,7 @@ class History(Struct):
         return self._journal(replace(entry, state=None, state_version="", lent=None))
 
     def _from_user(self, call: EventEmitted | Delivered, value: bytes, at: float) -> Entry:
-        self.turn_at, self.turn_s = at, 0.0
+        self.turn_at, self.turn_s, self.waited_at = at, 0.0, -1
         return self._journal(
             Entry(call.agent, call.index, call.fingerprint, OutcomeStatus.OK, value, at)
         )

@@ -86,6 +86,8 @@ class EventEmitted(_Record, tag=4):
     value: bytes
     schema: bytes = b""
     """With one it is a question, whose call stays open."""
+    waited_at: int = -1
+    """If it ends a turn: a step after which the first agent waited for the user, and no work."""
 
 
 class Restarted(_Record, tag=5):
@@ -232,6 +234,8 @@ class Replayed(_Record, tag=22):
     """The digest of the code that last ran it. Empty before format 5."""
     rested_at: float | None = None
     """If it woke from waiting and has done no work since, its `History.updated_at` then."""
+    is_accepted: bool = False
+    """A resume has accepted that this code does otherwise."""
 
 
 class Stood(_Record, tag=23):

@@ -72,7 +72,7 @@ class Ending:
         "_callback_error", "_cancelled_wait", "_carried_on",
         "_forced", "_holes", "_interrupted", "_questions", "_run",
         "_spared", "_sweeping", "_value", "asked_to_stop", "began_at", "main", "only_calls_left",
-        "restarting", "status",
+        "restarting", "settled_at", "status",
     )  # fmt: skip
 
     main: NumberedTask
@@ -81,6 +81,8 @@ class Ending:
     def __init__(self, run: HostedLoop) -> None:
         self.status: OutcomeStatus | None = None
         """The outcome so far. A return or a restart can still become a failure or a cancel."""
+        self.settled_at = 0
+        """The step in which it first had a `status`."""
         self.asked_to_stop = False
         self.began_at = -1
         """The index that its next call had when it was first cancelled or failed."""
@@ -122,6 +124,7 @@ class Ending:
     ) -> None:
         if self.status is None:
             self.status, self._value, self._holes = status, value, holes
+            self.settled_at = self._run.pending.fed
 
     def _overrule(self, status: OutcomeStatus, value: bytes = b"null") -> None:
         self.status, self._value, self._holes, self.only_calls_left = status, value, (), False

@@ -7,12 +7,15 @@ import asyncio
 import sys
 from collections import deque
 from functools import wraps
+from itertools import count
 from traceback import walk_stack
 from typing import Any
 
 from stoker.workflow.replay.loop import NumberedTask, framework_calls
 
 _OURS = __name__, "asyncio.queues"
+moment = count(1).__next__
+"""Tells which came first, a queue or a message. A run's own serials are visible to its agent."""
 
 
 class Queued:
@@ -52,15 +55,17 @@ def _parts(item: Any) -> Any:
     return (item if isinstance(item, dict) else getattr(item, "__dict__", {})).values()
 
 
-def _line_of(item: Any, run: Any) -> str:
-    """What a side task puts straight after a message is taken to be made of it, unless it is a
-    constant, a slot that the task gives back or a mark of its end. Anything else counts only if it
+def _line_of(item: Any, queue: Any, run: Any) -> str:
+    """What a side task puts after a message is taken to be made of it, unless it is a constant, a
+    slot that the task gives back or a mark of its end. After a call, that holds only for a queue
+    that is older than the message, and that the task only fills. Anything else counts only if it
     holds the message."""
     task = asyncio.current_task()
     if not isinstance(task, NumberedTask) or task.last_read is None or framework_calls():
         return ""
-    line, value, step = task.last_read
-    is_relaying = task is not run.ending.main and step == run.pending.fed
+    (line, value, step, read_at), made_at = task.last_read, _made_at(queue)
+    is_a_channel = made_at < read_at and made_at not in (task.takes_from or ())
+    is_relaying = task is not run.ending.main and (step == run.pending.fed or is_a_channel)
     if not is_relaying or task.is_being_cancelled() or item is task.last_got or _is_constant(item):
         may_be_chance = (value is None or isinstance(value, int)) and step != run.pending.fed
         if may_be_chance or not any(part is value for part in (item, *_parts(item))):
@@ -69,18 +74,29 @@ def _line_of(item: Any, run: Any) -> str:
     return line
 
 
+def _made_at(queue: Any) -> int:
+    return getattr(queue, "_stoker_made_at", 0)
+
+
+@wraps(_plain_init := asyncio.Queue.__init__)
+def _init(self: Any, *args: Any, **options: Any) -> None:
+    _plain_init(self, *args, **options)
+    if hasattr(asyncio._get_running_loop(), "queued"):
+        self._stoker_made_at = moment()
+
+
 @wraps(_plain_put_nowait := asyncio.Queue.put_nowait)
 def _put_nowait(self: asyncio.Queue[Any], item: Any) -> None:
     _plain_put_nowait(self, item)
     run: Any = asyncio._get_running_loop()
-    if hasattr(run, "queued") and (line := _line_of(item, run)):
+    if hasattr(run, "queued") and (line := _line_of(item, self, run)):
         run.queued.add(self, item, line)
 
 
 @wraps(_plain_put := asyncio.Queue.put)
 async def _put(self: asyncio.Queue[Any], item: Any) -> None:
     run: Any = asyncio._get_running_loop()
-    line = _line_of(item, run) if hasattr(run, "queued") and self.full() else ""
+    line = _line_of(item, self, run) if hasattr(run, "queued") and self.full() else ""
     try:
         await _plain_put(self, item)
     except asyncio.CancelledError:
@@ -95,9 +111,10 @@ async def _put(self: asyncio.Queue[Any], item: Any) -> None:
 def _get_nowait(self: asyncio.Queue[Any]) -> Any:
     item, run = _plain_get_nowait(self), asyncio._get_running_loop()
     if hasattr(run, "queued") and isinstance(task := asyncio.current_task(), NumberedTask):
-        task.last_got = item
+        task.last_got, task.takes_from = item, task.takes_from or set()
+        task.takes_from.add(_made_at(self))
     return item
 
 
-asyncio.Queue.get_nowait = _get_nowait  # type: ignore[method-assign]
+asyncio.Queue.__init__, asyncio.Queue.get_nowait = _init, _get_nowait  # type: ignore[method-assign]
 asyncio.Queue.put_nowait, asyncio.Queue.put = _put_nowait, _put  # type: ignore[method-assign]
