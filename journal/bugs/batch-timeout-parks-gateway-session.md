@@ -6,7 +6,7 @@
 
 **Cause.** It began a new wait on every open call whenever one ended, which took quadratic time.
 
-**Fix.** It waits on one future that any ending sets. Sessions under earlier rules keep the old wait, which their replays depend on.
+**Fix.** It waits on one future that any ending sets. Sessions under earlier rules kept the old wait at first: see `an-old-gateway-session-parked-again.md`.
 
 **Cost.** None.
 

@@ -1,6 +1,7 @@
 """A key keeps its reply, and one request's fate is not another's."""
 
 import asyncio
+from types import SimpleNamespace
 
 import openai
 import pytest
@@ -68,6 +69,40 @@ def test_the_agent_does_not_watch_each_open_call(monkeypatch):
         assert max(watched) < 10
 
     run(scenario)
+
+
+def test_an_old_sessions_replay_does_not_watch_each_open_call(monkeypatch):
+    def old(*args, compose=relay._compose):
+        request, lines = compose(*args)
+        request.exact = False
+        return request, lines
+
+    monkeypatch.setattr(relay, "_compose", old)
+    monkeypatch.setattr(calls, "current_rules", lambda: 4)
+    test_the_agent_does_not_watch_each_open_call(monkeypatch)
+
+
+@pytest.mark.parametrize("ended_before", [False, True])
+async def test_an_old_session_wakes_in_the_same_turn_as_if_it_watched_each(ended_before):
+    async def order_of_events(watched):
+        loop, seen = asyncio.get_running_loop(), []
+        open_calls, future = calls.OpenCalls(calls.Memory(), id), loop.create_future()
+        open_calls.exact = False
+        request = SimpleNamespace(id="a", key="", stream=False)
+        open_calls.begin(request, SimpleNamespace(), future)
+
+        def tick(turn):
+            seen.append(turn)
+            if turn < 5:
+                loop.call_soon(tick, turn + 1)
+
+        future.cancel() if ended_before else loop.call_soon(future.cancel)
+        loop.call_soon(tick, 0)
+        await asyncio.wait(watched(open_calls), return_when="FIRST_COMPLETED")
+        return seen.copy()
+
+    as_it_was = await order_of_events(lambda it: it.futures.values())
+    assert await order_of_events(calls.OpenCalls.endings) == as_it_was
 
 
 async def test_a_drain_waits_for_a_keyed_request(gateway, until):

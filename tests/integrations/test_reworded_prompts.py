@@ -8,9 +8,10 @@ from stoker.workflow.calls import Parked
 from tests.workflow.driver import Driver, model
 
 
-def driver(sent, rules, **words):
+def driver(sent, rules, more=(), **words):
     async def main():
-        conversations, history = Conversations(), [{"role": "system", "content": sent}]
+        conversations = Conversations()
+        history = [{"role": "system", "content": each} for each in (sent, *more)]
         while True:
             history.append({"role": "user", "content": "Hello"})
             history.append((await conversations.ask(model, history, {})).reply.message)
@@ -46,3 +47,11 @@ def test_a_rewording_parks_nothing(rules, before, sent, after):
 def test_another_prompt_or_other_plain_text_parks(words):
     with pytest.raises(Parked, match="strayed"):
         replay(driver("Old", 5, **words), driver("New", 5, **words))
+
+
+@pytest.mark.parametrize("rules", [4, 5])
+def test_a_rewording_is_found_among_many_prompts_and_instructions(rules):
+    others = {f"p{n}": f"Words {n}" for n in range(10)}
+    more = "Plain 1", "Plain 2", "Plain 3", "Plain 4", *others.values()
+    first, second = (driver("Old", rules, more, **others, a=words) for words in ("Old", "New"))
+    replay(first, second)

@@ -7,12 +7,11 @@ import pytest
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.errors import Refused
-from stoker.gateway import agent, calls, relay
+from stoker.gateway import agent, calls
 from stoker.protocol import operations as op
 from tests.cells.test_one_cluster import chat
 from tests.gateway import test_busy_sessions as keyed
 from tests.gateway import test_direct as unkeyed
-from tests.gateway import test_keys
 from tests.gateway.rig import asker
 from tests.host.rig import Parrot, simulated
 
@@ -49,18 +48,6 @@ def test_a_session_remembers_every_key(monkeypatch):
 
     monkeypatch.setattr(calls, "KEYS_MAX", 3)
     keyed.run(scenario)
-
-
-@known("the part of a journal that 0.5.0 wrote must replay as it ran")
-def test_an_old_sessions_replay_does_not_watch_each_open_call(monkeypatch):
-    def old(*args, compose=relay._compose):
-        request, lines = compose(*args)
-        request.exact = False
-        return request, lines
-
-    monkeypatch.setattr(relay, "_compose", old)
-    monkeypatch.setattr(calls, "current_rules", lambda: 4)
-    test_keys.test_the_agent_does_not_watch_each_open_call(monkeypatch)
 
 
 @known("a session's id alone decides its cell")

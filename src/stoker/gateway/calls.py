@@ -84,6 +84,24 @@ def _is_same(stored: str, new: str) -> bool:
     return stored in (new, new.rpartition(":")[2])
 
 
+class _AnyEnding(asyncio.Future[None]):
+    """Stands for all the open calls in one `asyncio.wait`, which would visit each of them every
+    time that one ends. The wait wakes in the same turn of the loop as if it had the calls."""
+
+    def __init__(self, ended: list[Future[Reply]]) -> None:
+        super().__init__()
+        self._ended = set(ended)
+        """Those that the wait has itself."""
+        self._wake: Callable[[Any], object] | None = None
+
+    def add_done_callback(self, wake: Callable[[Any], object], /, **_: Any) -> None:
+        self._wake = wake
+
+    def hear(self, call: Future[Reply]) -> None:
+        if self._wake and call not in self._ended:
+            self._wake(self)
+
+
 class OpenCalls:
     def __init__(self, memory: Memory, tell: Callable[[Notice], int]) -> None:
         self.futures: dict[str, Future[Reply]] = {}
@@ -91,7 +109,7 @@ class OpenCalls:
         self.exact = current_rules() >= EXACT_RULES
         """False while it must act as release 0.5.0 or an earlier one did. That ends with the first
         request from a later one, since the rest of the journal is then that release's too."""
-        self._ended: asyncio.Future[None] | None = None
+        self._ending: _AnyEnding | None = None
         self._memory = memory
         self._tell = tell
         self._loop = asyncio.get_running_loop()
@@ -103,11 +121,11 @@ class OpenCalls:
         """For each key, how often its call was cancelled because nobody waited."""
 
     def endings(self) -> list[asyncio.Future[Any]]:
-        """What to wait on to hear that a call has ended."""
-        if not self.exact:
-            return list(self.futures.values())
-        self._ended = self._loop.create_future()
-        return [self._ended]
+        """What to wait on to hear that a call has ended. Earlier releases waited on every call,
+        and so heard later of one that had just ended. Their journals replay only in that order."""
+        ended = [] if self.exact else [*filter(asyncio.Future.done, self.futures.values())]
+        self._ending = _AnyEnding(ended)
+        return [self._ending, *ended]
 
     def join(self, request: Request | Ask) -> bool:
         """Answer the request from its key's reply, now or when that comes. False: it has none."""
@@ -132,6 +150,11 @@ class OpenCalls:
             self._by_key[request.key] = call
         self._wait(call, request, request.stream)
         future.add_done_callback(lambda _: self._end(call))
+        future.add_done_callback(self._tell_of_ending)
+
+    def _tell_of_ending(self, future: Future[Reply]) -> None:
+        if self._ending:
+            self._ending.hear(future)
 
     def leave(self, abort: Abort) -> None:
         """A call with a key waits for a retry, but not for ever, since it may hang. Retries that
@@ -205,8 +228,6 @@ class OpenCalls:
         while call.timers:
             call.timers.pop().cancel()
         call.thread.busy = False
-        if self._ended and not self._ended.done():
-            self._ended.set_result(None)
         if future.cancelled():
             return
         if isinstance(error := future.exception(), CallFailed):
