@@ -1,6 +1,7 @@
 """A run's folder: which process is where, the cluster's file, its certificates and tokens."""
 
 import json
+import os
 import socket
 import subprocess
 import sys
@@ -98,12 +99,18 @@ class Plan:
         tls = {"ca": "../tls/ca.crt", "cert": "../tls/node.crt", "key": "../tls/node.key"}
         config = {"app": "audit.app:app", "data": "../data", "tls": tls, **settings}
         self.config.write_text(tomli_w.dumps(config | self.tables()))
-        _stoker("certs", self.config)
+        self._stoker("certs", self.config)
         for tenant in (*TENANTS, RACERS_TENANT):
-            self.tokens[tenant] = _stoker("token", self.config, tenant)
-        self.tokens["operator"] = _stoker("token", self.config, "operator", "--operator")
+            self.tokens[tenant] = self._stoker("token", self.config, tenant)
+        self.tokens["operator"] = self._stoker("token", self.config, "operator", "--operator")
         fields = {key: value for key, value in asdict(self).items() if key != "folder"}
         (self.folder / "plan.json").write_text(json.dumps(fields))
+
+    def _stoker(self, *arguments):
+        """Run the release that first reads the file, since a later one may add keys to it."""
+        variables = os.environ | ({"PYTHONPATH": self.older} if self.older else {})
+        command = [*STOKER, *map(str, arguments)]
+        return subprocess.check_output(command, text=True, env=variables).strip()
 
     def tables(self):
         members = [
@@ -139,10 +146,6 @@ class Plan:
 def _in_cell(cell):
     """An older release knows no such key."""
     return {"cell": cell} if cell else {}
-
-
-def _stoker(*arguments):
-    return subprocess.check_output([*STOKER, *map(str, arguments)], text=True).strip()
 
 
 def _free_ports(count):
