@@ -24,7 +24,7 @@ A journal has only the calls that ended. A replay on the new loop can match it a
 | Go on if it was at rest or its replay is plain, and otherwise park once | Built |
 
 Each agent is judged as its replay ends, so a plain agent does not wait for its siblings. The price is that its calls may start, be dropped
-when a sibling parks the session, and run again. The `Adopted` record is written with the `Halted` one, since only a resume lifts that.
+when a sibling parks the session, and run again ([since fixed](bugs/an-upgrade-ran-a-call-twice.md)). The `Adopted` record is written with the `Halted` one, since only a resume lifts that.
 For a session at rest it is written as it wakes, before a message can make its row out of date. A session that is only read gets no record.
 The gateway's agent is exempt: its code is Stoker's own, and its clients cannot resume it.
 

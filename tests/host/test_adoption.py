@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 
 import stoker
+from stoker.host.execution.local import LocalExecutor
 from tests.host.rig import crash_hosts, reach_state, simulated
 
 
@@ -99,3 +100,47 @@ async def test_background_work_in_an_old_clean_up_waits_for_one_resume(c):
     assert (await session.next_event()).value == "clean up"
     await reach_state(session, "cancelled")
     assert (c.runs["deploy"], c.counters()["parked"]) == (1, 1)
+
+
+@simulated(hosts=1)
+async def test_no_call_starts_before_a_sibling_has_parked_the_session(c, monkeypatch):
+    await deploy(c)
+    start, upgrades = LocalExecutor.start, []
+
+    @c.app.tool
+    async def charge() -> None:
+        c.runs["charge"] += 1
+        await asyncio.sleep(5)
+
+    @c.app.agent
+    async def child() -> None:
+        await anext(unfinished := labels())
+        await asyncio.sleep(20)
+        del unfinished
+
+    @c.app.agent
+    async def parent() -> None:
+        sibling = child()
+        await asyncio.sleep(2)
+        await asyncio.gather(sibling, charge())
+
+    async def labels():
+        yield "first"
+
+    def start_child_late(self, order):
+        is_late = upgrades and order.task.start.name == "child"
+        asyncio.get_running_loop().call_later(3 if is_late else 0, start, self, order)
+
+    monkeypatch.setattr(LocalExecutor, "start", start_child_late)
+    await crash_hosts(c)
+    with earlier_release():
+        session = await c.user.open("parent")
+        await asyncio.sleep(1)
+    upgrades.append(True)
+    await c.fault("kill", "host", ["host-0"], 3)
+    await reach_state(session, "parked")
+    await asyncio.sleep(300)
+    assert not c.runs["charge"]
+    await session.resume()
+    await session.result()
+    assert c.runs["charge"] == 1

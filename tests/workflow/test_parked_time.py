@@ -70,3 +70,21 @@ def test_the_time_between_two_parks_counts(again, parks):
     for at, is_parked in (10, True), (20, False), (again, True), (50, False):
         history.apply(Stood(at, is_parked))
     assert history.parks == parks
+
+
+@pytest.mark.parametrize("how", ["a delay", "a delay in two lines", "a time", "a time to come"])
+def test_a_timeout_that_was_moved_is_put_off_only_if_it_was_moved_by_a_delay(how):
+    async def main():
+        loop = asyncio.get_running_loop()
+        async with asyncio.timeout(5) as limit:
+            if how == "a delay":
+                limit.reschedule(loop.time() + 50)
+            elif how == "a delay in two lines":
+                deadline = loop.time() + 50
+                limit.reschedule(deadline)
+            elif how == "a time" or loop.time() < 150:
+                limit.reschedule(150)
+            await echo()
+
+    ring(driver := Driver(main, parks=((110, 190),)))
+    assert bool(driver.cancels) is how.startswith("a time")

@@ -45,6 +45,7 @@ from stoker.host.storage.records import (
     Unheeded,
 )
 from stoker.host.storage.stored import Stored
+from stoker.limits import PENDING_CALLS_MAX
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure
 from stoker.protocol.requests import Provisional
 from stoker.protocol.sharding import id_in
@@ -293,7 +294,9 @@ class SessionHandler:
             self._calls.unhold(tree, future)
         elif future.call.lent is not None and not self._loans.admits(session, tree, future):
             return
-        elif (self._state.paused or tree.unheeded) and self._must_pause(session, tree, future):
+        elif (self._state.paused or tree.unheeded or tree.in_doubt) and self._must_pause(
+            session, tree, future
+        ):
             tree.paused[future] = None
             self._heed(session, tree)
             return
@@ -311,7 +314,9 @@ class SessionHandler:
 
     def _must_pause(self, session: SessionState, tree: AgentTree, future: FutureState) -> bool:
         sent = _was_sent(tree, future)
-        too_soon = tree.unheeded and future.call.kind in STEP_KINDS
+        # Another agent's replay may yet park it. Too many waiting calls would hold that replay up.
+        is_in_doubt = tree.in_doubt and len(tree.paused) < PENDING_CALLS_MAX // 2
+        too_soon = (tree.unheeded or is_in_doubt) and future.call.kind in STEP_KINDS
         return not sent and (too_soon or self._calls.must_pause(session, tree, future.call))
 
     def _heed(self, session: SessionState, tree: AgentTree) -> None:
@@ -323,6 +328,7 @@ class SessionHandler:
         if tree.in_doubt:
             tree.in_doubt = False
             self._proposals.propose(session, Adopted())
+            self.unpause(session)
 
     def _review(self, session: SessionState, tree: AgentTree, finished: bool) -> None:
         """End the turn if all that the agents wait for is a person, or a distant time."""
