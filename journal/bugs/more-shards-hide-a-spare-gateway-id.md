@@ -8,8 +8,8 @@
 
 **Fix.** When another tenant has the id, the gateway tries the spare ids of every divisor of the count. This also mends clusters that have been restored already.
 
-The session is still missed once the other tenant's has been deleted. Looking in every case would make each new gateway session depend on every cell. The restore cannot rename these sessions, since a spare id is a hash of the name.
+That still missed the session once the other tenant's had been deleted. Looking in every case would make each new gateway session depend on every cell, and the restore cannot rename these sessions, since a spare id is a hash of the name. So a restore into more shards now stores the old count, with the first eight digits of each id that could be a spare one. The gateway works out the old spare ids, and reads only those that are in that list.
 
-**Cost.** Up to four reads for each divisor, only for an id that two tenants had under 0.4.0.
+**Cost.** Up to four reads for each divisor, only for an id that two tenants had under 0.4.0. Each ledger keeps 9 bytes, and each host about 100, for each hashed id in the backup.
 
-**Test.** `test_a_session_that_an_earlier_release_gave_a_spare_id_is_found` in `tests/gateway/test_tenants.py`.
+**Test.** `test_a_session_that_an_earlier_release_gave_a_spare_id_is_found` and the next in `tests/gateway/test_tenants.py`, and `test_restores_into_more_shards_note_the_ids_that_may_be_spare_ones`.

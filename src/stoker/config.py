@@ -55,6 +55,12 @@ class InstanceConfig(_Table, kw_only=True):
     since one could then time another's prompts. Turn it on if the tenants trust each other, or the
     server caches no prompts. See journal/unknown-servers.md."""
 
+    @property
+    def target(self) -> tuple[object, ...]:
+        """The same for two entries of one server. An address can serve several models or ranks."""
+        url = self.url.rstrip("/").removesuffix("/v1")
+        return url, self.pool, self.model or self.pool, self.rank, self.api_key_env
+
 
 class NodeConfig(_Table, kw_only=True):
     """One process."""

@@ -3,7 +3,7 @@
 import time
 from asyncio import Future
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from random import Random
 
@@ -47,6 +47,8 @@ class NodeContext:
     """The addresses that the file gives for the hosts of the other cells."""
     open_ledger: Callable[[LedgerConfig], Ledger] | None = None
     """Opens another cell's ledger. The caller closes it."""
+    earlier_ids: Mapping[int, Set[str]] = field(default_factory=dict)
+    """What the ledger holds under the gateway's `SPARES_KEY`."""
     note_departures: Callable[[Mapping[int, int]], None] | None = None
     """Keeps, outside the ledger, how many moves some shards had made before they left the cell."""
 

@@ -6,17 +6,22 @@ from stoker import sim
 from stoker.blobs.names import name_blob
 from stoker.cluster import admin
 from stoker.cluster.data import backup
+from stoker.cluster.data.admission import copy_facts
 from stoker.cluster.data.backup_file import End, Header, Page, creating, writing_records
 from stoker.cluster.data.joining import join, start_afresh
 from stoker.cluster.data.ledgers import open_ledgers
+from stoker.cluster.data.resharding import earlier_ids
 from stoker.cluster.data.served_with import ServedWith
 from stoker.cluster.data.shape import SHAPE_KEY
 from stoker.cluster.growth import CellAdmin
 from stoker.cluster.machine import folder
 from stoker.config import ClusterConfig, TenantConfig
 from stoker.errors import ConfigError
+from stoker.gateway.ids import SPARES_KEY
 from stoker.host.shards.tombstones import Tombstones
-from stoker.host.storage.records import Piece, log_key
+from stoker.host.storage.records import Piece, Row, log_key, row_key
+from stoker.ledger import large_values
+from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.membership import Membership
 from stoker.protocol import stored
@@ -70,6 +75,20 @@ def test_a_restore_into_more_shards_keeps_deletions_and_capacities(tmp_path):
         assert (await cells.survey()).plan.cells == (0,) * 32
 
     sim.run(main())
+
+
+async def test_restores_into_more_shards_note_the_ids_that_may_be_spare_ones(tmp_path):
+    config = ClusterConfig(app="", shards=1, retention_s=1e9, idle_expiry_s=1e9)
+    await start_afresh(config, ledger := MemoryLedger())
+    spare, row = "chat:" + "ab" * 16, Row("t", "a", "", "waiting", 0, 0, 0, 0, 0, None, 0, (), 0)
+    ledger.apply([], [Put(row_key(0, id), stored.encode(row)) for id in (spare, "plain")])
+    for shards in (2, 4):
+        await backup.back_up([ledger], config.shards, tmp_path / "saved")
+        config.shards = shards
+        await backup.restore([ledger := MemoryLedger()], config, tmp_path / "saved")
+    await copy_facts(ledger, added := MemoryLedger(), 1)
+    noted = earlier_ids(await large_values.read(added, SPARES_KEY))
+    assert noted == {1: {"abababab"}, 2: {"abababab"}}
 
 
 def test_a_retired_founders_number_is_free_after_a_restore(tmp_path):

@@ -67,7 +67,9 @@ def gateway(until):
     its name. With `keyed`, clients give each request an idempotency key, so that it is stored."""
 
     @asynccontextmanager
-    async def running(*urls, speed=1.0, tenants=TENANTS, keyed=False, policy="blind", **instance):
+    async def running(
+        *urls, speed=1.0, tenants=TENANTS, keyed=False, policy="blind", earlier_ids=(), **instance
+    ):
         usual = {"slots": 64, "engine": "openai", "stream": "trusted", "shared_cache": True}
         models = [
             InstanceConfig(name=f"m{n}", pool="coder", url=url, **usual | instance)
@@ -77,7 +79,13 @@ def gateway(until):
         config, ledger = plan(base, [models], globals=0, ledgers=0), MemoryLedger()
         *on_hosts, on_model = contexts = [
             NodeContext(
-                config, n, n.name, TcpEndpoint(n.address, None), ledger, load_policy(policy)
+                config,
+                n,
+                n.name,
+                TcpEndpoint(n.address, None),
+                ledger,
+                load_policy(policy),
+                earlier_ids=dict(earlier_ids),
             )
             for n in config.nodes
         ]

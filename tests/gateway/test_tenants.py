@@ -7,7 +7,7 @@ import pytest
 import stoker
 from stoker.control.chats import Chats
 from stoker.gateway.bodies import read_request
-from stoker.gateway.ids import ClientIdentity, session_id, spare_ids
+from stoker.gateway.ids import ClientIdentity, mark_of, session_id, spare_ids
 from stoker.gateway.orders import AGENT
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import shard_of
@@ -89,6 +89,15 @@ async def test_a_session_that_an_earlier_release_gave_a_spare_id_is_found(gatewa
         await cluster.host.ask(rq.Open(own, "ann", AGENT, b'{"quiet_s":300.0}'))
         await create(cluster.client("ticket"), key="key")
         assert (await cluster.host.ask(rq.Describe(own, "ann"))).events
+
+
+async def test_so_is_one_in_another_shard_whose_id_has_since_been_freed(gateway):
+    name = session_id(CALLERS[0])
+    own = next(it for it in islice(spare_ids(name, 1), 4) if shard_of(it, 4) != shard_of(name, 4))
+    async with mocked(said("one")) as mock, gateway(mock.url, earlier_ids={1: {mark_of(own)}}) as c:
+        await c.host.ask(rq.Open(own, "ann", AGENT, b'{"quiet_s":300.0}'))
+        await create(c.client("ticket"), key="key")
+        assert (await c.host.ask(rq.Describe(own, "ann"))).events
 
 
 @pytest.mark.parametrize("shards", [1, 4, 64])

@@ -2,19 +2,13 @@
 
 import asyncio
 from functools import partial
-from itertools import islice
 
 import pytest
-from msgspec.structs import replace
 
 from stoker import sim
-from stoker.cluster.configuration.starter import spread
-from stoker.cluster.configuration.validation import validate
 from stoker.cluster.data import backup
 from stoker.cluster.data.joining import start_afresh
-from stoker.config import ClusterConfig, InstanceConfig
-from stoker.errors import ConfigError
-from stoker.gateway.ids import spare_ids
+from stoker.config import ClusterConfig
 from stoker.ledger.interface import Put, Range
 from stoker.ledger.memory import MemoryLedger
 from stoker.membership import Membership
@@ -26,22 +20,6 @@ from tests.cells.test_growing import add, counts, first_cell
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_bug("only the first spare id is tried once the id is free, and it depends on the shards")
-def test_a_spare_id_is_the_same_with_more_shards():
-    assert [*islice(spare_ids("chat:a:b", 2), 3)] == [*islice(spare_ids("chat:a:b", 64), 3)]
-
-
-@open_bug("the file's servers are compared only by name")
-def test_a_file_may_not_list_one_server_twice_in_a_pool():
-    server = InstanceConfig(name="a", pool="llm", url="http://127.0.0.1:8000")
-    config = spread("app", [f"127.0.0.{n}" for n in "123"], [server, replace(server, name="b")], 1)
-    try:
-        validate(config)
-    except ConfigError:
-        return
-    raise AssertionError("it was accepted")
 
 
 @open_bug("the same text is also a server's address and a path")

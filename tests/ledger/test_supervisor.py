@@ -8,6 +8,7 @@ import signal
 from asyncio import create_subprocess_exec as spawn
 from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 import aiohttp
 import msgspec
@@ -304,6 +305,19 @@ async def test_a_ledger_full_of_live_data_says_so_and_makes_room_for_deleting(
     await with_retries(lambda: group.client.txn([], deletion), 120)
     await group.write(5)
     assert await group.read() == group.confirmed
+
+
+async def test_members_take_peers_whose_connections_leave_from_another_address(make_members):
+    def move(config):  # The kernel sends from 127.0.0.1, which this certificate will lack.
+        for member in config.ledgers[0].members:
+            for key in ("client", "peer", "supervisor"):
+                setattr(member, key, getattr(member, key).replace("127.0.0.1", "127.0.0.2"))
+        name = credentials._alternative_name
+        with patch.object(credentials, "_alternative_name", lambda _: name("127.0.0.2")):
+            credentials.secure(config)
+
+    await (trio := make_members(3, move)).bring_up()
+    await trio.write(5)
 
 
 async def test_members_speak_only_to_holders_of_a_certificate(make_members):

@@ -22,11 +22,11 @@ from stoker.cluster.configuration.configfile import (
 )
 from stoker.cluster.configuration.starter import lay_out_cell, spread
 from stoker.cluster.configuration.tomlfile import naming
-from stoker.cluster.configuration.validation import listeners, validate
+from stoker.cluster.configuration.validation import check_listed_once, listeners, validate
 from stoker.cluster.data import backup
 from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.data.served_with import check_stays_closed
-from stoker.cluster.nodes.dryrun import check_engines, check_policy
+from stoker.cluster.nodes.dryrun import check_engines, check_policy, check_pools_take_tenants
 from stoker.cluster.nodes.preflight import check_certificate
 from stoker.cluster.nodes.private import check_apart_from_app
 from stoker.cluster.nodes.release import check_same_release
@@ -104,6 +104,7 @@ def initialise(
     credentials.require_unused(credentials.tls_files(path.parent / "tls"))
     if absolute_app(app, Path.cwd()) != app:
         app = os.path.relpath(app, path.parent)
+    check_listed_once(models)
     config = spread(app, machines, models, cells)
     token, digest = new_token()
     config.data, config.tls = "data", _TLS
@@ -127,6 +128,7 @@ def initialise_cell(path: Path, machines: Sequence[str], models: Sequence[Instan
         raise ConfigError("name at least 3 machines, each once")
     cell, numbers = config.cells[-1] + 1, (node.name.rpartition("-")[2] for node in config.nodes)
     first = 1 + max((int(each) for each in numbers if each.isdecimal()), default=-1)
+    check_listed_once(models)
     renamed = [replace(each, name=f"{each.name}.{cell}") for each in models]
     ledger, nodes = lay_out_cell(cell, machines, renamed, first)
     grown = replace(config, ledgers=[*config.ledgers, ledger], nodes=config.nodes + nodes)
@@ -145,6 +147,8 @@ def check(path: Path) -> str:
     config = read_config(path)
     with naming(path):
         check_policy(config)
+        for cell in config.cells:
+            check_listed_once(config.of_cell(cell).instances)
         asyncio.run(check_engines(config))
     check_apart_from_app(config, path)
     check_import(config)
@@ -221,6 +225,7 @@ def add_tenant(path: Path, name: str, operator: bool) -> str:
     check_same_release(path.parent)
     if len(config.tenants) == 1:
         check_tenants_may_share_import(config)
+        check_pools_take_tenants(config)
     token, digest = new_token()
     tenant = TenantConfig(token_sha256=digest, operator=operator, token_made_at=time.time())
     _append(path, {"tenants": {name: tenant}})

@@ -2,7 +2,7 @@
 
 import re
 import secrets
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping, Set
 from contextlib import suppress
 from hashlib import sha256
 from itertools import count, islice
@@ -17,6 +17,8 @@ from stoker.protocol.sharding import shard_of
 
 PREFIX = "chat:"
 SPARE_IDS = 4
+SPARES_KEY = b"cluster/spares"
+"""For each count of shards that a restore has multiplied, the marks of the ids that were in use."""
 _HASHED = re.compile(rf"{PREFIX}[0-9a-f]{{32}}")
 
 
@@ -54,6 +56,17 @@ def every_spare_id(id: str, shards: int) -> Iterator[str]:
     for earlier in range(1, shards + 1):
         if shards % earlier == 0:
             yield from islice(spare_ids(id, earlier), SPARE_IDS)
+
+
+def mark_of(id: str) -> str:
+    """The start of an id's hash, or nothing if it cannot be a spare id."""
+    return id.removeprefix(PREFIX)[:8] if _HASHED.fullmatch(id) else ""
+
+
+def moved_spare_ids(id: str, earlier: Mapping[int, Set[str]]) -> Iterator[str]:
+    """Yield those that a restore may have put in another shard. `earlier` is from `SPARES_KEY`."""
+    for shards, marks in earlier.items():
+        yield from (it for it in islice(spare_ids(id, shards), SPARE_IDS) if mark_of(it) in marks)
 
 
 class GuardedSessions:

@@ -4,7 +4,7 @@ import asyncio
 import codecs
 import sys
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Set
 from contextlib import contextmanager, suppress
 from contextvars import Context
 from itertools import chain, islice
@@ -19,7 +19,14 @@ from stoker.errors import Conflict, Gone, NotFound, Refused, StokerError, Unavai
 from stoker.gateway import echoes
 from stoker.gateway.bodies import ChatRequest
 from stoker.gateway.followers import Follower, OnRefusal, Waiter, ask_with_retries, decode_notice
-from stoker.gateway.ids import ClientIdentity, every_spare_id, hashed, session_id, spare_ids
+from stoker.gateway.ids import (
+    ClientIdentity,
+    every_spare_id,
+    hashed,
+    moved_spare_ids,
+    session_id,
+    spare_ids,
+)
 from stoker.gateway.orders import (
     AGENT,
     Abort,
@@ -63,12 +70,18 @@ class _AlreadyAnswered(Exception):
 
 class RequestRelay:
     def __init__(
-        self, sessions: rq.Sessions, speed: float, shards: int, tenants: Collection[str] = ()
+        self,
+        sessions: rq.Sessions,
+        speed: float,
+        shards: int,
+        tenants: Collection[str] = (),
+        earlier_ids: Mapping[int, Set[str]] | None = None,
     ) -> None:
         self._sessions = sessions
         self._stored = StoredReplies(sessions)
         self._shards = shards
         self._tenants = tenants
+        self._earlier_ids = earlier_ids or {}
         self._args = msgspec.json.encode({"quiet_s": QUIET_S / speed})
         self._grace_s = GRACE_S / speed
         self._followers: dict[tuple[str, str], Follower] = {}
@@ -211,7 +224,8 @@ class RequestRelay:
         """Find or open the session. Each request asks again, since it may have been deleted."""
         name = session_id(who)
         likeliest = islice(spare_ids(name, self._shards), int(len(self._tenants) > 1))
-        if found := await self._find(name, who, likeliest):
+        moved = moved_spare_ids(name, self._earlier_ids)
+        if found := await self._find(name, who, chain(likeliest, moved)):
             return found
         with suppress(Conflict):
             return await self._open(name, who.tenant, chat, exclusive=True)

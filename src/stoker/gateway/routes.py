@@ -66,7 +66,9 @@ class _Gateway:
         self._direct = direct
         self._tenants = ctx.tenants
         self._urls = ctx.cluster.allow_media_urls
-        self._relay = RequestRelay(sessions, ctx.cluster.speed, ctx.cluster.shards, ctx.tenants)
+        self._relay = RequestRelay(
+            sessions, ctx.cluster.speed, ctx.cluster.shards, ctx.tenants, ctx.earlier_ids
+        )
 
     async def close(self, _: web.Application) -> None:
         await self._relay.close()

@@ -95,6 +95,18 @@ def _check_nodes(nodes: list[NodeConfig]) -> None:
             check_instance(instance)
 
 
+def check_listed_once(servers: Iterable[InstanceConfig]) -> None:
+    """For the model servers of one cell. Nodes do not ask this, since earlier releases did not."""
+    names: dict[tuple[object, ...], str] = {}
+    for each in (it for it in servers if it.url):
+        first = names.setdefault(each.target, each.name)
+        _require(
+            first == each.name,
+            f"{first} and {each.name} are both {each.url} in the pool {each.pool!r}, and Stoker "
+            "would take the two for separate machines. List it once, with all its slots",
+        )
+
+
 def check_instance(instance: InstanceConfig) -> None:
     name = instance.name
     _require(instance.slots >= 1, f"{name}: `slots` must be at least 1")

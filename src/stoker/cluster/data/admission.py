@@ -9,6 +9,7 @@ from stoker.cluster.data.served_with import SERVED_WITH_KEY
 from stoker.cluster.data.shape import SHAPE_KEY, Shape, read_shape
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.gateway.ids import SPARES_KEY
 from stoker.host.cluster.atlas import Atlas, retired_entry
 from stoker.host.cluster.standing import (
     CELL_ID_KEY,
@@ -28,7 +29,7 @@ from stoker.protocol import stored
 from stoker.protocol.cells import Card, TableEntry
 from stoker.protocol.sharding import encode_owned
 
-_FACTS = (SERVED_WITH_KEY, LINEAGE, PRIVATE_KEY, TICKET_KEY)
+_FACTS = (SERVED_WITH_KEY, LINEAGE, PRIVATE_KEY, SPARES_KEY, TICKET_KEY)
 """The keys that are true of the whole cluster. Each cell reads its own copy."""
 
 

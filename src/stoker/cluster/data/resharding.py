@@ -27,6 +27,7 @@ from stoker.cluster.data.backup_file import (
 )
 from stoker.cluster.data.shape import Shape
 from stoker.errors import ConfigError
+from stoker.gateway.ids import SPARES_KEY, mark_of
 from stoker.host.moving.intents import INTENTS
 from stoker.host.moving.plan import PLAN_KEY, CellPlan
 from stoker.host.storage import chunks, packing
@@ -46,7 +47,8 @@ from stoker.host.storage.records import (
     spilled_in,
 )
 from stoker.host.storage.slicing import finish
-from stoker.ledger.interface import Items
+from stoker.ledger import large_values
+from stoker.ledger.interface import Items, Put
 from stoker.protocol import stored
 from stoker.protocol.cells import TableEntry
 from stoker.protocol.sharding import born_in, shard_of
@@ -66,8 +68,21 @@ def reshard(path: Path, out: Path, shards: int) -> None:
             for position, cell in enumerate(cells):
                 for items in cell.split(partial(_items, path, position)):
                     write(Page(position, items))
+            marks = set[str]().union(*(cell.marks for cell in cells)) - {""}
+            earlier = earlier_ids([it for it in _items(path, 0) if it[0].startswith(SPARES_KEY)])
+            if earlier := earlier | ({header.shards: marks} if marks else {}):
+                writes = chain(*large_values.transactions(SPARES_KEY, stored.encode(earlier)))
+                items = [(it.key, it.value) for it in writes if isinstance(it, Put)]
+                for position in range(len(cells)):
+                    write(Page(position, items))
             write(End([name for it in cells for name in it.blobs], [len(it.blobs) for it in cells]))
         file.writelines(read() for cell in cells for read in cell.blobs.values())
+
+
+def earlier_ids(items: Items) -> dict[int, set[str]]:
+    """Decode the items under `SPARES_KEY`."""
+    value = large_values.joined(SPARES_KEY, items)
+    return stored.decode(value, dict[int, set[str]]) if value else {}
 
 
 def _items(path: Path, position: int) -> Iterator[tuple[bytes, bytes]]:
@@ -102,6 +117,8 @@ class _Splitter:
     def __init__(self, shape: Shape, shards: int, saved: SavedBlobs) -> None:
         self.blobs: dict[str, Callable[[], bytes]] = {}
         """How to read each, by its new name."""
+        self.marks: set[str] = set()
+        """Of the ids that a gateway may have to look for by the old count of shards."""
         self._shape = shape
         self._shards = shards
         self._saved = saved
@@ -123,7 +140,7 @@ class _Splitter:
                 yield [
                     (key, self._plan(value) if key == PLAN_KEY else value)
                     for key, value in items
-                    if not key.startswith((HEADS, INTENTS))
+                    if not key.startswith((HEADS, INTENTS, SPARES_KEY))
                 ]
             elif heads[shard].state == "open":
                 with self._refusing_damage(shard):
@@ -138,6 +155,10 @@ class _Splitter:
                 f"shard {shard} has data that cannot be read ({error}), so this "
                 f"backup can be restored only with `shards = {self._shape.shards}`"
             ) from None
+
+    def _place(self, id: str) -> int:
+        self.marks.add(mark_of(id))
+        return shard_of(id, self._shards)
 
     def _plan(self, value: bytes) -> bytes:
         plan = stored.decode((entry := stored.decode(value, TableEntry)).value, CellPlan)
@@ -156,7 +177,7 @@ class _Splitter:
                 yield from self._split_batch(spans.get(seq, [seq]), batch)
         else:
             for key, value in items:
-                shard = shard_of(key.split(b"/")[2].decode(), self._shards)
+                shard = self._place(key.split(b"/")[2].decode())
                 yield _in_shard(shard, key), self._row(shard, value) if kind == b"row" else value
 
     def _split_batch(
@@ -167,7 +188,7 @@ class _Splitter:
         for id, record in batch:
             if isinstance(record, Raw):
                 raise LookupError(id)
-            shard = shard_of(id, self._shards)
+            shard = self._place(id)
             parts[shard].append((id, self._record(shard, record)))
         for shard, items in parts.items():
             records = [record for _, record in items]

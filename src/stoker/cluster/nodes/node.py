@@ -14,6 +14,7 @@ from stoker.cluster.data.catching_up import keep_settling
 from stoker.cluster.data.departures import Departures
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
+from stoker.cluster.data.resharding import earlier_ids
 from stoker.cluster.data.rights import recall_rights
 from stoker.cluster.data.shape import until_answered
 from stoker.cluster.nodes.mounts import Mounts
@@ -26,9 +27,11 @@ from stoker.control.global_controller import GlobalNode
 from stoker.control.node import InstanceNode
 from stoker.engines import open_engine
 from stoker.gateway import agent as gateway_agent
+from stoker.gateway.ids import SPARES_KEY
 from stoker.gateway.routes import mount
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.node import Host
+from stoker.ledger import large_values
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import read_key
 from stoker.ledger.retry import with_retries
@@ -78,6 +81,7 @@ async def run_nodes(
             await other.close()
         names = [node.name for node in nodes if node.role == "host"]
         rights = {name: await recall_rights(config, name, ledger) for name in names}
+        spares = await until_answered(partial(large_values.read, ledger, SPARES_KEY))
         membership = Membership(ledger, "")
         await with_retries(membership.refresh)  # No node may accept a token that has been revoked.
         with_app = []
@@ -106,6 +110,7 @@ async def run_nodes(
                 vetting=NodeVetting(config, ledger),
                 other_hosts=config.hosts_beyond(cell),
                 open_ledger=partial(_open_other_cell, config, identity),
+                earlier_ids=earlier_ids(spares if node.role == "host" else []),
                 note_departures=departures.update,
             )
             if note := rights.get(node.name):

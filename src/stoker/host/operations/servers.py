@@ -145,7 +145,7 @@ class ServerAdmin:
             self._require_unused(config.name)
         staying = (it.config for it in self._own().values() if not it.removing)
         for other in (*self._ctx.cluster.instances, *staying):
-            if other.name != config.name and _target(other) == _target(config):
+            if other.name != config.name and other.target == config.target:
                 raise Conflict(
                     f"{other.name} is already that server in the pool {config.pool!r}, and Stoker "
                     f"would take the two for separate machines. Raise the slots of {other.name}"
@@ -334,12 +334,6 @@ class ServerAdmin:
             replace(config, name=f"{config.name}@{address}", url=str(url.with_host(address)))
             for address in addresses
         ]
-
-
-def _target(config: InstanceConfig) -> tuple[object, ...]:
-    """One address can serve several models, ranks or accounts."""
-    url = config.url.rstrip("/").removesuffix("/v1")
-    return url, config.pool, config.model or config.pool, config.rank, config.api_key_env
 
 
 def _burden(member: EnrolledNode, placed: Counter[str]) -> tuple[bool, int, str]:

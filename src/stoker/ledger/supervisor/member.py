@@ -86,7 +86,15 @@ def etcd_command(
         assert tls is not None
         command += [f"--{side}cert-file={tls.cert}", f"--{side}key-file={tls.key}"]
         command += [f"--{side}trusted-ca-file={tls.ca}", f"--{side}client-cert-auth=true"]
+    if tls:
+        # The authority alone vouches for a peer, whose connections may leave from any address.
+        command.append(f"{_prefix(version)}peer-skip-client-san-verification=true")
     return command
+
+
+def _prefix(version: Version) -> str:
+    """Of the flags that were experimental before 3.6."""
+    return "--experimental-" if version.series < (3, 6) else "--"
 
 
 def _shrinking(version: Version, quota_bytes: int, data: Path) -> list[str]:
@@ -95,8 +103,8 @@ def _shrinking(version: Version, quota_bytes: int, data: Path) -> list[str]:
     size = file_bytes(data)
     if version.defragments_safely or version.series < (3, 5) or size <= quota_bytes:
         return []
-    prefix = "--experimental-" if version.series < (3, 6) else "--"
-    flag = f"{prefix}bootstrap-defrag-threshold-megabytes={max(1, quota_bytes // 8 >> 20)}"
+    megabytes = max(1, quota_bytes // 8 >> 20)
+    flag = f"{_prefix(version)}bootstrap-defrag-threshold-megabytes={megabytes}"
     return [flag] if shutil.disk_usage(data).free > 2 * size else []
 
 
@@ -108,7 +116,7 @@ def _compaction_batch(shards: int) -> int:
 
 def _renamed_tuning(version: Version, batch: int) -> list[str]:
     """Flags whose names depend on the version."""
-    prefix, flags = "--experimental-" if version.series < (3, 6) else "--", []
+    prefix, flags = _prefix(version), []
     if (3, 5, 16) <= version < (3, 5, 19):
         # These count their pause of 10 ms from a batch's start, so a slow machine never pauses and
         # applies almost nothing. Most of a batch's time is its sync. See journal/ten-cells.md.

@@ -1,0 +1,54 @@
+"""Commands refuse a file whose model servers would not serve as they are meant to."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from stoker.cluster import admin
+from stoker.cluster.configuration.configfile import write_config
+from stoker.cluster.configuration.starter import spread
+from stoker.config import InstanceConfig
+from stoker.errors import ConfigError
+from tests.engines.mock import mocked
+from tests.sandbox.test_tenants_apart import CLUSTER, app_in
+
+MODELS = """
+[[nodes]]
+name = "models"
+role = "instances"
+address = "127.0.0.1:7003"
+"""
+SERVER = """
+[[nodes.instances]]
+name = "{}"
+pool = "coder"
+url = "{}"
+engine = "openai"
+"""
+URLS = {"a": "http://127.0.0.1:8000", "b": "http://127.0.0.1:8000/v1"}
+
+
+def test_one_server_may_not_be_listed_twice_in_a_pool(tmp_path):
+    models = [InstanceConfig(name=it, pool="coder", url=url) for it, url in URLS.items()]
+    machines = [f"127.0.0.{n}" for n in "123"]
+    write_config(spread("app", machines, models), file := tmp_path / "cluster.toml", editable=True)
+    for command in (
+        partial(admin.check, file),
+        partial(admin.initialise, tmp_path / "new/cluster.toml", "app", machines, models),
+        partial(admin.initialise_cell, file, machines, models),
+    ):
+        with pytest.raises(ConfigError, match="a and b are both"):
+            command()
+
+
+async def test_a_second_tenant_is_refused_beside_a_server_that_cannot_be_shared(tmp_path):
+    app_in(tmp_path)
+    add = partial(asyncio.to_thread, admin.add_tenant, file := tmp_path / "cluster.toml")
+    async with mocked() as mock:
+        file.write_text(CLUSTER + MODELS + SERVER.format("hosted", mock.url))
+        await add("first", False)
+        with pytest.raises(ConfigError, match="hosted is not known to keep"):
+            await add("second", False)
+        file.write_text(file.read_text().replace("engine =", "shared_cache = true\nengine ="))
+        await add("second", False)
