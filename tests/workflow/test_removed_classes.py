@@ -55,3 +55,29 @@ def test_a_field_that_format_3_lacks_may_have_been_deleted(tmp_path, use, has_it
     state = stored.encode(stored.Snapshot(graph, stored.Construction()))
     with nodes(1) as [node]:
         assert node.run(tmp_path, "a", state, rules=3)[0] == [has_it]
+
+
+STATE = "import enum, stoker\nclass State(enum.Enum): PAID = 1\n"
+EARLIER = "import v1\napp = stoker.App('shop', version='2', previous=[v1.app])\n"
+
+
+@pytest.mark.parametrize(("before", "after"), [("import other\n",) * 2, ("", EARLIER)])
+def test_a_renamed_class_is_not_taken_for_one_that_has_its_old_name(tmp_path, before, after):
+    write(tmp_path, other=STATE, v1="import other, stoker\napp = stoker.App('shop')")
+    with nodes(1) as [node]:
+        write(tmp_path, main=source(STATE + before, "", "self.it = State.PAID"))
+        _, state = node.run(tmp_path, "a")
+        renamed = STATE.replace("State", "Stage") + after
+        write(tmp_path, main=source(renamed, "", "return x and self.it is Stage.PAID"))
+        answers, state = node.run(tmp_path, [0, 1], state)
+        assert answers[0] == 0 and "no longer has" in str(answers[1])
+
+
+def test_a_class_that_has_moved_is_found_beside_an_earlier_version(tmp_path):
+    write(tmp_path, other=STATE, v1=f"{STATE}app = stoker.App('shop')")
+    with nodes(1) as [node]:
+        write(tmp_path, main=source(STATE, "", "self.it = State.PAID"))
+        _, state = node.run(tmp_path, "a")
+        moved = f"import other, stoker\n{EARLIER}"
+        write(tmp_path, main=source(moved, "", "return self.it is other.State.PAID"))
+        assert node.run(tmp_path, "a", state)[0] == [True]

@@ -56,8 +56,9 @@ class ImportedContainer(NamedTuple):
 class Imported:
     """All that can be reached from one module of the app, up to where libraries begin."""
 
-    def __init__(self, home: str) -> None:
+    def __init__(self, home: str, avoided: Iterable[ModuleType] = ()) -> None:
         self.home, self.package = home, home.partition(".")[0]
+        self._avoided = set(map(id, avoided))
         self._list([sys.modules[home]] if home in sys.modules else [])
 
     def _list(self, roots: list[Any]) -> None:
@@ -92,7 +93,7 @@ class Imported:
         closed = []
         while self._waiting:
             value, title = entry = self._waiting.popleft()
-            if type(value) not in SCALARS and id(value) not in self.made:
+            if not (type(value) in SCALARS or id(value) in self.made or id(value) in self._avoided):
                 self.made[id(value)] = entry
                 if not self._enter(value, title):
                     closed.append(entry)

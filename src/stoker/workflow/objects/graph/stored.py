@@ -63,6 +63,8 @@ class GraphNode(Struct, array_like=True, omit_defaults=True):
     carried: dict[str, bool] | None = None
     """The fields that its class lacked, each with `Carried.was_set`. Their values are among its
     attributes, or are the last items of a named tuple."""
+    has_a_namesake: bool = False
+    """It is a class, and another module of the app had another of the same name."""
 
 
 NAMED = "named"
