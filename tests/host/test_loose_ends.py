@@ -7,7 +7,10 @@ from zoneinfo import ZoneInfo
 import pytest
 
 import stoker
+from tests.host import test_closing
 from tests.host.rig import crash_hosts, reach_state, simulated, turn
+
+endless_replays = test_closing.endless_replays
 
 
 async def deploy(c):
@@ -169,3 +172,34 @@ async def test_the_messages_that_it_holds_can_be_sent_to_another_session(c, monk
     other = await c.user.open("zoned")
     await other.send(waiting.value)
     assert await other.result() == "Asia/Tokyo"
+
+
+@pytest.mark.parametrize(("emits", "quiet_s"), [(True, 0), (False, 3)])
+@pytest.mark.parametrize("how", ["parks", "stalls"])
+@pytest.mark.parametrize("unread", [0, 1])
+@simulated(hosts=1)
+async def test_a_replay_that_never_reaches_a_message_counts_it_only_if_it_was_unread(
+    c, endless_replays, unread, how, emits, quiet_s
+):
+    @c.app.agent
+    async def reader() -> None:
+        await asyncio.sleep(1 + c.runs["bad deploy"])
+        await asyncio.wait([message := stoker.receive()])
+        if not unread:
+            await message
+        if emits:
+            stoker.emit("seen")
+        await asyncio.sleep(1000)
+
+    await crash_hosts(c)
+    await (session := await c.user.open("reader")).send("hello")
+    await (session.next_event() if emits else asyncio.sleep(quiet_s))
+    if how == "parks":
+        c.runs["bad deploy"] = 1
+    else:
+        endless_replays.append(True)
+    await crash_hosts(c)
+    if how == "parks":
+        await reach_state(session, "parked")
+        assert (await session.status()).unread == unread
+    assert (await session.close()).unread == unread

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 import stoker
-from tests.host.rig import crash_hosts, reach_state, simulated, turn
+from tests.host.rig import crash_hosts, reach_state, simulated
 from tests.workflow.driver import Driver, echo
 from tests.workflow.hosting import finish, out
 
@@ -77,17 +77,20 @@ def test_a_call_that_an_earlier_release_was_cancelling_stays_cancelled():
     assert [*out(d)] == [True]
 
 
-@open_bug("a replay that parks early cannot tell whether a later message was read")
+@open_bug("no record says for a second that the message was read")
 @simulated(hosts=1)
 async def test_a_parked_session_counts_no_message_that_it_has_read(c):
     @c.app.agent
     async def echoes() -> None:
         await asyncio.sleep(1 + c.runs["bad deploy"])
         while True:
-            stoker.emit(await stoker.receive())
+            await stoker.receive()
 
     await crash_hosts(c)
-    await turn(session := await c.user.open("echoes", {}), "hello")
+    session = await c.user.open("echoes", {})
+    await asyncio.sleep(3)
+    await session.send("hello")
+    await asyncio.sleep(0.2)
     c.runs["bad deploy"] = 1
     await crash_hosts(c)
     await reach_state(session, "parked")

@@ -13,7 +13,7 @@ from stoker.protocol import operations as op
 from stoker.protocol import requests as rq
 from tests.cells import test_tokens as tokens
 from tests.cells.test_one_cluster import cell_of, chat
-from tests.host import test_closing
+from tests.host import test_closing, test_loose_ends
 from tests.host.rig import crash_hosts, simulated, turn
 from tests.known.test_sessions import known
 from tests.page.test_history import path, play
@@ -46,14 +46,15 @@ async def test_a_very_late_repeat_is_not_delivered_again(c, monkeypatch):
     assert (await session.send(1, id="a")).turns == turns
 
 
-@known("a close does not wait for a replay that seems stuck, and then estimates the counts")
-@simulated(shards=1)
-async def test_a_close_during_a_stalled_replay_keeps_the_true_count(c, endless_replays):
-    session = await c.user.open("mirror")
-    await turn(session, 1)
+@known("only a replay finds the failures since the session's row was stored")
+@simulated(hosts=1)
+async def test_a_close_during_a_stalled_replay_lists_the_unhandled_failures(c, endless_replays):
+    await test_loose_ends.deploy(c)
+    session = await c.user.open("careless", {"count": 1})
+    await asyncio.sleep(3)
     endless_replays.append(True)
     await crash_hosts(c)
-    assert (await session.close()).unread == 0
+    assert (await session.close()).unhandled
 
 
 @known("only a call's outcome shows which one its agent was waiting for")

@@ -20,6 +20,7 @@ from stoker.host.core.state import (
     SessionState,
     StepState,
 )
+from stoker.host.core.unread import is_all_read
 from stoker.host.core.unsaved import note_saved
 from stoker.host.storage.history import weight
 from stoker.host.storage.log import logged_size
@@ -106,6 +107,7 @@ class Proposals:
         if isinstance(record, Entry):
             self.conclude(agent.futures[record.index], record)
         else:
+            record.all_read = is_all_read(agent.session, tree)
             self.enter(agent, record)
 
     def offer(

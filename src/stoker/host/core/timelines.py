@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 from stoker.host.core.effects import Append, Outbox
 from stoker.host.core.state import AgentState, HostState, SessionState, ShardState
+from stoker.host.core.unread import is_all_read
 from stoker.host.storage.history import weight
 from stoker.host.storage.log import is_large
 from stoker.host.storage.packing import pack, unpack
@@ -84,6 +85,7 @@ class Timelines:
                 runs += (run[::2], run[1::2]) if len(run) > 1 else ()
                 continue
             record.through, record.turn = through * (run is runs[-1]), session.history.turns
+            record.all_read = session.tree is not None and is_all_read(session, session.tree)
             session.tracing.append(record)
             self._outbox.append(Append(session.shard.number, (session.id, record), weight(record)))
 

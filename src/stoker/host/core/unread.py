@@ -5,9 +5,24 @@ has no effect, so it has read nothing. Only the first agent receives, one messag
 """
 
 from stoker.host.core.state import AgentTree, SessionState
-from stoker.host.storage.records import NO_LOOSE_ENDS, ROOT, Delivered, LooseEnds
+from stoker.host.storage.records import (
+    NO_LOOSE_ENDS,
+    ROOT,
+    Delivered,
+    EventEmitted,
+    LooseEnds,
+    Traced,
+)
 from stoker.protocol.outcomes import CANCEL_INDEX
 from stoker.workflow.calls import handed_on
+
+
+def is_all_read(session: SessionState, tree: AgentTree) -> bool:
+    """Events and timelines note this, for a later host whose replay stops early."""
+    root = tree.live[ROOT]
+    is_behind = root.replayed_spans is not None or root.mid_step or root.ending
+    has_unread = session.holding.get(ROOT, NO_LOOSE_ENDS).unread
+    return not (is_behind or has_unread or tree.last_receive in root.futures)
 
 
 def count_at_stop(session: SessionState, tree: AgentTree) -> None:
@@ -24,8 +39,12 @@ def count_at_stop(session: SessionState, tree: AgentTree) -> None:
 def count_without_replay(session: SessionState, steps: int, known: int) -> None:
     """Only the run's first `steps` have been seen, and `known` is the count from before them.
 
-    A message in a later step that came since the row was stored may have been read or not. It is
-    counted, since a message that nobody read must never go unreported."""
+    A message in a later step that came since the row was stored may have been read or not. Unless
+    a record says that it was, it is counted, since an unread one must never go unreported."""
+    if _was_all_read(session):
+        if unhandled := session.holding.pop(ROOT, NO_LOOSE_ENDS).unhandled:
+            session.holding[ROOT] = LooseEnds(0, unhandled)
+        return
     history = session.history
     journal = history.journals.get(ROOT, [])
     unseen = {entry.index for entry in journal[max(steps - 1, 0) :]}
@@ -34,6 +53,15 @@ def count_without_replay(session: SessionState, steps: int, known: int) -> None:
     if never_ran and (restart := history.restarts.get(ROOT)) is not None:
         known = len(handed_on(restart.args))
     _set(session, max(known, session.held().unread, int(doubtful)))
+
+
+def _was_all_read(session: SessionState) -> bool:
+    for record in reversed(session.uncompacted):
+        if isinstance(record, Delivered):
+            return False
+        if isinstance(record, EventEmitted | Traced) and record.all_read:
+            return True
+    return False
 
 
 def _set(session: SessionState, unread: int) -> None:

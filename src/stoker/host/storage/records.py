@@ -88,6 +88,8 @@ class EventEmitted(_Record, tag=4):
     """With one it is a question, whose call stays open."""
     waited_at: int = -1
     """If it ends a turn: a step after which the first agent waited for the user, and no work."""
+    all_read: bool = False
+    """The first agent has read every message that earlier records have delivered."""
 
 
 class Restarted(_Record, tag=5):
@@ -283,6 +285,8 @@ class Traced(_Record, tag=19):
     """Unless 0: the length so far of the turn with that number."""
     at_rest: bool = False
     """As of `through`, the session was waiting, with no call in flight."""
+    all_read: bool = False
+    """As in `EventEmitted`."""
 
 
 Record = (
