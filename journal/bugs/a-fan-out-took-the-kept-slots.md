@@ -10,6 +10,6 @@
 
 Without the floor of five calls, a crowd on two sandboxes of 8 slots kept 3x on 19 seeds of 20, where it had on all 20.
 
-**Cost.** A fan-out loses up to a quarter of the slots while others have lately needed them, even if they have just stopped. Its own calls can then be late beyond 2.25 times the slots. That follows the promise's rule that lateness falls on those who hold the most. Alone, it still gets every slot.
+**Cost.** A fan-out loses up to a quarter of the slots while others have lately needed them, even if they have just stopped. Its own calls could then be late beyond 2.25 times the slots, which [a later fix](a-fan-out-s-own-calls-were-late-too-soon.md) raised to 2.6. That follows the promise's rule that lateness falls on those who hold the most. Alone, it still gets every slot.
 
 **Test.** `tests/policy/test_slots.py`.

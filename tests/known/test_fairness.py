@@ -10,6 +10,7 @@ from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.office import in_office
 from tests.policy.test_overload import stalled_crowd
+from tests.policy.test_slots import fan_out_beside_users
 
 LONG_CONTEXTS = """
 name = "long-contexts"
@@ -127,17 +128,8 @@ def test_no_turn_of_a_crowd_with_long_contexts_stands_still_for_six_minutes():
     assert len(stalled_crowd(50_000, 360)[1]) == 300
 
 
-@pytest.mark.parametrize(
-    "others", [0, pytest.param(8, marks=known("it leaves the slots that others lately needed"))]
-)
+@known("the slots that it would need are kept for others, who may call at any moment")
 @in_office(slots=32)
-async def test_a_fan_out_of_under_three_times_the_slots_is_prompt(office, monkeypatch, others):
-    monkeypatch.setattr("tests.policy.office.FAN", 80)
-    users, batch = await office.admitted("user", others), await office.admitted("batch")
-    await office.work(batch, "tests", 1.9, steps=1)
-    for _ in range(15):
-        await office.work(users, "shell", 0.3, steps=1)
-        await asyncio.sleep(1.1)
-    await office.work(batch, "fan", 1.9, steps=1)
-    await asyncio.sleep(20)
-    assert office.ratios("batch")[-1] <= 3.01  # Three rounds of calls, and their commits.
+async def test_a_fan_out_of_three_times_the_slots_is_prompt(office, monkeypatch):
+    await fan_out_beside_users(office, monkeypatch, 96, users=8, more_turns=0)
+    assert office.ratios("batch")[-1] <= 3.01

@@ -276,3 +276,28 @@ async def test_a_crowd_of_short_calls_leaves_the_slots_that_another_tenant_needs
         await office.work(users, "shell", 0.3, steps=1)
         await asyncio.sleep(1.1)
     assert office.ratios("user")[-1] <= 3
+
+
+async def fan_out_beside_users(office, monkeypatch, calls, users, more_turns):
+    """The users have taken 15 short turns when it begins, and then take so many more."""
+    monkeypatch.setattr("tests.policy.office.FAN", calls)
+    others, batch = await office.admitted("user", users), await office.admitted("batch")
+    await office.work(batch, "tests", 1.9, steps=1)
+    for turn in range(35):
+        if turn == 15:
+            await office.work(batch, "fan", 1.9, steps=1)
+        if turn < 15 + more_turns:
+            await office.work(others, "shell", 0.3, steps=1)
+        await asyncio.sleep(1.1)
+
+
+@pytest.mark.parametrize(
+    ("calls", "users", "more_turns"), [(96, 0, 0), (80, 8, 0), (84, 8, 10), (90, 4, 10)]
+)
+@in_office(slots=32)
+async def test_a_fan_out_of_under_three_times_the_slots_is_prompt(
+    office, monkeypatch, calls, users, more_turns
+):
+    await fan_out_beside_users(office, monkeypatch, calls, users, more_turns)
+    assert office.ratios("batch")[-1] <= 3.01  # Three rounds of calls, and their commits.
+    assert all(ratio <= 3 for ratio in office.ratios("user"))

@@ -56,6 +56,8 @@ class TurnInfo:
     """It was under way when this host took it over, or replayed it."""
     made_tokens: int = 0
     """For a request to the gateway: the replies that its chat has had since the user last spoke."""
+    unsent: int = 0
+    """The calls of its fan-outs that are not yet steps, since only so many go at once."""
 
 
 @dataclass(slots=True, eq=False)

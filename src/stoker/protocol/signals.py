@@ -65,6 +65,8 @@ class Hint(Struct, array_like=True, gc=False):
     width: int = 1
     """Its turn's outstanding steps, itself included. At 1 the whole turn waits for it."""
     length: Length = Length.UNKNOWN
+    unsent: int = 0
+    """Its turn's further calls, which its host will send as the outstanding ones end."""
 
 
 class Advice(Struct, array_like=True, gc=False):

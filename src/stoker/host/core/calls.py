@@ -65,6 +65,12 @@ def _step_at_rest(agent: AgentState) -> int:
     return len(agent.session.history.journals.get(ROOT, ())) - agent.unfed
 
 
+def _note_unsent(tree: AgentTree, future: FutureState) -> None:
+    """Let the policy know the whole size of a fan-out."""
+    if turn := future.owner.session.turn:
+        turn.unsent = len(tree.todo) + sum(map(len, tree.held.values()))
+
+
 class CallHandler:
     def __init__(
         self,
@@ -198,6 +204,7 @@ class CallHandler:
         tree.paused.pop(future, None)
         for name, queue in list(tree.held.items()):
             queue.pop(future, None)
+            _note_unsent(tree, future)
             if not queue:
                 del tree.held[name]
 
@@ -209,7 +216,8 @@ class CallHandler:
         """Start up to `count` held steps of each pool."""
         for pool, queue in list(tree.held.items()):
             for _ in range(min(count, len(queue), self._room(tree, pool))):
-                self._start(tree, queue.popitem(last=False)[0])
+                self._start(tree, future := queue.popitem(last=False)[0])
+                _note_unsent(tree, future)
             if not queue:
                 del tree.held[pool]
 
@@ -243,7 +251,9 @@ class CallHandler:
             if not running and (pool in tree.held or self._room(tree, pool) <= 0):
                 self._state.counters["steps_held"] += 1
                 tree.held.setdefault(pool, OrderedDict())[future] = None
+                _note_unsent(tree, future)
                 return
+            _note_unsent(tree, future)
         self._start(tree, future)
 
     def _start(self, tree: AgentTree, future: FutureState) -> None:

@@ -186,7 +186,7 @@ class HostDispatcher(StickyDispatcher):
         turn, path_s = agent.turn, step.notes.path_s
         hint = Hint(
             tenant=turn.tenant, age_s=now - turn.began_s, path_s=path_s, floor_s=turn.floor_s,
-            rest_s=turn.rest_s, width=turn.outstanding,
+            rest_s=turn.rest_s, width=turn.outstanding, unsent=step.agent.turn.unsent,
         )  # fmt: skip
         hint.length, hint.expected_s = self._durations.describe(step, turn.kind)
         if step.transcript is not None:

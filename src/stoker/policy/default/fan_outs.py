@@ -5,11 +5,14 @@ Its calls begin together, so once they have every slot, none comes free until th
 
 from collections import Counter
 from collections.abc import Callable, Collection
+from math import ceil
 
 from stoker.policy.interface import Job
 
 CALLS_MIN = 5
 """Fewer are no fan-out. Holding them back made more steps late than it saved."""
+OWN_ROUNDS, OTHERS_ROUNDS = 3, 2
+"""Equal calls are prompt if they go in three rounds. The others' calls are left some slack."""
 
 
 class FanOuts:
@@ -32,15 +35,19 @@ class FanOuts:
         if (total := sum(modest.values())) >= self._weight * self._total:
             self._peak, self._total, self._weight = modest, total, 1.0
 
-    def stops(self, job: Job, free: int) -> bool:
-        """Its owner is not modest, and the free slots are those that others have lately needed."""
+    def stops(self, job: Job, free: int, burst: int) -> bool:
+        """Its owner is not modest, and the free slots are those that others have lately needed.
+        It takes some of those if that lets all of its `burst` of calls be prompt, and theirs."""
         name = self._owner(job)
         needed = min(round(self._weight * (self._total - self._peak.get(name, 0))), self._quarter)
         if free > needed:
             return False
         own = sum(self._owner(each) == name for each in self._running)
-        is_wide = own > self._quarter and own >= CALLS_MIN
-        return is_wide and free <= needed - sum(self._modest().values())
+        if own <= self._quarter or own < CALLS_MIN:
+            return False
+        room = free + sum(self._modest().values())
+        lacking = ceil(burst / OWN_ROUNDS) - own
+        return room <= needed and not 0 < lacking <= room - ceil(needed / OTHERS_ROUNDS)
 
     def _modest(self) -> dict[str, int]:
         counts = Counter(map(self._owner, self._running))

@@ -52,6 +52,9 @@ class _Party:
     weight: float = 1.0
     calls: int = 0
     held: int = 0
+    burst: int = 0
+    """The most calls that it has had since some of them began to wait, with this instance's
+    part of those that are yet to be sent."""
     served_s: float = -inf
     passed_s: float = -inf
     """When one of its calls was last let ahead."""
@@ -136,6 +139,10 @@ class Slots:
 
     def wait(self, job: Job, due_s: float) -> None:
         session, short = self._enter(job), job.hint.length is _SHORT
+        assert session.parent
+        coming = session.calls * job.hint.unsent // max(job.hint.width, 1)
+        for party in session, session.parent:
+            party.burst = max(party.burst if party.waiting else 0, party.calls + coming)
         self.queued += 1
         self._since_s[job] = self._now
         if short:
@@ -218,7 +225,11 @@ class Slots:
     def crowds_out(self, job: Job) -> bool:
         if not self.free or 4 * len(self._short_running) <= self._count:
             return False
-        return any(each.stops(job, self.free) for each in self._fan_outs)
+        parties = self._sessions.get(job.session), self._tenants.get(job.hint.tenant)
+        return any(
+            each.stops(job, self.free, party.burst if party else 0)
+            for each, party in zip(self._fan_outs, parties, strict=True)
+        )
 
     def short_waiting(self) -> Iterator[Job]:
         return iter(self._short_waiting)
