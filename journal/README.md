@@ -222,7 +222,8 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Open in tokens, sessions and cells](open-sessions-and-cells.md)
 - [Open bugs with messages and held failures](open-messages.md)
 - [Open bugs with model servers](open-model-servers.md)
-- [Open bugs in the state of objects](open-objects.md)
+- [Bugs in the state of objects, before it was only `self`](objects-before-state-was-self.md)
+- [Open bugs of objects and workspaces](open-objects.md)
 - [Which of a library's private state can be refused](private-state-of-libraries.md)
 - [Open bugs of tools and deploys](open-sandboxes.md)
 - [Open: scheduling](open-scheduling.md)

@@ -1,6 +1,6 @@
 # Open bugs of tools and deploys
 
-Each has a test in `tests/known/test_sandboxes.py`. An option was only weighed unless its section says that it was built.
+Only the app's import in a host is still open, with a test in `tests/known/test_sandboxes.py`. What is left of names from numpy and of new volumes is in [another entry](open-objects.md). An option was only weighed unless its section says that it was built.
 
 Five of the tests were also run on 7b4c84e. A module that a program rewrites, and an import that empties a folder, worked there: each is the price of a fix, for mixed releases and for names that tenants shared. The data file, the late module and the number from numpy fail there too.
 

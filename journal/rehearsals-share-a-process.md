@@ -23,7 +23,7 @@ The clock could be relayed. The mock cannot: it stands for the outside world, wh
 
 A token in an SDK's client, or an entry in a library's cache object, still lasted. Two fixes were weighed again and not built. A fork of the test's process also inherits the connections, thread pools and locks that its tools have used, so it can hang where a cluster does not. Putting objects back would silently empty a fake of a service, and corrupt an object that a thread is using.
 
-So a rehearsal now compares all that is inside the libraries' objects in the app's globals, and fails the test at a change. Nothing tells a login from a cache or a fake, so the test names those in `may_remember`. The first version refused six ordinary programs of `tests/workflow/test_objects.py`, for httpx's flag that it has been opened, a log's queue, a database's cursors and a flag's cached inverse. Those are now left out. What a library keeps in its own modules is not compared, since nearly every call changes some of it (`open-objects.md`).
+So a rehearsal now compares all that is inside the libraries' objects in the app's globals, and fails the test at a change. Nothing tells a login from a cache or a fake, so the test names those in `may_remember`. The first version refused six ordinary programs of `tests/workflow/test_objects.py`, for httpx's flag that it has been opened, a log's queue, a database's cursors and a flag's cached inverse. Those are now left out. What a library keeps in its own modules is not compared, since nearly every call changes some of it (`objects-before-state-was-self.md`).
 
 ## A detached program was not seen
 

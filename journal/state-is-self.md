@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.4.0 promised that whatever a method changes is saved or refused. Keeping that promise took 8,344 lines, which walked the heap, read bytecode to find "first-use blocks", guessed secrets from their names, and ran `__init__` again in a trial process after a deploy. Its README still listed 23 open bugs of objects. Most lost data, stored a secret or answered wrongly, and only after a fault. Several had been made by the fix of another (`open-objects.md`), so the design was the fault.
+Release 0.4.0 promised that whatever a method changes is saved or refused. Keeping that promise took 8,344 lines, which walked the heap, read bytecode to find "first-use blocks", guessed secrets from their names, and ran `__init__` again in a trial process after a deploy. Its README still listed 23 open bugs of objects. Most lost data, stored a secret or answered wrongly, and only after a fault. Several had been made by the fix of another (`objects-before-state-was-self.md`), so the design was the fault.
 
 ## Options
 

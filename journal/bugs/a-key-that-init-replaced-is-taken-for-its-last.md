@@ -10,6 +10,6 @@
 
 Of 266 random programs, five answered differently. Two wrong answers became refusals and one became right. In the other two, a method loads the first file again through a library, and a restore now leaves those variables out, as it does for any library, where it gave the second file's.
 
-**Cost.** Such an assignment is refused in a new session, as it was before that fix. An old session still loses a key that the method read from a file, as in format 2 (`open-objects.md`).
+**Cost.** Such an assignment is refused in a new session, as it was before that fix. An old session still loses a key that the method read from a file, as in format 2 (`objects-before-state-was-self.md`).
 
 **Test:** `test_a_key_that_init_replaced_is_not_taken_for_its_last` in `tests/workflow/test_patched_environment.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A step that ends in a wait also compares the parts of globals that the app's waiting functions hold, as far as 200 objects from their variables. Code that will take a change back usually holds what it changed.
 
-**Cost.** That walk, at each `await` of a shared object. It was not measured. `open-objects.md` has what is still not seen.
+**Cost.** That walk, at each `await` of a shared object. It was not measured. `objects-before-state-was-self.md` has what is still not seen.
 
 **Test:** `test_a_passing_change_to_a_row_of_a_large_table_ends_the_worker` in `tests/workflow/test_shared_objects.py`.

@@ -12,4 +12,4 @@ The variables alone still refused `self.prep = log_in`, which is why the run is 
 
 **Tests.** The entries of `CARRIED` in `tests/workflow/test_first_use.py` that name a reset flag or an `auth`.
 
-**Cost.** A service's token whose flag a method resets is saved. A block that gives an `auth` and also adds to a global log is refused, as it was before those fixes. What stays open is in `open-objects.md`.
+**Cost.** A service's token whose flag a method resets is saved. A block that gives an `auth` and also adds to a global log is refused, as it was before those fixes. What stays open is in `objects-before-state-was-self.md`.

@@ -10,7 +10,7 @@
 
 **Wrong guess.** A key in another case at first counted as a change, so `update(dict(headers))` in httpx stored the import's login, as a tester showed.
 
-**Tried.** The same search in dicts refused ordinary data, and was undone (`open-objects.md`).
+**Tried.** The same search in dicts refused ordinary data, and was undone (`objects-before-state-was-self.md`).
 
 **Cost.** That refusal is new. The hook runs only in an app whose functions name a way to read a file.
 

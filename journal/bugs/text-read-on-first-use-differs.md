@@ -10,6 +10,6 @@
 
 **Rejected.** A digest, and a refusal if the text differs, would stop every live object for good after an ordinary edit of a prompt or a configuration.
 
-**Cost.** A live object keeps its old prompt after the file changes. A passphrase of plain words under names that do not say so reaches the ledger. Other text is still read again (`open-objects.md`).
+**Cost.** A live object keeps its old prompt after the file changes. A passphrase of plain words under names that do not say so reaches the ledger. Other text is still read again (`objects-before-state-was-self.md`).
 
 **Test:** `test_words_that_are_read_on_first_use_stay_the_same_and_a_secret_is_read_again` in `tests/workflow/test_inside_resources.py`.

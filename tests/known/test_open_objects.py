@@ -11,6 +11,7 @@ import pytest
 import stoker
 from stoker.errors import BadRequest, StokerError
 from stoker.protocol.outcomes import OK
+from stoker.workflow.objects.graph import stored
 from stoker.workflow.objects.lifecycle import Lifecycle
 from tests.engines.mock import DONE, ask, delta, engine_on, said, streamed
 from tests.host.rig import simulated, turn
@@ -21,6 +22,7 @@ from tests.sandbox.rig import on, sandboxes, step, value
 from tests.sandbox.test_import_and_objects import THREAD
 from tests.sandbox.test_tenants_apart import app_in, imports
 from tests.workflow.objects import finish
+from tests.workflow.processes import nodes, source, write
 from tests.workflow.test_exact_snapshots import Box
 
 
@@ -152,3 +154,26 @@ async def test_tenants_do_not_share_letters_that_numpy_drew_at_import(tmp_path):
     async with sandboxes(app=app) as rig:
         one, other = [await rig.call("alone", {"text": "NAME"}, tenant=it) for it in "ab"]
     assert other.status is not OK or value(one)[1] != value(other)[1]
+
+
+@open_bug("the reading of a slot cannot be watched, so the object parks as it loads")
+def test_a_slot_whose_class_is_gone_parks_only_the_call_that_uses_it(tmp_path):
+    slots = "__slots__ = ('doc',)"
+    with nodes(1) as [node]:
+        write(tmp_path, main=source("class Doc: pass", slots, "self.doc = Doc()"))
+        _, state = node.run(tmp_path, "a")
+        write(tmp_path, main=source("", slots, "return x and self.doc"))
+        assert node.run(tmp_path, [0], state)[0] == [0]
+
+
+@open_bug("an earlier release's snapshot does not say that its class had a namesake")
+def test_a_renamed_class_of_an_earlier_release_is_not_taken_for_its_namesake(tmp_path):
+    nodes_then = [stored.GraphNode("object", attributes=["it", [1]])]
+    nodes_then.append(stored.GraphNode(stored.NAMED, [stored.HOME, "State"]))
+    state = stored.encode(
+        stored.Snapshot(stored.Graph({stored.SELF: [0]}, nodes_then, home="main"))
+    )
+    main = source("import other\nclass Stage: pass", "", "return self.it is other.State")
+    write(tmp_path, main=main, other="class State: pass")
+    with nodes(1) as [node]:
+        assert node.run(tmp_path, "a", state)[0] != [True]
