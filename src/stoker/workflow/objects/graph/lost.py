@@ -38,6 +38,7 @@ class Tripwire(str):
 
     `is` and `isinstance` ask nothing of a value, so the call must park before it has that value.
     Python compares this name with the one that it is looking for, and so reading it parks.
+    Python may turn that refusal into a `SystemError`, but the value is marked as used all the same.
     """
 
     lost: Lost
@@ -45,15 +46,16 @@ class Tripwire(str):
     held: Any
 
     @classmethod
-    def set_in(cls, space: dict[Any, Any], behind: dict[str, Lost]) -> None:
-        """Replace these names, and keep the order of all."""
-        attributes = dict(space)
-        space.clear()
+    def set_in(cls, attributes: dict[Any, Any], behind: dict[str, Lost]) -> dict[Any, Any]:
+        """Return a copy in which these names are replaced. The object's own dict would not do,
+        since it may share its keys with the other objects of its class."""
+        space: dict[Any, Any] = {}
         for name, held in attributes.items():
             if name in behind:
                 name, lost = cls(name), behind[name]
                 name.lost, name.space, name.held = lost, space, held
             space[name] = held
+        return space
 
     def __eq__(self, other: object) -> bool:
         if (is_equal := str.__eq__(self, other) is True) and self.space.get(self) is self.held:

@@ -65,7 +65,7 @@ class GraphReader:
             elif lost := self._lost_in_reach([part], root):
                 behind[name] = lost[0]
         if not self._lost_in_reach(others, root):
-            Tripwire.set_in(space, behind)
+            layouts.set_space(instance, Tripwire.set_in(space, behind))
             self._unknown.is_tripwired = True
 
     def _lost_in_reach(self, waiting: list[Any], avoided: Iterable[int] = ()) -> list[Lost]:
