@@ -53,6 +53,8 @@ class Operations:
         forwarder: Forwarder,
     ) -> None:
         self.budgets = Budgets(ctx.tenants, self._read_month, self._today, lambda: peers.confirmed)
+        unbilled = runtime.private_shard.unbilled
+        self.biller = DirectBiller(ctx.ledger, ctx.node.name, ctx.incarnation, unbilled)
         self._ctx = ctx
         self._rt = runtime
         self._membership = membership
@@ -177,14 +179,13 @@ class Operations:
     # In the background
 
     async def run(self) -> None:
-        ctx, unbilled = self._ctx, self._rt.private_shard.unbilled
-        direct = DirectBiller(ctx.ledger, ctx.node.name, ctx.incarnation, unbilled)
+        ctx = self._ctx
         adder = Adder(ctx.ledger, ctx.node.cell, self._today)
         async with asyncio.TaskGroup() as group:
             watch = DeployWatch(self._rt, ctx.node.name)
             group.create_task(ctx.errors.keep_running("checking a deploy", watch.run))
             group.create_task(self._keep_counters())
-            group.create_task(self._repeat(direct.flush, lambda: True))
+            group.create_task(self._repeat(self.biller.flush, lambda: True))
             for work in (adder.add_up, self._servers.look_up_names, self._servers.place):
                 group.create_task(self._repeat(work, self._leads))
             group.create_task(self._repeat(self._copies.renew_next, self._leads_among_cells))
