@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import openai
 import pytest
+from msgspec.structs import replace
 
 from stoker.errors import TooLarge
 from stoker.gateway import agent, calls, relay
@@ -199,4 +200,18 @@ def test_a_paused_tenant_gets_a_stored_reply_at_once(monkeypatch):
             host._rt.handle(TenantsPaused({"default": "full"}))
         assert await c.ask(say("a"), "k", patience_s=1) == first
 
+    run(scenario)
+
+
+def test_a_reply_that_is_freed_while_its_retry_is_under_way_is_told_as_freed(monkeypatch):
+    async def before_any_was_freed(*args, find=relay.RequestRelay._session_of):
+        return replace(await find(*args), events_dropped=0)
+
+    async def scenario(c):
+        for n in range(100):
+            await c.ask(say("longer"), f"k{n}")
+        monkeypatch.setattr(relay.RequestRelay, "_session_of", before_any_was_freed)
+        assert (await c.ask(say("longer"), "k0")).kind == "ReplyFreed"
+
+    shrink(monkeypatch, reply_bytes=1 << 20)
     run(scenario)

@@ -136,9 +136,13 @@ class RequestRelay:
             self._later(_send(session, f"{id}-abort", abort))
             raise
         if isinstance(notice, Repeated):
-            if notice.seq <= session.events_dropped:
+            try:
+                page = await self._read(session.id, who.tenant, notice.seq - 1, session.generation)
+            except Conflict:  # Even this request's own order can make the session drop events.
+                latest = await self._read(session.id, who.tenant, sys.maxsize, session.generation)
+                if notice.seq > latest.status.events_dropped:
+                    raise
                 return RelayOutcome(reply_freed(id), 0.0)
-            page = await self._read(session.id, who.tenant, notice.seq - 1, session.generation)
             notice, at = decode_notice(page.events[0].value), page.events[0].at
         assert isinstance(notice, Answered | Failed)
         return RelayOutcome(notice, at)

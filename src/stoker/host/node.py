@@ -178,6 +178,10 @@ class Host:
             "cleaning up after moves": partial(self._cleanup.run, plan),
         }
 
+    async def close(self) -> None:
+        """After `run` has ended, and while the ledger is still open."""
+        await self._operations.biller.close()
+
     async def ask(self, request: rq.Request) -> rq.Reply:
         if not self._running:
             raise Unavailable("this host is not running")

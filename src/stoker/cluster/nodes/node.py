@@ -169,6 +169,7 @@ def _start(
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
         workers = WorkerSpec(apps, name, ctx.hidden)
         host = Host(ctx, pinned_app(ctx.cluster.app), gateway_agent.app, workers)
+        stack.push_async_callback(host.close)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":
         tasks.create_task(GlobalNode(ctx).run())

@@ -11,12 +11,13 @@ billed                    how far the bills have been added up
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import date
 from itertools import groupby
 
 from msgspec import Struct
 
-from stoker.errors import BadRequest, TooLarge
+from stoker.errors import BadRequest, TooLarge, Unavailable
 from stoker.host.storage.bills import BILLS, UsageCounts, pack, unpack
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
@@ -37,6 +38,7 @@ GAP_S = 0.1
 """After each full transaction, so that totals take at most 1,000 of a ledger's writes a second."""
 IDLE_S = 2.0
 """After a look that finds no bill."""
+LAST_BILL_S = 2.0
 MONTHS_MAX = 24
 ROWS_MAX = 100_000
 SLICE_LINES = 2000
@@ -167,6 +169,13 @@ class DirectBiller:
                 or (await self._ledger.txn([guard], [bill, receipt])).ok
             ):
                 self._bill = None
+
+    async def close(self) -> None:
+        """Bill the last calls of a host that has stopped, unless its ledger is away."""
+        with suppress(TimeoutError, Unavailable):
+            async with asyncio.timeout(LAST_BILL_S):
+                while self._bill or self._unbilled:
+                    await self.flush()
 
 
 async def read_totals(
