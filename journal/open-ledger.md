@@ -24,7 +24,30 @@ This is [fixed](bugs/two-full-disks-waited-for-the-third-member.md).
 
 ## B was frozen while A was started alone
 
-If B's log grew within 30 s of the thaw, it cannot tell that from a majority that was committing behind a cut. It may then hold the only copy of confirmed writes, so it keeps its disk and says so. Comparing its last commit with the rescuer's age would shorten the 30 s to about 5. That was not built: B knows the time of its last commit only from polls, and a supervisor that was itself late would then discard a disk that it now keeps.
+If B's log grew within 30 s of the thaw, it cannot tell that from a majority that was committing behind a cut. It may then hold the only copy of confirmed writes, so it keeps its disk and says so. Comparing its last commit with the rescuer's age would shorten the 30 s to about 5. That was not built, and nothing else was tried in code: B knows the time of its last commit only from polls, and a supervisor that was itself late would then discard a disk that it now keeps.
+
+## B could not leave a proof of its stop
+
+This has the cause and the test of the first case, and nothing was tried in code. Without Linux 5.6 and the right to trace its child, a supervisor cannot learn where etcd stopped writing, so every stop is like a power cut. Nor can it shorten the timeouts of etcd's sockets, so etcd 3.5 can stay silent for two minutes after a partition. On a full file system that copies on write, the record of a stop may be refused although room was reserved. The supervisor keeps it in memory too, so that matters only if it also restarts.
+
+## Large values and the blob store
+
+**A session whose large value waits cannot be closed.** Its records commit in order, and its end would follow a record that has no blobs. Dropping that record needs the session to be replayed without it, which today is done only for a whole shard. A deletion may use the disks' reserve, so it works on a full store. A close may not, since it frees nothing. Nothing more was tried. The test is in `tests/known/test_open_space.py`.
+
+**Large values take a tenant past its share.** [Two attempts failed](bugs/large-values-pass-a-tenants-share.md).
+
+## Limits that follow from the promises
+
+These were once listed as bugs. Each either lies outside [the promises' conditions](../docs/promises.md), or is what a finite store must do.
+
+- **A forced start after a majority of the disks is lost may lose writes and blobs.** A write is confirmed once a majority has it. If that majority was the one lost, no copy is left.
+- **Members cannot tell that a majority of their disks went back together.** Every member is then in a state that it was truly in once, so it must act as it did then. Nodes that saw later writes exit, and hosts' own notes catch [shards that had left](bugs/a-ledger-that-went-back-served-old-shards.md) and [tokens that had ended](bugs/a-restore-revived-tokens.md).
+- **A batch of the log that cannot be decoded stops its shard.** A damaged copy is read from another member, so this needs every copy to be bad. The batch's bytes are the only record of which sessions it changed, so serving any of them could undo a confirmed write. Such a shard holds up no other, no drain and [no move](bugs/a-damaged-shard-held-its-cell.md).
+- **Requests for a session whose row cannot be read are refused.** That too needs every copy to be bad, and the row is the only record of its tenant. An operator can delete it (`test_it_can_be_deleted_and_leaves_nothing_behind`).
+- **All tenants are refused at 110% of a quota, and pause at 115%.** The fifth promise says so. Small tenants may use their reserved parts whatever others hold, so their sum can pass the quota, and the rest of the store's room is needed for deleting.
+- **Past its second share, a paused tenant's agents cannot end until a session is deleted.** An end stores a result of any size. Without a last limit, ends alone would fill the store for everyone.
+- **In a pause, results wait outside the ledger.** So a call can run again if its instance and then its host let go, as the first promise allows. A drain waits rather than have a host hold over 256 MiB of them, and what does not fit a clean-up's room fails with `Paused`. Each is the only choice left once neither the store nor memory has room.
+- **Calls wait while their pool has no running node.** The fifth promise asks for an instance of each pool. A node that is down cannot be told from one that is about to return, so the calls fail only once the operator has removed the pool.
 
 ## A lead that did not repeat: a silent connection stalls a host for 30 s
 

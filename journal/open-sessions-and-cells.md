@@ -1,14 +1,16 @@
 # The bugs of tokens, sessions and cells that stay open
 
-Each has a line in the README's known issues. This page says which have no fix, and what was weighed for the others. [Tokens](tokens-at-use.md#what-no-design-can-close) has the proof for a host or cell that is cut off.
+Each has a line in the README's known issues. This page says which have no fix, and what was weighed for the others. [Tokens](tokens-at-use.md#what-no-design-can-close) has the proof for a host or cell that is cut off. The tests of cells and restores are in `tests/known/test_open_cluster.py`.
 
 ## Those with no fix
 
 **A repeated message after 10,000 others, and a request with no generation after a long delay.** Clients choose the ids, and a session that drops events may live for ever, as a shard does. Bounded storage has fewer states than there are sets of ids, so two pasts must leave the same state although only one had some id. A request with that id is then answered alike after both. One answer is wrong, unless new ids are refused too. Digests of 8 bytes would move the limit and not remove it. A generation does remove it for sessions, since it carries a count.
 
-**A restore revives a token.** The backup is the same whether or not the token was revoked afterwards, and a restore has nothing else. Ending every token would lock the operator out at the worst moment, so it names them all.
+**A restore with no host's folder revives a token.** [Hosts' own notes](bugs/a-restore-revived-tokens.md) now cover the usual restore. Without them, the backup is the same whether or not the token was revoked afterwards, and a restore has nothing else. Ending every token would lock the operator out at the worst moment, so it names them all.
 
-**A forced ledger loses a shard that had arrived.** The old cell has deleted its copy, and the disks that had the new one are gone. This is the loss of later writes that any forced start risks.
+**A forced ledger loses a shard that had arrived.** The old cell has deleted its copy, and the disks that had the new one are gone. This is the loss of later writes that any forced start risks. The shard is then in no cell, so its sessions wait and none is answered wrongly.
+
+**A cell whose hosts' folders go back with its ledger serves shards that had left.** [Every other way back now leaves a sign](bugs/a-ledger-that-went-back-served-old-shards.md). This one is a cell that was switched off before the move, which is promised to start alone.
 
 **A restored copy has the original's `step().key`.** A restore after a disaster needs that, or its steps would act twice. The backup cannot show whether the original still runs.
 
@@ -24,7 +26,7 @@ Each has a line in the README's known issues. This page says which have no fix, 
 
 **A close during a stalled replay estimates its counts.** Only the agent's code shows whether it read its last message. Recording that would add a commit to every turn, so the message is counted as unread.
 
-**A file can list one server twice.** Refusing it would stop files that start today, including those that put one server on two nodes so as to outlive either.
+**A second tenant beside a server that does not answer.** [`stoker token` now asks the servers](bugs/commands-accepted-servers-that-could-not-serve.md). Refusing a silent one too would stop the manual's own order of steps, and nothing checks an edit by hand. The sessions park, name the cause and lose nothing.
 
 ## One that did not repeat
 

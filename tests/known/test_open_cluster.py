@@ -1,19 +1,25 @@
 """Open bugs of cells, backups and the operator's commands."""
 
 import asyncio
+from contextlib import suppress
 from functools import partial
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 from stoker import sim
 from stoker.cluster.data import backup
+from stoker.cluster.data.catching_up import catch_up
 from stoker.cluster.data.joining import start_afresh
 from stoker.config import ClusterConfig
-from stoker.ledger.interface import Put, Range
+from stoker.host.storage.records import Head, head_key
+from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.memory import MemoryLedger
 from stoker.membership import Membership
 from stoker.observe.logs import redact
 from stoker.protocol import stored
+from stoker.sandbox.execution import _step_of
 from stoker.settings import Tenants
 from tests.cells.test_growing import add, counts, first_cell
 
@@ -56,3 +62,24 @@ def test_a_shard_outlasts_a_forced_start_from_before_it_arrived():
             return [cell.shards for cell in (await c.growth.survey()).cells.values()]
 
     assert {0} in sim.run(main())
+
+
+@open_bug("a backup cannot show whether its cluster still runs")
+def test_a_copy_beside_its_cluster_gives_its_calls_other_keys():
+    run = SimpleNamespace(key="s/1", fingerprint=1, instance="box", session="s", tries=0)
+    invokes = [SimpleNamespace(target=None, lineage=it) for it in ("", "restored")]
+    assert len({_step_of(run, invoke).key for invoke in invokes}) == 2
+
+
+@open_bug("the cell is then, byte for byte, one that was switched off before the move")
+def test_a_cell_whose_every_disk_goes_back_serves_no_shard_that_has_left():
+    async def main():
+        ours, theirs = MemoryLedger(), MemoryLedger()
+        for moves, ledger in enumerate((ours, theirs)):
+            ledger.apply([], [Put(head_key(0), stored.encode(Head(1, "", 1, moves=moves)))])
+        down = patch.object(theirs, "read", side_effect=LedgerUnavailable("it is down"))
+        with down, suppress(TimeoutError):
+            await asyncio.wait_for(catch_up(ours, {1: theirs}), 60)
+            return "started"
+
+    assert sim.run(main()) != "started"

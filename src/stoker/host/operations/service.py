@@ -63,7 +63,7 @@ class Operations:
         self._forwarder = forwarder
         self._tenants = TenantAdmin(ctx, membership, self._require_shareable_servers)
         self._servers = ServerAdmin(ctx, membership, runtime.fleet)
-        self._copies = UsageCopies(ctx.ledger, ctx.tenants, self._month_elsewhere)
+        self._copies = UsageCopies(ctx.ledger, ctx.tenants, self._month_elsewhere, self._month_here)
         self._changing = asyncio.Lock()
 
     # Requests
@@ -163,10 +163,13 @@ class Operations:
         return op.UsageReport(request.since, request.until, _sum(await self._ask_cells(request)))
 
     async def _read_month(self, tenant: str) -> list[op.Used]:
-        request = self._with_dates(op.ReadUsage(tenant, by_day=True))
-        own, others = await asyncio.gather(self.answer(request), self._month_elsewhere(tenant))
+        own, others = await asyncio.gather(self._month_here(tenant), self._month_elsewhere(tenant))
         silent = [cell for cell, part in others.items() if isinstance(part, StokerError)]
-        return _sum([own, *others.values()]) + await self._copies.rows(tenant, silent)
+        copied = await self._copies.rows(tenant, silent, answers := [own, *others.values()])
+        return _sum(answers) + copied
+
+    async def _month_here(self, tenant: str) -> object:
+        return await self.answer(self._with_dates(op.ReadUsage(tenant, by_day=True)))
 
     async def _month_elsewhere(self, tenant: str) -> Mapping[int, object]:
         request = self._with_dates(op.ReadUsage(tenant, by_day=True))
