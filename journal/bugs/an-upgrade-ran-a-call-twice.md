@@ -6,7 +6,7 @@
 
 **Cause.** Each agent was judged, and let go, as its own replay ended.
 
-**Fix.** Until all have been judged, new steps wait, as they do for a cancel that comes during a replay. Steps that are running already are adopted as before. Past half of `PENDING_CALLS_MAX` they go on, since a session with too many waiting calls launches no more agents, and its replay would never end.
+**Fix.** Until all have been judged, calls wait, as steps do for a cancel that comes during a replay. Steps that are running already are adopted as before. At `PENDING_CALLS_MAX` they go on, since a session with too many waiting calls launches no more agents, and its replay would never end.
 
 **Cost.** Such a session's first steps wait for its slowest replay, once.
 

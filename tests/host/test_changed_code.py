@@ -8,6 +8,7 @@ from dataclasses import replace
 import pytest
 
 import stoker
+from stoker.host.execution.local import LocalExecutor
 from stoker.workflow.calls import Parked
 from stoker.workflow.encoding.signatures import Signature
 from tests.host.rig import reach_state, simulated, turn
@@ -364,3 +365,46 @@ async def test_a_failure_that_a_deploy_stops_catching_parks_behind_a_clean_up(c,
     await reach_state(session, "parked")
     await deploy(c, release("mended", [stoker.CallFailed]))
     assert await session.result() == 1
+
+
+@pytest.mark.parametrize("news", ["message", "sleep"])
+@simulated(hosts=1)
+async def test_one_agents_news_does_not_spare_another_its_trial(c, monkeypatch, news):
+    def release(code):
+        app = stoker.App("rig")
+        app.code = code
+
+        @app.tool
+        async def pay() -> None:
+            c.runs["paid"] += 1
+
+        @app.agent
+        async def approve() -> None:
+            if code == "bad" or await stoker.ask_user("Pay?", returns=bool):
+                await pay()
+
+        @app.agent
+        async def main() -> None:
+            job = approve()
+            await (stoker.receive(str) if news == "message" else asyncio.sleep(40))
+            await job
+
+        return app
+
+    def start_child_late(self, order, start=LocalExecutor.start):
+        is_late = order.task.start.name == "approve"
+        asyncio.get_running_loop().call_later(3 * is_late, start, self, order)
+
+    monkeypatch.setattr(LocalExecutor, "start", start_child_late)
+    await deploy(c, release("good"))
+    session = await c.user.open("main")
+    await asyncio.sleep(10)
+    c.app = release("bad")
+    await c.fault("kill", "host", ["host-0"], 40)
+    await session.send("hello")
+    for _ in range(2):
+        await reach_state(session, "parked")
+        await asyncio.sleep(5)
+        await deploy(c, release("bad"))
+    await asyncio.sleep(20)
+    assert not c.runs["paid"]

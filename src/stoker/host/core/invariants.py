@@ -71,7 +71,7 @@ def _check_tree(state: HostState, session: SessionState, tree: AgentTree) -> Non
     assert tree.starting == sum(a.launched and a.replayed_spans is not None for a in agents)
     assert tree.heard is None or tree.waking
     assert all(tree.held.values())
-    assert not tree.paused or tree.heeding or tree.in_doubt or session.tenant in state.paused
+    assert not tree.paused or tree.heeding or tree.on_trial or session.tenant in state.paused
     assert not (tree.receivers and session.unclaimed_messages)
     if session.finishing:
         return

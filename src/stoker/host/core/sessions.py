@@ -223,6 +223,7 @@ class SessionHandler:
         elif not first:
             trial = upgrades.trial_of(history, self._state.code, session.was_at_rest)
             tree.rested_at = history.updated_at if trial and trial.at_rest else None
+            tree.on_trial = in_doubt or bool(trial and trial.at_rest and trial.is_new_code)
             start = start._replace(trial=trial)
         session.was_at_rest = session.outcome_changed = False
         self._agents.add(session, tree, start, None)
@@ -268,6 +269,10 @@ class SessionHandler:
             self._agents.launch(session, tree)
         if todo or (tree.held and self._calls.may_release(session, tree)):
             self.defer(session, tree)
+        elif tree.waking and tree.on_trial and _is_trial_over(tree):
+            tree.on_trial = False
+            self.unpause(session)
+            self.advance(session)
         elif tree.waking and not (tree.starting or tree.unlaunched or tree.dormant):
             tree.waking, tree.heard = False, None
             self._loans.advance(session, tree)
@@ -294,7 +299,7 @@ class SessionHandler:
             self._calls.unhold(tree, future)
         elif future.call.lent is not None and not self._loans.admits(session, tree, future):
             return
-        elif (self._state.paused or tree.unheeded or tree.in_doubt) and self._must_pause(
+        elif (self._state.paused or tree.unheeded or tree.on_trial) and self._must_pause(
             session, tree, future
         ):
             tree.paused[future] = None
@@ -314,9 +319,8 @@ class SessionHandler:
 
     def _must_pause(self, session: SessionState, tree: AgentTree, future: FutureState) -> bool:
         sent = _was_sent(tree, future)
-        # Another agent's replay may yet park it. Too many waiting calls would hold that replay up.
-        is_in_doubt = tree.in_doubt and len(tree.paused) < PENDING_CALLS_MAX // 2
-        too_soon = (tree.unheeded or is_in_doubt) and future.call.kind in STEP_KINDS
+        too_soon = tree.unheeded and future.call.kind in STEP_KINDS
+        too_soon |= tree.on_trial and future.call.kind is not CallKind.AGENT
         return not sent and (too_soon or self._calls.must_pause(session, tree, future.call))
 
     def _heed(self, session: SessionState, tree: AgentTree) -> None:
@@ -328,7 +332,6 @@ class SessionHandler:
         if tree.in_doubt:
             tree.in_doubt = False
             self._proposals.propose(session, Adopted())
-            self.unpause(session)
 
     def _review(self, session: SessionState, tree: AgentTree, finished: bool) -> None:
         """End the turn if all that the agents wait for is a person, or a distant time."""
@@ -554,6 +557,12 @@ class SessionHandler:
                 session.shard.live -= 1
                 self._bindings.release(session)
                 notify(self._outbox, session)
+
+
+def _is_trial_over(tree: AgentTree) -> bool:
+    """While too many calls wait, no more agents are launched, so the trial could never end."""
+    is_replayed = not (tree.starting or tree.unlaunched or tree.dormant)
+    return is_replayed or tree.calls_waiting >= PENDING_CALLS_MAX
 
 
 def _resume_id(digest: int) -> str:

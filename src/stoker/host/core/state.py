@@ -173,6 +173,8 @@ class AgentTree:
     """Its refusal is a doubt about an earlier release, which a resume settles."""
     in_doubt: bool = False
     """An earlier release left it in mid-work, so it parks unless each agent's replay is plain."""
+    on_trial: bool = False
+    """It is `in_doubt`, or was waiting under other code. No agent goes on before all are judged."""
     refusal: str = ""
     """Why the session must park until it is resumed. It does so when it next advances."""
 

@@ -185,7 +185,7 @@ class SessionService:
             began_s = self._rt.now()
             shard.backlog.ask_for(session.id, waited_s)
             while session.waking or not session.root_replayed:
-                limit_s = STATUS_WAIT_S if session.root_replayed else wait_s
+                limit_s = STATUS_WAIT_S if _is_listening(session) else wait_s
                 if (left_s := began_s + limit_s - self._rt.now()) <= 0:
                     break
                 await self._await_news(shard, session.id, left_s)
@@ -342,7 +342,7 @@ class SessionService:
         self._check_room(session, request)
         rt.handle(events.Wake(session))
         await self._await_replay(shard, session, REPLAY_WAIT_S)
-        if not session.root_replayed:
+        if not _is_listening(session):
             raise Unavailable(f"session {session.name!r} is still being replayed: send again")
         if session.tree is not None and session.tree.receivers:
             receiver = session.tree.receivers[0]
@@ -552,6 +552,11 @@ def _require_owned(shard: Shard) -> None:
 def _require_resident(shard: Shard, session: SessionState) -> None:
     if shard.sessions.get(session.id) is not session:
         raise ShardMoved(f"session {session.name!r} has left this host's memory")
+
+
+def _is_listening(session: SessionState) -> bool:
+    """Whether a receive that its first agent has open is known, to check a message against."""
+    return session.root_replayed and not (session.tree and session.tree.on_trial)
 
 
 def _is_crowded(session: SessionState, more: int) -> bool:
