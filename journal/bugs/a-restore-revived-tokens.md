@@ -10,6 +10,8 @@
 
 A replaced token gives way to its successor, since merely ending it would lock out an operator who had renewed their own. A tenant that was added after the backup does not return, since its token would come without its budgets and its `private_cache`.
 
+My first note simply followed the ledger, and a tester made it forget a revocation by restoring an older backup first. It now keeps the later entry, unless that was a change which [did not stand](../tokens-at-use.md).
+
 A restore where no host has its folder, such as `stoker up --restore`, still has only the backup. That stays open.
 
 **Cost.** A host reads the settings once more at its start, and writes a small file when a token changes. A host with no note serves the backup's tokens until one with a note has started.

@@ -79,8 +79,7 @@ class Tenants(dict[str, TenantConfig]):
         self.by_digest: dict[str, str] = {}
         self.catch_up: Callable[[], Awaitable[None]] | None = None
         """A host sets this. It brings the table up to date, or raises `Unavailable`."""
-        self.note_rights: Callable[[dict[str, TableEntry]], None] | None = None
-        """A host sets this too. It is given the settings of tokens and promotions."""
+        self.on_heard: Callable[[], None] = lambda: None
         self._in_file = in_file
         self._stored: Mapping[str, TableEntry] = {}
         self._heard: dict[str, TableEntry] = {}
@@ -102,8 +101,19 @@ class Tenants(dict[str, TenantConfig]):
         if (entries := standing({**self._stored, **self._heard}, TENANT)) != self._entries:
             self._entries = entries
             self._rebuild()
-        if self.note_rights:
-            self.note_rights(self._rights())
+        self.on_heard()
+
+    def rights_since(self, noted: Mapping[str, TableEntry]) -> dict[str, TableEntry]:
+        """Return the settings of tokens and promotions that supersede the noted ones. A removal is
+        given as a revocation, and a change that has turned out not to stand is taken back."""
+        rights = {}
+        for key, entry in {**self._stored, **self._heard}.items():
+            if key.startswith(TENANT) and (none := _NO_RIGHTS.get(key.rpartition("/")[2])):
+                lacking = ABSENT if entry.value else TableEntry(entry.at_us, none)
+                stands = self._entries.get(key.removeprefix(TENANT), lacking)
+                if stands > (last := noted.get(key, ABSENT)) or last == entry:
+                    rights[key] = stands
+        return rights
 
     def ended_by(self, noted: Mapping[str, TableEntry]) -> dict[str, TableEntry]:
         """Pick the noted settings that are later than the ledger's, and end a right it gives."""
@@ -132,15 +142,6 @@ class Tenants(dict[str, TenantConfig]):
             or (credential.operator and not self[credential.tenant].operator)
         ):
             raise Unauthorized("the bearer token is not known, or has lost its rights")
-
-    def _rights(self) -> dict[str, TableEntry]:
-        """A removal is given as a revocation, and a change that does not stand as none at all."""
-        rights = {}
-        for key, entry in {**self._stored, **self._heard}.items():
-            if key.startswith(TENANT) and (none := _NO_RIGHTS.get(key.rpartition("/")[2])):
-                lacking = ABSENT if entry.value else TableEntry(entry.at_us, none)
-                rights[key] = self._entries.get(key.removeprefix(TENANT), lacking)
-        return rights
 
     def _rebuild(self) -> None:
         for table in (self, self.weights, self.by_digest, self._replaced):

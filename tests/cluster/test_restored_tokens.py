@@ -10,8 +10,10 @@ from stoker.cluster.data.joining import start_afresh
 from stoker.cluster.data.rights import recall_rights
 from stoker.config import ClusterConfig, TenantConfig
 from stoker.ledger.memory import MemoryLedger
+from stoker.ledger.tentative import TENTATIVE, TentativeChange
 from stoker.membership import Membership
 from stoker.protocol import stored
+from stoker.protocol.cells import TableEntry
 from stoker.settings import Tenants
 from tests.host.rig import reach
 
@@ -35,7 +37,7 @@ async def run_host(config, ledger):
     """Return the tenants that a host starts with, once it has saved its note."""
     note = await recall_rights(config, "host", ledger)
     await (membership := Membership(ledger, "")).refresh()
-    (tenants := Tenants(config.tenants)).note_rights = note.update
+    note.follow(tenants := Tenants(config.tenants))
     saving = asyncio.create_task(note.keep_saving())
     tenants.follow(membership.settings)
 
@@ -90,3 +92,25 @@ async def test_the_backup_of_another_cluster_keeps_its_tokens(tmp_path):
     await run_host(config, ledger)
     (tmp_path / "first").rename(tmp_path / "saved")
     assert (await restored(config)).by_digest == {OLD: "acme"}
+
+
+async def test_an_older_backup_in_between_makes_a_host_forget_nothing(tmp_path):
+    config, ledger = await backed_up(tmp_path)
+    for token, name in (("", "saved"), (NEW, "later")):
+        await change(ledger, {"acme/token_sha256": token})
+        await backup.back_up([ledger], 1, tmp_path / name)
+    await change(ledger, CHANGES["revoked"][0])
+    await run_host(config, ledger)
+    await restored(config)
+    (tmp_path / "later").rename(tmp_path / "saved")
+    assert not (await restored(config)).by_digest
+
+
+def test_a_change_that_turns_out_not_to_stand_leaves_the_note():
+    key, by = "tenant/acme/token_sha256", "tenant/boss/token_sha256"
+    sound, void = (TableEntry(at_us, stored.encode(it)) for at_us, it in ((1, OLD), (5, NEW)))
+    made = TentativeChange({by: TableEntry(1, stored.encode("c"))}, {key: sound}, {key: void.value})
+    (tenants := Tenants({})).hear({key: void, TENTATIVE: TableEntry(5, stored.encode(made))})
+    assert (noted := tenants.rights_since({})) == {key: void}
+    tenants.hear({by: TableEntry(3, stored.encode(""))})
+    assert tenants.rights_since(noted)[key] == sound

@@ -16,8 +16,12 @@ from stoker.settings import Tenants
 
 log = logging.getLogger(__name__)
 
-Rights = Note[str, TableEntry]
-"""The settings that `Tenants.note_rights` is given."""
+
+class Rights(Note[str, TableEntry]):
+    """The latest settings of tokens and promotions that the host has seen."""
+
+    def follow(self, tenants: Tenants) -> None:
+        tenants.on_heard = lambda: self.update(tenants.rights_since(self.entries))
 
 
 async def recall_rights(config: ClusterConfig, host: str, ledger: Ledger) -> Rights:

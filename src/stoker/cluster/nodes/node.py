@@ -114,7 +114,7 @@ async def run_nodes(
                 note_departures=departures.update,
             )
             if note := rights.get(node.name):
-                ctx.tenants.note_rights = note.update
+                note.follow(ctx.tenants)
                 tasks.create_task(note.keep_saving())
             ctx.tenants.follow(membership.settings)
             if part := _start(ctx, tasks, stack):
