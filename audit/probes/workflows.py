@@ -57,12 +57,17 @@ async def engine_failures(lab):
         ("null", "EmptyReply", 3),
         ("garbage", "BadReply", 3),
         ("error", "EngineError", 3),
-        ("long", "ContextTooLong", 1),
         ("bad", "BadRequest", 1),
     ]:
         label = f"{lab.name()}/"
         outcome = await lab.run("ask", text=f"ask {label} 0 {trouble} inf", options={})
         lab.expect(trouble, [outcome, len(lab.noted(label))], [kind, tries])
+    # Neither server lists its context length, so the second may have room.
+    label = f"{lab.name()}/"
+    outcome = await lab.run("ask", text=f"ask {label} 0 long inf", options={})
+    asked = sorted(entry["server"] for entry in lab.noted(label))
+    each_once = sorted(mock.address() for mock in lab.plan.of("mock"))
+    lab.expect("long", [outcome, asked], ["ContextTooLong", each_once])
     label = f"{lab.name()}/"
     text = f"ask {label} 0 busy {time.time() + 4}"
     outcome = await lab.run("ask", text=text, options={"retries": 0})
