@@ -6,7 +6,7 @@
 
 **Cause.** So that a server would survive its own errors, we caught all that the client can raise, and not only the errors that the server sent.
 
-**Fix.** Only the server's errors are results. An unreadable answer raises `McpServerLost` again. Output schemas are not checked, since only text is passed on.
+**Fix.** Only the server's errors are results. An unreadable answer raises `McpServerLost` again. Output schemas are not checked, since only text is passed on. The first fix missed half an emoji, for which the client makes up an error in the server's name.
 
 **Cost.** After an unreadable answer the server is restarted, and the model is told so.
 

@@ -197,3 +197,25 @@ async def test_reasoning_that_the_limit_leaves_out_does_not_cut_a_call(made, tho
     usage = {"completion_tokens": made, "completion_tokens_details": {"reasoning_tokens": thought}}
     async with engine_on(reply_of(call(WHOLE)) | {"usage": usage}) as (engine, _):
         assert (await ask_with_tools(engine, max_tokens=200)).finish_reason == reason
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(
+    ("name", "arguments", "kept"),
+    [
+        ("write", "", "{"),
+        ("write", '{"text": "all"}', '{"text": "all"} [cut short]'),
+        ("look", "", ""),
+        ("look", "{}", "{}"),
+    ],
+)
+async def test_the_last_call_of_a_cut_reply_cannot_be_run_with_a_part_of_its_arguments(
+    name, arguments, kept, stream
+):
+    calls = [call(WHOLE) | {"id": "c0"}, call(arguments, name)]
+    pieces = (delta(tool_calls=[each | {"index": n}]) for n, each in enumerate(calls))
+    whole = said(None, "length", tool_calls=calls)
+    async with engine_on(streamed(*pieces, delta("length"), DONE) if stream else whole) as (it, _):
+        options = json.dumps({"tools": TOOLS}).encode()
+        result = await ask(it, options, on_text=len if stream else None)
+        assert [each["function"]["arguments"] for each in calls_of(result)] == [WHOLE, kept]

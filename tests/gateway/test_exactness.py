@@ -103,6 +103,15 @@ def test_a_failed_result_is_marked():
     assert b"Error:" in read(MESSAGES, messages=[user([RESULT | {"status": "failed"}])]).messages[0]
 
 
+@pytest.mark.parametrize(
+    ("status", "content"),
+    [("completed", "a"), ("failed", "Error:\n\na"), ("incomplete", "Incomplete:\n\na")],
+)
+def test_the_status_of_a_result_in_responses_is_passed_on(status, content):
+    result = {"type": "function_call_output", "call_id": "c", "output": "a", "status": status}
+    assert json.loads(read(RESPONSES, input=[result]).messages[0])["content"] == content
+
+
 def test_only_the_assistants_message_is_continued():
     chat = read(MESSAGES, messages=[user("a"), {"role": "assistant", "content": []}])
     assert b"continue_final_message" not in chat.options

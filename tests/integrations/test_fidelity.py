@@ -295,6 +295,13 @@ def test_json_in_a_block_of_markdown_is_read_unless_it_is_cut(play, words):
     assert play(Graph, main, script).result == [{"n": 1}, None, {"n": "```2```"}]
 
 
+def test_langchain_s_extra_body_is_sent_as_fields_and_its_headers_are_not(play):
+    async def main():
+        await Graph.model.bind(extra_body={"top_k": 3}, extra_headers={"a": "b"}).ainvoke("?")
+
+    assert play(Graph, main, ["done"]).requests[0].options == {"top_k": 3}
+
+
 def test_a_class_can_be_bound_as_the_response_format(play):
     async def main():
         reply = await Graph.model.bind(response_format=Verdict).ainvoke("?")

@@ -91,6 +91,8 @@ for asked in map(json.loads, sys.stdin):
         "tools/call": {"content": [{"type": "text", "text": "declined"}], "isError": True},
     }.get(asked["method"])
     result = given.get("arguments", {}).get("answer", result)
+    if result == "half an emoji":
+        result = {"content": [{"type": "text", "text": chr(0xD83D)}]}
     answer = {"result": result} if result else {"error": {"code": -32601, "message": "no"}}
     if "id" in asked:
         print(json.dumps({"jsonrpc": "2.0", "id": asked["id"], **answer}), flush=True)
@@ -137,6 +139,8 @@ def test_an_answer_that_is_no_error_is_never_shown_as_one(on_bare_server):
         off_schema = await tools["pay"](answer={"content": [paid]})
         with pytest.raises(stoker.CallFailed, match="McpServerLost"):
             await tools["pay"](answer={"content": [paid, {"type": "hologram"}]})
+        with pytest.raises(stoker.CallFailed, match="McpServerLost"):
+            await tools["pay"](answer="half an emoji")
         return off_schema
 
     assert on_bare_server(use) == "paid"

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from stoker.control.executors import Completion
 from stoker.engines.aborts import TOKEN_IDS, Endings
 from stoker.engines.backoff import GUESS_S, Backoff, retry_after_s
-from stoker.engines.endings import LENGTH
+from stoker.engines.endings import LENGTH, WHOLE
 from stoker.engines.evidence import StreamEvidence
 from stoker.engines.failures import (
     BAD_GATEWAY,
@@ -39,6 +39,7 @@ from stoker.engines.failures import (
 from stoker.engines.http import Exchange, HttpResponse, ReplyTooLarge
 from stoker.engines.repairs import Repairs
 from stoker.engines.replies import ReplyReader
+from stoker.engines.toolcalls import with_cut_marked
 from stoker.protocol.deltas import deltas_of
 from stoker.protocol.outcomes import Result, Retry, Suspicion, failed
 
@@ -331,6 +332,8 @@ class ChatCall(asyncio.Future[Result]):
     def _deliver(self, result: Result, streamed: bool) -> None:
         adapter, completion = self._adapter, self._completion
         result.cache_shared = not self._salted
+        if result.finish_reason not in WHOLE and not completion.verbatim:
+            result.value = with_cut_marked(result.value, completion.options)
         if not (self._repairs or self._quirks <= adapter.quirks):
             adapter.quirks |= self._quirks
         if len(adapter.roots) > 1:

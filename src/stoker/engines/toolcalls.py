@@ -19,6 +19,7 @@ from stoker.protocol.deltas import ToolDelta
 from stoker.protocol.outcomes import Retry
 from stoker.protocol.replies import fix_surrogates
 
+CUT_MARK = " [cut short]"
 _STRING = re.compile(r'"(?:[^"\\]|\\.?)*+"?', re.DOTALL)
 _ABOUT_A_SCHEMA = ("type", "title", "description", "$schema")
 
@@ -147,8 +148,9 @@ class ToolCalls:
             id = call.id
             if not id or id in finished:  # Mistral takes only nine letters and digits.
                 id = "c" + xxh32_hexdigest(b"%d %d" % (seed, number))
-            text = call.text
-            arguments = "{}" if whole and not text.strip() else text
+            arguments = call.text
+            if not arguments.strip():
+                arguments = "{}" if whole else self._cut_before_arguments(call)
             function = {"name": call.name, "arguments": arguments}
             function |= _others(
                 [piece.get("function") or {} for piece in call.pieces], _FunctionDelta
@@ -156,6 +158,30 @@ class ToolCalls:
             finished[id] = {"id": id, "type": "function", "function": function}
             finished[id] |= _others(call.pieces, _Piece)
         return list(finished.values())
+
+    def _cut_before_arguments(self, call: _PartialCall) -> str:
+        """Agents and frameworks read no arguments as `{}`, and would run the tool with its
+        defaults. So they are left open, as if the cut had come one token later."""
+        is_open = call is self._calls[-1] and _may_have_arguments(call.name, self._options)
+        return call.text + "{" * is_open
+
+
+def with_cut_marked(reply: bytes, options: bytes) -> bytes:
+    """For a reply that was cut. Some parsers, such as those for Qwen3-Coder, close the call that
+    was being written, so `/srv/tmp` can arrive as `/srv` in good JSON. No agent may run that."""
+    if b'"tool_calls"' not in reply:
+        return reply
+    message = msgspec.json.decode(reply)
+    for call in message.get("tool_calls", ())[-1:]:
+        function = call["function"]
+        if _is_object(function["arguments"]) and _may_have_arguments(function["name"], options):
+            function["arguments"] += CUT_MARK
+    return msgspec.json.encode(message)
+
+
+def _may_have_arguments(name: str, options: bytes) -> bool:
+    schema = offered_tools(options).get(name)
+    return schema is None or _takes_arguments(schema)
 
 
 def _takes_arguments(schema: Fields) -> bool:

@@ -59,6 +59,7 @@ __all__ = ["durable", "model", "tool"]
 
 _CHOICES = {True: "required", "any": "required"} | {n: n for n in ("auto", "none", "required")}
 _METHODS = "function_calling", "json_mode", "json_schema"
+_NOT_FIELDS = "extra_headers", "extra_query"
 _FENCED = re.compile(r'[^`"{\[]*```(?:json)?(.*)```[^`]*', re.DOTALL)
 """JSON in a block of Markdown, with any words around it."""
 
@@ -215,13 +216,17 @@ class _ChatModel(BaseChatModel):
         **options: Any,
     ) -> ChatResult:
         options |= {"stop": stop} if stop else {}
-        form = options.get("response_format") if current_rules() >= EXACT_RULES else None
+        form = None
+        if current_rules() >= EXACT_RULES:  # These are read as `ChatOpenAI` reads them.
+            form = options.get("response_format")
+            options |= options.pop("extra_body", None) or {}
+            options = {name: each for name, each in options.items() if name not in _NOT_FIELDS}
         if isinstance(form, type):
             options["response_format"] = _response_format(form, options.pop("strict", None))
         answer = await ask_or_fall_back(self.pool, [*map(_to_openai, messages)], options)
         message = _from_answer(answer)
         if names_class(BaseModel, form) and not (message.tool_calls or message.invalid_tool_calls):
-            message.additional_kwargs["parsed"] = _parse(form, message)  # As `ChatOpenAI` does.
+            message.additional_kwargs["parsed"] = _parse(form, message)
         if current_rules() >= EXACT_RULES:  # LangChain counts usage by this name.
             message.response_metadata["model_name"] = self.pool.pool
         if run_manager:  # With `_astream`, LangChain would complete arguments that were cut short.

@@ -43,9 +43,14 @@ _STAND_INS = {
         "server answered a request with 202",
     ),
     types.METHOD_NOT_FOUND: ("Not Found",),
-    types.PARSE_ERROR: ("Failed to parse JSON response: ", "Failed to parse SSE message: "),
+    types.PARSE_ERROR: (
+        "Failed to parse JSON response: ",
+        "Failed to parse SSE message: ",
+        "Server response contains undecodable text",
+    ),
 }
-"""Errors that the HTTP client makes up for a missing answer. Only their words mark them."""
+"""Errors that the client makes up for an answer that is missing or unreadable. Only their words
+mark them."""
 
 
 class McpServerLost(Exception):
@@ -248,11 +253,11 @@ class _Link:
         if self.client.done() and not self.client.cancelled():
             await asyncio.wait([self.holder])
 
-    def is_unanswered(self, error: Exception) -> bool:
+    def is_unanswered(self, error: mcp.MCPError) -> bool:
         """A code alone cannot tell: servers and the client's transports use the same ones."""
         if isinstance(error, ConnectionClosedError | RequestTimeoutError | SessionNotFoundError):
             return True
-        if self._is_local or not isinstance(error, mcp.MCPError):
+        if self._is_local and error.code != types.PARSE_ERROR:
             return False
         return error.message.startswith(_STAND_INS.get(error.code, ()))
 

@@ -36,6 +36,8 @@ _FREE_TEXT = {"type": "object", "properties": {"input": {"type": "string"}}, "re
 _SEAL_IN_ID = "_sealed_"
 """Pydantic AI sends a reasoning item's id back, but `encrypted_content` only to OpenAI's models. So
 the id has the seal too. It drops an item with no `content`, so a seal has an empty text."""
+_UNDONE = {"failed": "Error:", "incomplete": "Incomplete:", "in_progress": "In progress:"}
+"""The line that goes before a tool's result, since engines have no field for its status."""
 _CUT = {"length": "max_output_tokens", "content_filter": "content_filter"}
 
 
@@ -109,7 +111,7 @@ class _FreeText(Struct):
 class _Result(Struct, tag="function_call_output"):
     call_id: str
     output: _Content
-    status: Literal["completed"] | None = None
+    status: Literal["completed", "failed", "incomplete", "in_progress"] | None = None
     name: str | None = None
     namespace: str | None = None
     """These two repeat what the call says."""
@@ -216,7 +218,8 @@ def _messages(request: _ResponsesRequest, forgets_reasoning: bool) -> list[Json]
         if isinstance(item, _MessageItem):
             chat.say("system" if item.role == "developer" else item.role, _parts(item.content))
         elif isinstance(item, _Result):
-            chat.answer(item.call_id, _parts(item.output))
+            marks = [text_part(_UNDONE[item.status])] if item.status in _UNDONE else []
+            chat.answer(item.call_id, marks + _parts(item.output))
         elif not isinstance(item, _Reasoning):
             chat.call(item.call_id, _flat_name(item), item.arguments)
         elif number >= reasons_from:
