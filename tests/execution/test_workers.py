@@ -393,7 +393,7 @@ async def test_a_new_forker_loads_the_code_that_the_host_started_with(tmp_path, 
 
 async def test_a_host_ends_if_its_code_can_no_longer_be_loaded(tmp_path):
     (needed := tmp_path / "needed").touch()
-    source = f"from {agents.__name__} import app\nopen({str(needed)!r}).close()"
+    source = f"import os\nfrom {agents.__name__} import app\nos.stat({str(needed)!r})"
     (path := tmp_path / "deployed.py").write_text(source)
     with pytest.raises(ExceptionGroup) as caught:
         async with running(agents.app, WorkerSpec((str(path),))) as core:
@@ -460,3 +460,10 @@ def test_a_stuck_worker_dies_with_its_host():
 
 async def test_work_on_values_does_not_count_as_an_agents_own(short_limit, core):
     assert await result_of(core, "writer", seconds=5 * watchdog.BLOCKING_S_MAX) is True
+
+
+async def test_a_worker_lists_the_calls_that_an_agent_is_not_waiting_for(core):
+    task = core.start("forgetful")
+    calls = (await core.settled(task)).calls
+    started = [call.index for call in calls if call.kind is CallKind.TOOL]
+    assert [*await core.executor.idle_calls(task)] == [*started, started[-1] + 1]

@@ -57,16 +57,6 @@ async def test_a_close_during_a_stalled_replay_lists_the_unhandled_failures(c, e
     assert (await session.close()).unhandled
 
 
-@known("only a call's outcome shows which one its agent was waiting for")
-def test_the_path_of_a_turn_under_way_is_the_call_that_is_awaited():
-    async def story(c):
-        session = await c.user.open("job", {"how": "background"})
-        await asyncio.sleep(2)
-        return await session.timeline()
-
-    assert path(play(story)) == ["work"]
-
-
 @known("a paused tenant stores no timelines, and an agent's end drops its journal")
 def test_an_agent_that_ends_in_a_pause_for_space_has_a_timeline():
     async def story(c):

@@ -47,6 +47,16 @@ async def job(how: str, ends: bool = True) -> None:
             other = aside(600)
             await asyncio.sleep(5)
             other.cancel()
+        case "background task":
+            task = asyncio.gather(aside(600))
+            await work(5)
+            task.cancel()
+        case "background and a wait":
+            aside(600)
+            await asyncio.wait([work(5)])
+        case "background and a dependency":
+            aside(600)
+            await aside(work(5))
         case "race" | "loser runs on":
             _, (loser,) = await asyncio.wait([aside(9), work(5)], return_when="FIRST_COMPLETED")
             await stoker.emit(how == "race" and loser.cancel())
@@ -367,3 +377,23 @@ def test_the_winner_of_a_race_is_on_the_path_when_the_loser_outlasts_the_return(
         return await session.timeline()
 
     assert path(play(story)) == ["work"]
+
+
+@pytest.mark.parametrize(
+    ("how", "calls"),
+    [
+        ("background", ["work"]),
+        ("background and sleep", ["sleep"]),
+        ("timeout beside background", ["work"]),
+        ("background task", ["work"]),
+        ("background and a wait", ["work"]),
+        ("background and a dependency", ["work"]),
+    ],
+)
+def test_the_path_of_a_turn_under_way_is_the_call_that_is_awaited(how, calls):
+    async def story(c):
+        session = await c.user.open("job", {"how": how})
+        await asyncio.sleep(2)
+        return await session.timeline()
+
+    assert path(play(story)) == calls

@@ -103,7 +103,8 @@ def account_for(timeline: TimelineReply) -> Account:
     if rests and status.state == "closed":
         now = max(now, status.updated_at)
     was_stopped = status.state not in ("working", "waiting") and is_latest
-    cut_at = critical_path(spans, not finished or (was_stopped and now > heard_at + GAP_S_MIN))
+    under_way = not finished or (was_stopped and now > heard_at + GAP_S_MIN)
+    cut_at = critical_path(spans, under_way, {*timeline.idle})
     shown = [_as_shown(span, cut_at, was_stopped) for span in spans if _matters(span, cut_at)]
     now = max([now, *(span.committed_at or now for span in shown)])
     futures = _futures(shown, began, now)

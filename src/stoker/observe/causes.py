@@ -5,7 +5,7 @@ So the path is read backwards from an agent's end. See journal/true-causes.md.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from math import inf
 
 from stoker.protocol.requests import CANCEL, END, RESTART, TIMEOUT, Span
@@ -17,9 +17,12 @@ RESTS = {"question": 1, "sleep": 2, "receive": 3}
 """An agent that also has work under way is taken to wait for that, and else for the lowest."""
 
 
-def critical_path(spans: list[Span], under_way: bool) -> dict[tuple[str, int], float]:
+def critical_path(
+    spans: list[Span], under_way: bool, idle: Container[tuple[str, int]]
+) -> dict[tuple[str, int], float]:
     """The calls on it, by agent and index, each with the time at which the wait for it was cut
-    short, or infinity. `under_way`: the turn was still waiting for its open calls at its end."""
+    short, or infinity. `under_way`: the turn was still waiting for its open calls at its end.
+    `idle`: the open calls that their agents are known not to wait for."""
     by_agent: defaultdict[str, dict[int, Span]] = defaultdict(dict)
     heard_at: dict[str, float] = {}
     for span in spans:
@@ -30,7 +33,7 @@ def critical_path(spans: list[Span], under_way: bool) -> dict[tuple[str, int], f
     path, agents = {}, [ROOT]
     while agents:
         agent = agents.pop()
-        for span, until in _Walk(by_agent[agent], heard_at).back(under_way):
+        for span, until in _Walk(by_agent[agent], heard_at, idle).back(under_way):
             path[agent, span.index] = until
             if span.kind == "agent":
                 agents.append(f"{agent}.{span.index}")
@@ -40,10 +43,13 @@ def critical_path(spans: list[Span], under_way: bool) -> dict[tuple[str, int], f
 class _Walk:
     """Through one agent's calls."""
 
-    def __init__(self, calls: dict[int, Span], heard_at: dict[str, float]) -> None:
+    def __init__(
+        self, calls: dict[int, Span], heard_at: dict[str, float], idle: Container[tuple[str, int]]
+    ) -> None:
         """`heard_at` has the time of the latest outcome in each agent or its children."""
         self._calls = calls
         self._heard_at = heard_at
+        self._idle = idle
         self._cancelled = {
             span.cancelled_by: span
             for span in sorted(calls.values(), key=lambda it: (it.cancelled_first, -it.index))
@@ -92,13 +98,16 @@ class _Walk:
         return self._cancelled.get(span.index, span) if span and _is_timeout(span) else span
 
     def _awaited_at(self, at: float) -> Span | None:
-        """Which of its open calls an agent needs shows only once one ends, so this is a guess."""
+        """Of several calls that an agent may have needed, this takes the oldest."""
         open_ = (
             span
             for span in self._calls.values()
             if span.ready_at < at <= (span.finished_at or inf) and span.kind not in MARKS
         )
-        return min(open_, key=_likelihood, default=None)
+        idle = self._idle if at == inf else ()
+        return min(
+            open_, key=lambda it: _likelihood(it, (it.agent, it.index) in idle), default=None
+        )
 
     def _last(self, under_way: bool) -> Span | None:
         """The last call whose outcome led to anything, or one that followed from it."""
@@ -139,5 +148,7 @@ def _is_timeout(span: Span) -> bool:
     return span.kind == "sleep" and span.name == TIMEOUT
 
 
-def _likelihood(span: Span) -> tuple[bool, int, float]:
-    return _is_timeout(span), RESTS.get(span.kind, 0), span.ready_at
+def _likelihood(span: Span, is_idle: bool) -> tuple[bool, bool, int, float]:
+    """Work that nothing waits for still keeps a turn going, which a receive does not."""
+    is_unlikely = is_idle or span.kind == "receive"
+    return _is_timeout(span), is_unlikely, RESTS.get(span.kind, 0), span.ready_at

@@ -351,6 +351,8 @@ class TimelineReply(Struct, tag="Timeline", tag_field="type"):
     first_turn: int = 1
     args: str = ""
     restarts: int = 0
+    idle: list[tuple[str, int]] = []
+    """The open calls that their agents are not waiting for, by agent and index."""
 
 
 class SessionList(Struct, tag=True, tag_field="type"):

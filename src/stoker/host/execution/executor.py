@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 
 from stoker.errors import BadRequest, Unavailable, error_for
@@ -122,6 +122,13 @@ class AgentExecutor(Slices):
             )
 
         await _check(attempt, place_for(value))
+
+    async def idle_calls(self, task: AgentTask) -> Sequence[int]:
+        if (run := self._runs.get(task)) is None or run.halted or run.worker is None:
+            return ()
+        check = RemoteCheck(self.pool, run.tenant, run.agent)
+        answer = await check.run(run.worker, partial(wire.ListIdle, run=run.number))
+        return answer.idle if isinstance(answer, wire.Checked) else ()
 
 
 async def _check(

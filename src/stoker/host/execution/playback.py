@@ -77,6 +77,9 @@ class Playback:
         self.on_ran(AgentRan(self.task, entry, calls, cancels, run.ended, False, *news))
         return self.fed < self._stretch
 
+    def idle_calls(self) -> list[int]:
+        return [] if self.run is None or self.halted else self.run.idle_calls()
+
     def close(self) -> None:
         self.halted = True
         if self.run is not None:

@@ -81,7 +81,11 @@ class CheckMessage(_Wire, tag=5):
     value: bytes
 
 
-Order = BeginRun | Feed | StopJob | CheckArgs | CheckMessage
+class ListIdle(_Wire, tag=6):
+    run: int
+
+
+Order = BeginRun | Feed | StopJob | CheckArgs | CheckMessage | ListIdle
 
 
 class ChatChange(Struct, array_like=True, gc=False):
@@ -152,6 +156,8 @@ class NeedsMessages(_Wire, tag=5):
 class Checked(_Wire, tag=6):
     error_code: str = ""
     error: str = ""
+    idle: Sequence[int] = ()
+    """The answer to `ListIdle`."""
 
 
 class NotHere(_Wire, tag=7):

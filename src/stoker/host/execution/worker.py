@@ -175,6 +175,9 @@ class AgentWorker:
                 else:
                     check = partial(self._check_message, job, order)
                     self._add_check(job.playback.queue, order, check)
+            case wire.ListIdle():
+                job = self._jobs.get(order.run)
+                self.send(wire.Checked(order.job, idle=job.playback.idle_calls() if job else ()))
 
     def _feed(self, job: _HostedRun, feed: wire.Feed) -> None:
         playback = job.playback

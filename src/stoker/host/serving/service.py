@@ -6,6 +6,7 @@ commit that was made after the request came has landed.
 
 import asyncio
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from itertools import chain, islice
 from typing import Literal
 
@@ -57,6 +58,7 @@ STATUS_WAIT_S = 1.0
 """How long any other request does. After that the session is shown as working."""
 STUCK_REPLAY_S = 0.4
 DELETE_WAIT_S = 20.0
+IDLE_CALLS_WAIT_S, ASKED_AGENTS_MAX = 0.5, 100
 PAGE_EVENTS_MAX = 1000
 PAGE_BYTES = 4 * MIB
 _NO_EVENTS = 1 << 62
@@ -143,7 +145,9 @@ class SessionService:
             page = _page_of(event_of(session.history, seq) for seq in numbers)
             return rq.Events(page, self._status(session))
         if isinstance(request, rq.ReadTimeline):
-            return timeline_of(self._rt, session, request.turn)
+            timeline = timeline_of(self._rt, session, request.turn)
+            timeline.idle = await self._idle_calls(session)
+            return timeline
         return self._status(session)
 
     def _change(self, event: events.Event) -> None:
@@ -468,6 +472,17 @@ class SessionService:
         await self._await_replay(shard, session)
 
     # Reading
+
+    async def _idle_calls(self, session: SessionState) -> list[tuple[str, int]]:
+        """Agents are asked only now, so that no step pays for it. A busy one is not waited for."""
+        idle = list[tuple[str, int]]()
+        live = session.tree.live.values() if session.tree else ()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(IDLE_CALLS_WAIT_S):
+                for agent in [each for each in live if len(each.futures) > 1][:ASKED_AGENTS_MAX]:
+                    indexes = await self._rt.executor.idle_calls(agent)
+                    idle += ((agent.start.agent, index) for index in indexes)
+        return idle
 
     async def _chats_of(self, session: SessionState) -> list[tuple[str, ChatState]]:
         """Looking wakes no session."""
