@@ -270,3 +270,25 @@ async def test_a_killed_write_leaves_no_draft(workspace, monkeypatch):
     with pytest.raises(OSError, match="killed"):
         await workspace().write("folder/file", "text")
     assert not os.listdir(ready.directory() / "folder")
+
+
+@pytest.mark.parametrize(
+    ("lines", "text"),
+    [
+        (". ./env; false | echo alias a\necho ${PIPESTATUS[0]}", "alias a\n1\n"),
+        ("alias a=b; : last\necho $_", "last\n"),
+        ("source ./env\ncase a in @(a|b)) greet;; esac\n# the end", "hello\n"),
+        ("alias a=b; cat <<END\n" + "source x\n" * 50 + "END\n", "source x\n" * 50),
+        ("alias a=echo\n" * 50 + "a b", "b\n"),
+    ],
+    ids=range(5),
+)
+async def test_a_line_that_changes_parsing_loses_nothing_for_the_next(workspace, lines, text):
+    box = workspace()
+    await box.write("env", "shopt -s extglob; alias greet='echo hello'")
+    assert await box.shell(lines) == Output(0, text)
+
+
+async def test_set_e_acts_after_a_sourced_file(workspace):
+    lines = "set -e\n. /dev/null\n! true\n. /dev/null\necho a\nfalse\necho went on"
+    assert await workspace().shell(lines) == Output(1, "a\n", restarted=True)

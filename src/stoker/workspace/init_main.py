@@ -77,14 +77,9 @@ _LINE = _TRAP + (
     "_busy=1; builtin echo begun >&0; _recall && builtin :; "
     "builtin eval -- {} </dev/null 2>&1 >&2 && builtin :\n"
 )
-_PART = (
-    'if {{ builtin test "$_part" = {}; }} 2>/dev/null; then '
-    "{{ _recall && builtin :; }} 2>/dev/null; {}\n\n"
-    "{{ _code=$? _part={}; _recall && builtin :; }} 2>/dev/null; "
-    "else {{ ! builtin :; }} 2>/dev/null; fi\n"
-)
+_CHANGES_PARSING = r"(^|[;&|({]|then|do|else|builtin)\s*(alias|unalias|shopt|source|\.|eval)\s(?!=)"
 _STATEMENT_LINES_MAX = 40
-"""How far past a line with `alias` its statement's end is looked for. Each line starts a bash."""
+"""How far past such a line its statement's end is looked for. Each line starts a bash."""
 
 
 def _read(path: str) -> bytes:
@@ -222,38 +217,46 @@ def _spawn(words: Sequence[str], env: Mapping[str, str], *descriptors: int) -> i
         os._exit(127)
 
 
-def _parses(lines: str) -> bool:
+def _complaints(lines: str) -> str:
     heard, said = os.pipe()
     words = ["bash", "-O", "extglob", "-nc", "--", lines]
     check = _spawn(words, {"PATH": os.environ["PATH"]}, heard, said, said)
     os.close(said)
-    with open(heard, "rb") as complaints:
-        is_sound = not complaints.read()
+    with open(heard, errors="replace") as file:
+        complaints = file.read()
     os.waitpid(check, 0)
-    return is_sound
+    return complaints
 
 
 def _parts(command: str) -> list[str]:
     """Cut it after each statement that may change how the next ones parse."""
-    parts, lines, tries = list[str](), list[str](), 0
-    *earlier, last = command.split("\n")
-    for line in earlier:
-        lines.append(line)
-        tries = _STATEMENT_LINES_MAX if re.search(r"alias\s|extglob", line) else max(0, tries - 1)
-        if tries and not line.endswith("\\") and _parses(part := "\n".join(lines)):
-            parts.append(part)
-            lines, tries = [], 0
-    return [*parts, "\n".join([*lines, last])]
+    parts, lines, start, tries, delimiter = list[str](), command.split("\n"), 0, 0, ""
+    code = [number for number, line in enumerate(lines) if line.strip()[:1] not in ("", "#")]
+    for number in code[:-1]:
+        if delimiter and lines[number].strip() != delimiter:
+            continue  # A here-document goes on.
+        delimiter, tries = "", max(0, tries - 1)
+        if re.search(_CHANGES_PARSING, lines[number]):
+            tries = _STATEMENT_LINES_MAX
+        if tries and not lines[number].endswith("\\"):
+            if not (complaints := _complaints(part := "\n".join(lines[start : number + 1]))):
+                parts.append(part)
+                start, tries = number + 1, 0
+            elif wanted := re.search(r"\(wanted `(.*)'\)", complaints):
+                delimiter = wanted[1].strip()
+    return [*parts, "\n".join(lines[start:])]
 
 
 def _as_one(command: str) -> str:
     """After an error such as an unset variable, an interactive bash goes on to the next line. In
-    an `if` it gives up all of them. So each part is an `if`, and runs only if the one before has
-    come to its end. Lines that do not parse are left to run in turn."""
-    if "\n" not in command or not _parses((parts := _parts(command))[-1]):
+    braces it gives up all of them. Each part ends by evaluating the next, so that no command comes
+    between them to change `$_` or `PIPESTATUS`. Lines that do not parse are left to run in turn."""
+    if "\n" not in command or _complaints((parts := _parts(command))[-1]):
         return command
-    ifs = (_PART.format(number, part, number + 1) for number, part in enumerate(parts))
-    return "{ _part=0; } 2>/dev/null\n" + "".join(ifs)
+    parts[0] = f"{{ _recall && builtin :; }} 2>/dev/null; {parts[0]}"
+    onward = [f'builtin eval -- "${{_part[{n}]}}" && builtin :' for n in range(len(parts) - 1)]
+    first, *later = (f"{{ {a}\n\n{b}\n}}" for a, b in zip(parts, [*onward, ""], strict=True))
+    return f"{{ _part=({shlex.join(later)}); }} 2>/dev/null; {first}" if later else first
 
 
 class _Command:
