@@ -123,6 +123,19 @@ async def test_a_replaced_file_is_never_in_view(user, tmp_path):
             assert not await ask(agent, paths=[str(cluster.config_path)])
 
 
+async def test_it_notices_a_move_of_a_folder_above_a_hidden_one(tmp_path, until):
+    (hidden := tmp_path / "release/cluster").mkdir(parents=True)
+    watching = asyncio.create_task(fail_if_replaced((str(hidden),)))
+    await asyncio.sleep(0)
+    (other := tmp_path / "other").touch()
+    other.rename(tmp_path / "another").unlink()
+    await asyncio.sleep(0.05)
+    assert not watching.done()
+    hidden.parent.rename(tmp_path / "old release")
+    await until(watching.done)
+    assert "has been moved" in str(watching.exception())
+
+
 async def test_a_node_exits_if_a_hidden_folder_is_moved_away(tmp_path, until):
     async with running(layout(tmp_path)) as (cluster, _):
         (node,) = cluster.children.values()

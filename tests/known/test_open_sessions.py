@@ -108,3 +108,14 @@ async def test_what_was_spent_just_before_a_cell_was_lost_counts(c):
     ):
         opened = await user.open("talker", id=ids[0], tenant="a")
     assert opened is None
+
+
+@known("only a running agent can say what it waits for")
+def test_the_path_of_a_closed_turn_is_the_call_that_was_awaited():
+    async def story(c):
+        session = await c.user.open("job", {"how": "background"})
+        await asyncio.sleep(2)
+        await session.close()
+        return await session.timeline()
+
+    assert path(play(story)) == ["work"]

@@ -92,13 +92,14 @@ def run_hiding(*words: str) -> subprocess.CompletedProcess[str]:
 
 
 async def fail_if_replaced(hidden: tuple[str, ...]) -> None:
-    """A cover goes with its folder, so a new folder of the same name would be in view."""
+    """A cover goes with its folder, so a new folder of the same name would be in view.
+    It moves with any folder above it too."""
     libc, loop, gone = ctypes.CDLL(None), asyncio.get_running_loop(), asyncio.Event()
     outermost = [each for each in hidden if set(map(str, Path(each).parents)).isdisjoint(hidden)]
     if (events := libc.inotify_init1(os.O_CLOEXEC)) < 0:
         return log.warning("no inotify is left, so restart this node if you replace %s", outermost)
     with open(events, "rb", buffering=0):  # noqa: ASYNC230
-        for folder in outermost:
+        for folder in {it for each in map(Path, outermost) for it in (each, *each.parents)}:
             libc.inotify_add_watch(events, os.fsencode(folder), _IN_DELETE_SELF | _IN_MOVE_SELF)
         loop.add_reader(events, gone.set)
         try:
