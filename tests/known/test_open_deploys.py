@@ -43,7 +43,8 @@ async def test_a_tool_reads_the_data_files_of_its_own_release(tmp_path):
         await rig.until_no_worker_is_starting()
         release(tmp_path, 22)
         write(data, "22")
-        assert value(await evaluate(rig, f"open({str(data)!r}).read()")) == "1"
+        read = value(await evaluate(rig, f"open({str(data)!r}).read()"))
+    assert read == "1"
 
 
 @open_bug("the check runs no method, and cannot know which will be called")
