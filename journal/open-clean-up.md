@@ -1,6 +1,6 @@
 # Open bugs in clean-up
 
-Their tests are in `tests/known/test_replay_loop.py`. All are the price of [the present rule](bugs/clean-up-guesses-what-it-waits-for.md).
+This page records earlier attempts. [What is still open](open-agents-and-deploys.md) has a page of its own, which names the tests. All these bugs were the price of [an earlier rule](bugs/clean-up-guesses-what-it-waits-for.md).
 
 **Tied work starts calls after a cancel.** `finally: await log(); task.cancel()` lets the task run during `log`, as plain asyncio and loop
 rules 2 do. Holding such a task until the clean-up seemed to wait for it was tried, and mended four times. Each version dropped some work

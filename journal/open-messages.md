@@ -1,6 +1,6 @@
 # Open bugs with messages and held failures
 
-Their tests are in `tests/known/test_replay_loop.py`.
+This page records earlier attempts. [What is still open](open-agents-and-deploys.md) has a page of its own, which names the tests.
 
 **A receive that was given up on keeps its message while the code could still read it.** The message is not lost. It returns to the queue
 when nothing can read it, and goes to the next run after a restart. But later receives skip it until then.

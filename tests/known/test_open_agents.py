@@ -1,13 +1,15 @@
 """Open bugs of agents and their replay."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
 import stoker
+from stoker.workflow.calls import Parked
 from tests.host.rig import crash_hosts, reach_state, simulated
 from tests.workflow.driver import Driver, echo
-from tests.workflow.hosting import finish, out
+from tests.workflow.hosting import finish, out, send
 
 
 def open_bug(reason):
@@ -112,3 +114,20 @@ def test_a_dropped_generator_in_a_large_cycle_is_closed():
         await stoker.receive()
 
     assert "closed" in out(Driver(main))
+
+
+@open_bug("a queue that was stocked before the message is taken for a pool")
+def test_a_restart_drops_no_item_that_a_call_made_from_a_message_in_a_stocked_queue():
+    async def main():
+        async def pump():
+            await queue.put(await echo(await stoker.receive(str)))
+
+        (queue := asyncio.Queue()).put_nowait("the first job")
+        await queue.get()
+        await asyncio.create_task(pump())
+        stoker.restart()
+
+    send(d := Driver(main), "hello")
+    with suppress(Parked):
+        d.answer(out(d)["hello"], "HELLO")
+    assert d.run.ended is None

@@ -1,6 +1,7 @@
 """A restart drops no message that the agent has put in its own queue."""
 
 import asyncio
+from enum import Enum
 
 import pytest
 
@@ -112,3 +113,26 @@ def test_a_restart_drops_no_queued_item_that_a_call_made_from_a_message(wrap):
     send(driver := Driver(main), "hello")
     with pytest.raises(Parked, match=r"still in an asyncio\.Queue"):
         driver.answer(out(driver)["hello"], "HELLO")
+
+
+DONE = "the end"
+
+
+@pytest.mark.parametrize("mark", [object, lambda: Enum("Mark", "END").END, lambda: DONE])
+def test_nor_is_another_tasks_slot_or_a_mark_that_follows_a_result(mark):
+    async def main():
+        async def turn(slot):
+            await results.put(await echo(await stoker.receive(str)))
+            await results.put(end)
+            slots.put_nowait(slot)
+
+        results, slots, end = asyncio.Queue(), asyncio.Queue(), mark()
+        for number in range(2):
+            slots.put_nowait(f"slot {number}")
+        await asyncio.create_task(turn(await slots.get()))
+        await results.get()
+        stoker.restart()
+
+    send(driver := Driver(main), "hello")
+    driver.answer(out(driver)["hello"], "HELLO")
+    assert driver.run.ended.status is OutcomeStatus.RESTARTED

@@ -6,8 +6,10 @@ It cannot hand them on, since the agent may have acted on them too. So it parks.
 import asyncio
 import sys
 from collections import deque
+from enum import Enum
 from functools import wraps
 from itertools import count
+from math import inf
 from traceback import walk_stack
 from typing import Any
 
@@ -16,6 +18,9 @@ from stoker.workflow.replay.loop import NumberedTask, framework_calls
 _OURS = __name__, "asyncio.queues"
 moment = count(1).__next__
 """Tells which came first, a queue or a message. A run's own serials are visible to its agent."""
+_MADE_AT, _STOCKED_AT = "_stoker_made_at", "_stoker_stocked_at"
+"""A queue's moments. It is stocked when it first gets an item that is no message, nor a mark
+that follows one."""
 
 
 class Queued:
@@ -43,10 +48,12 @@ class Queued:
 
 
 def _is_constant(item: Any) -> bool:
-    """Whether it is written out in the code that puts it, as a signal to wake up is."""
+    """Whether it is a mere mark, or is written out in the code that puts it, as a signal is."""
+    if type(item) is object or isinstance(item, Enum | type):
+        return True
     frames = (frame for frame, _ in walk_stack(sys._getframe(1)))
     caller = next(each for each in frames if each.f_globals.get("__name__") not in _OURS)
-    return any(item is each for each in caller.f_code.co_consts)
+    return any(item is each for each in (*caller.f_code.co_consts, *caller.f_globals.values()))
 
 
 def _parts(item: Any) -> Any:
@@ -58,13 +65,13 @@ def _parts(item: Any) -> Any:
 def _line_of(item: Any, queue: Any, run: Any) -> str:
     """What a side task puts after a message is taken to be made of it, unless it is a constant, a
     slot that the task gives back or a mark of its end. After a call, that holds only for a queue
-    that is older than the message, and that the task only fills. Anything else counts only if it
-    holds the message."""
+    that is older than the message and, unlike a pool, was not stocked before it. Anything else
+    counts only if it holds the message."""
     task = asyncio.current_task()
     if not isinstance(task, NumberedTask) or task.last_read is None or framework_calls():
         return ""
-    (line, value, step, read_at), made_at = task.last_read, _made_at(queue)
-    is_a_channel = made_at < read_at and made_at not in (task.takes_from or ())
+    line, value, step, read_at = task.last_read
+    is_a_channel = getattr(queue, _MADE_AT, 0) < read_at < getattr(queue, _STOCKED_AT, inf)
     is_relaying = task is not run.ending.main and (step == run.pending.fed or is_a_channel)
     if not is_relaying or task.is_being_cancelled() or item is task.last_got or _is_constant(item):
         may_be_chance = (value is None or isinstance(value, int)) and step != run.pending.fed
@@ -74,23 +81,29 @@ def _line_of(item: Any, queue: Any, run: Any) -> str:
     return line
 
 
-def _made_at(queue: Any) -> int:
-    return getattr(queue, "_stoker_made_at", 0)
+def _is_a_readers_mark(item: Any, run: Any) -> bool:
+    task = asyncio.current_task()
+    has_read = isinstance(task, NumberedTask) and task.last_read is not None
+    return has_read and task is not run.ending.main and _is_constant(item)
 
 
 @wraps(_plain_init := asyncio.Queue.__init__)
 def _init(self: Any, *args: Any, **options: Any) -> None:
     _plain_init(self, *args, **options)
     if hasattr(asyncio._get_running_loop(), "queued"):
-        self._stoker_made_at = moment()
+        setattr(self, _MADE_AT, moment())
 
 
 @wraps(_plain_put_nowait := asyncio.Queue.put_nowait)
 def _put_nowait(self: asyncio.Queue[Any], item: Any) -> None:
     _plain_put_nowait(self, item)
     run: Any = asyncio._get_running_loop()
-    if hasattr(run, "queued") and (line := _line_of(item, self, run)):
+    if not hasattr(run, "queued"):
+        return
+    if line := _line_of(item, self, run):
         run.queued.add(self, item, line)
+    elif not (hasattr(self, _STOCKED_AT) or _is_a_readers_mark(item, run)):
+        setattr(self, _STOCKED_AT, moment())
 
 
 @wraps(_plain_put := asyncio.Queue.put)
@@ -111,8 +124,7 @@ async def _put(self: asyncio.Queue[Any], item: Any) -> None:
 def _get_nowait(self: asyncio.Queue[Any]) -> Any:
     item, run = _plain_get_nowait(self), asyncio._get_running_loop()
     if hasattr(run, "queued") and isinstance(task := asyncio.current_task(), NumberedTask):
-        task.last_got, task.takes_from = item, task.takes_from or set()
-        task.takes_from.add(_made_at(self))
+        task.last_got = item
     return item
 
 
