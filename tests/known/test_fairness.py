@@ -8,7 +8,9 @@ from benchmarks import crowds
 from stoker import sim
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
+from tests.policy.hosts import Host
 from tests.policy.office import in_office
+from tests.policy.server import Server, chat
 from tests.policy.test_overload import stalled_crowd
 from tests.policy.test_slots import fan_out_beside_users
 
@@ -126,6 +128,33 @@ async def test_long_steps_take_only_a_share_from_a_stream_of_short_ones(office):
 @known("computing every waiting turn's context in that time would take all of the servers' time")
 def test_no_turn_of_a_crowd_with_long_contexts_stands_still_for_six_minutes():
     assert len(stalled_crowd(50_000, 360)[1]) == 300
+
+
+@known("they ask for twice what the fleet has, and most can be held only at short steps")
+@pytest.mark.timeout(900)
+def test_short_steps_stay_prompt_when_a_crowd_that_was_admitted_idle_wakes(tmp_path):
+    sets = ["load.sessions=96000", "run.warmup_s=300", "run.measure_s=300", "run.drain_s=50"]
+    job = make_job("gpu-prefixes", sets, rig=True, scale=0.0025)
+    assert run_job(job, tmp_path / "out", lambda line: None, False)["short_steps"]["p99"] <= 3
+
+
+@known("strain spares a tenant only if one other has most of the pool")
+def test_a_tenant_within_its_share_is_not_refused_for_the_late_steps_of_several_others():
+    host = Host(sandboxes=0)
+    for n in range(90):
+        host.call(host.agent(host.turn(tenant=f"batch {n % 3}")))
+    host.limit(100, "model", cached=True, strain=1.0, fair_share=30)
+    host.tick()
+    assert host.knock(tenant="small")
+
+
+@known("costs are learnt too slowly for an engine that is far faster than any GPU")
+def test_an_engine_that_takes_no_time_soon_gets_long_prompts_whole():
+    server = Server(engine="lane", prefill_tokens_per_s=1e9, decode_ms_per_token=0.001)
+    for n in range(10):
+        warms = server.warms
+        server.answer(str(n), chat((n, 250_000)))
+    assert server.warms == warms
 
 
 @known("the slots that it would need are kept for others, who may call at any moment")

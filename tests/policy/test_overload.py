@@ -64,9 +64,9 @@ def keep_full(host, seconds):
         host.release()
 
 
-def stalled_crowd(tokens, seconds, count=300):
+def stalled_crowd(tokens, seconds, count=300, host=None):
     """Ten agents never end, and so many turns wait. Returns those that were let go."""
-    host, prompt = Host(sandboxes=0), chat(("text", tokens))
+    host, prompt = host or Host(sandboxes=0), chat(("text", tokens))
     for _ in range(10):
         host.call(host.agent())
     keep_full(host, 1)
@@ -88,9 +88,41 @@ def test_a_turn_that_cut_in_beyond_the_limit_starts_no_further_agents():
     assert not any(host.call(child, home="m0").instance for child in children)
 
 
+def test_its_further_agents_wait_at_a_step_that_is_sure_to_be_long_if_there_is_one():
+    host = Host()
+    for _ in range(20):
+        teacher = host.agent()
+        host.finish(host.call(teacher, transcript=chat(("text", 100))), 1)
+        host.finish(host.call(teacher, "tests"), 20)
+        host.end(teacher)
+    host.wait(5)
+    _, (*_, step) = stalled_crowd(100, 350, host=host)
+    host.finish(step, 1)
+    children = [host.agent(step.agent.turn, step.agent) for _ in range(8)]
+    for child in children:
+        first = host.call(child, home="m0")
+        assert first.instance
+        host.finish(first, 1)
+    assert not any(host.call(child, "tests").instance for child in children)
+
+
 def test_no_new_turn_passes_a_line_that_is_behind():
     host, _ = stalled_crowd(50_000, 400)
     assert not host.call(host.agent(), home="m0").instance
+
+
+def passes_a_line_that_is_behind(stalled_s, home):
+    """Whether a new turn begins at once, in a pool that is a fifth over its limit."""
+    host, _ = stalled_crowd(50_000, stalled_s)
+    running = host.tick().pools["model"].running
+    host.limit(running / 1.2, "model", cached=True, cache_fill=1.0, instances=4)
+    return bool(host.call(host.agent(), home=home).instance)
+
+
+def test_a_warm_chats_short_step_passes_a_line_that_is_behind_but_not_for_ever():
+    assert passes_a_line_that_is_behind(400, "m0")
+    assert not passes_a_line_that_is_behind(400, None)
+    assert not passes_a_line_that_is_behind(1210, "m0")
 
 
 @pytest.mark.parametrize(("tenant", "admitted"), [("batch", 0), ("small", 1)])

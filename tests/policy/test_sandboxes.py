@@ -69,6 +69,17 @@ def test_short_calls_go_first_and_long_ones_by_slack():
     assert [calls.index(job) for job in box.started[8:]] == [3, 1, 2, 0]
 
 
+def test_calls_of_turns_that_were_held_for_long_do_not_pass_the_others_for_as_long():
+    box, others = Sandbox(8), []
+    for second in range(200):
+        for n in range(2 if second < 20 else 1):
+            box.call(10, session=f"held {second} {n}", age_s=1000)
+        if second == 20:
+            others = [box.call(10, session=n) for n in range(40)]
+        box.wait(1)
+    assert all(job in box.started for job in others)
+
+
 @pytest.mark.parametrize("seconds", [1, 10])
 @pytest.mark.parametrize("other", [{"session": "quiet"}, {"tenant": "quiet"}])
 def test_a_quiet_party_passes_a_backlog_however_old(seconds, other):

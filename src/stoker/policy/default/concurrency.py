@@ -47,11 +47,16 @@ OVERDUE_S = 20.0
 """A stalled turn that has found no room in this time cuts in all the same."""
 BEHIND_S = 60.0
 """If it still waits after this long, there are too many to give each a step in turn."""
+FAR_BEHIND_S = 900.0
+"""Until then, a warm chat's short step may still begin a turn ahead of it. Holding those made many
+steps late and hardly sped up the line. See journal/policy-strain.md."""
 CUT_SHARE, CUT_SAVED_S = 0.2, 120.0
 """A turn that cuts in has lost its context. Computing those again may take this share of the
 servers' time, saved up for so long. With more, a crowd's turns would never end."""
 LONG_SHARE = 0.1
 """Where this share of a kind's steps is long, a running agent soon comes to one to wait at."""
+SURE_RISK = 0.1
+"""A step with less chance than this of being short is nearly sure to be long."""
 WIDE = 32
 """A turn is let in whole, up to so many agents. Each further one waits for room."""
 SANDBOX_TOLERANCE = 1.5
@@ -98,7 +103,7 @@ class Line:
 
     @property
     def is_behind(self) -> bool:
-        """Turns then go whole, longest stalled first, and new ones wait behind them."""
+        """Turns then go whole, longest stalled first, and most new ones wait behind them."""
         return self.level >= STALLED + BEHIND_S
 
     def allow(self, allowance: Allowance, share: float) -> None:
@@ -383,16 +388,22 @@ class ConcurrencyLimiter:
             return plan.cache_fill > 1 + THRASHING * risk and plan.pressure > MARGIN
         harmful = plan.cache_fill > CACHES_AT_STAKE or (plan.cached and not turn.table.floor_s)
         cold = not (step.home and plan.paced)  # A warm chat may need only a moment.
-        return line.is_behind or (harmful and cold and line.running > OVERSHOOT * line.limit)
+        crowded = line.running > OVERSHOOT * line.limit
+        if line.is_behind:
+            return cold or crowded or not self._risk(step) or line.level >= STALLED + FAR_BEHIND_S
+        return harmful and cold and crowded
 
     def _owes_wait(self, step: StepInfo, use: PoolUse, line: Line) -> bool:
         """A turn that cut in goes back in line at its long steps. In a pool that is well over its
-        limit it does so whatever the budget, and starts no further agent."""
+        limit it does so whatever the budget, and starts no further agent unless each will soon come
+        to a step that is nearly sure to be long."""
         agent: AgentProgress = step.agent.notes
         if not agent.turn.cut_in:
             return False
         kind, risk = self._kind(agent.turn), self._risk(step)
         over = line.running > MARGIN * use.tolerance * line.limit
+        if over and _has_sure_long_steps(agent.turn):
+            return risk < SURE_RISK
         if over and (risk < 0.5 or not step.agent.steps_done):
             return True
         if risk >= 0.5 or risk > kind.credit:
@@ -461,3 +472,10 @@ def _has_longer_steps(step: StepInfo) -> bool:
     if not step.length and 2 * tally.short.get(name, 0.0) < tally.steps.get(name, 0.0):
         return False
     return bool(sum(tally.short.values()) < (1 - LONG_SHARE) * sum(tally.steps.values()))
+
+
+def _has_sure_long_steps(turn: TurnProgress) -> bool:
+    """Its kind often takes a step of some name that is hardly ever short."""
+    steps, short = turn.tally.steps, turn.tally.short
+    least = LONG_SHARE * sum(steps.values())
+    return any(n > least and short.get(name, 0.0) < SURE_RISK * n for name, n in steps.items())

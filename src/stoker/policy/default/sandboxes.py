@@ -18,6 +18,8 @@ from stoker.protocol.signals import Instance, Length, Load
 
 SLACK = 0.15
 """The share of its turn's floor that an agent may lose before its calls are due."""
+LEAD_MAX_S = 60.0
+"""However much its turn has lost, a call passes none that was due this long before it came."""
 OFFERS_MAX = 3
 """A call is offered to so many peers in a tick, and moves so many times in all."""
 RATIO_MAX = 6.0
@@ -86,7 +88,8 @@ class SandboxScheduler(BaseScheduler):
         if self._slots.take(job, now):
             self._ready.append(job)
             return
-        slack_s = SLACK * (hint.floor_s + hint.rest_s) - (hint.age_s - hint.path_s)
+        lost_s = hint.age_s - hint.path_s
+        slack_s = max(SLACK * (hint.floor_s + hint.rest_s) - lost_s, -LEAD_MAX_S)
         self._slots.wait(job, now + slack_s if hint.length is Length.LONG else now)
         if hint.length is Length.SHORT:
             self._unplaced[job] = None
