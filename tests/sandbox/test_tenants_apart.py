@@ -216,12 +216,15 @@ def test_adding_a_second_tenant_checks_the_import_first(tmp_path):
         "import numpy; R = numpy.random.default_rng()",
         "import numpy; R = numpy.random.default_rng(); NAME = str(7 ** 20)",
         "import numpy; NAME = str(numpy.random.default_rng(7).random())",
+        "import numpy; NAME = str(numpy.random.RandomState(42).rand())",
+        "import numpy; W = numpy.random.rand(3); NAME = (HERE / 'name').read_text()",
         "import numpy; WEIGHTS, NAME = numpy.random.rand(3), HERE / 'model-2024'",
         "random.seed(7); DATA = [random.random(), random.Random(8).random()]",
         "BEGAN, PID = time.time(), os.getpid(); print(f'{datetime.datetime.now()}: started')",
     ],
 )
 async def test_an_import_that_makes_no_name_runs_once_for_all_tenants(at_import, tmp_path):
+    (tmp_path / "name").write_text("llama3-8b")
     async with sandboxes(app=app_in(tmp_path, at_import), tenants="ab") as rig:
         await ask_all(rig, "ab", "0")
     assert imports(tmp_path) == 1

@@ -201,6 +201,7 @@ class It:
         "return copy.copy(self).docs[0] is None",
         "return dataclasses.astuple(self)",
         "self.docs += [1]",
+        "return [*self.__getstate__().values()][0][0] is None",
         "return [each.docs is None for each in [*map(It, range(500)), self]]",
         "(t := threading.Thread(target=lambda: self.docs[0] is None)).start(); t.join()",
     ],

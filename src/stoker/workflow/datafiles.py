@@ -34,6 +34,7 @@ class DataFiles:
         """Each file's `_stamp` when the import first read it."""
         self._replaced: set[str] = set()
         """The files that differ from the copies that this import was given."""
+        self._checked: list[str] = []
         self._open = builtins.open
 
         def hook(event: str, args: tuple[Any, ...]) -> None:
@@ -57,10 +58,17 @@ class DataFiles:
                 raise _changed(path)
         return self._open(file, mode, *args, **options)
 
+    def paths(self) -> list[str]:
+        """Those that the import has read, other than code and what is installed."""
+        read = filter(None, [*self._checked, *(self._read or ())])
+        data = (path for path in read if not path.endswith((*CODE_SUFFIXES, ".pyc")))
+        return [path for path in data if not (is_installed(path) or is_standard(path))]
+
     def check(self) -> None:
         if builtins.open == self._noting_open:
             builtins.open = io.open = self._open
         read, self._read = self._read or {}, None
+        self._checked += read
         for path in filter(self._is_the_apps, filter(None, read)):
             if self._keeps_copies:
                 # A file that the import itself changes is its state, and is always read from disk.

@@ -51,7 +51,7 @@ class Sources:
     def __init__(self, descriptor: int, checks_data: bool = False) -> None:
         self.store = FileStore(descriptor)
         self._copies = Copies(self.store)
-        self._data = DataFiles(self.store, audits=checks_data)
+        self.data = DataFiles(self.store, audits=checks_data)
         self._first_read: dict[str, bytes | None] = {}
         """The app's own modules, as the node's first import has read them."""
         self.in_tools = False
@@ -76,7 +76,7 @@ class Sources:
                     f"{path} changed while the app was being imported, so its modules may be of "
                     "two releases. Restart the node, and give each release a folder of its own"
                 )
-        self._data.check()
+        self.data.check()
         return app
 
     def _copy_what_is_in_reach(self) -> None:

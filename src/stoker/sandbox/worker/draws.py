@@ -10,7 +10,8 @@ import re
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from itertools import islice
 from pathlib import PurePath
 from types import FrameType, ModuleType
@@ -37,6 +38,7 @@ _NAME_CHARACTERS_MAX = 300
 _USES_NUMPYS = re.compile(r"\b(np|numpy)\.random\b|from numpy import .*\brandom\b")
 _ODD_WORD = re.compile(r"(?=[A-Za-z]*\d)[A-Za-z\d]{4,}")
 _LINES_SHOWN = 3
+_DATA_BYTES_MAX = 4 << 20
 
 
 class Draws:
@@ -46,8 +48,9 @@ class Draws:
     read for a log, so they count only if they turn up in a name.
     """
 
-    def __init__(self, package: str) -> None:
-        self._package = package
+    def __init__(self, package: str, data_files: Callable[[], list[str]]) -> None:
+        """`data_files` lists those that the import has read."""
+        self._package, self._data_files = package, data_files
         self._seeded: set[int] = set()
         self._numpys_made = 0
         """How many generators with no seed the app's own code has had numpy make."""
@@ -74,21 +77,22 @@ class Draws:
 
     def _from_numpy(self) -> str:
         """numpy's draws cannot be seen, and most are data. So one counts only if a module that uses
-        `numpy.random` has a name with a word that is not in the source or the environment."""
-        if "numpy.random" not in sys.modules:
+        `numpy.random` has a name with a word that is in nothing that the import has read."""
+        if "numpy.random" not in sys.modules or not self._has_numpy_drawn():
             return ""
         sources = [(it, "".join(linecache.getlines(it["__file__"]))) for it in self._spaces()]
         known = " ".join([*(text + it["__file__"] for it, text in sources), *os.environ.values()])
+        known += " ".join(map(_text_of, self._data_files()))
         for space, source in sources:
             for variable, name in _names_in(space) if _USES_NUMPYS.search(source) else ():
                 if any(word not in known for word in _ODD_WORD.findall(name)):
-                    found = f"the name in {variable} from numpy's numbers ({space['__file__']})"
-                    return found if self._has_numpy_drawn() else ""
+                    return f"the name in {variable} from numpy's numbers ({space['__file__']})"
         return ""
 
     def _has_numpy_drawn(self) -> bool:
         """Whether a generator with no seed has moved, or has been used and dropped."""
-        unseeded = [each for each in numpys() if not has_a_seed(each) and each._seed_seq]
+        kinds = (it for it in numpys() if type(it).__module__.startswith("numpy."))
+        unseeded = [each for each in kinds if not has_a_seed(each) and each._seed_seq]
         moved = (state_of(each) != state_of(type(each)(each._seed_seq)) for each in unseeded)
         own = sys.modules["numpy.random.mtrand"]._rand._bit_generator
         return self._numpys_made > sum(each is not own for each in unseeded) or any(moved)
@@ -110,7 +114,9 @@ class Draws:
                 if id(called.__self__) not in self._seeded:
                     self._note(_caller(frame), by_chance=name in _CHANCE)
             elif name == "urandom" and _seeds_numpy(frame):
-                self._numpys_made += self._owns(frame.f_back.f_globals) if frame.f_back else 0
+                # A `RandomState` takes a seed from the system even if it is given another.
+                if (maker := frame.f_back) and "RandomState" not in maker.f_code.co_names:
+                    self._numpys_made += self._owns(maker.f_globals)
             elif name == "urandom" and not _labels_a_message(frame):
                 self._note(_statement(frame), by_chance=True)
         elif event == "call":
@@ -137,6 +143,14 @@ class Draws:
         if package in ("stoker", "__main__") or type(path) is not str:
             return False
         return package == self._package or not (is_installed(path) or is_standard(path))
+
+
+def _text_of(path: str) -> str:
+    with suppress(OSError):
+        if os.path.isfile(path) and os.path.getsize(path):  # Not a pipe, or one of the kernel's.
+            with open(path, "rb") as file:
+                return file.read(_DATA_BYTES_MAX).decode("latin-1")
+    return ""
 
 
 def _marks(first: float, last: float) -> re.Pattern[str]:

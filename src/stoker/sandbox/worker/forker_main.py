@@ -55,7 +55,7 @@ class _ForkServer:
 
     def __init__(self, node: socket.socket, sources: Sources, covers: Covers, package: str) -> None:
         self._node, self._sources, self._covers, self._package = node, sources, covers, package
-        self._draws = Draws(package)
+        self._draws = Draws(package, sources.data.paths)
         self._spared: set[int] = set()
         """Its own children, which are the reapers."""
         self._stopped: dict[int, float] = {}

@@ -24,6 +24,8 @@ from stoker.workflow.objects.imported import Imported
 
 _TRIES_MAX = 32
 """Each try puts right one more level of sets whose keys hold sets, within one cycle."""
+_LIST_ATTRIBUTES = {"vars", "__dict__", "__getstate__", "__reduce__", "__reduce_ex__"}
+"""These give an object's attributes without a look-up of their names."""
 _SPARED: list[Any] = []
 
 
@@ -56,7 +58,7 @@ class GraphReader:
         [number] = root = self._graph.values[stored.SELF]
         node, instance = self._graph.nodes[number], self.made[number]
         space = layouts.space_of(instance)
-        if space is None or is_model(self._cls) or self._imported.named & {"vars", "__dict__"}:
+        if space is None or is_model(self._cls) or self._imported.named & _LIST_ATTRIBUTES:
             return
         behind, others = {}, [node.space, *node.items]
         for name, part in pairs(node.attributes):
@@ -86,7 +88,7 @@ class GraphReader:
             removed = [name for name in then if name not in (names or fields_of(type(value)))]
             if names and removed:
                 items = [item for name, item in zip(then, items, strict=True) if name in names]
-        if node.attributes and not self._imported.named & {"vars", "getattr", "__dict__"}:
+        if node.attributes and not self._imported.named & {"getattr", *_LIST_ATTRIBUTES}:
             held = {str(name) for name, _ in pairs(node.attributes)} - self._imported.named
             removed += (name for name in held - {*fields_of(type(value))} if name[:2] != "__")
         attributes = (part for name, part in pairs(node.attributes) if name not in removed)
