@@ -21,7 +21,9 @@ def dying_with_parent(command: Sequence[str]) -> list[str]:
 def die_with(parent: int) -> None:
     if sys.platform == "linux":
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    os.kill(parent, 0)  # Raises if the parent died before the flag was set.
+    # A parent that has died keeps its id until it is reaped, but loses its children at once.
+    if os.getppid() != parent:
+        raise ProcessLookupError("the parent died before the flag was set")
 
 
 if __name__ == "__main__":
