@@ -17,7 +17,9 @@ from stoker.gateway import agent
 from stoker.gateway.bodies import read_request
 from stoker.host.core.direct import UNSERVED_S
 from stoker.host.core.events import TenantsPaused
+from stoker.host.operations.totals import BILL_WAIT_S
 from stoker.host.serving import homes
+from stoker.protocol import operations as op
 from stoker.protocol import requests as rq
 from stoker.protocol.direct import DirectCall
 from stoker.protocol.outcomes import Retry, failed
@@ -230,6 +232,40 @@ def test_nothing_is_stored_so_no_ledger_and_no_space_are_needed():
                 assert (await asyncio.wait_for(c.ask("a", session=f"{n}"), 1)).finish_reason
         await asyncio.sleep(10)
         assert not (await c.cluster.sessions()[0].ask(rq.ListSessions())).sessions
+
+    run(scenario)
+
+
+async def billed(c):
+    await asyncio.sleep(30)
+    return sum(row.steps for row in (await c.cluster.hosts["host-1"].ask(op.ReadUsage(None))).rows)
+
+
+def test_an_answered_request_is_billed_though_its_host_dies():
+    async def scenario(c):
+        for n in range(8):
+            await asyncio.gather(*(c.ask(f"{n} {each}") for each in range(4)))
+        c.cluster.kill("host-0")
+        assert await billed(c) == 32
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_only_the_first_answer_waits_for_a_ledger_that_is_away_and_all_are_billed_later(fault):
+    async def scenario(c):
+        now, added_s = asyncio.get_running_loop().time, []
+        with c.cluster.faulty(fault, "ledger", [], count=3):
+            for n in range(40):
+                began_s = now()
+                timing = (await c.ask("a", "b", f"{n}")).timing
+                added_s.append(now() - began_s - timing.service_s)
+                await asyncio.sleep(0.7)
+        assert max(added_s[1:]) < BILL_WAIT_S / 2 and added_s[0] < 1.5 * BILL_WAIT_S
+        assert await billed(c) == 40
+        await c.ask("a", "b", "last")
+        c.cluster.kill("host-0")
+        assert await billed(c) == 41
 
     run(scenario)
 

@@ -8,12 +8,10 @@ from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.errors import Refused
 from stoker.gateway import agent, calls
-from stoker.protocol import operations as op
-from tests.cells.test_one_cluster import chat
 from tests.gateway import test_busy_sessions as keyed
 from tests.gateway import test_direct as unkeyed
 from tests.gateway.rig import asker
-from tests.host.rig import Parrot, simulated
+from tests.host.rig import Parrot
 
 
 def known(reason):
@@ -28,16 +26,6 @@ def test_a_made_up_reply_does_not_pass_admission_control(monkeypatch):
         assert isinstance(outcome, Refused)
 
     unkeyed.run(scenario)
-
-
-@known("the usage of requests with no key is saved only once a second")
-@simulated()
-async def test_an_answered_request_is_billed_though_its_host_dies(c):
-    for n in range(8):
-        await c.hosts["host-0"].direct.call(chat(f"s{n}", "hello", 1))
-    c.kill("host-0")
-    await asyncio.sleep(30)
-    assert sum(row.steps for row in (await c.hosts["host-1"].ask(op.ReadUsage(None))).rows) == 8
 
 
 @known("a session remembers only so many keys")

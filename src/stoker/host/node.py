@@ -124,6 +124,7 @@ class Host:
             self._draining,
             partial(Spreader, ctx, self.cells),
             self._operations.budgets,
+            self._operations.biller,
         )
         self._router = RequestRouter(
             ctx,

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from datetime import UTC, date, datetime
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -188,7 +189,8 @@ class Operations:
             watch = DeployWatch(self._rt, ctx.node.name)
             group.create_task(ctx.errors.keep_running("checking a deploy", watch.run))
             group.create_task(self._keep_counters())
-            group.create_task(self._repeat(self.biller.flush, lambda: True))
+            billing = partial(self.biller.run, lambda: len(self._peers.hosts))
+            group.create_task(ctx.errors.keep_running("billing gateway calls", billing))
             for work in (adder.add_up, self._servers.look_up_names, self._servers.place):
                 group.create_task(self._repeat(work, self._leads))
             group.create_task(self._repeat(self._copies.renew_next, self._leads_among_cells))

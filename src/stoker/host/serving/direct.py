@@ -14,6 +14,7 @@ from stoker.host.core.direct import root_of
 from stoker.host.core.events import CallerLeft, DirectCalled
 from stoker.host.core.state import DirectCaller, StepState
 from stoker.host.operations.budgets import Budgets
+from stoker.host.operations.totals import DirectBiller
 from stoker.host.runtime import Runtime
 from stoker.host.serving.admission import REFUSALS_MAX, AdmissionControl
 from stoker.host.serving.homes import Homes, Keys
@@ -39,6 +40,7 @@ class DirectService:
         draining: Callable[[], bool],
         spreader: Callable[[Call, Callable[[str], bool]], Spreader],
         budgets: Budgets,
+        biller: DirectBiller,
     ) -> None:
         """`peers` gives the addresses of the cell's other hosts."""
         self.homes = Homes()
@@ -48,6 +50,7 @@ class DirectService:
         self._peers = peers
         self._draining = draining
         self._budgets = budgets
+        self._biller = biller
         self._pools = {each.pool: 0 for node in runtime.config.nodes for each in node.instances}
         self._tickets: OrderedDict[str, str] = OrderedDict()
         """Kept for refused clients, who do not know to bring one back."""
@@ -79,7 +82,7 @@ class DirectService:
         self._refuse_if_draining()
         result = await self.spreader.call(call)
         if result.timing.instance:
-            self._rt.private_shard.unbilled.count(call.tenant, call.pool, result.timing)
+            await self._biller.bill(call.tenant, call.pool, result.timing)
         return result
 
     def _refuse_if_draining(self) -> None:
