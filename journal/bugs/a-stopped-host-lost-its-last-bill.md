@@ -8,6 +8,6 @@
 
 **Fix.** The node saves them once its tasks have ended, before it closes the ledger. All 90 are billed.
 
-**Cost.** A host that has unsaved counts and no ledger takes 2 s longer to stop. A killed host still loses them: `../open-model-servers.md` has that attempt.
+**Cost.** A host that has unsaved counts and no ledger takes 2 s longer to stop. `a-killed-host-lost-its-last-bill.md` has the rest.
 
 **Test.** `tests/cluster/test_last_bill.py`.

@@ -6,9 +6,11 @@ from math import inf
 
 import pytest
 
+from stoker import sim
 from stoker.control.stalls import Silence, StallDetector
 from stoker.engines.backoff import Backoff
 from stoker.protocol.outcomes import Retry
+from tests.control.test_blame import fleet as fragile_fleet
 from tests.control.test_soundness import CANARY, fails, servers_used
 from tests.control.test_stalls import on_fleet
 from tests.engines.mock import DONE, ask, delta, engine_on, said, streamed
@@ -87,3 +89,13 @@ def test_one_long_reply_does_not_delay_the_copy_of_a_hung_request():
     stalls = StallDetector()
     stalls.on_output(Silence(0.0), False, 300.0)
     assert stalls.late_after_s(301.0) < 60
+
+
+@known("a few crashes cannot be told from restarts that a sound request was unlucky to meet")
+def test_a_request_crashes_no_more_than_three_servers():
+    async def play():
+        async with fragile_fleet(8) as (engines, answer, _):
+            await answer(0.3, poison=True)
+        assert sum(engine.crashes for engine in engines) <= 3
+
+    sim.run(play())
