@@ -22,9 +22,7 @@ Each has a line in the README's known issues. This page says which have no fix, 
 
 **A copy of a refused opening can still open its session.** Barring it takes a write for each refusal, just when the cluster is overloaded, and the waiting client's own retry looks the same. Deleting the id bars it.
 
-**A timeline guesses among open calls.** Following what the agent's task awaits is exact for a plain `await`, but `wait`, `wait_for` and `TaskGroup` hide their calls in local variables, and a `gather` must be searched. That would run at every step, for a view that is rarely opened, so it was not built. A pause for space stores no timelines, because the pause exists to stop such growth.
-
-**A close during a stalled replay estimates its counts.** Only the agent's code shows whether it read its last message. Recording that would add a commit to every turn, so the message is counted as unread.
+**Timelines and counts of a session that has stopped.** Both are now mostly fixed. [What is left](open-agents-and-deploys.md) is listed with the bugs of agents.
 
 **A second tenant beside a server that does not answer.** [`stoker token` now asks the servers](bugs/commands-accepted-servers-that-could-not-serve.md). Refusing a silent one too would stop the manual's own order of steps, and nothing checks an edit by hand. The sessions park, name the cause and lose nothing.
 

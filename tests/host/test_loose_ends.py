@@ -7,6 +7,8 @@ from zoneinfo import ZoneInfo
 import pytest
 
 import stoker
+from stoker.errors import Unavailable
+from stoker.protocol import requests as rq
 from tests.host import test_closing
 from tests.host.rig import crash_hosts, reach_state, simulated, turn
 
@@ -203,3 +205,14 @@ async def test_a_replay_that_never_reaches_a_message_counts_it_only_if_it_was_un
         await reach_state(session, "parked")
         assert (await session.status()).unread == unread
     assert (await session.close()).unread == unread
+
+
+@simulated(hosts=1)
+async def test_a_close_during_a_stalled_replay_keeps_the_stored_failures(c, endless_replays):
+    await deploy(c)
+    session = await c.user.open("careless", {"count": 1})
+    await asyncio.sleep(300)
+    endless_replays.append(True)
+    with pytest.raises(Unavailable, match="still being replayed"):
+        await c.hosts["host-0"].ask(rq.Send(session.id, None, "m", b'"look"'))
+    assert len((await session.close()).unhandled) == 1

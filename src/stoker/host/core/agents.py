@@ -339,7 +339,7 @@ class Agents:
             future.replayed = replayed
         tree.todo.extend(futures)
         if agent.caller is None:
-            tree.unread = 0
+            tree.known = NO_LOOSE_ENDS
             notify(self._outbox, session)
 
     def release_ends(self, tree: AgentTree) -> None:

@@ -211,7 +211,7 @@ class SessionHandler:
         if history.parked_at:
             tree.woke_at = self._proposals.wall(session)
             self._proposals.propose(session, Stood(tree.woke_at, is_parked=False))
-        tree.unread = session.held().unread
+        tree.known = session.held()
         session.holding.clear()
         tree.cancelled_unseen = tree.unheeded = history.unheeded
         if in_turn:

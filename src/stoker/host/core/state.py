@@ -141,8 +141,8 @@ class AgentTree:
     loans: dict[tuple[str, int], Borrowers] = field(default_factory=dict)
     last_receive: int | None = None
     """The index of the latest call that was handed a message."""
-    unread: int = 0
-    """How many unread messages the first agent was known to hold before this replay."""
+    known: LooseEnds = NO_LOOSE_ENDS
+    """What its agents were known to hold before this replay."""
     sleeps: dict[FutureState, None] = field(default_factory=dict)
     waking: bool = True
     """The agents are still being replayed, so the rest of this is incomplete."""

@@ -29,7 +29,9 @@ def count_at_stop(session: SessionState, tree: AgentTree) -> None:
     root = tree.live[ROOT]
     if root.replayed_spans is not None:
         steps = len(session.history.journals.get(ROOT, ())) + 1
-        count_without_replay(session, steps - root.unfed if root.launched else 0, tree.unread)
+        if tree.known.unhandled and not (held := session.held()).unhandled:
+            session.holding[ROOT] = LooseEnds(held.unread, tree.known.unhandled)
+        count_without_replay(session, steps - root.unfed if root.launched else 0, tree.known.unread)
     elif root.ending and root.ended is not None:  # Its restart is on the way to the ledger.
         _set(session, len(handed_on(root.ended.value)))
     elif tree.last_receive in root.futures:
