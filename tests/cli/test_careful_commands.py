@@ -59,6 +59,32 @@ def test_a_new_cell_does_not_turn_tls_on(file):
     assert read_config(file).tls is None
 
 
+@pytest.mark.parametrize("name", ["cluster.toml", "tls/ca.key"])
+def test_a_backup_replaces_no_other_kind_of_file(file, name):
+    held = (path := file.parent / name).read_bytes()
+    with pytest.raises(ConfigError, match="not a Stoker backup"), creating(path):
+        pass
+    assert path.read_bytes() == held
+
+
+def test_a_backup_replaces_an_empty_file_or_another_backup(tmp_path):
+    (path := tmp_path / "nightly").touch()
+    for content in b"first", b"second":
+        with creating(path) as backup:
+            backup.write(content)
+        assert path.read_bytes().endswith(content)
+
+
+def test_sizes_that_no_node_could_use_are_refused(file):
+    text = file.read_text()
+    file.write_text(text + f"\n[tenants.{'a' * 100_000}]\n")
+    assert "over 128 characters" in stoker("check", file).output
+    file.write_text(text)
+    (config := read_config(file)).ledgers[0].quota_bytes = 5 * 10**14
+    write_config(config, file)
+    assert "16 TiB" in stoker("check", file).output
+
+
 def test_harmful_settings_are_refused(file, tmp_path):
     text = file.read_text()
     file.write_text(text + '\n[tenants."acme/eu"]\n')

@@ -16,9 +16,12 @@ from stoker.config import (
     split_address,
 )
 from stoker.errors import ConfigError
+from stoker.limits import NAME_CHARS_MAX
 
 SHARDS_MAX = 4096
 QUOTA_BYTES_MIN = 16 << 20
+QUOTA_BYTES_MAX = 16 << 40
+"""etcd maps the whole quota into its address space, and does not start if that fails."""
 _NAME = re.compile(r"[A-Za-z0-9][\w.-]{0,62}", re.ASCII)
 _WILDCARDS = ("0.0.0.0", "::")
 
@@ -154,8 +157,9 @@ def _check_ledgers(config: ClusterConfig) -> None:
         count = len(ledger.members)
         _require(count in (1, 3, 5, 7), f"ledgers[{index}] has {count} members: use 3 or 5")
         _require(
-            ledger.quota_bytes >= QUOTA_BYTES_MIN,
-            f"ledgers[{index}]: `quota_bytes` must be at least {QUOTA_BYTES_MIN}",
+            QUOTA_BYTES_MIN <= ledger.quota_bytes <= QUOTA_BYTES_MAX,
+            f"ledgers[{index}]: `quota_bytes` must be at least {QUOTA_BYTES_MIN} (16 MiB) "
+            f"and at most {QUOTA_BYTES_MAX} (16 TiB)",
         )
 
 
@@ -193,6 +197,10 @@ def _check_node(node: NodeConfig) -> None:
 def _check_security(config: ClusterConfig) -> None:
     for name in config.tenants:  # A slash ends a tenant's name in the ledger's keys.
         _require(name and "/" not in name, f"the tenant's name {name!r} is empty or has a slash")
+        _require(
+            len(name) <= NAME_CHARS_MAX,
+            f"the tenant's name {name[:20]!r}... has over {NAME_CHARS_MAX} characters",
+        )
     digests = {name: each.token_sha256 for name, each in config.token_holders.items()}
     for name, digest in digests.items():
         _require(

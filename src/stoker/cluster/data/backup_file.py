@@ -67,6 +67,9 @@ def creating(path: Path) -> Iterator[BinaryIO]:
     try:
         if path.exists() and not path.is_file():
             raise ConfigError(f"cannot write {path}: a backup needs a regular file")
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as earlier:
+            if not _MAGIC.startswith(earlier.read(len(_MAGIC))):
+                raise ConfigError(f"{path} is not a Stoker backup, so it was not replaced")
         with durable_file(Path(os.path.realpath(path))) as file:
             file.write(_MAGIC)
             yield file
