@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable, Coroutine
 from functools import wraps
-from math import inf
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -39,8 +38,8 @@ def _growing(command: Callable[..., Coroutine[None, None, None]]) -> Callable[..
 
 
 def _capacity(text: str) -> float | None:
-    if text != "auto" and not 0 <= float(text) < inf:
-        raise ValueError("a capacity is a number from 0, or auto")
+    if text != "auto" and not 0 <= float(text) <= 1e100:
+        raise ValueError("a capacity is a number from 0 to 1e100, or auto")
     return None if text == "auto" else float(text)
 
 
@@ -104,8 +103,13 @@ async def retire(growth: "CellAdmin", number: int) -> None:
 
     If it is interrupted, the sessions go on moving. Run it again to finish, or `add` to undo it.
     """
+    from stoker.cluster.machine.folder import is_run_by_up
+
     await growth.retire(number, click.echo)
-    click.echo(f"Cell {number} is retired. Stop its nodes, and delete its tables from the file.")
+    advice = "Stop its nodes, and delete its tables from the file."
+    if is_run_by_up(growth.config):
+        advice = "Leave its tables in the file, since `stoker up` starts every cell that it made."
+    click.echo(f"Cell {number} is retired. {advice}")
 
 
 @cell.command()

@@ -101,7 +101,7 @@ def _require_one_cluster(cells: Mapping[int, Cell]) -> None:
 
 class CellAdmin:
     def __init__(self, config: ClusterConfig, ledgers: Mapping[int, Ledger]) -> None:
-        self._config = config
+        self.config = config
         self._ledgers = ledgers
 
     @classmethod
@@ -114,7 +114,7 @@ class CellAdmin:
 
     async def add(self, cell: int, capacity: float | None) -> None:
         self._require_known(cell)
-        await admit(self._config, self._ledgers, cell)
+        await admit(self.config, self._ledgers, cell)
         await self.replan({cell: capacity})
 
     async def replan(self, changes: Mapping[int, float | None]) -> None:
@@ -134,7 +134,7 @@ class CellAdmin:
             raise ConfigError("that would leave no cell to hold the sessions")
         places = {n: number for number, cell in survey.cells.items() for n in cell.shards}
         before = survey.plan.cells if survey.plan else ()
-        now = [places[n] if n in places else before[n] for n in range(self._config.shards)]
+        now = [places[n] if n in places else before[n] for n in range(self.config.shards)]
         plan = stored.encode(CellPlan(rebalance(now, capacities), given))
         entry = TableEntry(1 + max(cell.plan.at_us for cell in survey.cells.values()), plan)
         # Those that had no share come first, since their retirement may yet refuse this plan.
@@ -143,7 +143,7 @@ class CellAdmin:
 
     def capacity(self, cell: int) -> int:
         """Count the cell's model servers, or all its instances if some cell has no model server."""
-        instances = {it: self._config.of_cell(it).instances for it in self._config.cells}
+        instances = {it: self.config.of_cell(it).instances for it in self.config.cells}
         servers = {n: sum(it.pool != SANDBOX_POOL for it in its) for n, its in instances.items()}
         return servers[cell] if all(servers.values()) else len(instances[cell])
 
@@ -192,7 +192,7 @@ class CellAdmin:
             raise ConfigError(f"cell {cell} is not part of the cluster: see `stoker cell add`")
         held = set[int]().union(*(other.shards for other in survey.cells.values()))
         _require_answers(survey)
-        if len(held) < self._config.shards or survey.misplaced():
+        if len(held) < self.config.shards or survey.misplaced():
             raise mixed(cell, "is empty, and this cluster kept sessions there")
         await with_retries(partial(dismiss_lost, cell, [self._ledgers[n] for n in survey.cells]))
         say(f"The ledger of cell {cell} is empty, so the usage that it had counted is lost.")
@@ -221,7 +221,7 @@ class CellAdmin:
         stamp, found, troubles, intents = await ledger.read([*spans, Range.prefix(INTENTS)])
         if not stamp:
             return None
-        (shape := stored.decode(stamp[0][1], Shape)).require(self._config.shards, cell)
+        (shape := stored.decode(stamp[0][1], Shape)).require(self.config.shards, cell)
         await (membership := Membership(ledger, "")).refresh()
         await (atlas := Atlas(ledger)).refresh()
         heads = dict.fromkeys(born_in(cell, shape.ledgers, shape.shards), Head(0, "", 0))
@@ -244,7 +244,7 @@ class CellAdmin:
         survey = await self.survey()
         _require_answers(survey)
         held = sum(len(cell.shards) for cell in survey.cells.values())
-        if set(survey.plan.cells) - {*survey.cells} if survey.plan else held < self._config.shards:
+        if set(survey.plan.cells) - {*survey.cells} if survey.plan else held < self.config.shards:
             raise ConfigError("some shards are in none of the file's cells: use one that has all")
         return survey
 

@@ -19,6 +19,7 @@ from stoker.protocol import stored
 from stoker.system.durable import durable_file
 
 _LEDGER_FILES = ("ledger.sqlite", "ledger-0-0", "ledger-0-1", "ledger-0-2")
+_ADDRESSES = "ledger-addresses.json"
 _EXIT_WAIT_S = 3.0
 
 
@@ -44,7 +45,7 @@ def ledgers(
 ) -> list[LedgerConfig]:
     """etcd's members know each other by address, so these are chosen only once. The ledger's
     other settings are the file's, and are kept here too, since `dev` writes a file without them."""
-    path = folder / "ledger-addresses.json"
+    path = folder / _ADDRESSES
     if path.exists():
         chosen = msgspec.json.decode(path.read_bytes(), type=list[LedgerConfig])
     else:
@@ -62,6 +63,10 @@ def ledgers(
     with durable_file(path) as file:
         file.write(msgspec.json.encode(in_file or chosen))
     return in_file or chosen
+
+
+def is_run_by_up(config: ClusterConfig) -> bool:
+    return Path(config.data, _ADDRESSES).exists()
 
 
 def has_ledger(folder: Path) -> bool:
