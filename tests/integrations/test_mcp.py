@@ -1,3 +1,4 @@
+import asyncio
 import json
 import socket
 import subprocess
@@ -12,6 +13,7 @@ import pytest
 
 import stoker
 from stoker.cluster.configuration.layout import free_port
+from stoker.integrations import mcp_restarts
 from stoker.integrations.mcp import RECONNECTED, RESTARTED, _Connection, mcp_server
 from stoker.testing import tool_call
 from stoker.testing.clock import living_children
@@ -217,18 +219,26 @@ def serving(program, port):
                     if probe.connect_ex(("127.0.0.1", port)) == 0:
                         break
                 time.sleep(0.05)
-            yield
+            yield server
         finally:
             server.kill()
 
 
-async def test_a_remote_server_s_restart_is_told_once():
+@pytest.mark.parametrize("stop", [subprocess.Popen.kill, subprocess.Popen.terminate])
+async def test_a_remote_server_can_stop_and_its_restart_is_told_once(monkeypatch, until, stop):
     class Remote(_Connection):
         _locate, _stateless = staticmethod(lambda: f"http://127.0.0.1:{port}/mcp"), False
 
+    monkeypatch.setattr(mcp_restarts, "RENEW_AFTER_S", 0.2)
+    monkeypatch.setattr(mcp_restarts, "BEGIN_WITHIN_S", 60)
     port, connection, results = free_port(), Remote({}), []
     for texts in "ab", "cd":
-        with serving(NOTES, port):
-            results += [await connection.call("note", {"text": text}) for text in texts]
+        with serving(NOTES, port) as server:
+            for text in texts:
+                results.append(await connection.call("note", {"text": text}))
+                await asyncio.sleep(0.3)
+            stop(server)
+            await until(lambda: server.poll() is not None)
+            await until(connection._link.watch._listening.done)
     await connection.__stoker_close__()
     assert results == [" a", " a b", RECONNECTED + " c", " c d"]

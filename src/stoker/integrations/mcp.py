@@ -9,7 +9,7 @@ import inspect
 import sys
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from copy import deepcopy
 from itertools import count
 from typing import Any, TextIO, cast
@@ -21,6 +21,7 @@ from mcp.client.stdio import stdio_client
 from mcp.shared.exceptions import ConnectionClosedError, RequestTimeoutError, SessionNotFoundError
 
 from stoker.errors import BadRequest, ConfigError
+from stoker.integrations.mcp_restarts import RestartWatch
 from stoker.workflow.app import App
 from stoker.workflow.replay.futures import Future
 from stoker.workflow.rules import EXACT_RULES, current_rules
@@ -31,8 +32,6 @@ __all__ = ["McpServer", "McpServerLost", "McpTool", "mcp_server"]
 RESTARTED = "[The server was restarted before this call, and has lost what it held in memory.]\n"
 RECONNECTED = "[The connection was restarted before this call. Earlier work may be gone.]\n"
 TOOLS_MAX = 10_000
-LISTEN_WITHIN_S = 5.0
-"""A proxy that buffers never lets a stream begin."""
 
 _STAND_INS = {
     types.CONNECTION_CLOSED: ("HTTP request failed: ", "SSE stream failed: "),
@@ -159,8 +158,8 @@ class _Connection:
         """
         async with self._connected() as client:
             assert self._link is not None
-            if not self._stateless:
-                await self._link.watch(client)
+            if watch := None if self._stateless else self._link.watch:
+                await watch.before_call(client.protocol_version)
             try:
                 result = await client.call_tool(name, arguments)
                 failed, text = result.is_error, _text_of(result)
@@ -169,7 +168,8 @@ class _Connection:
                     raise
                 await client.session.list_tools()  # Raises if the server has gone.
                 failed, text = True, str(error)
-            self._restarted |= await self._link.was_cut(client)
+            if watch and await watch.was_cut(client.protocol_version):
+                self._restarted = True
         tells = self._restarted and (self._used or later) and not self._stateless
         self._used, self._restarted = True, False
         return "Error: " * failed + self._link.notice * tells + text
@@ -196,8 +196,7 @@ class _Link:
         """Only of a server that it starts itself does Stoker know that the memory is gone."""
         self._closing = asyncio.Event()
         self._broke: Exception | None = None
-        self._watcher: asyncio.Task[None] | None = None
-        self._has_ended = self._has_answered = False
+        self.watch = RestartWatch(place) if isinstance(place, str) else None
         self.client: asyncio.Future[mcp.Client] = asyncio.get_running_loop().create_future()
         self.holder = asyncio.create_task(self._hold(place))
 
@@ -215,37 +214,8 @@ class _Link:
             if not self.client.done():
                 self.client.set_exception(error)
         finally:
-            if self._watcher:
-                self._watcher.cancel()
-
-    async def watch(self, client: mcp.Client) -> None:
-        """A remote server that keeps no sessions answers after a restart as it did before. Only a
-        stream that is held open shows it, by ending. Not every server or proxy allows one."""
-        if self._watcher or self._is_local:
-            return
-        settled = asyncio.Event()
-        self._watcher = asyncio.create_task(self._listen(client, settled))
-        await settled.wait()
-
-    async def was_cut(self, client: mcp.Client) -> bool:
-        """After each answer: whether the stream has ended since the last. A server that ends it
-        before its first answer may end every one at once, and is not watched again."""
-        was_cut = self._has_ended and self._has_answered
-        self._has_ended, self._has_answered = False, True
-        if was_cut:
-            self._watcher = None
-            await self.watch(client)
-        return was_cut
-
-    async def _listen(self, client: mcp.Client, settled: asyncio.Event) -> None:
-        with suppress(Exception):  # However it ends, the calls go on.
-            async with asyncio.timeout(LISTEN_WITHIN_S) as limit, client.listen() as events:
-                limit.reschedule(None)
-                settled.set()
-                async for _ in events:
-                    pass
-        self._has_ended = settled.is_set()
-        settled.set()
+            if self.watch:
+                self.watch.stop()
 
     async def close(self) -> None:
         """The client closes a local server's input, and gives it time to end by itself."""
