@@ -13,7 +13,7 @@ Each has an expected-to-fail test in `tests/known`. Where no code is named, the 
 
 ## Agents (`test_open_agents.py`)
 
-- **A call's result in a queue that was stocked before the message, or made after it.** A restart drops it. Counting every queue [was built twice](bugs/a-restart-dropped-an-agents-own-queue.md), and each time testers' sound agents parked for good, over a pool's slot or a turn's own list of work. Python does not show what a value was made of.
+- **A call's result in a queue that is newer than the message, or has had other items of its class.** A restart drops it. Counting every queue [was built twice](bugs/a-restart-dropped-an-agents-own-queue.md), and each time testers' sound agents parked for good, over a pool's slot or a turn's own list of work. Python does not show what a value was made of.
 - **A clean-up that waits for an endless task, and one that needs a cancelled leftover.** Each fix is the other bug: Stoker must either cancel the other task or wait for it. [Three forms were built](open-clean-up.md). A time limit would turn a hang, which a close ends, into a clean-up that is cut short.
 - **A failure that an endless agent never handles.** It may handle it in its next turn. The status lists it meanwhile.
 - **A dropped generator in a large cycle.** The search is bounded, since it runs whenever the agent rests.

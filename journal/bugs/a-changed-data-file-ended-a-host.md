@@ -8,7 +8,7 @@
 
 **Fix.** A host keeps the files that its first import of the app reads, as it keeps the code, and a later import is given those. A file that was missing stays missing. The copies are made by the process that forks workers, so they hold nothing that is hidden from agents.
 
-[Copies were once undone](a-token-deploys-half-of-the-app.md), because an import loaded a file of notes and saved the old ones back. So a file that changes during the first import is taken for state, and is read from disk as in 0.5.0. A later import that was given an old copy may not open that file to write it.
+[Copies were once undone](a-token-deploys-half-of-the-app.md), because an import loaded a file of notes and saved the old ones back. So a file that the first import changes, or opens to write, is taken for state, and is read from disk as in 0.5.0. A later import that was given an old copy may not open that file to write it.
 
 **Cost.** A host holds those files in memory. It still exits if a changed file has over 64 MiB, or if only the later import writes it.
 

@@ -116,13 +116,13 @@ def test_a_dropped_generator_in_a_large_cycle_is_closed():
     assert "closed" in out(Driver(main))
 
 
-@open_bug("a queue that was stocked before the message is taken for a pool")
+@open_bug("an item like those that its queue was stocked with is taken for a pool's slot")
 def test_a_restart_drops_no_item_that_a_call_made_from_a_message_in_a_stocked_queue():
     async def main():
         async def pump():
-            await queue.put(await echo(await stoker.receive(str)))
+            await queue.put({"job": await echo(await stoker.receive(str))})
 
-        (queue := asyncio.Queue()).put_nowait("the first job")
+        (queue := asyncio.Queue()).put_nowait({"job": "the first"})
         await queue.get()
         await asyncio.create_task(pump())
         stoker.restart()

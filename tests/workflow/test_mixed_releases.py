@@ -54,3 +54,11 @@ def test_a_release_that_is_copied_in_during_the_first_import_is_refused(tmp_path
     copy = "pathlib.Path(__file__).write_text('# The next release')"
     (tmp_path / "shop.py").write_text(f"import pathlib, stoker\n{copy}\napp = stoker.App('old')")
     assert "changed while the app was being imported" in load(tmp_path)
+
+
+def test_a_file_that_the_import_keeps_open_to_append_is_read_from_disk(tmp_path):
+    app = "import stoker\napp = stoker.App(open('seen').read())\nLOG = open('seen', 'a')"
+    (tmp_path / "shop.py").write_text(app)
+    for seen in "old", "new":
+        (tmp_path / "seen").write_text(seen)
+        assert load(tmp_path) == f"{seen}\n"

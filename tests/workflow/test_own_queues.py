@@ -12,6 +12,10 @@ from tests.workflow.driver import Driver, echo
 from tests.workflow.hosting import out, send
 
 
+def as_command(text):
+    return Enum("Command", text)[text]
+
+
 def pumping(size, wrap, drains):
     async def main():
         async def pump():
@@ -34,7 +38,7 @@ def pumping(size, wrap, drains):
     return driver
 
 
-@pytest.mark.parametrize(("size", "wrap"), [(0, str), (0, str.upper), (1, str)])
+@pytest.mark.parametrize(("size", "wrap"), [(0, str), (0, str.upper), (0, as_command), (1, str)])
 def test_a_restart_with_a_message_in_a_queue_parks(size, wrap):
     with pytest.raises(Parked, match=r"still in an asyncio\.Queue"):
         pumping(size, wrap, drains=False)
@@ -100,13 +104,17 @@ def test_nor_is_a_bell_a_borrowed_slot_or_a_turns_own_work():
     assert driver.run.ended.status is OutcomeStatus.RESTARTED
 
 
-@pytest.mark.parametrize("wrap", [str, str.title, lambda it: {"text": it}])
-def test_a_restart_drops_no_queued_item_that_a_call_made_from_a_message(wrap):
+@pytest.mark.parametrize("wrap", [str, str.title, lambda it: {"text": it}, as_command])
+@pytest.mark.parametrize("jobs", [[], ["the first job"]])
+def test_a_restart_drops_no_queued_item_that_a_call_made_from_a_message(wrap, jobs):
     async def main():
         async def pump():
             await queue.put(wrap(await echo(await stoker.receive(str))))
 
         queue = asyncio.Queue()
+        for job in jobs:
+            queue.put_nowait(job)
+            await queue.get()
         await asyncio.create_task(pump())
         stoker.restart()
 
@@ -118,7 +126,7 @@ def test_a_restart_drops_no_queued_item_that_a_call_made_from_a_message(wrap):
 DONE = "the end"
 
 
-@pytest.mark.parametrize("mark", [object, lambda: Enum("Mark", "END").END, lambda: DONE])
+@pytest.mark.parametrize("mark", [object, lambda: DONE])
 def test_nor_is_another_tasks_slot_or_a_mark_that_follows_a_result(mark):
     async def main():
         async def turn(slot):

@@ -32,6 +32,7 @@ class DataFiles:
         self._store, self._keeps_copies = store, not audits
         self._read: dict[str, object] | None = {}
         """Each file's `_stamp` when the import first read it."""
+        self._written: set[str] = set()
         self._replaced: set[str] = set()
         """The files that differ from the copies that this import was given."""
         self._checked: list[str] = []
@@ -56,6 +57,8 @@ class DataFiles:
                     options["opener"] = lambda *_: _opened(copy, path)
             elif path in self._replaced:  # It might put the old data back.
                 raise _changed(path)
+            else:
+                self._written.add(path)
         return self._open(file, mode, *args, **options)
 
     def paths(self) -> list[str]:
@@ -71,8 +74,9 @@ class DataFiles:
         self._checked += read
         for path in filter(self._is_the_apps, filter(None, read)):
             if self._keeps_copies:
-                # A file that the import itself changes is its state, and is always read from disk.
-                if f"copy {path}" in self._store or _stamp(path) != read[path]:
+                # A file that the import itself writes is its state, and is always read from disk.
+                is_state = path in self._written or _stamp(path) != read[path]
+                if is_state or f"copy {path}" in self._store:
                     continue
                 if f"data {path}" not in self._store and (copy := _copy_of(path)):
                     self._store.add({f"copy {path}": copy})

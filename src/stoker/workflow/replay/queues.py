@@ -6,11 +6,10 @@ It cannot hand them on, since the agent may have acted on them too. So it parks.
 import asyncio
 import sys
 from collections import deque
-from enum import Enum
 from functools import wraps
 from itertools import count
-from math import inf
 from traceback import walk_stack
+from types import FrameType
 from typing import Any
 
 from stoker.workflow.replay.loop import NumberedTask, framework_calls
@@ -18,9 +17,9 @@ from stoker.workflow.replay.loop import NumberedTask, framework_calls
 _OURS = __name__, "asyncio.queues"
 moment = count(1).__next__
 """Tells which came first, a queue or a message. A run's own serials are visible to its agent."""
-_MADE_AT, _STOCKED_AT = "_stoker_made_at", "_stoker_stocked_at"
-"""A queue's moments. It is stocked when it first gets an item that is no message, nor a mark
-that follows one."""
+_MADE_AT, _STOCK = "_stoker_made_at", "_stoker_stock"
+"""A queue's attributes: its `moment`, and the `_looks` of its first items that were no messages."""
+_STOCK_MAX = 1000
 
 
 class Queued:
@@ -47,13 +46,26 @@ class Queued:
         return self.unput
 
 
-def _is_constant(item: Any) -> bool:
-    """Whether it is a mere mark, or is written out in the code that puts it, as a signal is."""
-    if type(item) is object or isinstance(item, Enum | type):
-        return True
+def _caller() -> FrameType:
     frames = (frame for frame, _ in walk_stack(sys._getframe(1)))
-    caller = next(each for each in frames if each.f_globals.get("__name__") not in _OURS)
-    return any(item is each for each in (*caller.f_code.co_consts, *caller.f_globals.values()))
+    return next(each for each in frames if each.f_globals.get("__name__") not in _OURS)
+
+
+def _is_constant(item: Any) -> bool:
+    """Whether it is written out in the code that puts it, as a signal to wake up is."""
+    return any(item is each for each in _caller().f_code.co_consts)
+
+
+def _looks(item: Any) -> Any:
+    """Enough to know a pool's slot again. Holding the item could keep a generator open."""
+    return hash(item) if type(item) in (str, int) else type(item)
+
+
+def _may_be_a_result(item: Any, queue: Any, read_at: int) -> bool:
+    """It is put after a call. A queue that is newer than the message holds the turn's own work."""
+    is_a_mark = type(item) is object or any(item is it for it in _caller().f_globals.values())
+    is_a_slot = _looks(item) in getattr(queue, _STOCK, ())
+    return getattr(queue, _MADE_AT, 0) < read_at and not (is_a_mark or is_a_slot)
 
 
 def _parts(item: Any) -> Any:
@@ -64,27 +76,21 @@ def _parts(item: Any) -> Any:
 
 def _line_of(item: Any, queue: Any, run: Any) -> str:
     """What a side task puts after a message is taken to be made of it, unless it is a constant, a
-    slot that the task gives back or a mark of its end. After a call, that holds only for a queue
-    that is older than the message and, unlike a pool, was not stocked before it. Anything else
-    counts only if it holds the message."""
+    slot that the task gives back or a mark of its end. Anything else counts only if it
+    holds the message."""
     task = asyncio.current_task()
     if not isinstance(task, NumberedTask) or task.last_read is None or framework_calls():
         return ""
     line, value, step, read_at = task.last_read
-    is_a_channel = getattr(queue, _MADE_AT, 0) < read_at < getattr(queue, _STOCKED_AT, inf)
-    is_relaying = task is not run.ending.main and (step == run.pending.fed or is_a_channel)
+    is_relaying = task is not run.ending.main and (
+        step == run.pending.fed or _may_be_a_result(item, queue, read_at)
+    )
     if not is_relaying or task.is_being_cancelled() or item is task.last_got or _is_constant(item):
         may_be_chance = (value is None or isinstance(value, int)) and step != run.pending.fed
         if may_be_chance or not any(part is value for part in (item, *_parts(item))):
             return ""
     run.queued = run.queued or Queued()
     return line
-
-
-def _is_a_readers_mark(item: Any, run: Any) -> bool:
-    task = asyncio.current_task()
-    has_read = isinstance(task, NumberedTask) and task.last_read is not None
-    return has_read and task is not run.ending.main and _is_constant(item)
 
 
 @wraps(_plain_init := asyncio.Queue.__init__)
@@ -102,8 +108,8 @@ def _put_nowait(self: asyncio.Queue[Any], item: Any) -> None:
         return
     if line := _line_of(item, self, run):
         run.queued.add(self, item, line)
-    elif not (hasattr(self, _STOCKED_AT) or _is_a_readers_mark(item, run)):
-        setattr(self, _STOCKED_AT, moment())
+    elif len(stock := vars(self).setdefault(_STOCK, set())) < _STOCK_MAX:
+        stock.add(_looks(item))
 
 
 @wraps(_plain_put := asyncio.Queue.put)
