@@ -10,6 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import mcp
 import pytest
+from mcp_types.version import LATEST_MODERN_VERSION
 
 import stoker
 from stoker.cluster.configuration.layout import free_port
@@ -231,6 +232,7 @@ async def test_a_remote_server_can_stop_and_its_restart_is_told_once(monkeypatch
 
     monkeypatch.setattr(mcp_restarts, "RENEW_AFTER_S", 0.2)
     monkeypatch.setattr(mcp_restarts, "BEGIN_WITHIN_S", 60)
+    monkeypatch.setattr(mcp_restarts, "CALL_WAITS_S", 60)
     port, connection, results = free_port(), Remote({}), []
     for texts in "ab", "cd":
         with serving(NOTES, port) as server:
@@ -242,3 +244,13 @@ async def test_a_remote_server_can_stop_and_its_restart_is_told_once(monkeypatch
             await until(connection._link.watch._listening.done)
     await connection.__stoker_close__()
     assert results == [" a", " a b", RECONNECTED + " c", " c d"]
+
+
+async def test_a_call_does_not_wait_for_a_stream_that_never_begins(monkeypatch):
+    monkeypatch.setattr(mcp_restarts, "BEGIN_WITHIN_S", 3600)
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        watch = mcp_restarts.RestartWatch(f"http://127.0.0.1:{silent.getsockname()[1]}/mcp")
+        await asyncio.wait_for(watch.before_call(LATEST_MODERN_VERSION), 30)
+        assert not watch._listening.done() and not await watch.was_cut(LATEST_MODERN_VERSION)
+        watch.stop()
+        await asyncio.wait([watch._listening])
