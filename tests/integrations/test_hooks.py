@@ -17,6 +17,7 @@ from pydantic import (
     HttpUrl,
     PlainSerializer,
     PlainValidator,
+    PrivateAttr,
     SecretStr,
     model_validator,
 )
@@ -242,3 +243,19 @@ def test_a_changed_value_keeps_what_its_json_leaves_out(rehearse):
     assert session.requests[1].text == "41 True 4"
     session = hooked(rehearse, charge, written, setting("payment", _approver="Ann"))
     assert session.requests[1].text == "41 False 4Ann"
+
+
+class Job(BaseModel):
+    steps: list[int]
+    _lock: object = PrivateAttr(default_factory=Lock)
+
+
+def test_a_private_lock_is_no_change_and_hides_none(rehearse):
+    def start(job: Job) -> str:
+        return f"{job.steps}"
+
+    written = {"job": {"steps": [1]}}
+    assert hooked(rehearse, start, written, id).requests[1].text == "[1]"
+    session = hooked(rehearse, start, written, lambda given: given["job"].steps.append(2))
+    with pytest.raises(stoker.CallFailed, match="a hook changed `job`"):
+        _ = session.result
