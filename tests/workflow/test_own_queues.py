@@ -132,8 +132,10 @@ def test_nor_is_another_tasks_slot_or_a_mark_that_follows_a_result(mark):
         async def turn(slot):
             await results.put(await echo(await stoker.receive(str)))
             await results.put(end)
+            await results.put(state.END)
             slots.put_nowait(slot)
 
+        state = Enum("State", "END")
         results, slots, end = asyncio.Queue(), asyncio.Queue(), mark()
         for number in range(2):
             slots.put_nowait(f"slot {number}")

@@ -6,6 +6,7 @@ It cannot hand them on, since the agent may have acted on them too. So it parks.
 import asyncio
 import sys
 from collections import deque
+from enum import Enum
 from functools import wraps
 from itertools import count
 from traceback import walk_stack
@@ -53,7 +54,9 @@ def _caller() -> FrameType:
 
 def _is_constant(item: Any) -> bool:
     """Whether it is written out in the code that puts it, as a signal to wake up is."""
-    return any(item is each for each in _caller().f_code.co_consts)
+    code = _caller().f_code
+    is_named = isinstance(item, Enum) and item.name in code.co_names
+    return is_named or any(item is each for each in code.co_consts)
 
 
 def _looks(item: Any) -> Any:
