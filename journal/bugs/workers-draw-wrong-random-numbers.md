@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `tests/sandbox/test_calls_apart.py::test_workers_draw_different_numbers_whatever_the_seed`.
+
+**Still open.** Release 0.5.0 said that only unseeded generators get new seeds, and the code now renews the seeded ones too. Both designs were built, and colliding ids were judged the worse. `test_a_worker_keeps_the_seed_that_the_import_gave` in `tests/known/test_sandboxes.py` shows what was given up.
