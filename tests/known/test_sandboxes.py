@@ -22,4 +22,5 @@ async def test_the_app_s_code_in_a_host_s_own_process_cannot_read_the_cluster_s_
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="sessions would draw the same ids")
 async def test_a_worker_keeps_the_seed_that_the_import_gave(start):
     async with start as rig:
-        assert value(await rig.call("draw"))[0] == random.Random(42).random()
+        drawn = value(await rig.call("draw"))
+    assert drawn[0] == random.Random(42).random()
