@@ -1,16 +1,20 @@
 """A shard stays until all of it can move, and its sessions would run in the other cell as here."""
 
 import asyncio
+from contextlib import suppress
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 from stoker import sim
 from stoker.blobs.names import name_blob
 from stoker.host.moving import exporter
+from stoker.ledger.checksums import Damaged
 from stoker.ledger.interface import Put
+from stoker.sim.ledger import LedgerClient
 from tests.cells.test_growing import add, counts, first_cell, in_virtual_time
-from tests.host.rig import crash_hosts, reach, turn
+from tests.host.rig import crash_hosts, reach, stored, turn
 from tests.host.test_unreadable import overwrite
 
 
@@ -141,3 +145,28 @@ def test_a_damaged_shard_gives_its_sandboxes_up_and_moves_as_it_is(mended_in):
             assert await turn(session, 1) == 2
 
     sim.run(main())
+
+
+async def retire_with_a_bad_checksum(c):
+    """Try for two minutes to retire the first cell. One batch of its log is then damaged."""
+    await turn(await c.user.open("counter"), 1)
+    key, read = stored(c, b"log/")[0][0], LedgerClient.read
+
+    async def checked(ledger, ranges):
+        found = await read(ledger, ranges)
+        if any(key in dict(items) for items in found):
+            raise Damaged(key)
+        return found
+
+    with patch.object(LedgerClient, "read", checked), suppress(TimeoutError):
+        await crash_hosts(c)
+        await add(c, 1)
+        await asyncio.wait_for(c.growth.retire(0, c.said.append), 120)
+
+
+@in_virtual_time
+async def test_a_value_that_fails_its_checksum_holds_only_its_own_shard_and_is_named():
+    async with first_cell(shards=4) as c:
+        await retire_with_a_bad_checksum(c)
+        cell = (await c.growth.survey()).cells[0]
+        assert len(cell.shards) == 1 and "does not match its checksum" in " ".join(cell.troubles)

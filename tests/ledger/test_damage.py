@@ -196,3 +196,15 @@ async def test_a_flipped_bit_in_a_file_ledger_leaves_the_other_rows_readable(tmp
     assert [rows[key] == value for key, value in found] == [False, True, False, True]
     with pytest.raises(DecodeError):
         stored.decode(found[0][1], object)
+
+
+async def test_a_lone_member_s_damaged_value_holds_up_no_other_shard(make_members):
+    await (single := make_members(1)).bring_up()
+    keys = [row_key(shard, "s") for shard in range(2)]
+    await single.put_bare(keys[0], seal(keys[0], BILL).replace(b"1000", b"9000"))
+    await with_retries(partial(single.client.txn, [], [Put(keys[1], BILL)]))
+    ranges = {shard: [Range.key(key)] for shard, key in enumerate(keys)}
+    found = await with_retries(partial(read_shards, single.client, ranges, 1))
+    assert found[1] == [[(keys[1], BILL)]]
+    with pytest.raises(DecodeError):
+        stored.decode(found[0][0][0][1], str)

@@ -184,10 +184,12 @@ class EtcdLedger:
             for (key, value), before in zip(guards, sent, strict=True)
         ]
 
-    def _items(self, page: pb.RangeResponse) -> Items:
+    def _items(self, page: pb.RangeResponse, is_only_copy: bool = False) -> Items:
         try:
             return [(kv.key, unseal(kv.key, kv.value)) for kv in page.kvs]
         except Damaged as error:
+            if is_only_copy:  # The caller may set that value aside.
+                raise
             raise self.pass_over(str(error)) from None
 
     async def read(self, ranges: Sequence[Range]) -> list[Items]:
@@ -223,7 +225,7 @@ class EtcdLedger:
                 pages = await self._page(spans, page_keys // len(batch), revision)
                 if anchor and not shows(pages.pop(), anchor, revision):
                     raise self.pass_over()
-                found = [self._items(page) for page in pages]
+                found = [self._items(page, len(self.channels) == 1) for page in pages]
             except EtcdError as error:
                 failures += 1
                 if failures == attempts:

@@ -28,7 +28,8 @@ from stoker.host.shards.recovery import Unreadable
 from stoker.host.shards.revoking import bindings_under, forget, kept_s, revoking
 from stoker.host.shards.shard import Shard
 from stoker.host.storage.log import BackgroundWrite
-from stoker.host.storage.records import ENDINGS
+from stoker.host.storage.records import ENDINGS, shard_prefixes
+from stoker.ledger.checksums import Damaged
 from stoker.ledger.interface import Ledger, Put, Range
 from stoker.ledger.retry import with_retries
 from stoker.limits import MIB
@@ -170,6 +171,11 @@ class Exporter:
         return [shard for shard in shards if not causes[shard]]
 
     async def _obstacle(self, shard: Shard, target: TargetCell) -> str:
+        try:
+            if shard.damage or shard.unreadable:
+                await self._ctx.ledger.read([*map(Range.prefix, shard_prefixes(shard.number))])
+        except Damaged as error:  # A move would delete the only bytes that could be repaired.
+            return str(error)
         for id in list(shard.unreadable):
             (held,) = await self._ctx.ledger.read([Range.prefix(binding_key(f"{id}~"))])
             # The prefix also covers other tenants' sessions of the same id.
