@@ -149,7 +149,7 @@ def test_a_damaged_shard_gives_its_sandboxes_up_and_moves_as_it_is(mended_in):
 
 async def retire_with_a_bad_checksum(c):
     """Try for two minutes to retire the first cell. One batch of its log is then damaged."""
-    await turn(await c.user.open("counter"), 1)
+    await turn(await c.user.open("mirror"), "It holds no sandbox, so nothing else delays it.")
     key, read = stored(c, b"log/")[0][0], LedgerClient.read
 
     async def checked(ledger, ranges):
