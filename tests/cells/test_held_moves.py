@@ -166,7 +166,7 @@ async def retire_with_a_bad_checksum(c):
 
 @in_virtual_time
 async def test_a_value_that_fails_its_checksum_holds_only_its_own_shard_and_is_named():
-    async with first_cell(shards=4) as c:
+    async with first_cell(shards=4, hosts=1) as c:
         await retire_with_a_bad_checksum(c)
         cell = (await c.growth.survey()).cells[0]
         assert len(cell.shards) == 1 and "does not match its checksum" in " ".join(cell.troubles)
