@@ -6,8 +6,8 @@
 
 **Cause.** Such a name looks like any that the app chose, and an app may keep files at a fixed path.
 
-**Fix.** The audit hook that notes `tempfile`'s paths also notes a command line that has `mktemp`. After such a call, a text on `self` is refused if it is a path in the temporary folder, under a name that was born during the call. Doing that after every call would refuse fixed paths, which the manual allows.
+**Fix.** The audit hook that notes `tempfile`'s paths also notes a command line that has `mktemp`. After such a call, a text on `self` is refused if it is a path in the temporary folder, under a name that was born during the call, and fits a template of that line or of the environment. The first fix did not look at the template. A tester found that it then refused a fixed path, which the manual allows, even after `grep mktemp`.
 
-**Cost.** A call that runs `mktemp`, and also makes and keeps a fixed path in the temporary folder, is refused too. A template inside a script file is still [not seen](../open-objects.md).
+**Cost.** A new fixed path that happens to fit the call's template is refused too, as most would fit a bare `XXX`. A template inside a script file is still [not seen](../open-objects.md).
 
-**Test.** `test_a_path_that_the_call_got_from_mktemp_is_refused` in `tests/workflow/test_exact_snapshots.py`.
+**Test.** `test_a_path_that_the_call_got_from_mktemp_is_refused` and the next in `tests/workflow/test_exact_snapshots.py`.

@@ -55,6 +55,9 @@ def test_credentials_are_blanked_in_both_formats():
         "http://shop?user=ann@example.com",
         "http://[::1]:4873/@scope/package",
         "http://a:80,http://b/@ann",
+        "http://registry:5000/app@sha256:12ab34",
+        "http://cdn:8080/react@18.2.0/index.js",
+        '{"url":"http://shop:8080/orders","login":"ann@db:22"}',
         '{"url":"redis://cache:6379/0","user":"ann@example.com"}',
         "postgres://db:5432/shop?user=ann@example.com",
     ],
@@ -74,6 +77,16 @@ def test_a_url_and_a_later_at_sign_are_no_credentials(text):
 def test_only_the_credentials_of_a_url_are_blanked(secret):
     for line in ('{"url":"db://%s@db:1/0","user":"ann@example.com"}', "db://%s@db/0?user=ann@x"):
         assert redact(line % secret) == line % "[redacted]"
+
+
+@pytest.mark.parametrize("server", ["proxy:3128", "api.example.com:443/v1", "10.0.0.7/v1", "[::1]"])
+def test_what_reads_as_a_port_and_a_path_is_a_password_if_a_server_follows(server):
+    assert redact(f"at http://me:1234/ab/cd@{server} now") == f"at http://[redacted]@{server} now"
+
+
+def test_so_it_is_if_the_environment_has_that_url(monkeypatch):
+    monkeypatch.setenv("SHOP_URL", url := "https://me:1234/abcd@example.com")
+    assert redact(f'{{"url":"{url}/v1"}}') == '{"url":"https://[redacted]@example.com/v1"}'
 
 
 def test_a_wrong_level_is_named():

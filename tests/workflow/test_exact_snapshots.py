@@ -180,6 +180,22 @@ def test_text_stands_for_a_cause_that_is_not_data():
     assert "only its text" in str(back.__cause__) and back.__cause__.__cause__.errno == 2
 
 
+def test_the_text_of_a_cause_is_made_without_reading_those_below_it():
+    """That took over 30 s for a chain of 1,500."""
+    read = []
+
+    class Local(Exception):
+        def __str__(self):
+            read.append(self)
+            raise RuntimeError("it has no text")
+
+    error = last = ValueError()
+    for _ in range(40):
+        last.__cause__ = last = Local()
+    assert "Local" in str(again(error).__cause__.__cause__)
+    assert len(read) == len(set(read)) == 40
+
+
 CLIENT, JOBS = httpx.Client(transport=httpx.BaseTransport()), queue.Queue()
 
 
@@ -221,11 +237,13 @@ def test_a_change_that_ends_with_a_cached_connection_is_refused(tmp_path, sql):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="it needs GNU's stat")
-@pytest.mark.parametrize("template", ["", "job.XXXXXX", "XXX-a.txt"])
+@pytest.mark.parametrize("template", ["", "job.XXXXXX", "XXX-a.txt", "a$$-XXX", "$FORM", "$x.XXX"])
 def test_a_path_that_the_call_got_from_mktemp_is_refused(tmp_path, monkeypatch, template):
     if subprocess.check_output(["stat", "-c", "%W", tmp_path]).strip() == b"0":
         pytest.skip("this file system does not record when a file was made")
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setenv("FORM", "from-outside.XXXX")
+    monkeypatch.setenv("PYTEST_CURRENT_TEST", "")  # It would give the template away.
     held = finish((lifecycle := Lifecycle(Box)).open(None, dict))
     if template:  # As a guarded call does.
         (context := copy_context()).run(note_temporary_files, held.temporary)
@@ -235,6 +253,19 @@ def test_a_path_that_the_call_got_from_mktemp_is_refused(tmp_path, monkeypatch, 
         finish(lifecycle.snapshot(held))
     time.sleep(0.02)
     assert again(held.instance.it)  # It is older than this call, so it is not the call's own.
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["echo mktemp | grep mktemp >", "mv $(mktemp -p .)", "mv $(mktemp -p . job.XXXXXX)"],
+)
+def test_a_fixed_path_is_kept_though_the_command_has_mktemp(tmp_path, monkeypatch, command):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    held = finish((lifecycle := Lifecycle(Box)).open(None, dict))
+    (context := copy_context()).run(note_temporary_files, held.temporary)
+    held.instance.it = str(tmp_path / "report.txt")
+    context.run(subprocess.check_call, f"{command} report.txt", shell=True, cwd=tmp_path)
+    assert finish(lifecycle.snapshot(held))
 
 
 class Fragile:

@@ -25,11 +25,21 @@ _PASSWORD = rf"{_TO_FIRST_AT}(?:{_IN_URL}(?!\?\w+=)\S){{0,512}}"
 _CREDENTIAL = re.compile(
     rf"(?i)(?<=bearer )[\w.~+/=-]{{8,}}|(?<=://)(?!{_NO_LOGIN}){_USER}(?::{_PASSWORD})?(?=@)"
 )
+# Either a login, as in `http://me:1234/abcd@proxy`, or a server and a path that has an @.
+_LOGIN_OR_PATH = re.compile(rf"(?<=://){_USER}:\d{{1,5}}/(?:{_IN_URL}[^\s@]){{0,512}}+(?=@)")
+_SERVER = re.compile(rf"@(?:[\w.-]{{1,255}}:{_PORT}|(?:\d{{1,3}}\.){{3}}\d|\[[\da-fA-F]*:)")
 
 
 def redact(text: str) -> str:
     """Blank bearer tokens, and the user and password of URLs."""
-    return _CREDENTIAL.sub("[redacted]", text)
+    return _CREDENTIAL.sub("[redacted]", _LOGIN_OR_PATH.sub(_blank_if_a_login, text))
+
+
+def _blank_if_a_login(found: re.Match[str]) -> str:
+    """It is one if what follows can only be a server, or if the environment has that URL."""
+    starts = f"http://{found[0]}@", f"https://{found[0]}@"
+    is_set = any(value.startswith(starts) for value in os.environ.values())
+    return "[redacted]" if is_set or _SERVER.match(found.string, found.end()) else found[0]
 
 
 class _Formatter(logging.Formatter):

@@ -10,7 +10,7 @@ import sys
 import tempfile
 import threading
 import traceback
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures.thread import _threads_queues
 from contextlib import suppress
 from contextvars import Context, ContextVar
@@ -29,8 +29,6 @@ Running = dict[Any, str]
 _FILE_CLOCK_S = 0.01
 """How far the times of files may be behind the clock."""
 _STARTS = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn"})
-_BY_MKTEMP = ""
-"""Stands for the paths that a command with `mktemp` in it has made, which Python is not told."""
 _TEMPORARY: ContextVar[list[Any]] = ContextVar("stoker.temporary")
 
 
@@ -99,6 +97,18 @@ def own_name(function: Any, package: str) -> str:
     return getattr(function, "__qualname__", "") if is_own else ""
 
 
+class _Template(str):
+    """A pattern for the names that `mktemp` makes from a template. Python is not told those."""
+
+
+def _templates_in(command: tuple[Any, ...]) -> Iterator[_Template]:
+    """A variable of the environment may hold a template, and any may stand for a part of one."""
+    text = " ".join([str(command), *os.environ.values()])
+    for word in re.findall(r"\$[$\d]|\$\w+|[\w.-]+", text):
+        if "XXX" in word and word[0] != "$":
+            yield _Template(re.escape(word).replace("X", "[0-9A-Za-z]"))
+
+
 def note_temporary_files(made: list[Any]) -> None:
     """For the rest of this task, `made` gets the path of whatever `tempfile` makes."""
     _listen()
@@ -111,19 +121,20 @@ def _listen() -> None:
         if event in {"tempfile.mkdtemp", "tempfile.mkstemp"}:
             _TEMPORARY.get([]).append(arguments[0])
         elif event in _STARTS and "mktemp" in str(arguments[:2]):
-            _TEMPORARY.get([]).append(_BY_MKTEMP)
+            _TEMPORARY.get([]).extend(_templates_in(arguments))
 
     sys.addaudithook(note)
 
 
 def names_a_new_mktemp(state: bytes, earlier: bytes, since: float, made: list[Any]) -> bool:
     """Whether a snapshot has gained a path that the program `mktemp` has made since that time.
-    If the call is known to have run that program, a text that is a path may have any name."""
-    is_known = _BY_MKTEMP in made
-    if not (is_known or b"/tmp." in state):
+    Its name is that program's default, or fits a template that the call has given it."""
+    templates = "|".join({each for each in made if type(each) is _Template})
+    if not (templates or b"/tmp." in state):
         return False
     folder, durable = re.escape(tempfile.gettempdir()), keeping.CURRENT.get()
-    pattern = re.compile(rf"^{folder}/[^/\n\0]+|" * is_known + rf"{folder}/tmp\.[0-9A-Za-z]{{10}}")
+    by_template = rf"^{folder}/(?=.*(?:{templates}))[^/\n\0]+|" if templates else ""
+    pattern = re.compile(rf"{by_template}{folder}/tmp\.[0-9A-Za-z]{{10}}")
     new = _found(pattern, state) - _found(pattern, earlier)
     if not (paths := [it for it in new if os.path.exists(it) and not durable.startswith(it)]):
         return False

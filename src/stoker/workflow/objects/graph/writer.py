@@ -287,7 +287,9 @@ class GraphWriter:
     def _stand_in(self, cause: BaseException) -> StokerError:
         """An error that has the cause's class and message as text, and its place in the chain."""
         if id(cause) not in self._stand_ins:
-            text = "".join(traceback.format_exception_only(cause)).strip()
+            # Given `_seen`, it does not also describe the whole chain below this cause.
+            summary = traceback.TracebackException(type(cause), cause, None, _seen=set())
+            text = "".join(summary.format_exception_only()).strip()
             made = StokerError(f"{text} (only its text was saved, since it is not data)")
             made.__cause__, made.__context__ = cause.__cause__, cause.__context__
             made.__suppress_context__ = cause.__suppress_context__
