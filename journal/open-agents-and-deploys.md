@@ -23,6 +23,7 @@ Each has an expected-to-fail test in `tests/known`. Where no code is named, the 
 
 ## Others
 
+- **A delay that a helper adds for `Timeout.reschedule`** counts the time spent parked. [A looser rule](bugs/a-timeout-counted-the-time-spent-parked.md) was built, and put off fixed deadlines. The test is in `test_open_timeouts.py`.
 - **Plain globals.** A scan for agents that assign to globals could give them their tenant's own worker. It would miss every change made through an alias, leave a tenant's sessions sharing, and slow any agent that has a cache.
 - **A write to a file that the import opened.** Python raises no audit event. Comparing positions after a step would notice it only once it had happened, and would park agents that log that way.
 - **A remote MCP server with neither sessions nor a stream of notices.** Its only sign of a restart is a closed connection, which every idle server gives too.

@@ -88,3 +88,28 @@ def test_a_timeout_that_was_moved_is_put_off_only_if_it_was_moved_by_a_delay(how
 
     ring(driver := Driver(main, parks=((110, 190),)))
     assert bool(driver.cancels) is how.startswith("a time")
+
+
+MOVES = {
+    "limit.reschedule(50 + loop.time())": True,
+    "now = loop.time(); limit.reschedule(now + closes / 3)": True,
+    "limit.reschedule(min(loop.time() + 60, closes))": False,
+    "left = closes - loop.time(); left += 1; limit.reschedule(closes)": False,
+    "later = loop.time() + 60; limit.reschedule(closes)": False,
+    "later = loop.time() + 60; later = closes; limit.reschedule(later)": False,
+    "loop.time(); limit.reschedule(closes + 1)": False,
+    "limit.reschedule(closes if loop.time() + 60 > closes else loop.time())": False,
+}
+
+
+@pytest.mark.parametrize("move", MOVES)
+def test_only_the_very_sum_of_the_clock_and_something_is_a_delay(move):
+    exec(f"def move(loop, limit, closes): {move}", made := {})
+
+    async def main():
+        async with asyncio.timeout(5) as limit:
+            made["move"](asyncio.get_running_loop(), limit, 150)
+            await echo()
+
+    ring(driver := Driver(main, parks=((110, 190),)))
+    assert bool(driver.cancels) is not MOVES[move]
