@@ -20,8 +20,10 @@ These are the simulated seconds from the server's return until the refusals and 
 | Half never do, and half always do | 185 | 125 | 80 | 80 |
 | Always do | 215 | 215 | 215 | 215 |
 
+That let newcomers take a small fleet's last place. A crowd on four slots, beside a client that keeps no ticket, then kept 3x on 13 seeds of 20, where it had on 18. So the last place is still kept for any older ticket, which gives 16. Keeping two gave the same. With it, the first, second and fourth rows are 5, 65 and 80.
+
 On real processes the tester's script now shows no late answer after the server's return, and as few refusals as with no outage.
 
-**Cost.** While clients give up, a newcomer can take free room ahead of an older ticket that is not yet due. Nothing changes while all of them come back, as the benchmarks' users do.
+**Cost.** A small fleet is a little fuller, so 0.5% of that crowd's short steps are late, where 0.4% were. While clients give up, a newcomer can take free room ahead of an older ticket that is not yet due. Nothing changes while all of them come back.
 
-**Test.** `test_a_line_of_clients_that_give_up_ends_soon_after_an_outage` in `tests/policy/test_admission.py`.
+**Test.** `test_a_line_of_clients_that_give_up_ends_soon_after_an_outage` and the test after it, in `tests/policy/test_admission.py`.

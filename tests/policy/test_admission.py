@@ -149,6 +149,28 @@ def test_a_line_of_clients_that_give_up_ends_soon_after_an_outage(tries):
     assert 30 < refused_s < 60
 
 
+def test_the_last_place_is_kept_for_an_older_ticket_though_others_have_given_up():
+    """The last ticket is sent away for 10 s, and the others give up at once."""
+
+    def admitted(tickets):
+        host = Host(models=0, sandboxes=1)
+        steps = [host.call(host.agent(), "tool") for _ in range(40)]
+        host.wait(10)
+        host.limit(24)
+        for n in range(tickets):
+            host.dispatcher.admit("tenant", "root", 19 if n == tickets - 1 else 20, host.now)
+        host.wait(6)
+        host.limit(24)
+        host.knock()
+        for step in steps:
+            host.finish(step)
+            host.end(step.agent)
+        host.limit(24)
+        return sum(not host.dispatcher.admit("tenant", "root", 0.6, host.now) for _ in range(20))
+
+    assert admitted(20) == admitted(0) - 1
+
+
 def test_sessions_that_open_and_stay_silent_soon_take_no_place():
     host, admitted = small_fleet(), []
     for _ in range(20):

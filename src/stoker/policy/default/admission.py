@@ -230,9 +230,11 @@ class AdmissionPolicy:
                 self._reserve(entrance, uses, flood, now)
 
     def _coming(self, entrance: Entrance, ticket: float) -> float:
-        """The places to keep for the tickets that are ahead of this one."""
+        """The places to keep for the tickets that are ahead of this one. The last place is kept
+        for any of them, since giving that away made more steps late on a small fleet."""
         tickets = entrance.tickets if self._turnout.is_whole else entrance.soon
-        return bisect_left(tickets, ticket) * self._turnout.share
+        least = min(bisect_left(entrance.tickets, ticket), 1)
+        return max(bisect_left(tickets, ticket) * self._turnout.share, least)
 
     def _was_passed(self, tenant: str, came_s: float, full: frozenset[str]) -> bool:
         """Each pool that has no room for it last admitted a much newer session. The oldest ticket
