@@ -259,3 +259,32 @@ def test_a_private_lock_is_no_change_and_hides_none(rehearse):
     session = hooked(rehearse, start, written, lambda given: given["job"].steps.append(2))
     with pytest.raises(stoker.CallFailed, match="a hook changed `job`"):
         _ = session.result
+
+
+class Helper:
+    def __init__(self, guard=None):
+        self.notes, self.guard = [], guard
+
+
+class Helped(BaseModel):
+    key: SecretStr
+    _helper: Helper = PrivateAttr(default_factory=Helper)
+
+
+class Guarded(Helped):
+    _helper: Helper = PrivateAttr(default_factory=lambda: Helper(Lock()))
+
+
+@pytest.mark.parametrize(
+    ("hint", "change", "notes"),
+    [
+        (Guarded, id, []),
+        (Helped, id, []),
+        (Helped, lambda given: given["it"]._helper.notes.append(1), [1]),
+    ],
+)
+def test_a_private_object_of_a_plain_class_is_compared_by_its_parts(rehearse, hint, change, notes):
+    def show(it: hint) -> str:
+        return f"{it._helper.notes}"
+
+    assert hooked(rehearse, show, {"it": {"key": "a"}}, change).requests[1].text == f"{notes}"

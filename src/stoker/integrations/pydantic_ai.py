@@ -1,6 +1,5 @@
 """Runs Pydantic AI's agents durably. See docs/pydantic-ai.md."""
 
-import gc
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
@@ -38,6 +37,8 @@ from stoker.workflow.encoding.state_digest import state_digest
 from stoker.workflow.encoding.validated import MARK, Validated
 from stoker.workflow.encoding.writing import is_plain
 from stoker.workflow.failures import CallFailed, also
+from stoker.workflow.objects.graph.layouts import space_of
+from stoker.workflow.objects.imported import are_same, parts_of
 from stoker.workflow.objects.kinds import can_be_copied, is_a_value
 from stoker.workflow.replay.run import WorkflowRun, current
 from stoker.workflow.rules import EXACT_RULES, current_rules, is_upgraded
@@ -147,27 +148,34 @@ class _Argument:
     def __init__(self, name: str, written: Any, shown: Any) -> None:
         self.name, self.written, self._size = name, deepcopy(written), len(repr(written))
         self._shown, self._state = shown, state_digest(shown, self._size).whole
-        self._copy = deepcopy(shown, _handles_in(shown)) if self._state is None else None
+        if self._state is None:
+            self._parts = _parts_within(shown)
+            self._copy = deepcopy(shown, {id(it): it for it in self._parts if _is_unique(it)})
 
     def gives(self, value: Any) -> bool:
         """Equality is not enough, since it ignores a time's zone and which fields are set."""
         if self._state is None:
-            return value is self._shown and bool(value == self._copy)
+            is_intact = value is self._shown and are_same(self._parts, _parts_within(value))
+            return is_intact and bool(value == self._copy)
         return state_digest(value, self._size).whole == self._state
 
 
-def _handles_in(value: Any) -> dict[int, Any]:
-    """By id, the parts such as locks and clients, which no copy would equal."""
-    waiting, seen, handles = [value], set(), {}
-    while waiting:
-        if id(part := waiting.pop()) not in seen:
+def _is_unique(part: Any) -> bool:
+    """Whether no copy would equal it, as with a lock, a client or an object of a plain class."""
+    cls: Any = type(part)
+    return isinstance(part, type) or cls.__eq__ is object.__eq__
+
+
+def _parts_within(value: Any) -> list[Any]:
+    """The value and all that it leads to, except what is inside classes, locks and clients."""
+    parts, seen = [value], set()
+    for part in parts:
+        is_data = is_a_value(type(part)) or can_be_copied(type(part), "")
+        if is_data and not isinstance(part, type) and id(part) not in seen:
             seen.add(id(part))
-            is_data = is_a_value(type(part)) or can_be_copied(type(part), "")
-            if is_data and not isinstance(part, type):
-                waiting += gc.get_referents(part)
-            else:
-                handles[id(part)] = part
-    return handles
+            space_of(part)  # Python makes it on first use, which would look like a change.
+            parts += parts_of(part)
+    return parts
 
 
 class _Arguments:
