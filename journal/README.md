@@ -74,7 +74,6 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [Scaling out, and the whole of `all-busy`](scaling-out.md)
 - [Ten cells on many machines: 400,000 sessions](ten-cells.md)
 - [`peak` on several machines, through four faults](many-machines.md)
-- [Ten cells on many machines](ten-cells.md)
 
 ## Hosts, takeovers and the network
 
@@ -213,7 +212,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [State outside an object's attributes](state-outside-objects.md)
 - [Snapshots as one graph](one-graph.md)
 
-## Bugs that were open at release 0.4.0
+## Open bugs, and what was tried on them
 
 - [Tenants shared the cache of a vLLM whose name a proxy hid](open-a-proxy-hides-a-vllm-from-salts.md)
 - [Open bugs in clean-up](open-clean-up.md)

@@ -28,7 +28,7 @@ If B's log grew within 30 s of the thaw, it cannot tell that from a majority tha
 
 ## B could not leave a proof of its stop
 
-This has the cause and the test of the first case, and nothing was tried in code. Without Linux 5.6 and the right to trace its child, a supervisor cannot learn where etcd stopped writing, so every stop is like a power cut. Nor can it shorten the timeouts of etcd's sockets, so etcd 3.5 can stay silent for two minutes after a partition. On a full file system that copies on write, the record of a stop may be refused although room was reserved. The supervisor keeps it in memory too, so that matters only if it also restarts.
+This has the cause and the test of the first case, and nothing was tried in code. Without Linux 5.6 and the right to trace its child, a supervisor cannot learn where etcd stopped writing, so every stop is like a power cut. Nor can it shorten the timeouts of etcd's sockets, so etcd 3.5 can stay silent for two minutes after a partition. `tests/known/test_open_rest.py` shows that the timeout is missing, but not the silence. On a full file system that copies on write, the record of a stop may be refused although room was reserved. The supervisor keeps it in memory too, so that matters only if it also restarts.
 
 ## Large values and the blob store
 

@@ -9,7 +9,7 @@ The plain rule is that such a receive gives its message to the next one that is 
 an agent that holds `name` across a failed `gather` and then asks whether to retry, since the name is taken as the answer. That agent works
 in plain asyncio and under loop rules 2. Whether it reads `name` depends on the very message that is being assigned, so no rule that decides
 at that moment can serve both. A wrong answer is worse than a late one, and the change was undone.
-`test_a_question_after_a_failure_is_not_answered_by_a_held_message` pins that agent. [Two earlier attempts](bugs/messages-skipped-or-out-of-order.md)
+A test pinned that agent until the loop's tests were rewritten. [Two earlier attempts](bugs/messages-skipped-or-out-of-order.md)
 failed alike.
 
 **An agent that never ends, and keeps a failed future, is never failed.** An agent may handle a failure however late. One that gathers its

@@ -22,7 +22,7 @@ Their tests are in `tests/known`: `test_engines.py`, `test_open_servers.py`, `te
 
 **A request with no `timeout` that hangs on every attempt takes three hours to fail.** An honest request that is silent for longer looks the same until it ends, so the limit only chooses which of the two to serve badly. A limit of 25 minutes was tried. It failed a simulated reply of 40 minutes for good, with or without the engine's count of its requests. A server's `timeout_s` shortens the wait. Two ideas were not built. Streaming the copies would show a reply that is being written, but not a queue, a long prefill or hidden reasoning. Asking again for one token looks the same for a long prompt on a CPU. Test: `test_a_request_that_always_hangs_fails_within_half_an_hour`.
 
-**A request that crashes engines usually crashes six.** Three crashes make it a suspect, and three trials convict it. Fewer would fail sound requests during ordinary restarts, which `tests/control/test_blame.py` forbids. No lower count was tried in this round. Test: `test_a_request_crashes_no_more_than_three_servers`.
+**A request that crashes engines usually crashes six.** Three crashes make it a suspect, and three trials convict it. Fewer would fail sound requests during ordinary restarts, which `tests/control/test_blame.py` forbids. No lower count was tried. Test: `test_a_request_crashes_no_more_than_three_servers`.
 
 **A session whose calls overlap for 192 MiB holds new requests.** The agent can shed its history only with no call open. Cancelling the long call and making it again would fail its stream, and a call that is longer than the time to fill the session might never end. `open-sessions.md` has more. Its test is in `test_sessions.py`.
 

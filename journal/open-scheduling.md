@@ -19,7 +19,8 @@ These are the open bugs of promise 5. Their tests are expected to fail, and are 
 | The line of held turns is slow, a crowd or a flood gets a little too much, and siblings and cold prompts are badly spread | Nothing | `test_open_policy.py` |
 | Pauses for processes and replays | Nothing | `test_pauses.py` |
 | A made-up reply passes admission | Nothing, since [no check can close it](open-model-servers.md) while a chat that has had a reply is never refused | `test_open_gateway.py` |
-| Steps are late on a machine that is short of CPU, in `chaos` on three cores, and when a fifth of the machines are cut off | Nothing, and they were not traced | None. They show only in benchmarks on real processes |
+| Steps are late beside long calls that look short, when several tenants outgrow the caches, beside a flood of small values, and when a fifth of the machines are cut off | Nothing under the present policy | `test_open_rest.py` |
+| Steps are late on a machine that is short of CPU, and in `chaos` on three cores | Nothing, and they were not traced | None. They show only in benchmarks on real processes |
 
 ## The audit's `crowd`
 

@@ -4,7 +4,7 @@
 
 **How it showed.** After a cut and a takeover, 79 of 900 children ran one call under two idempotency keys. So did an agent whose message had an id that a validator filled in.
 
-**Cause.** This round added two records that change what a replay sees: a held-back child's start time, and a step's decisions. We reasoned that the log's order keeps all that follows behind them. That is true of records, but a step is sent without one.
+**Cause.** Format 5 added two records that change what a replay sees: a held-back child's start time, and a step's decisions. We reasoned that the log's order keeps all that follows behind them. That is true of records, but a step is sent without one.
 
 **Fix.** A step waits until such records of its session, if they came before it, have committed. It does not wait for later ones, so a stream of them cannot starve it.
 

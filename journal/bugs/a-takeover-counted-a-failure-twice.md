@@ -4,7 +4,7 @@
 
 **How it showed.** A call with `retries=1` failed after one attempt, when its host could hear the sandbox but not reach it.
 
-**Cause.** Since this round, the ledger keeps the count of failures. The sandbox had not been told to drop the failure, and reported it to the next host too.
+**Cause.** Since format 5, the ledger keeps the count of failures. The sandbox had not been told to drop the failure, and reported it to the next host too.
 
 **Fix.** The count is stored with the number of the last attempt in it. A failure of that attempt, or of an earlier one, uses no retry.
 
