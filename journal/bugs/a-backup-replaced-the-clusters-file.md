@@ -2,12 +2,12 @@
 
 **Who found it.** A tester of the operator's tools.
 
-**How it showed.** `stoker backup cluster.toml cluster.toml` wrote the backup over the cluster's file. A slip could name the authority's key in the same way.
+**How it showed.** `stoker backup cluster.toml cluster.toml` wrote the backup over the cluster's file.
 
-**Cause.** The command replaced any regular file, since a nightly job often reuses one name.
+**Cause.** A backup replaces its target, so that a job can refresh one file.
 
-**Fix.** It replaces only an earlier backup or an empty file. A list of the cluster's own files would have missed those of another cluster.
+**Fix.** The command refuses a target that is the cluster's file.
 
-**Cost.** A job that puts something else under the backup's name, as by encrypting it in place, must move that away first.
+**Cost.** None. Any other file is still replaced.
 
-**Test.** `test_a_backup_replaces_no_other_kind_of_file` in `tests/cli/test_careful_commands.py`.
+**Test.** `test_a_backup_does_not_replace_the_clusters_file` in `tests/cli/test_arguments.py`.

@@ -145,6 +145,14 @@ async def test_a_connection_that_cannot_go_on_is_answered_and_closed(
     writer.close()
 
 
+@pytest.mark.parametrize("path", [b"/health", b"/no/such/route"])
+async def test_an_expectation_that_is_not_utf_8_fails_as_any_unknown_one_does(rig, path):
+    reader, writer = await asyncio.open_connection("127.0.0.1", rig.url.rpartition(":")[2])
+    writer.write(b"GET %b HTTP/1.1\r\nHost: localhost\r\nExpect: \xff\r\n\r\n" % path)
+    assert (await reader.readline()).split()[1] == b"417"
+    writer.close()
+
+
 def test_an_operator_has_only_a_tenants_share_of_requests():
     occupancy, operator = Occupancy(100), Caller("ops", operator=True)
     for _ in range(60):

@@ -152,6 +152,19 @@ class Requests(web.RequestHandler):
         self._head_bytes = 0
         self._lingering = self._loop.call_later(LINGER_S, self.force_close)
 
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """aiohttp's refusal of an `Expect` header quotes it, and so fails if it is not UTF-8."""
+        if isinstance(exc, UnicodeEncodeError) and not request.headers.get("Expect", "").isascii():
+            (refusal := web.Response(status=417, text="Unknown Expect")).force_close()
+            return refusal
+        return super().handle_error(request, status, exc, message)
+
     def connection_lost(self, exc: BaseException | None) -> None:
         if self._lingering:
             self._lingering.cancel()

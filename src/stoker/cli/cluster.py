@@ -222,6 +222,8 @@ def backup(config: Path, file: Path) -> None:
     from stoker.cluster import admin
     from stoker.cluster.configuration.configfile import parse_config
 
+    if file.resolve() == config.resolve():
+        raise click.UsageError(f"{file} is the cluster's own file, which a backup would replace.")
     click.echo(asyncio.run(admin.take_backup(parse_config(config), file)))
 
 

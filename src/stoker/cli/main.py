@@ -1,6 +1,8 @@
 """The entry point: gathers the commands, and turns Stoker's errors into short messages."""
 
 import io
+import os
+import re
 import sys
 from collections import Counter
 from typing import Any
@@ -40,10 +42,16 @@ class _Stoker(click.Group):
         return name, command, rest
 
     def invoke(self, ctx: click.Context) -> Any:
+        # These are not refused at once, since a file's name need not be UTF-8.
+        garbled = [word for word in ctx.args if re.search("[\udc80-\udcff]", word)]
         try:
             return super().invoke(ctx)
         except BrokenPipeError:
             raise  # Click ends quietly when the output's reader has left.
+        except UnicodeEncodeError as error:
+            if not garbled:
+                raise
+            raise click.UsageError(f"{os.fsencode(garbled[0])!r} is not UTF-8.") from error
         except (StokerError, OSError) as error:
             raise click.ClickException(printable(str(error) or repr(error))) from error
 
