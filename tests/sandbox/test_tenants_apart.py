@@ -140,6 +140,7 @@ async def test_with_two_tenants_an_import_that_makes_a_name_is_refused(draw, tmp
         "f'job-{numpy.random.default_rng().integers(1 << 60, 1 << 61)}'",
         "HERE / str(numpy.random.randint(1 << 60, 1 << 61))",
         "(R := numpy.random.default_rng()).bytes(32).hex()",
+        "f'job-{numpy.random.RandomState().randint(1 << 60, 1 << 61)}'",
     ],
 )
 async def test_a_name_from_numpy_is_refused_too(draw, tmp_path):
@@ -216,6 +217,7 @@ def test_adding_a_second_tenant_checks_the_import_first(tmp_path):
         "import numpy; R = numpy.random.default_rng()",
         "import numpy; R = numpy.random.default_rng(); NAME = str(7 ** 20)",
         "import numpy; NAME = str(numpy.random.default_rng(7).random())",
+        "import numpy, sys; W = numpy.random.rand(3); N = f'class{len(W)} {W.dtype} {sys.version}'",
         "import numpy; NAME = str(numpy.random.RandomState(42).rand())",
         "import numpy; W = numpy.random.rand(3); NAME = (HERE / 'name').read_text()",
         "import numpy; WEIGHTS, NAME = numpy.random.rand(3), HERE / 'model-2024'",

@@ -1,7 +1,7 @@
 """A restart drops no message that the agent has put in its own queue."""
 
 import asyncio
-from enum import Enum
+from enum import Enum, Flag
 
 import pytest
 
@@ -146,3 +146,54 @@ def test_nor_is_another_tasks_slot_or_a_mark_that_follows_a_result(mark):
     send(driver := Driver(main), "hello")
     driver.answer(out(driver)["hello"], "HELLO")
     assert driver.run.ended.status is OutcomeStatus.RESTARTED
+
+
+Vote = Enum("Vote", {"YES": "yes", "NO": "no"})
+Access = Flag("Access", "READ WRITE")
+
+
+def restart_after(statement):
+    """A turn's task runs it with the result of a call, which is made of a message."""
+    made = globals().copy()
+    exec(f"async def put(queue, result): {statement}", made)
+
+    async def main():
+        async def turn():
+            await made["put"](queue, await echo(await stoker.receive(str)))
+
+        queue = asyncio.Queue()
+        made["report"] = lambda item: queue.put_nowait(item)
+        await asyncio.create_task(turn())
+        stoker.restart()
+
+    send(driver := Driver(main), "hello")
+    driver.answer(out(driver)["hello"], "yes")
+    return driver.run.ended.status
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "queue.put_nowait({'type': 'done'})",
+        "await queue.put((Vote.NO, None))",
+        "queue.put_nowait(Access.READ | Access.WRITE)",
+        "report('all done')",
+        "report(Vote.NO)",
+    ],
+)
+def test_a_mark_that_is_written_out_is_no_message(statement):
+    assert restart_after(statement) is OutcomeStatus.RESTARTED
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "vote = Vote(result); thanks = vote is Vote.YES; queue.put_nowait(vote)",
+        "queue.put_nowait({'type': 'done', 'text': result})",
+        "queue.put_nowait({result: 'done'})",
+        "report((Vote.NO, result))",
+    ],
+)
+def test_an_item_that_only_looks_like_a_mark_parks(statement):
+    with pytest.raises(Parked, match=r"still in an asyncio\.Queue"):
+        restart_after(statement)

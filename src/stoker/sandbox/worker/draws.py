@@ -36,7 +36,9 @@ _DIRECT = frozenset(_CHANCE + _READINGS)
 """Functions in C. Libraries call them for ends of their own, so only the app's calls count."""
 _NAME_CHARACTERS_MAX = 300
 _USES_NUMPYS = re.compile(r"\b(np|numpy)\.random\b|from numpy import .*\brandom\b")
-_ODD_WORD = re.compile(r"(?=[A-Za-z]*\d)[A-Za-z\d]{4,}")
+_ODD_WORD = re.compile(r"\d{4,}|(?=[A-Za-z]*\d+[A-Za-z]+\d)[A-Za-z\d]{6,}")
+"""A long number, or letters mixed with digits. A label such as `class7` or `float64` is neither."""
+_UNSEEDED = re.compile(r"\b(RandomState|default_rng)\(\)")
 _LINES_SHOWN = 3
 _DATA_BYTES_MAX = 4 << 20
 
@@ -82,7 +84,7 @@ class Draws:
             return ""
         sources = [(it, "".join(linecache.getlines(it["__file__"]))) for it in self._spaces()]
         known = " ".join([*(text + it["__file__"] for it, text in sources), *os.environ.values()])
-        known += " ".join(map(_text_of, self._data_files()))
+        known += " ".join([sys.version, *os.uname(), *map(_text_of, self._data_files())])
         for space, source in sources:
             for variable, name in _names_in(space) if _USES_NUMPYS.search(source) else ():
                 if any(word not in known for word in _ODD_WORD.findall(name)):
@@ -114,9 +116,8 @@ class Draws:
                 if id(called.__self__) not in self._seeded:
                     self._note(_caller(frame), by_chance=name in _CHANCE)
             elif name == "urandom" and _seeds_numpy(frame):
-                # A `RandomState` takes a seed from the system even if it is given another.
-                if (maker := frame.f_back) and "RandomState" not in maker.f_code.co_names:
-                    self._numpys_made += self._owns(maker.f_globals)
+                if (maker := frame.f_back) and self._owns(maker.f_globals):
+                    self._numpys_made += _gives_no_seed(maker)
             elif name == "urandom" and not _labels_a_message(frame):
                 self._note(_statement(frame), by_chance=True)
         elif event == "call":
@@ -143,6 +144,12 @@ class Draws:
         if package in ("stoker", "__main__") or type(path) is not str:
             return False
         return package == self._package or not (is_installed(path) or is_standard(path))
+
+
+def _gives_no_seed(maker: FrameType) -> bool:
+    """A `RandomState` takes a seed from the system even if it is given another."""
+    line = linecache.getline(maker.f_code.co_filename, maker.f_lineno)
+    return "RandomState" not in maker.f_code.co_names or bool(_UNSEEDED.search(line))
 
 
 def _text_of(path: str) -> str:

@@ -6,13 +6,13 @@ It cannot hand them on, since the agent may have acted on them too. So it parks.
 import asyncio
 import sys
 from collections import deque
-from enum import Enum
 from functools import wraps
 from itertools import count
 from traceback import walk_stack
 from types import FrameType
 from typing import Any
 
+from stoker.workflow.replay.literals import is_written_out
 from stoker.workflow.replay.loop import NumberedTask, framework_calls
 
 _OURS = __name__, "asyncio.queues"
@@ -54,9 +54,10 @@ def _caller() -> FrameType:
 
 def _is_constant(item: Any) -> bool:
     """Whether it is written out in the code that puts it, as a signal to wake up is."""
-    code = _caller().f_code
-    is_named = isinstance(item, Enum) and item.name in code.co_names
-    return is_named or any(item is each for each in code.co_consts)
+    caller = _caller()
+    if any(item is each for each in caller.f_code.co_consts) or is_written_out(item, caller):
+        return True
+    return caller.f_back is not None and is_written_out(item, caller.f_back)  # Through a helper.
 
 
 def _looks(item: Any) -> Any:
