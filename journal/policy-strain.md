@@ -63,35 +63,37 @@ A limit on sessions that open idle was not built. It would have to refuse users 
 
 Those with long lines of tickets ran on the kept design, and the others just before its last changes. Release 0.5.0 ran again only on most of those that refuse sessions.
 
-| Draw | Now | Release 0.5.0 |
-|---|---|---|
-| 60911 | 151.44 / 613 / 2,645 / 93.7 | 5.07 / 1,668 / 2,596 / 104.6 |
-| 60912 | 1.89 / 322 / 1,133 / 29.9 | 2.22 / 474 / 1,092 / 21.9 |
-| 60913 | 2.81 / 210 / 402 / 7.7 | 3.29 / 254 / 390 / 5.4 |
-| 60914 | 1.17 / 14 / 1,230 / 2.2 | |
-| 60915 | 1.20 / 6 / 849 / 2.0 | |
-| 60916 | 3.58 / 26 / 3,397 / 2.9 | 3.79 / 23 / 3,407 / 2.6 |
-| 60917 | 2.30 / 227 / 2,584 / 38.9 | 2.53 / 313 / 2,611 / 21.8 |
-| 60918 | 459.62 / 535 / 426 / 220.1 | 1,226.55 / 396 / 764 / 24.3 |
-| 60919 | 1.13 / 20 / 692 / 4.1 | |
-| 60920 | 2.99 / 315 / 1,313 / 48.1 | 3.19 / 351 / 1,456 / 21.3 |
-| 60921 | 2.46 / 41 / 1,535 / 1.6 | |
-| 60922 | 1.45 / 320 / 2,581 / 17.7 | 1.66 / 360 / 2,758 / 15.5 |
-| 60923 | 2.91 / 317 / 23,052 / 24.9 | 2.60 / 361 / 23,292 / 18.3 |
-| 60924 | 2.94 / 22 / 20,806 / 1.4 | |
-| 60925 | 1.20 / 11 / 1,531 / 2.5 | |
-| 60926 | 1.26 / 301 / 7,304 / 103.8 | 1.27 / 305 / 8,875 / 3.7 |
-| 60927 | 47.92 / 586 / 20,767 / 42.3 | 1.41 / 860 / 20,479 / 40.6 |
-| 60928 | 1.20 / 316 / 233 / 3.5 | |
-| 60929 | 1.54 / 1 / 13,248 / 1.8 | |
-| 60930 | 2.70 / 226 / 1,369 / 3.5 | 2.75 / 220 / 1,357 / 3.5 |
-| 60931 | 2.13 / 4 / 2,035 / 2.1 | |
-| 60932 | 1.20 / 326 / 637 / 3.1 | 1.20 / 300 / 639 / 3.0 |
-| 60933 | 1.55 / 7 / 1,026 / 2.5 | |
-| 60934 | 2.62 / 27 / 597 / 3.5 | |
-| 60935 | 1.51 / 122 / 627 / 3.8 | |
-| 60936 | 1.58 / 228 / 7,108 / 14.5 | 1.73 / 304 / 6,360 / 7.9 |
-| 60937 | 1.29 / 52 / 1,487 / 2.7 | |
-| 60938 | 2.48 / 19 / 8,940 / 2.7 | 2.56 / 14 / 9,384 / 1.6 |
-| 60939 | 1.52 / 9 / 425 / 2.8 | |
-| 60940 | 1.37 / 6 / 1,098 / 2.2 | |
+The last column is from after [the fix for idle crowds](bugs/idle-crowds-had-later-short-steps-than-before.md).
+
+| Draw | With strain | Release 0.5.0 | Later |
+|---|---|---|---|
+| 60911 | 151.44 / 613 / 2,645 / 93.7 | 5.07 / 1,668 / 2,596 / 104.6 | 172.17 / 627 / 2,601 / 91.8 |
+| 60912 | 1.89 / 322 / 1,133 / 29.9 | 2.22 / 474 / 1,092 / 21.9 | 2.00 / 319 / 1,134 / 29.5 |
+| 60913 | 2.81 / 210 / 402 / 7.7 | 3.29 / 254 / 390 / 5.4 | 2.86 / 210 / 402 / 7.9 |
+| 60914 | 1.17 / 14 / 1,230 / 2.2 | | 1.17 / 14 / 1,230 / 2.2 |
+| 60915 | 1.20 / 6 / 849 / 2.0 | | 1.20 / 6 / 849 / 2.0 |
+| 60916 | 3.58 / 26 / 3,397 / 2.9 | 3.79 / 23 / 3,407 / 2.6 | 3.62 / 26 / 3,386 / 3.2 |
+| 60917 | 2.30 / 227 / 2,584 / 38.9 | 2.53 / 313 / 2,611 / 21.8 | 2.29 / 227 / 2,593 / 35.9 |
+| 60918 | 459.62 / 535 / 426 / 220.1 | 1,226.55 / 396 / 764 / 24.3 | 412.86 / 515 / 417 / 219.6 |
+| 60919 | 1.13 / 20 / 692 / 4.1 | | 1.13 / 20 / 692 / 4.1 |
+| 60920 | 2.99 / 315 / 1,313 / 48.1 | 3.19 / 351 / 1,456 / 21.3 | 2.99 / 315 / 1,313 / 48.1 |
+| 60921 | 2.46 / 41 / 1,535 / 1.6 | | 2.50 / 41 / 1,541 / 1.6 |
+| 60922 | 1.45 / 320 / 2,581 / 17.7 | 1.66 / 360 / 2,758 / 15.5 | 1.47 / 310 / 2,581 / 17.5 |
+| 60923 | 2.91 / 317 / 23,052 / 24.9 | 2.60 / 361 / 23,292 / 18.3 | 2.91 / 317 / 23,052 / 24.9 |
+| 60924 | 2.94 / 22 / 20,806 / 1.4 | | 2.94 / 22 / 20,806 / 1.4 |
+| 60925 | 1.20 / 11 / 1,531 / 2.5 | | 1.20 / 11 / 1,531 / 2.5 |
+| 60926 | 1.26 / 301 / 7,304 / 103.8 | 1.27 / 305 / 8,875 / 3.7 | 1.26 / 302 / 7,325 / 103.7 |
+| 60927 | 47.92 / 586 / 20,767 / 42.3 | 1.41 / 860 / 20,479 / 40.6 | 45.57 / 584 / 20,602 / 42.1 |
+| 60928 | 1.20 / 316 / 233 / 3.5 | | 1.20 / 312 / 230 / 3.5 |
+| 60929 | 1.54 / 1 / 13,248 / 1.8 | | 1.54 / 1 / 13,320 / 1.8 |
+| 60930 | 2.70 / 226 / 1,369 / 3.5 | 2.75 / 220 / 1,357 / 3.5 | 2.70 / 226 / 1,369 / 3.5 |
+| 60931 | 2.13 / 4 / 2,035 / 2.1 | | 2.13 / 4 / 2,035 / 2.1 |
+| 60932 | 1.20 / 326 / 637 / 3.1 | 1.20 / 300 / 639 / 3.0 | 1.20 / 326 / 637 / 3.1 |
+| 60933 | 1.55 / 7 / 1,026 / 2.5 | | 1.55 / 7 / 1,026 / 2.5 |
+| 60934 | 2.62 / 27 / 597 / 3.5 | | 2.62 / 27 / 597 / 3.5 |
+| 60935 | 1.51 / 122 / 627 / 3.8 | | 1.56 / 32 / 629 / 3.7 |
+| 60936 | 1.58 / 228 / 7,108 / 14.5 | 1.73 / 304 / 6,360 / 7.9 | 1.58 / 228 / 7,108 / 14.5 |
+| 60937 | 1.29 / 52 / 1,487 / 2.7 | | 1.29 / 52 / 1,487 / 2.7 |
+| 60938 | 2.48 / 19 / 8,940 / 2.7 | 2.56 / 14 / 9,384 / 1.6 | 2.48 / 19 / 8,940 / 2.7 |
+| 60939 | 1.52 / 9 / 425 / 2.8 | | 1.49 / 16 / 422 / 2.8 |
+| 60940 | 1.37 / 6 / 1,098 / 2.2 | | 1.37 / 6 / 1,098 / 2.2 |
