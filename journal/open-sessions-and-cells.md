@@ -6,7 +6,7 @@ Each has a line in the README's known issues. This page says which have no fix, 
 
 **A repeated message after 10,000 others, and a request with no generation after a long delay.** Clients choose the ids, and a session that drops events may live for ever, as a shard does. Bounded storage has fewer states than there are sets of ids, so two pasts must leave the same state although only one had some id. A request with that id is then answered alike after both. One answer is wrong, unless new ids are refused too. Digests of 8 bytes would move the limit and not remove it. A generation does remove it for sessions, since it carries a count.
 
-**A restore with no host's folder revives a token.** [Hosts' own notes](bugs/a-restore-revived-tokens.md) now cover the usual restore. Without them, the backup is the same whether or not the token was revoked afterwards, and a restore has nothing else. Ending every token would lock the operator out at the worst moment, so it names them all.
+**A restore with no host's folder revives a token.** [Hosts' own notes](bugs/a-restore-revived-tokens.md) now cover the usual restore. Without them, the backup is the same whether or not the token was revoked afterwards, and a restore has nothing else. Ending every token would lock the operator out at the worst moment, so it names them all. A host that was down during a revocation has no note of it either, and so installs the last token that it saw. Installing no successor would lock out an operator who had renewed their own token, and nothing tells the two cases apart.
 
 **A forced ledger loses a shard that had arrived.** The old cell has deleted its copy, and the disks that had the new one are gone. This is the loss of later writes that any forced start risks. The shard is then in no cell, so its sessions wait and none is answered wrongly.
 

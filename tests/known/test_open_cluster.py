@@ -23,6 +23,7 @@ from stoker.sandbox.execution import _step_of
 from stoker.settings import Tenants
 from tests.cells.test_growing import add, counts, first_cell
 from tests.cells.test_held_moves import retire_with_a_bad_checksum
+from tests.cluster import test_restored_tokens as tokens
 
 
 def open_bug(reason):
@@ -46,6 +47,15 @@ async def test_a_restore_leaves_a_later_revocation_in_force(tmp_path):
     await (membership := Membership(new, "")).refresh()
     (tenants := Tenants({})).follow(membership.settings)
     assert not tenants.by_digest
+
+
+@open_bug("the host that kept its folder knows only the last token that it saw")
+async def test_a_host_that_missed_a_revocation_does_not_bring_that_token_back(tmp_path):
+    config, ledger = await tokens.backed_up(tmp_path)
+    await tokens.change(ledger, {"acme/token_sha256": tokens.NEW})
+    await tokens.run_host(config, ledger)
+    await tokens.change(ledger, {"acme/token_sha256": ""})
+    assert not (await tokens.restored(config)).by_digest
 
 
 @open_bug("the old cell deletes a shard once it has opened in the new one")

@@ -119,3 +119,18 @@ def test_the_path_of_a_closed_turn_is_the_call_that_was_awaited():
         return await session.timeline()
 
     assert path(play(story)) == ["work"]
+
+
+@known("only a replay knows that a failure in the session's row has been handled since")
+@simulated(hosts=1)
+async def test_a_close_during_a_stalled_replay_lists_no_handled_failure(c, endless_replays):
+    await test_loose_ends.deploy(c)
+    session = await c.user.open("careless", {"count": 1})
+    await asyncio.sleep(300)
+    await turn(session, "look")
+    endless_replays.append(True)
+    await crash_hosts(c)
+    await asyncio.sleep(5)
+    with suppress(Unavailable):
+        await c.hosts["host-0"].ask(rq.Send(session.id, None, "m", b'"again"'))
+    assert not (await session.close()).unhandled

@@ -76,7 +76,7 @@ async def restore_backup(config: ClusterConfig, path: Path) -> str:
     if names := sorted(tenants.by_digest.values()):
         said += (
             f"\nThese tenants have the tokens that they had then: {', '.join(names)}. A host that "
-            "has kept its data folder ends those that were revoked or replaced since. If none "
+            "has kept its data folder ends those that it saw revoked or replaced since. If none "
             "has, do that again yourself before clients can reach the hosts."
         )
     if served.tenants is None and not config.token_holders:
@@ -104,12 +104,12 @@ def initialise(
     credentials.require_unused(credentials.tls_files(path.parent / "tls"))
     if absolute_app(app, Path.cwd()) != app:
         app = os.path.relpath(app, path.parent)
-    check_listed_once(models)
     config = spread(app, machines, models, cells)
     token, digest = new_token()
     config.data, config.tls = "data", _TLS
     config.tenants["operator"] = TenantConfig(token_sha256=digest, operator=True)
     validate(config)
+    check_listed_once(config)
     asyncio.run(check_engines(config))
     anchored = absolute_app(app, path.resolve().parent)
     check_apart_from_app(replace(config, app=anchored, data=str(path.parent), tls=None), path)
@@ -128,11 +128,11 @@ def initialise_cell(path: Path, machines: Sequence[str], models: Sequence[Instan
         raise ConfigError("name at least 3 machines, each once")
     cell, numbers = config.cells[-1] + 1, (node.name.rpartition("-")[2] for node in config.nodes)
     first = 1 + max((int(each) for each in numbers if each.isdecimal()), default=-1)
-    check_listed_once(models)
     renamed = [replace(each, name=f"{each.name}.{cell}") for each in models]
     ledger, nodes = lay_out_cell(cell, machines, renamed, first)
     grown = replace(config, ledgers=[*config.ledgers, ledger], nodes=config.nodes + nodes)
     validate(grown)
+    check_listed_once(grown.of_cell(cell))
     asyncio.run(check_engines(grown.of_cell(cell)))
     _append(path, {"ledgers": [ledger], "nodes": nodes})
     copying = certify(path) if config.tls else f"Copy {path.name} to every machine."
@@ -147,8 +147,7 @@ def check(path: Path) -> str:
     config = read_config(path)
     with naming(path):
         check_policy(config)
-        for cell in config.cells:
-            check_listed_once(config.of_cell(cell).instances)
+        check_listed_once(config)
         asyncio.run(check_engines(config))
     check_apart_from_app(config, path)
     check_import(config)

@@ -98,11 +98,14 @@ def _check_nodes(nodes: list[NodeConfig]) -> None:
             check_instance(instance)
 
 
-def check_listed_once(servers: Iterable[InstanceConfig]) -> None:
-    """For the model servers of one cell. Nodes do not ask this, since earlier releases did not."""
+def check_listed_once(config: ClusterConfig) -> None:
+    """For the model servers of each cell. Nodes do not ask this, since earlier releases did not."""
     names: dict[tuple[object, ...], str] = {}
-    for each in (it for it in servers if it.url):
-        first = names.setdefault(each.target, each.name)
+    for node, each in ((at, it) for at in config.nodes for it in at.instances if it.url):
+        # A loopback URL names a server on the machine of the node that lists it.
+        machine = split_address(node.address)[0]
+        is_local = is_loopback(urlsplit(each.url).hostname or "") and not is_loopback(machine)
+        first = names.setdefault((node.cell, is_local and machine, each.target), each.name)
         _require(
             first == each.name,
             f"{first} and {each.name} are both {each.url} in the pool {each.pool!r}, and Stoker "
