@@ -13,12 +13,12 @@ Each has an expected-to-fail test in `tests/known`. Where no code is named, the 
 
 ## Agents (`test_open_agents.py`)
 
-- **A call's result in a queue that is newer than the message, or has had other items of its class.** A restart drops it. Counting every queue [was built twice](bugs/a-restart-dropped-an-agents-own-queue.md), and each time testers' sound agents parked for good, over a pool's slot or a turn's own list of work. Python does not show what a value was made of.
+- **A call's result in a queue that is newer than the message, or has had other items of its class.** A restart drops it. Counting every queue [was built twice](bugs/a-restart-dropped-an-agents-own-queue.md), and each time testers' sound agents parked for good, over a pool's slot or a turn's own list of work. Python does not show what a value was made of. Nor does it show that a message chose a constant, which is taken for a mark.
 - **A clean-up that waits for an endless task, and one that needs a cancelled leftover.** Each fix is the other bug: Stoker must either cancel the other task or wait for it. [Three forms were built](open-clean-up.md). A time limit would turn a hang, which a close ends, into a clean-up that is cut short.
 - **A failure that an endless agent never handles.** It may handle it in its next turn. The status lists it meanwhile.
 - **A dropped generator in a large cycle.** The search is bounded, since it runs whenever the agent rests.
 - **Counts after a replay that stalls or parks.** [Events and timelines now say](bugs/a-read-message-counted-as-unread.md) that all messages were read. Before the first of those, the count errs upwards. Unhandled failures since the session's row are known only to a replay, and so is the handling of those in the row (`test_open_sessions.py`). Dropping the row's failures, as was done before, hid real ones.
-- **What a closed or parked session was waiting for** (`test_open_sessions.py`). [Only a running agent can be asked](bugs/a-timeline-guessed-what-was-awaited.md).
+- **What a closed or parked session was waiting for** (`test_open_sessions.py`). [Only a running agent can be asked](bugs/a-timeline-guessed-what-was-awaited.md). One that is in `asyncio.wait` or a `TaskGroup` shows only which calls are awaited by any task.
 - **A proxy's copy of a refused `open`** (`test_open_sessions.py`). A plain HTTP client is told to send a refused request again, so the host gets the same bytes from a proxy's copy and from a user who still wants the session. Stoker's client raises `InDoubt` if any try went unanswered. That leaves a proxy which both answers and keeps a copy, and stopping that needs a write for each refusal, when the cluster is full. [`DELETE` does it on request](late-copies.md).
 
 ## Others

@@ -131,3 +131,19 @@ def test_a_restart_drops_no_item_that_a_call_made_from_a_message_in_a_stocked_qu
     with suppress(Parked):
         d.answer(out(d)["hello"], "HELLO")
     assert d.run.ended is None
+
+
+@open_bug("a constant is taken for a mark, even if a message has chosen it")
+def test_a_restart_drops_no_constant_that_a_message_chose():
+    async def main():
+        async def pump():
+            if await stoker.receive(str) == "yes":
+                await queue.put("a vote in favour")
+
+        queue = asyncio.Queue()
+        await asyncio.create_task(pump())
+        stoker.restart()
+
+    with suppress(Parked):
+        send(d := Driver(main), "yes")
+    assert d.run.ended is None

@@ -134,3 +134,13 @@ async def test_a_close_during_a_stalled_replay_lists_no_handled_failure(c, endle
     with suppress(Unavailable):
         await c.hosts["host-0"].ask(rq.Send(session.id, None, "m", b'"again"'))
     assert not (await session.close()).unhandled
+
+
+@known("`wait` and `TaskGroup` do not show their calls, so every awaited call may be one")
+def test_a_background_task_is_not_on_the_path_of_an_agent_in_a_wait():
+    async def story(c):
+        session = await c.user.open("job", {"how": "background task and a wait"})
+        await asyncio.sleep(2)
+        return await session.timeline()
+
+    assert path(play(story)) == ["work"]

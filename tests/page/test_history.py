@@ -51,6 +51,10 @@ async def job(how: str, ends: bool = True) -> None:
             task = asyncio.gather(aside(600))
             await work(5)
             task.cancel()
+        case "background task and a wait":
+            task = asyncio.gather(aside(600))
+            await asyncio.wait([work(5)])
+            task.cancel()
         case "background and a wait":
             aside(600)
             await asyncio.wait([work(5)])

@@ -192,6 +192,8 @@ def test_a_mark_that_is_written_out_is_no_message(statement):
         "queue.put_nowait({'type': 'done', 'text': result})",
         "queue.put_nowait({result: 'done'})",
         "report((Vote.NO, result))",
+        "queue.put_nowait(Vote.YES if result == 'yes' else Vote.NO)",
+        "await queue.put({'yes': Vote.YES, 'no': Vote.NO}[result])",
     ],
 )
 def test_an_item_that_only_looks_like_a_mark_parks(statement):

@@ -91,6 +91,9 @@ def test_a_timeout_that_was_moved_is_put_off_only_if_it_was_moved_by_a_delay(how
 
 
 MOVES = {
+    "delays = 50, 60; limit.reschedule(loop.time() + delays[0])": True,
+    "limit.reschedule(when=loop.time() + 50)": True,
+    "loop.time() + 50; limit.reschedule(when=closes)": False,
     "limit.reschedule(50 + loop.time())": True,
     "now = loop.time(); limit.reschedule(now + closes / 3)": True,
     "limit.reschedule(min(loop.time() + 60, closes))": False,

@@ -8,7 +8,9 @@ from types import CodeType, FrameType
 Reading = tuple[CodeType, int, float]
 """The code that read the loop's clock, its place there, and the time."""
 _NOW, _LATER = "the clock's time", "that plus something"
-_IDLE = frozenset({"EXTENDED_ARG", "NOP", "PRECALL", "PUSH_NULL"})
+_CALLS = {"CALL": -1, "CALL_KW": -2}
+"""Where each has its last argument on the stack."""
+_IDLE = frozenset({"EXTENDED_ARG", "KW_NAMES", "NOP", "PRECALL", "PUSH_NULL"})
 
 
 def moves_by_a_delay(mover: FrameType | None, reading: Reading | None, now: float) -> bool:
@@ -23,11 +25,11 @@ def moves_by_a_delay(mover: FrameType | None, reading: Reading | None, now: floa
 def _passes_a_sum(code: CodeType, read_at: int, called_at: int) -> bool:
     """Follow the clock's time from one place to the other. A branch or another call loses it."""
     path = [each for each in dis.get_instructions(code) if read_at < each.offset <= called_at]
-    if not path or path[-1].opname != "CALL" or any(each.is_jump_target for each in path):
+    if not path or path[-1].opname not in _CALLS or any(each.is_jump_target for each in path):
         return False
     stack, variables = [""] * 2 * len(path) + [_NOW], dict[str, str]()
     for each in path[:-1]:
-        if each.opname == "BINARY_OP":
+        if each.opname in ("BINARY_OP", "BINARY_SUBSCR"):
             operands = stack.pop(), stack.pop()
             stack.append(_LATER if each.argrepr in ("+", "+=") and _NOW in operands else "")
         elif each.opname in ("LOAD_ATTR", "LOAD_METHOD"):
@@ -43,4 +45,4 @@ def _passes_a_sum(code: CodeType, read_at: int, called_at: int) -> bool:
                     variables[name] = stack.pop()
         elif each.opname not in _IDLE:
             return False
-    return stack[-1] == _LATER
+    return stack[_CALLS[path[-1].opname]] == _LATER

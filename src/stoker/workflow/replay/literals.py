@@ -32,6 +32,8 @@ def _spelled(code: CodeType, place: int) -> tuple[list[Any], set[str]]:
     before = [each for each in dis.get_instructions(code) if each.offset <= place]
     start, end = _span(before[-1])
     inside = [it for it in before if start <= _span(it)[0] and _span(it)[1] <= end]
+    if any("_IF_" in it.opname or it.opname == "BINARY_SUBSCR" for it in inside):
+        return [], set()  # It chooses among them, perhaps by a message.
     constants = [it.argval for it in inside if it.opname in ("LOAD_CONST", "LOAD_SMALL_INT")]
     constants += [part for each in constants if type(each) is tuple for part in each]
     return constants, {it.argval for it in inside if it.opname == "LOAD_ATTR"}
