@@ -10,6 +10,8 @@
 
 A tester of this fix found that braces also kept an alias from reaching the next line, so `alias rm='echo would remove'` was followed by a real `rm`. A command that names `alias` now runs line by line too. The same tester found that `IFS=0` hung the shell, through an exit code that was not quoted.
 
+Another tester's own `_part` overwrote the variable in which later lines wait. It now has a long name, and a command that unsets it fails instead of skipping them.
+
 **Cost.** One more start of bash for a command of several lines. A command that has `alias` or needs `extglob` can still go on past such an error. Other errors of expansion, such as `$((1/0))`, now end the command where bash goes on to the next line. I kept that, since the command then fails with bash's message, where the old bug deleted files. Only a shell that is not interactive would be exact, and that needs another way to stop a command.
 
 **Test.** `test_no_line_runs_after_a_variable_is_found_missing` in `tests/workspace/test_like_bash.py`.

@@ -16,6 +16,15 @@ async def test_the_shell_goes_on_after_an_error_that_does_not_stop_bash(workspac
     assert (await box.shell(lines)).exit_code == (await box.run(lines)).exit_code
 
 
+@known(
+    "the lines that follow a `source` or an `eval` wait in a variable, and are evaluated from it"
+)
+@pytest.mark.parametrize("line", ["eval 'unset $(compgen -v s)'", "set -x; eval :"])
+async def test_the_lines_after_an_eval_run_as_in_bash(workspace, line):
+    ended = await workspace().shell(f"{line}\necho end")
+    assert not ended.exit_code and "builtin" not in ended.text.partition("eval :")[2]
+
+
 @known("each command's descriptors 0 to 2 are set for it, and put back")
 async def test_the_shell_keeps_where_its_output_goes(workspace):
     box = workspace()

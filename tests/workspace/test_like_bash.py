@@ -222,6 +222,16 @@ async def test_several_lines_do_as_in_a_new_bash(workspace, lines):
     assert await box.shell(lines) == await box.run(lines)
 
 
+async def test_a_commands_own_variables_do_not_disturb_its_later_lines(workspace):
+    lines = "_part=x\neval :\necho $_part\nunset ${!_p*}\neval :\necho end"
+    assert await workspace().shell(lines) == Output(0, "x\nend\n")
+
+
+async def test_lines_are_not_skipped_in_silence_once_all_variables_are_unset(workspace):
+    ended = await workspace().shell("eval 'unset $(compgen -v s)'\necho end")
+    assert ended.exit_code or "end" in ended.text
+
+
 @pytest.mark.parametrize("command", ["echo $?", "echo $?\n"])
 async def test_a_command_sees_the_last_ones_exit_code(workspace, command):
     box = workspace()

@@ -51,8 +51,10 @@ _CONFINED = os.getpid() == 1
 # comes while it waits for no program, so the trap sends one once that program has ended.
 _SHELL = "bash", "--norc", "--noprofile", "--noediting", "+H", "-i"
 _TRAP = "trap 'builtin test $_busy && trap - INT && kill -INT $$' USR1; "
+_LATER = "stoker_later_lines"
+"""The array that holds the parts of a command after its first."""
 _VOLATILE = (
-    "@(_|_busy|_code|_new|_part|BASHPID|BASH_@(COMMAND|LINENO|REMATCH|CMDS|SOURCE)|FUNCNAME"
+    f"@(_|_busy|_code|_new|{_LATER}|BASHPID|BASH_@(COMMAND|LINENO|REMATCH|CMDS|SOURCE)|FUNCNAME"
     "|EPOCH@(REALTIME|SECONDS)|HISTCMD|LINENO|PIPESTATUS|?(S)RANDOM|SECONDS)"
 )
 """The variables that change though no command assigns them."""
@@ -254,9 +256,9 @@ def _as_one(command: str) -> str:
     if "\n" not in command or _complaints((parts := _parts(command))[-1]):
         return command
     parts[0] = f"{{ _recall && builtin :; }} 2>/dev/null; {parts[0]}"
-    onward = [f'builtin eval -- "${{_part[{n}]}}" && builtin :' for n in range(len(parts) - 1)]
+    onward = [f'builtin eval -- "${{{_LATER}[{n}]?}}" && builtin :' for n in range(len(parts) - 1)]
     first, *later = (f"{{ {a}\n\n{b}\n}}" for a, b in zip(parts, [*onward, ""], strict=True))
-    return f"{{ _part=({shlex.join(later)}); }} 2>/dev/null; {first}" if later else first
+    return f"{{ {_LATER}=({shlex.join(later)}); }} 2>/dev/null; {first}" if later else first
 
 
 class _Command:
