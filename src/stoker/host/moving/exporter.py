@@ -99,6 +99,8 @@ class Exporter:
         self._open_ledger = open_ledger
         self._intents = Intents(ctx.ledger)
         self._revoked = WeakKeyDictionary[Shard, set[Binding]]()
+        self._damaged_keys: set[bytes] = set()
+        """Those that a move could not read. Their shards may have been sound when taken over."""
         self._unbinding: list[Shard] = []
         """The shards that this pass asked to give up their sandboxes. They take no new ones until a
         pass leaves them out, or a slow method would be started and stopped for ever."""
@@ -114,6 +116,8 @@ class Exporter:
                     async with self._open_ledger(cell) as ledger:
                         await self._send_batch(shards, ledger, cell)
                 except Unavailable as error:
+                    if isinstance(error, Damaged):
+                        self._damaged_keys.add(error.key)
                     troubles.append(f"Shards cannot move to cell {cell}: {error}.")
             for shard in earlier:
                 shard.state.leaving = shard in self._unbinding
@@ -171,9 +175,11 @@ class Exporter:
         return [shard for shard in shards if not causes[shard]]
 
     async def _obstacle(self, shard: Shard, target: TargetCell) -> str:
+        prefixes = tuple(shard_prefixes(shard.number))
+        is_suspect = any(key.startswith(prefixes) for key in self._damaged_keys)
         try:
-            if shard.damage or shard.unreadable:
-                await self._ctx.ledger.read([*map(Range.prefix, shard_prefixes(shard.number))])
+            if is_suspect or shard.damage or shard.unreadable:
+                await self._ctx.ledger.read([*map(Range.prefix, prefixes)])
         except Damaged as error:  # A move would delete the only bytes that could be repaired.
             return str(error)
         for id in list(shard.unreadable):
