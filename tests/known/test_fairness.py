@@ -162,3 +162,18 @@ def test_an_engine_that_takes_no_time_soon_gets_long_prompts_whole():
 async def test_a_fan_out_of_three_times_the_slots_is_prompt(office, monkeypatch):
     await fan_out_beside_users(office, monkeypatch, 96, users=8, more_turns=0)
     assert office.ratios("batch")[-1] <= 3.01
+
+
+@known("a later fan-out takes the slots that the first one left to the others")
+@in_office(slots=32)
+async def test_a_session_that_fans_out_again_leaves_others_prompt(office, monkeypatch):
+    *users, batch = await office.admitted("user", 9)
+    await office.work([batch], "tests", 1.9, steps=1)
+    for calls in (120, 200, 120):
+        monkeypatch.setattr("tests.policy.office.FAN", calls)
+        for turn in range(16):
+            if turn == 8:
+                await office.work([batch], "fan", 1.9, steps=1)
+            await office.work(users, "shell", 0.3, steps=1)
+            await asyncio.sleep(1.1)
+    assert office.ratios("user", 0.3)[-1] <= 3
