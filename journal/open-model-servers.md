@@ -36,7 +36,7 @@ Their tests are in `tests/known`: `test_engines.py`, `test_open_servers.py`, `te
 
 **A keyed conversation can change cell.** A session's id alone decides its cell, and a request with no `X-Session-ID` has a session for its key. Nothing was built. Test: `test_a_conversation_with_a_session_for_each_key_stays_in_one_cell`.
 
-**A second tenant can be accepted beside a server that cannot be shared,** if it is written into the file by hand or the server does not answer. The file does not say what a server is. Sessions park and lose nothing. Test: `test_a_second_tenant_in_the_file_is_refused_beside_a_hosted_api`.
+**A second tenant can be accepted beside a server that cannot be shared,** if it is added to the file. The file does not say what a server is, and [asking the servers was undone](bugs/commands-accepted-servers-that-could-not-serve.md). Sessions park and lose nothing. Test: `test_a_second_tenant_in_the_file_is_refused_beside_a_hosted_api`.
 
 ## Delays
 

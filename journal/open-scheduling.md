@@ -9,7 +9,7 @@ These are the open bugs of promise 5. Their tests are expected to fail, and are 
 | A crowd that was admitted idle has late short steps. On `gpu-prefixes` and two draws they are later than under 0.5.0 | [Two of three scenarios were mended](bugs/idle-crowds-had-later-short-steps-than-before.md), and three rules failed on the third | `test_short_steps_stay_prompt_when_a_crowd_that_was_admitted_idle_wakes` |
 | Its turns stand still for over six minutes | [Many designs](policy-strain.md#when-admitted-sessions-alone-ask-for-too-much). Computing the contexts again would take more than the fleet has | `test_no_turn_of_a_crowd_with_long_contexts_stands_still_for_six_minutes` |
 | A fan-out's own calls are late from 2.6 times the slots | [It was raised from 2.25](bugs/a-fan-out-s-own-calls-were-late-too-soon.md), and no scheduler reaches 3 beside other users | `test_a_fan_out_of_three_times_the_slots_is_prompt` |
-| A session that fans out again takes the slots that are kept for others, some of whose short steps take up to 8x for a turn | Nothing, and the cause was not traced. A change to the policy would outdate its published figures | `test_a_session_that_fans_out_again_leaves_others_prompt` |
+| Beside a later fan-out, 3 of 872 of others' short steps took up to 8x, which keeps p99. The test asks more, since it judges the slowest | Nothing, and the cause was not traced. A new session for each fan-out shows the same, so the guess that a session's own history causes it was wrong. A change to the policy would outdate its published figures | `test_a_session_that_fans_out_again_leaves_others_prompt` |
 | A tenant within its share is refused for the late steps of several others | Nothing. Among thousands of tenants nearly all are within their shares, so sparing them would undo the strain | `test_a_tenant_within_its_share_is_not_refused_for_the_late_steps_of_several_others` |
 | An engine that takes almost no time gets huge prompts in slices | Nothing. After 30 such prompts, each still has two slices | `test_an_engine_that_takes_no_time_soon_gets_long_prompts_whole` |
 | Users are late beside wide batch jobs on one model server | [Four rules](#users-beside-wide-batch-jobs), on the earlier policy | `test_users_short_steps_stay_prompt_beside_wide_batch_jobs` |

@@ -26,7 +26,7 @@ Each has a line in the README's known issues. This page says which have no fix, 
 
 **A shard with a value that fails its checksum does not move,** since [that would delete the only copy](bugs/one-damaged-value-stopped-a-lone-members-shards.md).
 
-**A second tenant beside a server that does not answer.** [`stoker token` now asks the servers](bugs/commands-accepted-servers-that-could-not-serve.md). Refusing a silent one too would stop the manual's own order of steps, and nothing checks an edit by hand. The sessions park, name the cause and lose nothing.
+**A second tenant in the file, beside a server that cannot be shared.** [A refusal in `stoker token` was built and undone](bugs/commands-accepted-servers-that-could-not-serve.md), and nothing checks an edit by hand. The sessions park, name the cause and lose nothing.
 
 ## One that did not repeat
 

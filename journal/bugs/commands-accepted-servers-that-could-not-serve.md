@@ -6,12 +6,12 @@
 
 **Cause.** Only the commands that change a running cluster checked these.
 
-**Fix.** `init`, `cell init` and `check` refuse a server that one cell lists twice, by the rule of `stoker server add`. Nodes still start from such a file, since files that did so under 0.5.0 must go on starting. Before a second tenant, `stoker token` asks each pool's servers what they are, and refuses if none could serve it.
+**Fix.** `init`, `cell init` and `check` refuse a server that one cell lists twice, by the rule of `stoker server add`. Nodes still start from such a file, since files that did so under 0.5.0 must go on starting.
 
 A tester found that this refused two machines that each had a server at `127.0.0.1:8000`. A loopback URL now counts for the machine of the node that lists it.
 
-My first thought was to refuse `engine = "openai"` from the file alone. But a vLLM that is set so does take salts, and the manual writes tenants before any server runs. So a server that does not answer passes, and that case stays open.
+**Undone.** For a while, `stoker token` asked each pool's servers what they are, and refused a second tenant if none could serve it. That stopped a set-up that 0.5.0 serves: two tenants whose agents do not call that pool. The old bug only parks sessions and names its cause, so the refusal was taken out and the bug is open again. Refusing `engine = "openai"` from the file alone is wrong too, since a vLLM that is set so does take salts.
 
-**Cost.** A second `stoker token` can wait 5 s for each pool whose server is silent.
+**Cost.** None.
 
 **Test.** `tests/cluster/test_file_servers.py`.

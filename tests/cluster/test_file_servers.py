@@ -1,6 +1,5 @@
 """Commands refuse a file whose model servers would not serve as they are meant to."""
 
-import asyncio
 from functools import partial
 
 import pytest
@@ -11,22 +10,7 @@ from stoker.cluster.configuration.starter import spread
 from stoker.cluster.configuration.validation import check_listed_once
 from stoker.config import InstanceConfig, NodeConfig
 from stoker.errors import ConfigError
-from tests.engines.mock import mocked
-from tests.sandbox.test_tenants_apart import CLUSTER, app_in
 
-MODELS = """
-[[nodes]]
-name = "models"
-role = "instances"
-address = "127.0.0.1:7003"
-"""
-SERVER = """
-[[nodes.instances]]
-name = "{}"
-pool = "coder"
-url = "{}"
-engine = "openai"
-"""
 URLS = {"a": "http://127.0.0.1:8000", "b": "http://127.0.0.1:8000/v1"}
 
 
@@ -54,15 +38,3 @@ def test_each_machine_may_have_a_server_at_the_same_local_address():
     config.nodes[-1].address = "10.0.1.0:7501"
     with pytest.raises(ConfigError, match="a and b are both"):
         check_listed_once(config)
-
-
-async def test_a_second_tenant_is_refused_beside_a_server_that_cannot_be_shared(tmp_path):
-    app_in(tmp_path)
-    add = partial(asyncio.to_thread, admin.add_tenant, file := tmp_path / "cluster.toml")
-    async with mocked() as mock:
-        file.write_text(CLUSTER + MODELS + SERVER.format("hosted", mock.url))
-        await add("first", False)
-        with pytest.raises(ConfigError, match="hosted is not known to keep"):
-            await add("second", False)
-        file.write_text(file.read_text().replace("engine =", "shared_cache = true\nengine ="))
-        await add("second", False)

@@ -10,7 +10,7 @@ from tests.integrations.app import Graph
 
 def test_tenants_can_share_an_import_that_makes_a_graph_with_a_system_prompt(tmp_path):
     def found(prompt):
-        path, draws = str(tmp_path / "desk.py"), Draws("desk")
+        path, draws = str(tmp_path / "desk.py"), Draws("desk", list)
         module = {
             "__file__": path,
             "make": lambda: create_agent(Graph.model, system_prompt=prompt()),

@@ -17,7 +17,7 @@ instances = [{ name = "hosted", pool = "coder", url = "http://127.0.0.1:7004", e
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is down, so its kind is unknown")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file does not say what it is")
 def test_a_second_tenant_in_the_file_is_refused_beside_a_hosted_api(tmp_path):
     app_in(tmp_path)
     (file := tmp_path / "cluster.toml").write_text(CLUSTER + HOSTED)

@@ -26,7 +26,7 @@ from stoker.cluster.configuration.validation import check_listed_once, listeners
 from stoker.cluster.data import backup
 from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.data.served_with import check_stays_closed
-from stoker.cluster.nodes.dryrun import check_engines, check_policy, check_pools_take_tenants
+from stoker.cluster.nodes.dryrun import check_engines, check_policy
 from stoker.cluster.nodes.preflight import check_certificate
 from stoker.cluster.nodes.private import check_apart_from_app
 from stoker.cluster.nodes.release import check_same_release
@@ -224,7 +224,6 @@ def add_tenant(path: Path, name: str, operator: bool) -> str:
     check_same_release(path.parent)
     if len(config.tenants) == 1:
         check_tenants_may_share_import(config)
-        check_pools_take_tenants(config)
     token, digest = new_token()
     tenant = TenantConfig(token_sha256=digest, operator=operator, token_made_at=time.time())
     _append(path, {"tenants": {name: tenant}})

@@ -80,7 +80,7 @@ class Draws:
     def _from_numpy(self) -> str:
         """numpy's draws cannot be seen, and most are data. So one counts only if a module that uses
         `numpy.random` has a name with a word that is in nothing that the import has read."""
-        if "numpy.random" not in sys.modules or not self._has_numpy_drawn():
+        if not self._has_numpy_drawn():
             return ""
         sources = [(it, "".join(linecache.getlines(it["__file__"]))) for it in self._spaces()]
         known = " ".join([*(text + it["__file__"] for it, text in sources), *os.environ.values()])
@@ -93,10 +93,13 @@ class Draws:
 
     def _has_numpy_drawn(self) -> bool:
         """Whether a generator with no seed has moved, or has been used and dropped."""
+        legacy = getattr(sys.modules.get("numpy.random.mtrand"), "_rand", None)
+        if legacy is None:  # The node may fork while `numpy.random` is only half imported.
+            return False
         kinds = (it for it in numpys() if type(it).__module__.startswith("numpy."))
         unseeded = [each for each in kinds if not has_a_seed(each) and each._seed_seq]
         moved = (state_of(each) != state_of(type(each)(each._seed_seq)) for each in unseeded)
-        own = sys.modules["numpy.random.mtrand"]._rand._bit_generator
+        own = legacy._bit_generator
         return self._numpys_made > sum(each is not own for each in unseeded) or any(moved)
 
     def _from_a_reading(self) -> str:
