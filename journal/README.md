@@ -21,6 +21,7 @@ To learn why Stoker is as it is, read [the main job](main-job.md), [the host](ho
 - [A rig for policies](policy-rig.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [The figures of release 0.5.0](figures-of-0.5.0.md)
+- [What the fixes since 0.5.0 cost at peak load](peak-beside-0.5.0.md)
 
 ## The scheduling policy
 

@@ -177,6 +177,8 @@ def restart_after(statement):
         "queue.put_nowait({'type': 'done'})",
         "await queue.put((Vote.NO, None))",
         "queue.put_nowait(Access.READ | Access.WRITE)",
+        "{'out': queue}['out'].put_nowait({'type': 'done'})",
+        "await [queue][0].put(Vote.NO)",
         "report('all done')",
         "report(Vote.NO)",
     ],
@@ -194,6 +196,7 @@ def test_a_mark_that_is_written_out_is_no_message(statement):
         "report((Vote.NO, result))",
         "queue.put_nowait(Vote.YES if result == 'yes' else Vote.NO)",
         "await queue.put({'yes': Vote.YES, 'no': Vote.NO}[result])",
+        "[queue][0].put_nowait({'yes': Vote.YES, 'no': Vote.NO}[result])",
     ],
 )
 def test_an_item_that_only_looks_like_a_mark_parks(statement):

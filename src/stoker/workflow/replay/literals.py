@@ -7,6 +7,8 @@ from types import CodeType, FrameType
 from typing import Any
 
 _DEPTH_MAX = 4
+_ATTRIBUTE = "LOAD_METHOD", "LOAD_ATTR"
+_PUTS = "put", "put_nowait"
 
 
 def is_written_out(value: Any, caller: FrameType) -> bool:
@@ -32,6 +34,9 @@ def _spelled(code: CodeType, place: int) -> tuple[list[Any], set[str]]:
     before = [each for each in dis.get_instructions(code) if each.offset <= place]
     start, end = _span(before[-1])
     inside = [it for it in before if start <= _span(it)[0] and _span(it)[1] <= end]
+    # What comes before `put` only picks the queue, as in `queues["out"].put(...)`.
+    puts = (n for n, it in enumerate(inside) if it.opname in _ATTRIBUTE and it.argval in _PUTS)
+    inside = inside[next(puts, 0) :]
     if any("_IF_" in it.opname or it.opname == "BINARY_SUBSCR" for it in inside):
         return [], set()  # It chooses among them, perhaps by a message.
     constants = [it.argval for it in inside if it.opname in ("LOAD_CONST", "LOAD_SMALL_INT")]
