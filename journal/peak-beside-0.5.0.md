@@ -16,3 +16,5 @@ The fixes added checks to most steps, and earlier fixes had once broken `peak` u
 **The first pair shows the VM more than Stoker.** Other machines on its host took its CPU, and five times as much during 0.5.0's run. That run's 8.75 is therefore no gain of the fixes. The run after it missed the target of 2 as well.
 
 One more run, of `3e67b774` on another such VM, gave 5,839 steps a second, short steps of 1.72 and 551 steps a CPU-second. So two VMs can differ by more than the two versions do.
+
+Release 0.5.0 had been published with 5,836 steps a second, short steps of 1.70 and 561 steps a CPU-second, from `7e7857a5`. The one run of its own source, `f991005a`, was on a VM where each step cost a fifth more CPU. Each host then used a whole core, and the run gave 5,306 steps a second and short steps of 12.2. The hosts have little slack, and the fixes have used some of it.
