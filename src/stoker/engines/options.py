@@ -1,16 +1,27 @@
 """What a request's options say about the reply that it may get."""
 
+from functools import lru_cache
 from typing import Any
 
 import msgspec
 
+CACHED_BYTES_MAX = 128 << 10
+
 
 def _option(options: bytes, name: str) -> Any:
+    """Most calls repeat another's options, tools and all. Callers must not change the value."""
+    return (_read_once if len(options) <= CACHED_BYTES_MAX else _read)(options, name)
+
+
+def _read(options: bytes, name: str) -> Any:
     try:
         raw = msgspec.json.decode(options, type=dict[str, msgspec.Raw]).get(name)
         return None if raw is None else msgspec.json.decode(raw)
     except (msgspec.DecodeError, RecursionError):
         return None
+
+
+_read_once = lru_cache(maxsize=512)(_read)
 
 
 def wants_several(options: bytes) -> bool:

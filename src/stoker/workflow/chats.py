@@ -24,9 +24,8 @@ from stoker.workflow.calls import HAS_FALLBACK, Call, CallKind, ChatState, Messa
 from stoker.workflow.encoding import union_orders
 from stoker.workflow.encoding import values as earlier
 from stoker.workflow.encoding.checked import checked_codec
-from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, reader_for, to_json
+from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, reader_for
 from stoker.workflow.encoding.holes import outcome
-from stoker.workflow.encoding.outlines import outline_options
 from stoker.workflow.encoding.time_formats import with_time_formats
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.failures import CallFailed
@@ -40,6 +39,7 @@ from stoker.workflow.messages import (
     finish,
     system_message,
 )
+from stoker.workflow.model_options import EncodedOptions, encode_options
 from stoker.workflow.prompts import NamedMessage, Prompt, renamed
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.receives import mark_read
@@ -91,19 +91,14 @@ class Model:
         self.pool = pool
         self._limits = limits
         self._options = options
-        self._encoded: dict[tuple[bool, bool], tuple[bytes, bytes]] = {}
+        self._encoded: dict[int, EncodedOptions] = {}
         self._request()
 
-    def _request(self) -> tuple[bytes, bytes]:
-        """Its options as JSON, and what a journal holds a digest of. Sessions of any rules may
-        share one model."""
-        key = checked, is_exact = is_checked(), current_rules() >= EXACT_RULES
-        if key not in self._encoded:
-            data = marked = to_json(self._options, "a model's options")
-            if checked and (outlined := outline_options(self._options, is_exact)) is not None:
-                marked = to_json(outlined, "a model's options")
-            self._encoded[key] = data, marked
-        return self._encoded[key]
+    def _request(self) -> EncodedOptions:
+        """Sessions of any rules may share one model."""
+        if (rules := current_rules()) not in self._encoded:
+            self._encoded[rules] = encode_options(self._options)
+        return self._encoded[rules]
 
     def _with(
         self, retries: int, timeout: float | None, duration: Duration, options: dict[str, Any]
@@ -510,11 +505,11 @@ class Chat(Owned):
 
     def reply(self, *parts: Any, tools: Iterable[Any] = (), **options: Any) -> Future[Reply]:
         """As `ask`, but get the whole reply. `tools` are tools, methods or OpenAI tool schemas."""
-        if schemas := [tool if isinstance(tool, dict) else tool.schema() for tool in tools or ()]:
-            options["tools"] = schemas
-        return self._ask(parts, Reply, options)
+        return self._ask(parts, Reply, options, [*(tools or ())])
 
-    def _ask(self, parts: Sequence[Any], returns: Any, options: dict[str, Any]) -> Future[Any]:
+    def _ask(
+        self, parts: Sequence[Any], returns: Any, options: dict[str, Any], tools: Sequence[Any] = ()
+    ) -> Future[Any]:
         model = self._model
         holes: list[Future[Any]] = []
         has_fallback = False
@@ -526,7 +521,7 @@ class Chat(Owned):
             raise BadRequest("`model` is not an option: give that model a pool of its own")
         retries, timeout_s, length = model._limits
         state = self._log.shared
-        data, marked = model._request()
+        data, marked = encode_options(model._options, tools) if tools else model._request()
         call = Call(
             -1, _MODEL, model.pool, data, 0, 0.0, (), retries, timeout_s, state, None, length
         )
