@@ -16,7 +16,7 @@ from tests.formats.app import app
 from tests.formats.test_old_ledgers import FOLDER, fill_gateway, fill_ledger, record
 from tests.formats.test_old_snapshots import CLASSES, two_calls
 
-RELEASED = 4
+RELEASED = 5
 
 
 def record_snapshots():

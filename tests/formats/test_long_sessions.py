@@ -20,6 +20,7 @@ from stoker.host.storage.records import Head, Piece, Row
 from stoker.ledger.interface import Put
 from stoker.protocol import stored
 from tests.formats.app import app
+from tests.formats.record import RELEASED
 from tests.formats.test_old_ledgers import FOLDER, RECORDED_BY_S, cluster, restarted
 from tests.host.rig import reach, turn
 
@@ -93,9 +94,11 @@ def test_values_that_have_not_changed_are_stored_as_before():
     assert stored.encode(Head(1, "a", 1))[0] == stored.FORMAT
 
 
-def test_the_newest_format_has_been_recorded():
+def test_each_released_format_has_been_recorded():
+    """Only the newest may be unreleased. It can still change, so it is recorded last."""
+    assert stored.FORMAT - RELEASED in (0, 1)
     for kind in "ledger", "gateway", "snapshots":
-        assert (FOLDER / f"{kind}-{stored.FORMAT}.json").exists(), "run tests/formats/record.py"
+        assert (FOLDER / f"{kind}-{RELEASED}.json").exists(), "run tests/formats/record.py"
 
 
 @pytest.mark.parametrize("holds_unread", [False, True])

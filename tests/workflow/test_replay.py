@@ -68,7 +68,7 @@ def test_a_run_does_the_same_with_and_without_crashes(first):
     )
 
 
-DIGESTS = {4: "80c9b9c3222694ec", 5: "67c34d0815903ec9"}
+DIGESTS = {4: "80c9b9c3222694ec", 5: "67c34d0815903ec9", 6: "67c34d0815903ec9"}
 
 
 @pytest.mark.parametrize("rules", range(4, LOOP_RULES + 1))

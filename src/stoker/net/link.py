@@ -14,7 +14,7 @@ from stoker.protocol.direct import Streamed
 from stoker.protocol.messages import Message
 from stoker.protocol.requests import Chase, Chased, Forwarded, Told
 
-PROTOCOL_VERSION = 8
+PROTOCOL_VERSION = 9
 GREETING_S = 3.0
 """A connection that has not said who it is by then is closed."""
 

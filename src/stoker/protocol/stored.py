@@ -6,7 +6,7 @@ import msgspec
 
 from stoker.errors import ConfigError
 
-FORMAT = 5
+FORMAT = 6
 """The newest. The types also read every earlier format, whose values lack later fields."""
 
 T = TypeVar("T")

@@ -13,7 +13,7 @@ from stoker.protocol.outcomes import Entry, Failure, OutcomeStatus
 from stoker.protocol.signals import Length
 from stoker.protocol.transcript import Transcript
 
-LOOP_RULES = 5
+LOOP_RULES = 6
 """The version of the rules by which an agent's loop runs things. A new session records it, and
 all its agents follow those rules until its first agent restarts, which records the newest."""
 KNOWN_LOOP_RULES = range(1, LOOP_RULES + 1)
