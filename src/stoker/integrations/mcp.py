@@ -15,13 +15,14 @@ from itertools import count
 from typing import Any, TextIO, cast
 
 import mcp
-import msgspec
 from mcp import types
 from mcp.client.stdio import stdio_client
 from mcp.shared.exceptions import ConnectionClosedError, RequestTimeoutError, SessionNotFoundError
 
 from stoker.errors import BadRequest, ConfigError
+from stoker.integrations.mcp_http import HttpTransport
 from stoker.integrations.mcp_restarts import RestartWatch
+from stoker.integrations.mcp_results import text_of_error, text_of_result
 from stoker.workflow.app import App
 from stoker.workflow.replay.futures import Future
 from stoker.workflow.rules import EXACT_RULES, current_rules
@@ -54,6 +55,10 @@ mark them."""
 
 class McpServerLost(Exception):
     """The server could not be reached or started, or it went away."""
+
+
+class _NeverRan(Exception):
+    """The server had ended the connection before the call, which a new connection can make."""
 
 
 def mcp_server(
@@ -156,26 +161,32 @@ class _Connection:
 
         `later`: it is not the first call. No snapshot tells of those that failed or were cancelled.
         """
-        async with self._connected() as client:
+        try:
+            failed, text = await self._call(name, arguments)
+        except _NeverRan:
             assert self._link is not None
-            if watch := None if self._stateless else self._link.watch:
-                await watch.before_call(client.protocol_version)
-            try:
-                result = await client.call_tool(name, arguments)
-                failed, text = result.is_error, _text_of(result)
-            except mcp.MCPError as error:
-                if self._link.is_unanswered(error):
-                    raise
-                await client.session.list_tools()  # Raises if the server has gone.
-                failed, text = True, str(error)
-            if watch and await watch.was_cut(client.protocol_version):
-                self._restarted = True
+            await self._link.close()
+            self._link, self._restarted = None, True
+            failed, text = await self._call(name, arguments, is_last_try=True)
+        assert self._link is not None
         tells = self._restarted and (self._used or later) and not self._stateless
         self._used, self._restarted = True, False
         return "Error: " * failed + self._link.notice * tells + text
 
+    async def _call(
+        self, name: str, arguments: dict[str, Any], is_last_try: bool = False
+    ) -> tuple[bool, str]:
+        async with self._connected(is_last_try) as client:
+            link = cast(_Link, self._link)
+            if watch := None if self._stateless else link.watch:
+                await watch.before_call(client.protocol_version)
+            answer = await link.call(client, name, arguments)
+            if watch and await watch.was_cut(client.protocol_version):
+                self._restarted = True
+        return answer
+
     @asynccontextmanager
-    async def _connected(self) -> AsyncIterator[mcp.Client]:
+    async def _connected(self, is_last_try: bool = True) -> AsyncIterator[mcp.Client]:
         if self._link is None:
             place = self._locate(**self._arguments)
             self._link = _Link(await place if inspect.isawaitable(place) else place)
@@ -183,6 +194,10 @@ class _Connection:
         try:
             yield await self._link.client
         except Exception as error:
+            if isinstance(error, _NeverRan):
+                if not is_last_try:
+                    raise
+                error = cast(Exception, error.__cause__ or error)
             cause = self._link.explain(error)
             raise McpServerLost(f"the MCP server {type(self).__name__} failed: {cause}") from None
 
@@ -196,6 +211,7 @@ class _Link:
         """Only of a server that it starts itself does Stoker know that the memory is gone."""
         self._closing = asyncio.Event()
         self._broke: Exception | None = None
+        self._http = HttpTransport()
         self.watch = RestartWatch(place) if isinstance(place, str) else None
         self.client: asyncio.Future[mcp.Client] = asyncio.get_running_loop().create_future()
         self.holder = asyncio.create_task(self._hold(place))
@@ -204,8 +220,13 @@ class _Link:
         if isinstance(place, mcp.StdioServerParameters):
             place = stdio_client(place, cast(TextIO, sys.__stderr__))
         try:
-            if not isinstance(place, mcp.Client):  # Only text is passed on, and that has no schema.
-                place = mcp.Client(place, validate_tool_results=False)
+            if not isinstance(place, mcp.Client):
+                place = mcp.Client(place)
+            if type(place) is mcp.Client and isinstance(place.server, str):
+                place = self._http.client_like(place)
+            # Only text is passed on. The check would also send a request after the tool has run,
+            # whose refusal could not be told from the call's.
+            place.validate_tool_results = False
             async with place as client:
                 self.client.set_result(client)
                 await self._closing.wait()
@@ -216,6 +237,36 @@ class _Link:
         finally:
             if self.watch:
                 self.watch.stop()
+
+    async def call(
+        self, client: mcp.Client, name: str, arguments: dict[str, Any]
+    ) -> tuple[bool, str]:
+        """Returns whether the server reported an error, and what it said."""
+        if self.holder.done() or _has_closed(client):
+            raise _NeverRan
+        with self._http.calling():
+            try:
+                result = await client.call_tool(name, arguments)
+                return result.is_error, text_of_result(result)
+            except SessionNotFoundError as error:
+                raise _NeverRan from error
+            except mcp.MCPError as error:
+                await self._require_answer(client, error)
+                return True, text_of_error(error)
+
+    async def _require_answer(self, client: mcp.Client, error: mcp.MCPError) -> None:
+        """Raise unless the error is the answer of a server that still serves this connection."""
+        refusals = self._http.refusals
+        was_refused = len(refusals) == 1 and refusals[0] is not None
+        if was_refused or not self.is_unanswered(error):
+            try:
+                await client.session.list_tools()
+            except mcp.MCPError:
+                if was_refused and refusals[1:] == refusals[:1]:  # So it is the session.
+                    raise _NeverRan from error
+                raise
+        if self.is_unanswered(error):
+            raise error
 
     async def close(self) -> None:
         """The client closes a local server's input, and gives it time to end by itself."""
@@ -241,15 +292,7 @@ class _Link:
         return f"{type(error).__name__}{words}. The sandbox's log has the cause, and any output"
 
 
-def _text_of(result: types.CallToolResult) -> str:
-    """A chat takes only text as a tool's result, so any other part is named and left out."""
-    lines = [_show(getattr(part, "resource", part)) for part in result.content]
-    if not lines and result.structured_content is not None:
-        lines = [msgspec.json.encode(result.structured_content).decode()]
-    return "\n".join(lines)
-
-
-def _show(part: Any) -> str:
-    if isinstance(part, types.TextContent | types.TextResourceContents):
-        return part.text
-    return f"[not shown: {getattr(part, 'uri', None) or part.mime_type}]"
+def _has_closed(client: mcp.Client) -> bool:
+    """As when a local server has exited. The library has no public way to ask, and raises the same
+    error for a request that it did not send as for one that was cut short."""
+    return getattr(getattr(client.session, "_dispatcher", None), "_closed", False)
