@@ -160,7 +160,7 @@ class Rig:
     def unbound(self, run):
         self.finished(run, "unbound")
 
-    def released(self, instance, session, shard, fence):
+    def released(self, instance, session, shard, fence, saved):
         self.freed.append((session, fence))
 
     def bind(self, fence=1, session="s", incarnation=ME):

@@ -64,6 +64,11 @@ def step_mark(key: str) -> str:
     return xxhash.xxh32_hexdigest(key.encode())
 
 
+def leaving_key(uid: str, fence: int) -> str:
+    """It stands for a call's key in the saves that objects make as they leave this binding."""
+    return f"{uid}/{fence}"
+
+
 def layer_prefix(uid: str, epoch: int, number: int, step: str = "") -> str:
     """`step` is the key of the call whose result is to name the layer."""
     part = f"{step_mark(step)}_" if step else ""

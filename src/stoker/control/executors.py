@@ -8,7 +8,7 @@ from msgspec import Struct
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.deltas import Delta
 from stoker.protocol.grace import Contact, Counted
-from stoker.protocol.outcomes import Result
+from stoker.protocol.outcomes import Result, Saved
 from stoker.protocol.signals import Instance
 from stoker.protocol.steps import BlobShares, Discard, Release, Run
 
@@ -109,7 +109,9 @@ class SandboxListener(Protocol):
         """The step's binding is dead here. The step is forgotten; `released` may follow."""
 
     def shown(self, run: Run, text: str) -> None: ...
-    def released(self, instance: str, session: str, shard: int, fence: int) -> None: ...
+    def released(
+        self, instance: str, session: str, shard: int, fence: int, saved: tuple[Saved, ...]
+    ) -> None: ...
 
 
 class NodeSandboxes(Protocol):

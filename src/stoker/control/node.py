@@ -18,7 +18,7 @@ from stoker.net.frames import PIECE_BYTES
 from stoker.policy import failsafe
 from stoker.protocol.grace import Contact
 from stoker.protocol.messages import Message
-from stoker.protocol.outcomes import Result
+from stoker.protocol.outcomes import Result, Saved
 from stoker.protocol.signals import Instance
 from stoker.protocol.steps import Discard, Done, Need, Noted, Release, Released, Returned, Run, Sync
 
@@ -296,8 +296,10 @@ class InstanceNode:
         self.board.controllers[run.instance].on_refused(run, Returned, self._loop.time())
         self._flush()
 
-    def released(self, instance: str, session: str, shard: int, fence: int) -> None:
+    def released(
+        self, instance: str, session: str, shard: int, fence: int, saved: tuple[Saved, ...]
+    ) -> None:
         if owner := self.board.owners.addresses[shard]:
             self._ctx.endpoint.send(
-                owner, Released(instance, self._ctx.incarnation, session, fence)
+                owner, Released(instance, self._ctx.incarnation, session, fence, saved)
             )

@@ -356,6 +356,8 @@ class Host:
             rt.handle(events.MembershipChanged(membership.members, membership.draining))
             for manager in self._owned_shards.managers.values() if code != rt.fleet.code else ():
                 manager.retry_parked()
+            for manager in self._owned_shards.managers.values() if membership.draining else ():
+                manager.review_warm_soon()
             self._presence.on_membership()
             self.cells.stir()
             self._operations.on_membership()

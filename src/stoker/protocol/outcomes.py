@@ -95,6 +95,16 @@ class Holds(Struct, array_like=True, gc=False, frozen=True):
     """How many the layers have in all."""
 
 
+class Saved(Struct, array_like=True, gc=False, frozen=True, tag=30):
+    """What an object's programs wrote after its last call, saved as it left its sandbox. It is a
+    record too, and from then on calls that would start from `base` start from `state_version`."""
+
+    base: str
+    state_version: str
+    """It has the snapshot of `base`, and the newer files."""
+    holds: Holds
+
+
 def manifest_in(state_version: str) -> str:
     """The blob that describes the object's directory. Empty if it has none."""
     return state_version.partition(" ")[2]

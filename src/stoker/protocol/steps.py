@@ -8,7 +8,7 @@ gets everything about that shard's steps.
 from msgspec import Struct
 
 from stoker.protocol.deltas import Delta
-from stoker.protocol.outcomes import Result, Suspicion
+from stoker.protocol.outcomes import Result, Saved, Suspicion
 from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary
 
 
@@ -266,6 +266,8 @@ class Release(Wire):
     shard: int
     epoch: int
     fence: int
+    saves: bool = False
+    """First save the files that have changed since their objects' last calls."""
 
 
 class Released(Wire):
@@ -278,6 +280,7 @@ class Released(Wire):
     incarnation: str
     session: str
     fence: int
+    saved: tuple[Saved, ...] = ()
 
 
 class Report(Wire):

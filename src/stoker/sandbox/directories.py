@@ -3,7 +3,9 @@
 Files are put back before a call that constructs or restores its object, when the state has already
 ended all that the object had running. They are saved after a call succeeds, and its result is
 reported only once they are durable. The result's `state_version` names their manifest, so the
-value, the snapshot and the files commit together or not at all.
+value, the snapshot and the files commit together or not at all. They are saved once more before an
+idle object leaves, since its programs may have written since. See
+journal/bugs/background-work-was-lost.md.
 """
 
 import asyncio
@@ -15,14 +17,14 @@ from contextlib import suppress
 from dataclasses import dataclass
 from errno import EBUSY, EDQUOT, EMFILE, ENFILE, ENOSPC
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 from weakref import WeakValueDictionary
 
 from stoker.blobs.interface import BlobMissing
-from stoker.blobs.names import layer_prefix
+from stoker.blobs.names import layer_prefix, leaving_key
 from stoker.context import NodeContext
-from stoker.protocol.outcomes import OK, Result, Retry, failed, manifest_in
-from stoker.protocol.steps import Discard
+from stoker.errors import TooLarge
+from stoker.protocol.outcomes import OK, Holds, Result, Retry, Saved, Timing, failed, manifest_in
 from stoker.sandbox.jobs import LeasedRunner, Prepare, SandboxJob
 from stoker.sandbox.pool.blame import worker_lost
 from stoker.sandbox.pool.crew import TIGHT_IDLE_S, UNSAVED_IDLE_S
@@ -62,15 +64,27 @@ async def in_a_thread(work: Callable[..., T], /, *args: Any) -> T:
                 await asyncio.wait([done])
 
 
+class _Owner(NamedTuple):
+    """What a save with no call needs to know of the object's last call."""
+
+    session: str
+    tenant: str
+    epoch: int
+    fence: int
+    warm_s: float
+
+
 @dataclass(slots=True, eq=False)
 class _Held:
     files: DurableDirectory
-    eviction: Discard
+    owner: _Owner
     stays_until_s: float = 0.0
     """It is not evicted before then."""
     job: SandboxJob | None = None
     copying: asyncio.Task[None] | None = None
     """Set while the job waits for its files to be put back or saved."""
+    leaving: asyncio.Task[None] | None = None
+    """Set while its files are saved with no job."""
 
 
 class Directories:
@@ -80,9 +94,11 @@ class Directories:
         runner: LeasedRunner,
         offload: RunInThread,
         ended: Callable[[SandboxJob, Result], None],
+        saved: Callable[[str, Saved | None], None],
     ) -> None:
         self.forget, self.lapse = runner.forget, runner.lapse
         self._ctx, self._runner, self._offload, self._ended = ctx, runner, offload, ended
+        self._saved = saved
         self._held: dict[str, _Held] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -98,8 +114,10 @@ class Directories:
         job.keeps, root = keeping.failures, manifest_in(target.state_version)
         if keeping.directory is None:
             return self._runner.begin(job)
+        run = job.run
+        owner = _Owner(run.session, job.invoke.tenant, run.epoch, target.fence, keeping.warm_s)
         if (held := self._held.get(target.object)) is None:
-            path, run = path_for(self._ctx.cluster.directories, target.object), job.run
+            path = path_for(self._ctx.cluster.directories, target.object)
             blobs, rules, lineage = self._ctx.ledger.blobs, job.invoke.rules, job.invoke.lineage
             files = DurableDirectory(
                 path,
@@ -110,9 +128,8 @@ class Directories:
                 rules or LOOP_RULES,
                 lineage,
             )
-            eviction = Discard(run.instance, run.session, [target.object])
-            held = self._held[target.object] = _Held(files, eviction)
-        held.job, job.directory = job, held.files.path
+            held = self._held[target.object] = _Held(files, owner)
+        held.job, held.owner, job.directory = job, owner, held.files.path
         held.copying = self._in_turn(held, partial(self._prepare, held, job, root))
 
     def stop(self, job: SandboxJob) -> None:
@@ -128,6 +145,32 @@ class Directories:
         if held := self._held.pop(object_id, None):
             self._in_turn(held, held.files.remove)
 
+    def save(self, object_id: str, version: str) -> bool:
+        if (held := self._held.get(object_id)) is None:
+            return False
+        found: list[Saved] = []
+
+        async def work() -> None:
+            resume = self._runner.pause(object_id)  # So the files are a picture of one moment.
+            try:
+                if saved := await self._save_idle(held, object_id, version):
+                    self._ctx.counters["sandbox_directories_saved_idle"] += 1
+                    found.append(saved)
+            finally:
+                resume()
+
+        def answer(_: object) -> None:
+            held.leaving = None
+            self._saved(object_id, found[0] if found else None)
+
+        held.leaving = self._in_turn(held, work)
+        held.leaving.add_done_callback(answer)
+        return True
+
+    def stop_saving(self, object_id: str) -> None:
+        if (held := self._held.get(object_id)) and held.leaving and not held.leaving.cancelling():
+            held.leaving.cancel()
+
     # What the node asks for.
 
     def ended(self, job: SandboxJob, result: Result) -> None:
@@ -138,20 +181,24 @@ class Directories:
         else:
             self._finish(held, job, result if held.files.is_in_place else self._displaced(job))
 
-    def surplus(self) -> list[Discard]:
+    def surplus(self) -> list[str]:
         """The idle objects that must go, since the disk or the memory is nearly full."""
         if not self._held or not (self._room.tight(0) or self._disk_is_tight()):
             return []
         now = asyncio.get_running_loop().time()
-        idle = [held for held in self._held.values() if not held.job and held.stays_until_s < now]
-        idle.sort(key=lambda held: held.stays_until_s)
-        return [held.eviction for held in idle[: 1 + len(idle) // 10]]
+        idle = sorted(
+            (held.stays_until_s, object_id)
+            for object_id, held in self._held.items()
+            if not (held.job or held.leaving) and held.stays_until_s < now
+        )
+        return [object_id for _, object_id in idle[: 1 + len(idle) // 10]]
 
     async def close(self) -> None:
         """The workers are dead."""
         for object_id, held in list(self._held.items()):
             if held.copying:
                 held.copying.cancel()
+            self.stop_saving(object_id)
             self.remove(object_id)
         if self._tasks:
             await asyncio.wait(self._tasks)
@@ -184,7 +231,9 @@ class Directories:
                 return self._finish(held, job, self._displaced(job))
         else:
             try:
-                await held.files.prepare(root)
+                await held.files.prepare(job.newer_files or root)
+                if job.newer_files:  # No host knows of their blobs, so no result may need them.
+                    await held.files.rebase(root)
             except Exception as error:
                 await held.files.remove()
                 return self._finish(held, job, self._cannot_prepare(job, error))
@@ -236,6 +285,36 @@ class Directories:
             except Exception as error:
                 job.intact, result = False, result_of(error)
             return self._finish(held, job, result if files.is_in_place else self._displaced(job))
+
+    async def _save_idle(self, held: _Held, object_id: str, version: str) -> Saved | None:
+        """It gives up as the save of a failed call does, and the changes are then lost."""
+        owner, files, gap_s = held.owner, held.files, ROOM_GAP_S
+        key, claim = leaving_key(owner.session, owner.fence), Claim(owner.tenant)
+        programs, admits = self._runner.programs(object_id), partial(self.save_room.admits, claim)
+        result = Result(OK, b"", Timing(), holds=Holds(owner.warm_s))
+        result.state_version = version.partition(" ")[0]
+        try:
+            while files.resume(manifest_in(version)):
+                number = self._ctx.rng.getrandbits(64)
+                prefix = layer_prefix(owner.session, owner.epoch, number, key)
+                try:
+                    await files.save(result, prefix, programs, admits)
+                except NoRoom:
+                    if gap_s > SAVE_GAP_MAX_S:
+                        raise TooLarge("the blob store has no room") from None
+                    claim.size = 0
+                    await asyncio.sleep(gap_s * self._ctx.rng.uniform(0.5, 1))
+                    gap_s *= 2
+                else:
+                    if result.holds and result.holds.added and files.is_in_place:
+                        return Saved(version, result.state_version, result.holds)
+                    break
+        except (TooLarge, OSError) as error:
+            self._ctx.counters["sandbox_idle_saves_failed"] += 1
+            log.warning("what %s wrote after its last call cannot be saved: %s", object_id, error)
+        finally:
+            self.save_room.settle(claim)
+        return None
 
     async def _await_room(
         self, files: DurableDirectory, job: SandboxJob, need: Need, admits: Admits, gap_s: float

@@ -43,6 +43,9 @@ class InlineRunner:
     def programs(self, object_id: str) -> Programs:
         return tuple
 
+    def pause(self, object_id: str) -> Callable[[], None]:
+        return lambda: None
+
     def _routine(self, job: SandboxJob) -> Routine | None:
         code = self._app.versions().get(job.invoke.version)
         return code.routines.get(job.invoke.name) if code else None

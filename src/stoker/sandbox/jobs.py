@@ -1,5 +1,6 @@
 """What the sandbox state, which decides, and a runner, which executes, say to each other."""
 
+from collections.abc import Callable
 from enum import Enum, IntEnum
 from typing import Protocol
 
@@ -44,6 +45,8 @@ class SandboxJob(Struct, eq=False, gc=False):
     """Its body has returned, and `restore_limit_s` now bounds saving its result and its object."""
     directory: str = ""
     """The path of its object's durable directory."""
+    newer_files: str = ""
+    """The manifest to restore in place of its target's, if an eviction has saved one since."""
     copied_s: float = 0.0
     """How long it took to put those files back."""
     keeps: bool = False
@@ -84,6 +87,13 @@ class ObjectRunner(JobRunner, Protocol):
     def remove(self, object_id: str) -> None:
         """Delete the files of an object that is gone, and is not expected back."""
 
+    def save(self, object_id: str, version: str) -> bool:
+        """Save how an idle object's files differ from this version. Answered by
+        `SandboxState.saved`, unless it returns False because the object has no files."""
+
+    def stop_saving(self, object_id: str) -> None:
+        """Make that answer come soon."""
+
 
 class RunnerEvents(Protocol):
     def preparing(self, job: SandboxJob, restore_timeout_s: float | None) -> None:
@@ -98,6 +108,9 @@ class RunnerEvents(Protocol):
     def shown(self, job: SandboxJob, text: str) -> None: ...
     def ended(self, job: SandboxJob, result: Result) -> None: ...
     def gone(self, object_id: str) -> None: ...
+    def evict(self, object_id: str) -> bool:
+        """The runner wants an idle object's room. If True, a `forget` will follow."""
+
     def watchdog_fired(self) -> None:
         """All stateful work has been killed from outside."""
 
@@ -119,6 +132,9 @@ class LeasedRunner(JobRunner, Protocol):
 
     def programs(self, object_id: str) -> Programs:
         """What it returns may be called from any thread."""
+
+    def pause(self, object_id: str) -> Callable[[], None]:
+        """Stop an idle object's process and programs. What it returns lets them go on."""
 
     def clock(self) -> float:
         """The lease watchdog's own clock. A loop's may be cached, and stops while the machine

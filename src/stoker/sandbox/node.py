@@ -14,7 +14,7 @@ from stoker.limits import LEASE_S
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
 from stoker.protocol.grace import Contact, Counted, Moment
-from stoker.protocol.outcomes import OK, Result, Retry, failed
+from stoker.protocol.outcomes import OK, Result, Retry, Saved, failed
 from stoker.protocol.steps import BlobShares, Discard, Release, Run
 from stoker.sandbox.directories import Directories, in_a_thread
 from stoker.sandbox.grace import NEVER, Grace
@@ -54,7 +54,7 @@ class SandboxNode:
     def __init__(self, ctx: NodeContext, runner: LeasedRunner, offload: RunInThread) -> None:
         self._ctx = ctx
         self._runner = runner
-        self._directories = Directories(ctx, runner, offload, self._report)
+        self._directories = Directories(ctx, runner, offload, self._report, self._saved)
         self.state = SandboxState(ctx.incarnation, self._directories)
         self._listener: SandboxListener | None = None
         self._now: Callable[[], float] = float
@@ -188,6 +188,15 @@ class SandboxNode:
         self.state.gone(object_id)
         self._flush_soon()
 
+    def _saved(self, object_id: str, saved: Saved | None) -> None:
+        self.state.saved(object_id, saved)
+        self._flush_soon()
+
+    def evict(self, object_id: str, with_files: bool = False) -> bool:
+        goes = self.state.evict(object_id, with_files)
+        self._ctx.counters["sandbox_objects_evicted"] += goes
+        return goes
+
     def watchdog_fired(self) -> None:
         self._ctx.counters["sandbox_fuses_blown"] += 1
         self._check_lease(inf)
@@ -317,9 +326,8 @@ class SandboxNode:
     async def _make_room(self) -> None:
         while True:
             await asyncio.sleep(ROOM_S)
-            for eviction in self._directories.surplus():
-                self._ctx.counters["sandbox_objects_evicted"] += 1
-                self.discard(eviction)
+            for object_id in self._directories.surplus():
+                self.evict(object_id, with_files=True)
 
     async def _sweep(self) -> None:
         while True:

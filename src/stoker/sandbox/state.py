@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from stoker.limits import LEASE_S
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import OK, Result, Retry, failed
+from stoker.protocol.outcomes import OK, Result, Retry, Saved, failed, manifest_in
 from stoker.protocol.steps import Discard, Invoke, Release, Run, Target
 from stoker.sandbox.jobs import ObjectRunner, Prepare, Refusal, SandboxJob
 
@@ -37,6 +37,8 @@ class _Object:
     doomed: bool = False
     leaving: bool = False
     """Its files go too, once it is gone."""
+    saving: bool = False
+    """It is doomed, and what its programs wrote after its last call is being saved first."""
     forgetting: bool = False
     touched: bool = True
 
@@ -52,6 +54,9 @@ class _Session:
     objects: dict[str, _Object] = field(default_factory=dict)
     owed: dict[int, str] = field(default_factory=dict)
     """Dead fences to announce, with their instances, once no doomed object is left."""
+    saved: dict[str, Saved] = field(default_factory=dict)
+    """What its objects saved as they left, until the ledger shows that `saved_fence` is over."""
+    saved_fence: int = -1
     unread: int = 0
     """Reads of its binding that are wanted or under way."""
     touched: bool = True
@@ -62,6 +67,7 @@ class Freed(NamedTuple):
     session: str
     shard: int
     fence: int
+    saved: tuple[Saved, ...]
 
 
 class BindingRead(NamedTuple):
@@ -147,6 +153,7 @@ class SandboxState:
             if job.verdict is result and result.status is OK:
                 held.version = f"{self._incarnation}.{job.number}{result.state_version}"
                 result.state_version = held.version
+                session.saved.pop(target.object, None)  # The result has those files too.
             self._advance(session, target.object, held)
 
     def gone(self, object_id: str) -> None:
@@ -157,17 +164,37 @@ class SandboxState:
             held.kept = None
             self._advance(session, object_id, held)
 
+    def saved(self, object_id: str, saved: Saved | None) -> None:
+        """None if no file had changed, or if they could not be saved."""
+        session = self._session_of[object_id]
+        held = session.objects[object_id]
+        held.saving = False
+        if saved is not None:
+            session.saved[object_id] = saved
+        self._advance(session, object_id, held)
+
+    def evict(self, object_id: str, with_files: bool) -> bool:
+        """Make room by ending an object, if it is idle. Its next call restores it."""
+        session = self._session_of.get(object_id)
+        if session is None or (held := session.objects[object_id]).job or held.next:
+            return False
+        if held.doomed and not with_files:
+            return False
+        self._doom(session, object_id, held, _superseded(), leaving=with_files, saves=True)
+        return True
+
     def discard(self, message: Discard) -> None:
         """Only frees the objects. The sender may have been deposed, so a call can restore one."""
         if session := self._sessions.get(message.session):
             session.touched = True
             for object_id in message.objects:
                 if held := session.objects.get(object_id):
+                    self._stop_saving(object_id, held)
                     self._doom(session, object_id, held, _superseded())
 
     def release(self, message: Release) -> None:
         session = self._session(message.session, message.shard)
-        self._kill_fence(session, message.fence, message.instance)
+        self._kill_fence(session, message.fence, message.instance, message.saves)
 
     def renewed(self, sent_at: float, now: float, revocations: Iterable[Binding]) -> bool:
         """Take the answer to a read of the revocations, and say whether it came in time."""
@@ -178,6 +205,9 @@ class SandboxState:
                 continue
             if revoked.fence > session.dead_to:
                 self._kill_fence(session, revoked.fence, revoked.instance)
+            if revoked.fence >= session.saved_fence:
+                for object_id, held in session.objects.items():
+                    self._stop_saving(object_id, held)  # It might outlast the lease.
             if self.lease_until > now and _dying(session):
                 self._dying_by.setdefault(session.id, self.lease_until)
         if now < sent_at + LEASE_S:
@@ -236,15 +266,18 @@ class SandboxState:
             binding = None
         if session.binding and session.binding != binding:
             self._kill_fence(session, session.binding.fence, session.binding.instance)
+        if binding is None or binding.fence != session.saved_fence:
+            session.saved.clear()
         if binding and binding.fence > session.dead_to:
-            session.binding = binding
+            session.binding, session.saved_fence = binding, binding.fence
         for job in read.jobs:
             if job.verdict is None and _serves(session, job):
                 self._admit(session, job)
             else:
                 self.settle(job, Refusal.UNBOUND)
         ledger_shows_dead_fence = binding is not None and session.binding is None
-        if not (session.touched or session.unread or session.objects or ledger_shows_dead_fence):
+        is_in_use = session.touched or session.unread or session.objects or session.saved
+        if not (is_in_use or ledger_shows_dead_fence):
             del self._sessions[session.id]
 
     def sessions(self) -> list[str]:
@@ -254,13 +287,13 @@ class SandboxState:
         """Forget what has been idle since its last sweep, or ask the ledger whether we may."""
         for session in filter(None, map(self._sessions.get, session_ids)):
             for object_id, held in list(session.objects.items()):
-                if not (held.touched or held.present):
+                if not (held.touched or held.present or held.saving):
                     del session.objects[object_id], self._session_of[object_id]
                     self._runner.remove(object_id)
                 held.touched = False
             if session.touched or session.unread:
                 session.touched = False
-            elif session.objects or session.dead_to >= 0:
+            elif session.objects or session.saved or session.dead_to >= 0:
                 self._want_read(session)
             else:
                 del self._sessions[session.id]
@@ -278,7 +311,8 @@ class SandboxState:
             for held in session.objects.values():
                 assert not held.job or (held.job.running and held.present and not held.version)
                 assert not held.job or held.job.verdict or _serves(session, held.job)
-                assert not held.next or held.job or held.forgetting
+                assert not held.next or held.job or held.forgetting or held.saving
+                assert not held.saving or (held.doomed and not held.job)
 
     def _session(self, session_id: str, shard: int) -> _Session:
         session = self._sessions.get(session_id)
@@ -317,13 +351,18 @@ class SandboxState:
         held.saved_last, held.next = job.only_saves, job
         self._advance(session, target.object, held)
 
-    def _kill_fence(self, session: _Session, fence: int, instance: str) -> None:
+    def _kill_fence(
+        self, session: _Session, fence: int, instance: str, saves: bool = False
+    ) -> None:
         session.dead_to = max(session.dead_to, fence)
         session.touched = True
         if session.binding and session.binding.fence <= fence:
             session.binding = None
             for object_id, held in session.objects.items():
-                self._doom(session, object_id, held, Refusal.UNBOUND)
+                self._doom(session, object_id, held, Refusal.UNBOUND, saves=saves)
+        if not saves and fence >= session.saved_fence:
+            for object_id, held in session.objects.items():
+                self._stop_saving(object_id, held)
         session.owed[fence] = instance
         self._announce_if_quiet(session)
 
@@ -334,18 +373,25 @@ class SandboxState:
         held: _Object,
         verdict: Result | Refusal,
         leaving: bool = True,
+        saves: bool = False,
     ) -> None:
+        if saves and held.version:  # So its last call succeeded, and left nothing to undo.
+            held.saving = self._runner.save(object_id, held.version)
         held.kept, held.leaving = None, held.leaving or leaving
         for job in (held.job, held.next):
             if job:
                 job.keeps = False
                 self.settle(job, verdict)
-        held.next, held.version, held.doomed = None, "", held.present
+        held.next, held.version, held.doomed = None, "", held.present or held.saving
         self._advance(session, object_id, held)
 
+    def _stop_saving(self, object_id: str, held: _Object) -> None:
+        if held.saving:
+            self._runner.stop_saving(object_id)
+
     def _advance(self, session: _Session, object_id: str, held: _Object) -> None:
-        """One thing at a time happens to an object: a call, or its being forgotten."""
-        if held.job or held.forgetting:
+        """One thing at a time happens to an object: a call, a save, or its being forgotten."""
+        if held.job or held.saving or held.forgetting:
             return
         if held.doomed:
             if held.present:
@@ -368,6 +414,8 @@ class SandboxState:
             if target.state is None:
                 return self.settle(job, Refusal.NEEDS_STATE)
             job.prepare = Prepare.RESTORE
+            if (saved := session.saved.get(object_id)) and saved.base == target.state_version:
+                job.newer_files = manifest_in(saved.state_version)
         if held.present and job.prepare is not Prepare.REUSE:
             # The copy that is here is of a call that did not count. All that it started ends first.
             held.next, held.version = job, ""
@@ -383,7 +431,8 @@ class SandboxState:
         if (session.owed or session.id in self._dying_by) and not _dying(session):
             self._dying_by.pop(session.id, None)
             for fence, instance in session.owed.items():
-                self.notices.append(Freed(instance, session.id, session.shard, fence))
+                saved = tuple(session.saved.values()) if fence == session.saved_fence else ()
+                self.notices.append(Freed(instance, session.id, session.shard, fence, saved))
             session.owed.clear()
 
 

@@ -17,6 +17,7 @@ from collections.abc import (
     Iterable,
 )
 from contextlib import asynccontextmanager, closing
+from itertools import chain
 from math import inf
 from typing import Any, NamedTuple, Protocol, TypeVar
 
@@ -134,6 +135,15 @@ class DurableDirectory:
             await self._fill(unpacker)
             await self._offload(self._finish, unpacker)
         self._sound = True
+
+    async def rebase(self, root: str) -> None:
+        """After `prepare`: keep the files, but save their changes against this other manifest."""
+        stacks = self._stack, await self._load(root)
+        common = set.intersection(*({layer.name for layer in stack} for stack in stacks))
+        for layer in chain(*stacks):
+            if layer.name not in common:
+                self._dirty.update(layer.manifest.items)
+        self._stack = stacks[1]
 
     async def save(
         self, result: Result, prefix: str, pids: Programs = tuple, admits: Admits = under_quota

@@ -11,8 +11,10 @@ from stoker.config import SANDBOX_POOL
 from stoker.host.core import shunning, unsaved
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.effects import Outbox, SendToNode
+from stoker.host.core.fleet import InstanceState
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import BindingState, HostState, SessionState
+from stoker.host.storage.files import holds_of
 from stoker.host.storage.records import Rebound
 from stoker.limits import LEASE_WAIT_S
 from stoker.protocol.bindings import Binding
@@ -56,6 +58,9 @@ class Bindings:
         held, named = session.history.binding, attrgetter("instance", "incarnation", "fence")
         if held and named(held) == named(released) and not session.lease.changing:
             self._state.counters["releases"] += 1
+            for saved in () if session.finishing else released.saved:
+                if session.history.saved.get(saved.base) != saved:
+                    self._proposals.propose(session, saved)
             self._propose(session, held, "over")
 
     def on_committed(self, session: SessionState) -> None:
@@ -73,7 +78,7 @@ class Bindings:
             lease.timer = state.timers.set(over_s, session)
             if server := state.fleet.servers.get(binding.instance):
                 # A holder that cannot read its revocation may still hear us, and end the wait.
-                self._send_release(session, binding, server.node.member.address)
+                self._send_release(session, binding, server)
         state.leases_due[session] = None
 
     def on_waited_out(self, session: SessionState) -> None:
@@ -102,16 +107,22 @@ class Bindings:
         if lease.changing or history.revoked or not session.shard.owned:
             return
         leaving, now = session.shard.leaving, self._state.now
-        if leaving and not (binding and unsaved.holds_its_sandbox(session, now, is_wanted=True)):
+        if leaving:
             self._state.leases_stuck[session] = None
-            if binding is not None:
-                self._propose(session, binding, "revoked")
-            return
         if binding is None:
-            self._bind(session)
+            if not leaving:
+                self._bind(session)
             return
         server = self._state.fleet.servers.get(binding.instance)
-        if not server or server.lost or server.node.member.incarnation != binding.incarnation:
+        if server and (server.lost or server.node.member.incarnation != binding.incarnation):
+            server = None
+        if leaving and not unsaved.holds_its_sandbox(session, now, is_wanted=True):
+            if server and any(holds.layers for holds in holds_of(history)):
+                self._repeat_release(session, binding, server)  # A revocation would save nothing.
+            else:
+                self._propose(session, binding, "revoked")
+            return
+        if server is None:
             self._revoke(session, binding)
             return
         is_unfit = lease.shunned and shunning.in_place_of(binding.instance, session, self._state)
@@ -124,7 +135,7 @@ class Bindings:
                         self._dispatch.send(step, binding.instance)
                 return
             if self._holds_back(lease):
-                self._ask_release(session, binding, server.node.member.address)
+                self._ask_release(session, binding, server)
                 return
         lease.held_s = None
         for step in list(lease.waiting):
@@ -168,18 +179,27 @@ class Bindings:
         self._state.counters["revocations"] += 1
         self._propose(session, binding, "revoked")
 
-    def _ask_release(self, session: SessionState, binding: Binding, address: str) -> None:
-        lease, now = session.lease, self._state.now
+    def _ask_release(self, session: SessionState, binding: Binding, server: InstanceState) -> None:
         # After a takeover the sandbox may be running calls that the replay has yet to reach.
         unknown = session.tree is not None and session.tree.heard is not None
-        if not lease.running and not unknown and now >= lease.asked_s + RELEASE_AGAIN_S:
-            lease.asked_s, lease.releasing = now, True
-            self._send_release(session, binding, address)
+        if not session.lease.running and not unknown:
+            self._repeat_release(session, binding, server)
 
-    def _send_release(self, session: SessionState, binding: Binding, address: str) -> None:
-        shard, fence = session.shard, binding.fence
-        release = Release(binding.instance, binding.session, shard.number, shard.epoch, fence)
-        self._outbox.append(SendToNode(address, release))
+    def _repeat_release(
+        self, session: SessionState, binding: Binding, server: InstanceState
+    ) -> None:
+        lease, now = session.lease, self._state.now
+        if now >= lease.asked_s + RELEASE_AGAIN_S:
+            lease.asked_s, lease.releasing = now, True
+            self._send_release(session, binding, server)
+
+    def _send_release(self, session: SessionState, binding: Binding, server: InstanceState) -> None:
+        shard, history = session.shard, session.history
+        release = Release(
+            binding.instance, binding.session, shard.number, shard.epoch, binding.fence,
+            saves=not (history.revoked or history.finished),
+        )  # fmt: skip
+        self._outbox.append(SendToNode(server.node.member.address, release))
 
     def _propose(
         self, session: SessionState, binding: Binding, change: Literal["bound", "revoked", "over"]

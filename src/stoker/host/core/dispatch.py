@@ -291,7 +291,8 @@ class Dispatch:
             if call.lent is not None:
                 name = "{}/{}@{}".format(step.session.uid, *call.lent)
                 order += history.loan(call.lent).count << 32
-            target = Target(name, history.fence, order, item.init_args, item.state_version, state)
+            version = history.newest_version(item.state_version)
+            target = Target(name, history.fence, order, item.init_args, version, state)
         return Invoke(
             call.name, call.args, history.opened.version, target, step.session.tenant,
             history.loop_rules, self._state.lineage, self._is_followed(step.session),

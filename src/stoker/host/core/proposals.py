@@ -34,7 +34,7 @@ from stoker.host.storage.records import (
     Record,
 )
 from stoker.limits import MIB, SESSION_BLOBS_MAX, SESSION_BYTES_MAX
-from stoker.protocol.outcomes import Entry, OutcomeStatus, Result, failed
+from stoker.protocol.outcomes import Entry, OutcomeStatus, Result, Saved, failed
 
 logger = logging.getLogger(__name__)
 
@@ -61,7 +61,7 @@ class Proposals:
             return
         size = logged_size(record)
         self._state.proposed_bytes += size
-        if type(record) is not Rebound:  # A binding outlives its session.
+        if type(record) not in (Rebound, Saved):  # No agent waits for a binding's records.
             assert not session.finishing, "no record may follow a session's end"
             session.unsettled += 1
             session.unsettled_bytes += size

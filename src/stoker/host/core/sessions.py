@@ -46,7 +46,7 @@ from stoker.host.storage.records import (
 )
 from stoker.host.storage.stored import Stored
 from stoker.limits import PENDING_CALLS_MAX
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, Saved
 from stoker.protocol.requests import Provisional
 from stoker.protocol.sharding import id_in
 from stoker.workflow.calls import Blocking, CallKind, OutcomeChanged, Parked, Unconfirmed
@@ -495,6 +495,8 @@ class SessionHandler:
             self._bindings.on_committed(session)
             if session.finishing or session.parked:
                 self._bindings.release(session)
+            return
+        if type(record) is Saved:
             return
         if type(record) is Traced:
             return session.tracing.remove(record)

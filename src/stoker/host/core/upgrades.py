@@ -9,6 +9,7 @@ from collections.abc import Collection
 
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Rebound, Record, ResumeAsked, Row, Traced
+from stoker.protocol.outcomes import Saved
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.workflow.calls import KNOWN_LOOP_RULES, RunStart, Trial
 from stoker.workflow.rules import CONTRACT_RULES
@@ -52,7 +53,7 @@ def needs_adoption(history: History) -> bool:
 
 def was_at_rest(row: Row | None, tail: list[Record]) -> bool:
     """Whether its last owner had no call in flight, so that all that it did is in its journals."""
-    is_current = all(type(record) in (Rebound, Traced, ResumeAsked) for record in tail)
+    is_current = all(type(record) in (Rebound, Saved, Traced, ResumeAsked) for record in tail)
     return row is not None and row.state == "waiting" and is_current
 
 

@@ -64,7 +64,10 @@ def still_held(runtime: Runtime, name: str) -> int:
     names = {key: it for key, it in servers if name in (key, server_of(key), it.node.member.name)}
     held = (step for step in runtime.state.steps.values() if step.phase in (NEW, SENT, SETTLED))
     steps = sum(step.instance in names and step not in runtime.state.held_results for step in held)
-    bound = (session.history.binding for session in runtime.state.bound.values())
+    bound = [session.history.binding for session in runtime.state.bound.values()]
+    for shard in runtime.shards.values():
+        warm = (id for id in shard.warm if id in shard.rows and id not in shard.unreadable)
+        bound += (shard.rows[id].binding for id in warm)
     bindings = sum(binding is not None and binding.instance in names for binding in bound)
     unaware = sum(not server.draining for server in names.values())
     return steps + bindings + unaware

@@ -5,14 +5,14 @@ has landed does it delete the blobs that nothing names any more. See journal/his
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Container
+from collections.abc import AsyncIterator, Callable, Container, Iterable
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from msgspec import DecodeError
 from msgspec.structs import replace
 
-from stoker.blobs.names import LAYER_KIND, session_mark, step_mark, step_of
+from stoker.blobs.names import LAYER_KIND, leaving_key, session_mark, step_mark, step_of
 from stoker.errors import ConfigError
 from stoker.host.core.failures import brief_failure
 from stoker.host.core.state import SessionState
@@ -427,7 +427,8 @@ class Compactor:
 
     def _files_under_way(self, listed: set[str]) -> set[str]:
         """Sandboxes write these, for calls that this host may know nothing of yet. Once its call is
-        no longer open, a blob that was listed before is in an entry, or never will be."""
+        no longer open, a blob that was listed before is in an entry, or never will be. The same
+        goes for a save that an object makes as it leaves its sandbox, once that binding is over."""
         shard, spared = self._shard, set[str]()
         start = f"{shard.number}/{LAYER_KIND}"
         if not (files := {name for name in listed if name.startswith(start)}):
@@ -441,6 +442,11 @@ class Compactor:
             spared.update(files_in(shard.number, session.uncompacted))
             mark = start + session_mark(session.uid)
             open_steps.update((mark, step) for key in keys for step in (step_mark(key), ""))
+        holders: Iterable[Row | History]
+        holders = chain(shard.rows.values(), (each.history for each in shard.sessions.values()))
+        for held in filter(None, (each.binding for each in holders)):
+            leaving = step_mark(leaving_key(held.session, held.fence))
+            open_steps.add((start + session_mark(held.session), leaving))
         marks = {start + session_mark(shard.uid_of(id)) for id in (*unknown, *shard.unreadable)}
         for name in files:
             if (mark := name.partition(".")[0]) in marks or (mark, step_of(name)) in open_steps:

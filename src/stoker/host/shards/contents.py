@@ -8,7 +8,7 @@ from msgspec import Raw
 from stoker.host.storage import aside, chunks
 from stoker.host.storage.bills import UsageCounts
 from stoker.host.storage.blobs import size_of
-from stoker.host.storage.files import files_in
+from stoker.host.storage.files import files_added, files_in
 from stoker.host.storage.history import History, weight
 from stoker.host.storage.records import (
     ENDINGS,
@@ -158,7 +158,7 @@ class Contents:
             if type(logged) is Spilled:
                 session.chunks = None
                 self.spilled_bytes[owner.tenant] += size_of(logged.blobs)
-            if type(record) is Entry and record.holds:
+            if files_added(record):
                 self.spilled_bytes[owner.tenant] += size_of(files_in(0, [record]))
             self.live -= type(record) is Finished and not (row and row.state in ENDINGS)
         return size

@@ -115,8 +115,6 @@ class ShardManager:
         """The uids of the sessions that are to be deleted now, by id."""
         self._barred: dict[tuple[str, str], list[str]] = {}
         """Names for a tombstone, of ids that have no session, by the first and a generation."""
-        self._warm: dict[str, None] = {}
-        """The ids of the sessions that have left memory and kept their sandboxes."""
         self._poked = asyncio.Event()
 
     async def run(self) -> None:
@@ -262,6 +260,7 @@ class ShardManager:
         ):
             self._set_alarm(id, row)
         await self._await_replay()
+        self.review_warm_soon()
 
     async def _await_replay(self) -> None:
         """Of all but the sessions whose blobs cannot be fetched, which must hold up no other."""
@@ -281,7 +280,7 @@ class ShardManager:
         return self.shard.log.head.uptime_s + self._uptime.at_least_s
 
     def _has_work(self) -> bool:
-        if self.shard.sessions or self._compactor.has_log or self.blobs.freed or self._warm:
+        if self.shard.sessions or self._compactor.has_log or self.blobs.freed or self.shard.warm:
             return True
         if self.shard.tombstones.is_untidy(self._rt.now()):
             return True
@@ -392,11 +391,16 @@ class ShardManager:
                 self._expires_s = min(self._expires_s, due_s(row, self._rt.config))
                 await self._breathe(EVICTION_BYTES)
 
+    def review_warm_soon(self) -> None:
+        """Something drains, and a sandbox that does must not wait for the next pass."""
+        if self.shard.warm:
+            self._spawn(self._review_warm())
+
     async def _review_warm(self) -> None:
         """Load each whose time is up, or whose sandbox is going or gone, to end its binding."""
-        for id in list(self._warm):
+        for id in list(self.shard.warm):
             if (row := self.shard.rows.get(id)) is None or (binding := row.binding) is None:
-                del self._warm[id]
+                self.shard.warm.pop(id, None)
                 continue
             server = self._rt.fleet.servers.get(binding.instance)
             serves = server and server.node.member.incarnation == binding.incarnation
@@ -413,7 +417,7 @@ class ShardManager:
     def _set_alarm(self, id: str, row: Row) -> None:
         self._cancel_alarm(id)
         if row.binding is not None:
-            self._warm[id] = None
+            self.shard.warm[id] = None
         if row.wake_at:
             wall = self._rt.wall()
             delay_s = 0 if row.updated_at > wall + SKEW_S else max(row.wake_at - wall, 0)

@@ -29,6 +29,8 @@ class Shard:
         self.tombstones = Tombstones(self.number)
         self.alarms: dict[str, asyncio.TimerHandle] = {}
         """For the timers of the sessions that are not in memory."""
+        self.warm: dict[str, None] = {}
+        """The ids of the sessions that kept their sandboxes when they last left memory."""
         self.watchers: dict[str, dict[Callable[[bool], None], None]] = {}
 
     @property

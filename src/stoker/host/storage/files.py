@@ -5,25 +5,27 @@ log names the added ones, and after it the row, for as long as some snapshot nee
 """
 
 from collections.abc import Iterable, Iterator
-from itertools import chain
 
 from stoker.blobs.names import parse_layer
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Spilled
-from stoker.protocol.outcomes import Entry, Holds
+from stoker.protocol.outcomes import Entry, Holds, Saved
+
+
+def files_added(record: object) -> tuple[str, ...]:
+    """The blobs that it is the first to name, without their shard."""
+    return record.holds.added if isinstance(record, (Entry, Saved)) and record.holds else ()
 
 
 def files_in(shard: int, records: Iterable[object]) -> tuple[str, ...]:
     outlines = (each.outline if type(each) is Spilled else each for each in records)
-    added = (each.holds.added for each in outlines if type(each) is Entry and each.holds)
-    return tuple(f"{shard}/{name}" for names in added for name in names)
+    return tuple(f"{shard}/{name}" for each in outlines for name in files_added(each))
 
 
 def holds_of(history: History) -> Iterator[Holds]:
-    """Of the snapshots that a replay may use. Until one has run, also of some older ones."""
-    lent = [loan.saved for loans in history.loans.values() for loan in loans.values()]
-    entries = chain(lent, *history.journals.values())
-    return (entry.holds for entry in entries if entry and entry.state and entry.holds)
+    for entry in history.snapshots():
+        if holds := history.saved.get(entry.state_version, entry).holds:
+            yield holds
 
 
 def still_needed(names: tuple[str, ...], history: History) -> tuple[str, ...]:

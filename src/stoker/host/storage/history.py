@@ -1,5 +1,6 @@
 """A session's durable state: what its committed records add up to."""
 
+from collections.abc import Iterator
 from contextlib import suppress
 from decimal import Decimal
 from itertools import chain
@@ -40,7 +41,7 @@ from stoker.host.storage.records import (
     Unheeded,
 )
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, OutcomeStatus
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, OutcomeStatus, Saved
 from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.workflow.calls import Call, RunStart
 from stoker.workflow.decisions import add_decision
@@ -230,6 +231,8 @@ class History(Struct):
     """The `request_digest` of each of the latest resumes."""
     waited_at: int = -1
     """As in the last `EventEmitted`, until the user's next input."""
+    saved: dict[str, Saved] = {}
+    """By their bases."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -361,6 +364,11 @@ class History(Struct):
                 self.binding = None if change == "over" else binding
                 self.revoked = change == "revoked"
                 self.fence = binding.fence
+            case Saved(base):
+                saved, self.saved = self.saved | {base: record}, {}
+                for entry in self.snapshots():
+                    if entry.state_version in saved:
+                        self.saved[entry.state_version] = saved[entry.state_version]
             case Suspected(agent, index):
                 self.suspects.setdefault(agent, {})[index] = record
             case Decided(agent, step, value):
@@ -386,6 +394,16 @@ class History(Struct):
             case Spilled():
                 raise AssertionError("a large record must be read before it is applied")
         return None
+
+    def snapshots(self) -> Iterator[Entry]:
+        """The entries whose state a replay may use. Until one has run, also some older ones."""
+        lent = [loan.saved for loans in self.loans.values() for loan in loans.values()]
+        return (entry for entry in chain(lent, *self.journals.values()) if entry and entry.state)
+
+    def newest_version(self, state_version: str) -> str:
+        """Return the version from which a call starts, if the last call left this one."""
+        saved = self.saved.get(state_version)
+        return saved.state_version if saved else state_version
 
     def drop_state(self, entry: Entry) -> None:
         """A later snapshot of the same object has committed, so replay never needs this one."""

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from stoker.containment import InternalErrors
 from stoker.host.storage import packing
 from stoker.host.storage.blobs import size_of
-from stoker.host.storage.files import files_in
+from stoker.host.storage.files import files_added, files_in
 from stoker.host.storage.history import RECORD_BYTES, weight
 from stoker.host.storage.queues import RecordBatch, RecordQueues
 from stoker.host.storage.records import (
@@ -41,7 +41,7 @@ from stoker.host.storage.records import (
 from stoker.ledger.interface import Guard, Put, Range, Write
 from stoker.protocol import stored
 from stoker.protocol.bindings import binding_key, revocation_key
-from stoker.protocol.outcomes import Entry
+from stoker.protocol.outcomes import Entry, Saved
 
 SPILL_BYTES = 32_000
 """A larger record goes to blobs, and the log holds only their names."""
@@ -128,6 +128,8 @@ def _stub_for(record: Record, size: int) -> Spilled:
             return Spilled(replace(record, value=b"", schema=b""), size)
         case Halted():
             return Spilled(replace(record, reason="", unrun={}), size)
+        case Saved():
+            return Spilled(record, size)
         case Left():
             return Spilled(replace(record, loose_ends=NO_LOOSE_ENDS), size)
     assert isinstance(record, Posted | Finished | QuestionAnswered | Decided), "it cannot be large"
@@ -263,7 +265,7 @@ class ShardLog:
             self.on_large(spill)
         growth = self.growth
         growth.bytes_left -= weight
-        if type(record := item[1]) is Entry and record.holds and record.holds.added:
+        if files_added(record := item[1]):
             self._has_files = True
             growth.bytes_left -= size_of(files_in(self.shard, [record]))
         if growth.bytes_left < 0:
@@ -313,7 +315,7 @@ class ShardLog:
             for number, size in enumerate(commit.sizes):
                 written[items[number][0]] += size
             for session, record in items if self._has_files else ():
-                if type(record) is Entry and record.holds:
+                if files_added(record):
                     self.spilled[session] += size_of(files_in(self.shard, [record]))
             if self._purges:
                 kept = [type(record) is not Purged for _, record in items]

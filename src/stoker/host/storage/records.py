@@ -19,7 +19,7 @@ from typing import ClassVar, Literal, get_args
 from msgspec import Struct
 
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import Entry, Failure, Suspicion
+from stoker.protocol.outcomes import Entry, Failure, Saved, Suspicion
 from stoker.protocol.stored import FORMAT
 
 Ending = Literal["done", "failed", "cancelled", "closed"]
@@ -258,7 +258,7 @@ class Spilled(_Record, tag=15):
 
     outline: (
         Entry | Opened | Posted | EventEmitted | Restarted | Finished | QuestionAnswered | Halted
-        | Left | Decided
+        | Left | Decided | Saved
     )  # fmt: skip
     """The record without its values."""
     weight: int
@@ -292,7 +292,7 @@ class Traced(_Record, tag=19):
 Record = (
     Entry | Opened | Posted | Delivered | EventEmitted | Restarted | Finished | Rebound | Halted
     | Purged | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | QuestionAnswered
-    | Lent | Traced | Decided | Began | Replayed | Stood | ResumeAsked
+    | Lent | Traced | Decided | Began | Replayed | Stood | ResumeAsked | Saved
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""

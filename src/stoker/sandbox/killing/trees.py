@@ -5,7 +5,7 @@ import ctypes
 import os
 import signal
 import sys
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 
 import psutil
 
@@ -88,6 +88,21 @@ def resume_tree(root: int) -> None:
     for pid in found:
         found += children_of(pid)
         _signal(pid, signal.SIGCONT)
+
+
+def pause_all(find: Callable[[], Iterable[int]]) -> Callable[[], None]:
+    """Stop the processes that it finds, until it finds no new ones. Returns what resumes them."""
+    paused: set[int] = set()
+    while fresh := [pid for pid in find() if pid not in paused]:
+        paused.update(fresh)
+        for pid in fresh:
+            _signal(pid, signal.SIGSTOP)
+
+    def resume() -> None:
+        for pid in find():
+            _signal(pid, signal.SIGCONT)
+
+    return resume
 
 
 def _signal(pid: int, number: int) -> None:

@@ -12,6 +12,7 @@ from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, failed
 from stoker.sandbox.jobs import Prepare, RunnerEvents, SandboxJob
 from stoker.sandbox.killing.kill_switch import KERNEL_KILL_SWITCHES
 from stoker.sandbox.killing.timer import watchdog_clock
+from stoker.sandbox.killing.trees import pause_all
 from stoker.sandbox.pipe import (
     CLOSING_S,
     GRACE_S,
@@ -114,6 +115,9 @@ class ToolWorkerPool:
 
     def programs(self, object_id: str) -> Programs:
         return home.programs if (home := self._homes.get(object_id)) else tuple
+
+    def pause(self, object_id: str) -> Callable[[], None]:
+        return pause_all(self.programs(object_id))
 
     def clock(self) -> float:
         return watchdog_clock() if KERNEL_KILL_SWITCHES else 0.0
@@ -303,9 +307,8 @@ class ToolWorkerPool:
         for crew in self._crews:
             for worker in crew.surplus(now, tight):
                 unsaved = [each for each in worker.objects if each not in self._snapshots]
-                for object_id in unsaved:
-                    self._ctx.counters["sandbox_objects_evicted"] += 1
-                    self.forget(object_id)
+                if [each for each in unsaved if self._events.evict(each)] and not worker.shared:
+                    crew.retire(worker)
                 if not unsaved:
                     crew.dismiss(worker)
         self._spawner.tend(now)
