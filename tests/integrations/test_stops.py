@@ -22,6 +22,7 @@ from pydantic_ai.conversation_store import InMemoryConversationStore
 
 import stoker
 from stoker.testing import tool_call
+from stoker.workflow.tool_results import NO_RESULT
 from tests.integrations.app import FRAMEWORKS, Graph, Sdk, Verdict
 from tests.integrations.test_fidelity import THREAD, failing
 
@@ -172,3 +173,20 @@ def test_an_agent_answers_only_for_the_tasks_that_it_made(play, way):
     session = play(Graph, main, [stoker.BadRequest("too long")] * 2)
     session.advance(2)
     assert session.state == ("failed" if way == "own task" else "done")
+
+
+def test_a_graph_that_was_stopped_in_a_tool_sends_no_call_without_a_result(play):
+    async def main():
+        @langchain_tool(description="Wait.")
+        async def wait() -> str:
+            await asyncio.sleep(60)
+            return "waited"
+
+        agent = create_agent(Graph.model, [wait], checkpointer=InMemorySaver())
+        with suppress(TimeoutError):
+            async with asyncio.timeout(10):
+                await agent.ainvoke({"messages": "one"}, THREAD)
+        await agent.ainvoke({"messages": "two"}, THREAD)
+
+    last = play(Graph, main, [tool_call("wait"), "fine"]).requests[-1].messages
+    assert [each["content"] for each in last[-2:]] == [NO_RESULT, "two"]

@@ -157,3 +157,27 @@ def test_a_call_that_leaves_private_state_in_a_library_fails_the_test(rehearse, 
         assert rehearse(app, together, given).result == ["0"]
     flag.clear()
     assert rehearse(app, together, given, may_remember=[title]).result == ["0"]
+
+
+def test_a_parameter_may_take_an_object_or_none(rehearse):
+    own = stoker.App("optional")
+
+    @own.stateful
+    class Total:
+        def __init__(self) -> None:
+            self.value = 0
+
+        async def add(self) -> int:
+            self.value += 1
+            return self.value
+
+    @own.agent
+    async def adder(total: Total | None = None) -> int:
+        return await (total or Total()).add()
+
+    @own.agent
+    async def main(total: Total | None = None) -> list[int]:
+        total = total or Total()
+        return [await adder(total), await adder(None), await adder(), await adder(total)]
+
+    assert rehearse(own, main, {"total": None}).result == [1, 1, 1, 2]

@@ -6,7 +6,7 @@ import pytest
 
 import stoker
 from stoker.protocol.outcomes import Timing
-from stoker.workflow import chats
+from stoker.workflow import chat_log
 from tests.workflow.driver import Driver, echo, model
 
 
@@ -150,7 +150,7 @@ def test_a_chat_that_is_over_lets_go_of_its_messages():
 
 
 def test_a_chat_has_a_limit(monkeypatch):
-    monkeypatch.setattr(chats, "CHAT_BYTES_MAX", 100)
+    monkeypatch.setattr(chat_log, "CHAT_BYTES_MAX", 100)
 
     async def main():
         await model.ask("x" * 100)

@@ -9,7 +9,8 @@ from stoker.workflow.chats import Model
 from stoker.workflow.messages import Message, Reply
 from stoker.workflow.replay.run import current
 from stoker.workflow.rewording import INSTRUCTING, prompt_of
-from stoker.workflow.rules import EXACT_RULES, current_rules
+from stoker.workflow.rules import CARRYING_RULES, EXACT_RULES, current_rules
+from stoker.workflow.tool_results import Pairing, no_result, paired
 
 IDLE_CHATS_MAX = 16
 """With so many idle, a new conversation takes over the chat that was used longest ago."""
@@ -46,6 +47,12 @@ def _echoes(message: Fields, reply: Fields) -> bool:
     return gist(message) == gist(reply) and message.get("name") == reply.get("name")
 
 
+def _pairing(message: Fields) -> Pairing:
+    if message.get("role") == "tool":
+        return Pairing(answers=message.get("tool_call_id") or "")
+    return Pairing(tuple(call["id"] for call in message.get("tool_calls") or ()))
+
+
 def _named(message: Message) -> Message:
     """A framework makes plain text of its instructions, so a prompt is known by its words."""
     prompt = prompt_of(message, current("a chat").app.prompts.values())
@@ -55,7 +62,7 @@ def _named(message: Message) -> Message:
 class _Conversation:
     def __init__(self, model: Model) -> None:
         self.chat = model.chat()
-        self.chat._log.is_a_frameworks = True
+        self.chat._log.is_a_frameworks, self.chat._log.pairs_calls = True, False
         self._seen: list[Fields] = []
         """The chat's messages as the framework last wrote them."""
         self._reply: Fields | None = None
@@ -101,6 +108,9 @@ class Conversations:
         replies = self._replies.setdefault(model, Replies())
         if current_rules() >= EXACT_RULES:
             messages = replies.restore(messages, keeps_reasoning)
+        if current_rules() >= CARRYING_RULES:  # A stopped graph keeps a call with no result.
+            messages, open_calls = paired((), messages, _pairing, no_result)
+            messages += map(no_result, open_calls)
         idle = self._idle.setdefault(model, [])
         counts = [each.shared(messages) for each in idle]
         most = max(counts, default=0)

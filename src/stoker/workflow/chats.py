@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import math
-from array import array
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from copy import copy as shallow_copy
 from functools import lru_cache, partial
@@ -15,12 +14,12 @@ from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
 from stoker.config import SANDBOX_POOL
-from stoker.errors import BadRequest, ConfigError, StokerError, TooLarge
-from stoker.limits import CHAT_BYTES_MAX
+from stoker.errors import BadRequest, ConfigError, StokerError
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
 from stoker.workflow.calls import HAS_FALLBACK, Call, CallKind, ChatState, MessagesDropped, Parked
+from stoker.workflow.chat_log import ChatLog
 from stoker.workflow.encoding import union_orders
 from stoker.workflow.encoding import values as earlier
 from stoker.workflow.encoding.checked import checked_codec
@@ -42,10 +41,9 @@ from stoker.workflow.messages import (
 from stoker.workflow.model_options import EncodedOptions, encode_options
 from stoker.workflow.prompts import NamedMessage, Prompt, renamed
 from stoker.workflow.replay.futures import Future, Work, fingerprint
-from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun, current
 from stoker.workflow.rewording import readings
-from stoker.workflow.rules import EXACT_RULES, current_rules, following
+from stoker.workflow.rules import CARRYING_RULES, EXACT_RULES, current_rules, following
 
 T = TypeVar("T")
 
@@ -68,7 +66,6 @@ class _Packed(Struct):
 _MISCOUNT_TOKENS = 8
 """Servers leave special tokens out of a reply's count."""
 _MODEL = CallKind.MODEL
-_NO_MESSAGES = Transcript()
 _SAID = earlier.codec_for(_Said)
 _MESSAGE = earlier.codec_for(dict[str, Any])
 
@@ -132,92 +129,17 @@ class Model:
         return self.chat().ask(*parts, **options)
 
 
-class _Log:
-    """A chat's messages. Those past `count` belong to a call that has not settled."""
-
-    __slots__ = (
-        "count",
-        "is_a_frameworks",
-        "marks",
-        "named",
-        "shared",
-        "source",
-        "state",
-        "unread",
-    )
-
-    def __init__(self, state: ChatState) -> None:
-        self.state = state
-        self.shared = state
-        """What the host sees. It differs from `state` only until a cancelled call has settled."""
-        self.count = 0
-        self.named: dict[int, NamedMessage] = {}
-        """The messages that are prompts, by position."""
-        self.marks: array[int] | None = None
-        """Like the transcript's digests, but with each prompt's mark. None until there is one."""
-        self.is_a_frameworks = False
-        """Its prompts are known only by their words."""
-        self.source: _Log | None = None
-        """What it is a copy of, until that has settled its calls and handed over its messages."""
-        self.unread: list[Future[Any]] = []
-        """Receives that were added. A call or the agent reads them by reading the chat."""
-
-    def __del__(self) -> None:
-        # The run keeps the state until it ends, but nothing can read these messages again.
-        self.shared.transcript = _NO_MESSAGES
-
-    def read(self, run: WorkflowRun) -> Transcript:
-        """Return the transcript, or replay the run if its worker has dropped the messages."""
-        transcript = self.state.transcript
-        if transcript.messages and not transcript.messages[0]:
-            run.abandon_step(MessagesDropped())
-        return transcript
-
-    def mark_read(self) -> None:
-        while self.unread:
-            mark_read(self.unread.pop())
-
-    def extend(self, messages: list[bytes]) -> None:
-        transcript = self.state.transcript
-        size = transcript.sizes[-1] + sum(map(len, messages))
-        if size > CHAT_BYTES_MAX:
-            raise TooLarge(f"the chat is {size:,} bytes; CHAT_BYTES_MAX is {CHAT_BYTES_MAX:,}")
-        for message in messages:
-            self.append(message)
-
-    def append(self, message: bytes) -> None:
-        transcript, mark = self.state.transcript, message
-        if type(message) is NamedMessage:
-            self.named[len(transcript)], self.marks = message, self.marks or transcript.digests[:]
-            mark, message = message.mark, bytes(message)
-        if self.marks:
-            self.marks.append(xxh3_64_intdigest(mark, self.marks[-1]))
-        transcript.append(message)
-
-    def begin_as(self, other: _Log, count: int) -> None:
-        # The host may still hold the longer transcript, so it is replaced and never cut.
-        self.state.transcript = other.state.transcript.prefix(count)
-        self.count = len(self.state.transcript)
-        if other.marks:
-            self.marks = other.marks[: count + 1]
-            self.named = {at: each for at, each in other.named.items() if at < count}
-
-    def keep(self, count: int) -> None:
-        self.begin_as(self, count)
-        self.state.home_count = min(self.state.home_count, self.count)
-
-
 class _Ask(Work):
     __slots__ = ("digest", "drafts", "log", "marked", "returns")
     digest: int
     drafts: list[Draft]
     marked: bytes
-    log: _Log
+    log: ChatLog
     returns: Any
 
     def prepare(self, values: list[bytes]) -> None:
         call, transcript = self.call, self.log.state.transcript
-        self.log.extend(finish(self.drafts, values))
+        self.log.add_prompt(finish(self.drafts, values))
         if not transcript.messages:
             raise BadRequest("the chat has no messages to answer")
         self.drafts = []
@@ -255,8 +177,7 @@ class _Ask(Work):
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
         read = self._read(entry)
-        self.log.append(entry.value)
-        self.log.count = len(self.log.state.transcript.messages)
+        self.log.add_reply(entry.value)
         return read
 
     def _read(self, entry: Entry) -> tuple[Any, bytes]:
@@ -341,14 +262,13 @@ def _response_format(codec: Codec, is_exact: bool) -> dict[str, Any]:
     return {"type": "json_schema", "json_schema": {"name": "reply", "schema": schema}}
 
 
-def _add(log: _Log, drafts: list[Draft], given: list[Future[Any]], values: list[bytes]) -> None:
-    log.extend(finish(drafts, values))
+def _add(log: ChatLog, drafts: list[Draft], given: list[Future[Any]], values: list[bytes]) -> None:
+    log.add(finish(drafts, values))
     log.unread += (each for each in given if each._holds_unread())
-    log.count = len(log.state.transcript)
 
 
-def _pack(model: Model, log: _Log, run: WorkflowRun) -> bytes:
-    messages: list[Any] = [message.decode() for message in log.read(run).messages]
+def _pack(model: Model, log: ChatLog, run: WorkflowRun) -> bytes:
+    messages: list[Any] = [message.decode() for message in log.read().messages]
     for at, named in log.named.items():
         messages[at] = named.packed()
     if not is_checked():
@@ -361,37 +281,39 @@ def _pack(model: Model, log: _Log, run: WorkflowRun) -> bytes:
     return outcome(data, read, mutable=False)
 
 
-def _pack_for_copy(copy: _Log, model: Model, log: _Log, run: WorkflowRun, _: Any) -> bytes:
+def _pack_for_copy(copy: ChatLog, model: Model, log: ChatLog, run: WorkflowRun, _: Any) -> bytes:
     copy.unread += log.unread
     return _pack(model, log, run)
 
 
-def _pack_for_agent(model: Model, log: _Log, run: WorkflowRun, _: Any) -> bytes:
+def _pack_for_agent(model: Model, log: ChatLog, run: WorkflowRun, _: Any) -> bytes:
     log.mark_read()
     return _pack(model, log, run)
 
 
-def _unpack(log: _Log, run: WorkflowRun, values: list[bytes]) -> None:
+def _unpack(log: ChatLog, run: WorkflowRun, values: list[bytes]) -> None:
     log.source = None
     _refill(log, run, msgspec.json.decode(values[0], type=_Packed))
 
 
-def _refill(log: _Log, run: WorkflowRun, packed: _Packed, is_stored: bool = False) -> None:
+def _refill(log: ChatLog, run: WorkflowRun, packed: _Packed, is_stored: bool = False) -> None:
     """If it `is_stored`, other code may have packed it."""
     is_stored &= run.rules >= EXACT_RULES
+    messages: list[bytes] = []
     for each in packed.messages:
         if isinstance(each, str):
-            log.append(renamed(each.encode(), run.app.prompts) if is_stored else each.encode())
+            plain = each.encode()
+            messages.append(renamed(plain, run.app.prompts) if is_stored else plain)
             continue
         try:
-            log.append(message := NamedMessage.unpack(each, run.app.prompts))
+            messages.append(message := NamedMessage.unpack(each, run.app.prompts))
             if is_stored:
                 _require_no_new_field(run, message.fields["content"])
         except KeyError as missing:
             what = f"{run.origin.name} was passed a chat with the prompt {each['content'][0]!r}"
             fix = "Keep a prompt, and give it no new field, while stored chats hold it"
             run.abandon_step(Parked(f"{what}, but {missing} is not defined. {fix}"))
-    log.count = len(packed.messages)
+    log.add(messages)
 
 
 def _require_no_new_field(run: WorkflowRun, prompt: Prompt) -> None:
@@ -460,7 +382,9 @@ class _Addition:
         return later
 
 
-def _truncate(log: _Log, count: int, blocked: list[tuple[_Addition, Future[Any]]], _: Any) -> None:
+def _truncate(
+    log: ChatLog, count: int, blocked: list[tuple[_Addition, Future[Any]]], _: Any
+) -> None:
     log.keep(count)
     for addition, barrier in blocked:
         if not addition.is_removed_by(count) and addition.needed._exception and barrier._work:
@@ -479,7 +403,7 @@ class Chat(Owned):
     def __init__(self, model: Model, seed: int = 0) -> None:
         run = self._run = current("a chat")
         self._model = model
-        self._log = _Log(run.add_chat(Transcript(seed=seed)))
+        self._log = ChatLog(run.add_chat(Transcript(seed=seed)), run.rules >= CARRYING_RULES)
         self._call_queue: list[Work] = []
         self._added: Future[Any] | None = None
         """An edit that all that follows it depends on."""
@@ -587,7 +511,7 @@ class Chat(Owned):
         log = self._log
         while log.source is not None:
             log = log.source
-        messages = log.read(self._run).messages[: log.count]
+        messages = log.read().messages[: log.count]
         log.mark_read()
         history = [Message(msgspec.json.decode(message)) for message in messages]
         for at, named in log.named.items():
@@ -599,7 +523,7 @@ class Chat(Owned):
         """A separate chat that begins as this one will be once its present calls have settled."""
         copy = Chat(self._model)
         if not self._call_queue and self._added is None and not self._needed_edits():
-            self._log.read(self._run)
+            self._log.read()
             copy._log.begin_as(self._log, self._log.count)
             copy._log.unread += self._log.unread
             return copy

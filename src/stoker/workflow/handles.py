@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 from functools import update_wrapper
+from types import NoneType
 from typing import Any, Generic, Literal, NamedTuple, NoReturn, TypeVar
 from weakref import WeakValueDictionary
 
@@ -18,6 +19,7 @@ from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.signals import Length
 from stoker.workflow.calls import Call, CallKind, Parked, strayed
+from stoker.workflow.encoding.codecs import codec_for
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.signatures import OWN_CODEC, Signature
 from stoker.workflow.encoding.values import HOLE, Owned
@@ -338,8 +340,11 @@ class _ObjectParameter(NamedTuple):
 
     name: str
     methods: dict[str, Tool[Any]]
+    is_optional: bool = False
 
     def encode_for_agent(self, value: Any, what: str, holes: list[Any]) -> bytes:
+        if value is None and self.is_optional:
+            return b"null"
         if not isinstance(value, StatefulObject) or value._methods is not self.methods:
             raise BadRequest(f"{what} must be a {self.name}, and not of a subclass")
         if value._run is not current(what):
@@ -350,7 +355,11 @@ class _ObjectParameter(NamedTuple):
         holes.append(value._run.pending.submit(loan))
         return HOLE
 
-    def read_argument(self, data: msgspec.Raw, what: str, checked: bool) -> StatefulObject:
+    def read_argument(self, data: msgspec.Raw, what: str, checked: bool) -> StatefulObject | None:
+        if self.is_optional and not bytes(data).startswith(b"["):
+            with suppress(BadRequest):
+                codec_for(NoneType).read_argument(data, what, checked=False)
+                return None
         if not checked:
             raise BadRequest(f"{what} is a stateful object, which only another agent can give")
         lent, init_args = msgspec.json.decode(data, type=tuple[tuple[str, int], str])

@@ -17,6 +17,8 @@ CONTRACT_RULES = 4
 """The first rules with today's contracts for objects, values, messages and cancellation."""
 EXACT_RULES = 5
 """The first rules after release 0.5.0. The contracts are the same, but are kept in more cases."""
+CARRYING_RULES = 6
+"""The first rules by which a restart carries objects, and chats go to other runs by reference."""
 
 _RULES: ContextVar[int] = ContextVar("stoker.rules", default=0)
 follow = _RULES.set

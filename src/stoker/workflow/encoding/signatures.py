@@ -16,7 +16,7 @@ from stoker.errors import BadRequest, ConfigError
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, is_first_agent
 from stoker.workflow.encoding.holes import fill_each, template
 from stoker.workflow.encoding.notes import from_output, parts_of
-from stoker.workflow.encoding.records import attributes_of, copied, field_names, is_frozen
+from stoker.workflow.encoding.records import UNIONS, attributes_of, copied, field_names, is_frozen
 from stoker.workflow.encoding.shapes import why_unusable
 from stoker.workflow.encoding.validated import MARK, ValidatedCodec
 from stoker.workflow.encoding.values import check_size
@@ -100,7 +100,7 @@ class Signature:
                     if not (field.is_required() or (self._is_agents and field.default_factory)):
                         self._field_defaults[name] = field
             for name in self._names if self._is_agents else ():
-                codecs[name] = getattr(hints.get(name), OWN_CODEC, codecs[name])
+                codecs[name] = _object_codec(hints.get(name)) or codecs[name]
             self._by_rules[checked] = {n: self._parameter(n, c) for n, c in codecs.items()}, result
         return self._by_rules[checked]
 
@@ -222,6 +222,14 @@ class Signature:
         definitions = {k: v for s in properties.values() for k, v in s.pop("$defs", {}).items()}
         schema = {"type": "object", "properties": properties, "required": self._required()}
         return schema | {"$defs": definitions} if definitions else schema
+
+
+def _object_codec(hint: Any) -> Any:
+    """The codec for a stateful class, or for its union with None. None for any other annotation."""
+    members = typing.get_args(hint) if typing.get_origin(hint) in UNIONS else (hint,)
+    kind, *others = [each for each in members if each is not type(None)] or [None]
+    codec = None if others else getattr(kind, OWN_CODEC, None)
+    return codec and codec._replace(is_optional=len(members) > 1)
 
 
 def _key(name: str) -> bytes:

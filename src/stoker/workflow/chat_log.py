@@ -1,0 +1,136 @@
+"""A chat's messages, as the agent that owns the chat holds them."""
+
+from __future__ import annotations
+
+import asyncio
+from array import array
+from typing import Any, cast
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from stoker.errors import TooLarge
+from stoker.limits import CHAT_BYTES_MAX
+from stoker.protocol.transcript import Transcript
+from stoker.workflow import tool_results
+from stoker.workflow.calls import ChatState, MessagesDropped
+from stoker.workflow.prompts import NamedMessage
+from stoker.workflow.replay.futures import Future
+from stoker.workflow.replay.receives import mark_read
+from stoker.workflow.replay.run import WorkflowRun
+
+NO_MESSAGES = Transcript()
+
+
+def _no_result(id: str) -> bytes:
+    return msgspec.json.encode(tool_results.no_result(id))
+
+
+class ChatLog:
+    """Messages past `count` belong to a call that has not settled."""
+
+    __slots__ = (
+        "count", "has_calls", "is_a_frameworks", "marks", "named", "open_calls", "pairs_calls",
+        "shared", "source", "state", "unread",
+    )  # fmt: skip
+
+    def __init__(self, state: ChatState, pairs_calls: bool) -> None:
+        self.state = state
+        self.shared = state
+        """What the host sees. It differs from `state` only until a cancelled call has settled."""
+        self.count = 0
+        self.named: dict[int, NamedMessage] = {}
+        """The messages that are prompts, by position."""
+        self.marks: array[int] | None = None
+        """Like the transcript's digests, but with each prompt's mark. None until there is one."""
+        self.is_a_frameworks = False
+        """Its prompts are known only by their words."""
+        self.source: ChatLog | None = None
+        """What it is a copy of, until that has settled its calls and handed over its messages."""
+        self.unread: list[Future[Any]] = []
+        """Receives that were added. A call or the agent reads them by reading the chat."""
+        self.pairs_calls = pairs_calls
+        """It fills in missing results, as `tool_results` explains."""
+        self.has_calls = False
+        self.open_calls: tuple[str, ...] | None = ()
+        """The ids of the tool calls that lack a result. None after a cut, until that matters."""
+
+    def __del__(self) -> None:
+        # The run keeps the state until it ends, but nothing can read these messages again.
+        self.shared.transcript = NO_MESSAGES
+
+    def read(self) -> Transcript:
+        """Return the transcript, or replay the run if its worker has dropped the messages."""
+        transcript = self.state.transcript
+        if transcript.messages and not transcript.messages[0]:
+            cast(WorkflowRun, asyncio.get_running_loop()).abandon_step(MessagesDropped())
+        return transcript
+
+    def mark_read(self) -> None:
+        while self.unread:
+            mark_read(self.unread.pop())
+
+    def add(self, messages: list[bytes]) -> None:
+        messages, open_calls = self._paired(messages)
+        self._extend(messages)
+        self._settle(open_calls)
+
+    def add_prompt(self, messages: list[bytes]) -> None:
+        """Add the messages of a model call, which count only once it has its reply."""
+        messages, open_calls = self._paired(messages)
+        self._extend([*messages, *map(_no_result, open_calls)] if open_calls else messages)
+
+    def add_reply(self, message: bytes) -> None:
+        self.append(message)
+        may_call = self.pairs_calls and tool_results.CALLS_KEY in message
+        self._settle(tool_results.pairing_of(message).makes if may_call else ())
+
+    def _settle(self, open_calls: tuple[str, ...]) -> None:
+        self.count, self.open_calls = len(self.state.transcript.messages), open_calls
+        if open_calls:
+            self.has_calls = True
+
+    def _paired(self, messages: list[bytes]) -> tuple[list[bytes], tuple[str, ...]]:
+        if not self.pairs_calls:
+            return messages, ()
+        if self.open_calls is None:
+            self.open_calls = tool_results.open_calls_after(reversed(self.read().messages))
+        if not self.open_calls:
+            for message in messages:
+                if tool_results.CALLS_KEY in message:
+                    break
+            else:
+                return messages, ()
+        self.has_calls = True
+        return tool_results.paired(self.open_calls, messages, tool_results.pairing_of, _no_result)
+
+    def _extend(self, messages: list[bytes]) -> None:
+        size = self.state.transcript.sizes[-1] + sum(map(len, messages))
+        if size > CHAT_BYTES_MAX:
+            raise TooLarge(f"the chat is {size:,} bytes; CHAT_BYTES_MAX is {CHAT_BYTES_MAX:,}")
+        for message in messages:
+            self.append(message)
+
+    def append(self, message: bytes) -> None:
+        transcript, mark = self.state.transcript, message
+        if type(message) is NamedMessage:
+            self.named[len(transcript)], self.marks = message, self.marks or transcript.digests[:]
+            mark, message = message.mark, bytes(message)
+        if self.marks:
+            self.marks.append(xxh3_64_intdigest(mark, self.marks[-1]))
+        transcript.append(message)
+
+    def begin_as(self, other: ChatLog, count: int) -> None:
+        is_cut = other.has_calls and 0 < count < other.count
+        self.open_calls = None if is_cut else other.open_calls if count else ()
+        self.has_calls = other.has_calls and count > 0
+        # The host may still hold the longer transcript, so it is replaced and never cut.
+        self.state.transcript = other.state.transcript.prefix(count)
+        self.count = len(self.state.transcript)
+        if other.marks:
+            self.marks = other.marks[: count + 1]
+            self.named = {at: each for at, each in other.named.items() if at < count}
+
+    def keep(self, count: int) -> None:
+        self.begin_as(self, count)
+        self.state.home_count = min(self.state.home_count, self.count)
