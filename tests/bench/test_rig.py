@@ -43,6 +43,20 @@ def play(tmp_path):
     return play
 
 
+def test_the_kv_router_weighs_prefill_against_load(play):
+    def prefill_ratio(scale):
+        weight = f"cluster.policy_options.prefill_load_scale={scale}"
+        return play(*COSTS, *BUSY, "models.instances=4", weight, policy="kv-router")[
+            "prefill_ratio"
+        ]
+
+    assert prefill_ratio(100) < 0.8 * prefill_ratio(0)
+    with pytest.raises(ConfigError, match="add --rig"):
+        play(policy="kv-router", mode="sim")
+    with pytest.raises(ConfigError, match="overlap"):
+        play("cluster.policy_options.overlap=1", policy="kv-router")
+
+
 def chief_loss(report):
     return next(iter(report["slowest_turns"]["lost"]))
 

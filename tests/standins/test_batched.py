@@ -10,7 +10,7 @@ from stoker.standins.batched import BatchedServer
 from stoker.standins.core import EngineRequest, RequestPhase
 from stoker.standins.lane import LaneServer
 from stoker.standins.spec import ModelSpec
-from stoker.standins.tiers import HostTier, PooledTier
+from stoker.standins.tiers import HostTier, PooledTier, TierWithDisks
 from tests.standins.stepwise import Job, Stepwise
 
 BLOCK = 4
@@ -110,6 +110,18 @@ def test_a_slow_server_takes_longer_over_steps_and_loads():
         return serve(model, request("ab"), at=100).ended_s - 100
 
     assert (ends_s(1), ends_s(3)) == (9, 27)
+
+
+def test_a_store_loads_from_its_disks_what_its_memory_has_evicted():
+    store, costs = TierWithDisks(3, 3), spec(host_load_tokens_per_s=4, store_disk_tokens_per_s=1)
+    for prompt in "ab", "cd":
+        serve(BatchedServer(costs, store), request(prompt))
+    assert store.peek(names("abx"), 1, 3) == 1
+    first, again = (serve(BatchedServer(costs, store), request("ab")) for _ in range(2))
+    assert (first.cached_tokens, first.ended_s) == (8, 1 + 4 + 1), "one block of each, and a step"
+    assert again.ended_s == 2 + 1
+    serve(BatchedServer(costs, store), request("efghij"))
+    assert serve(BatchedServer(costs, store), request("ab")).cached_tokens == 0
 
 
 def test_decoders_go_first_and_wait_for_the_whole_step():

@@ -16,7 +16,7 @@ from stoker.bench.analysis.summary import passed
 from stoker.bench.kit import collecting_seldom
 from stoker.bench.planning.layout import ProcessLayout, lay_out, usable_cores
 from stoker.bench.planning.plan import WorkPlan
-from stoker.bench.runs import POOLED, Course, RunRequest
+from stoker.bench.runs import KV_ROUTER, POOLED, Course, RunRequest
 from stoker.bench.staging.conductor import Say
 from stoker.cluster.nodes.runtime import raise_file_limit
 from stoker.errors import ConfigError
@@ -62,7 +62,10 @@ def _check(job: RunRequest) -> None:
     if job.rig and any(fault.do != "drop-cache" for fault in job.scenario.faults):
         raise ConfigError("the rig's only fault is `drop-cache`: use --sim, or --set 'faults=[]'")
     if job.rig and (job.speed != 1 or job.peer):
-        raise ConfigError("the rig takes no --speed or --peer. Its peers are `sticky` and `blind`")
+        peers = "`kv-router`, `sticky` and `blind`"
+        raise ConfigError(f"the rig takes no --speed or --peer. Its peers are {peers}")
+    if job.policy == KV_ROUTER and not job.rig:
+        raise ConfigError("`kv-router` looks into the stand-ins' caches: add --rig")
     if job.sim and any(fault.do == "fill-disk" for fault in job.scenario.faults):
         raise ConfigError("`fill-disk` needs real disks: run without --sim")
     if job.policy == POOLED and not job.sim:

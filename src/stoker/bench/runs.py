@@ -10,6 +10,8 @@ from stoker.errors import ConfigError
 
 POOLED = "pooled"
 """Not a policy but a yardstick: `blind`, on servers that share every block for ever, at no cost."""
+KV_ROUTER = "kv-router"
+"""A peer in the rig: `blind`, but for model steps, which go by the cost function of Dynamo."""
 
 UNREAD = "the open sessions could not all be read again"
 """An error that leaves answers unchecked, so the run shows nothing."""
@@ -36,7 +38,7 @@ class RunRequest(Struct, kw_only=True):
 
     @property
     def runtime_policy(self) -> str:
-        return "blind" if self.policy == POOLED else self.policy
+        return "blind" if self.policy in (POOLED, KV_ROUTER) else self.policy
 
 
 def make_job(

@@ -216,7 +216,9 @@ class BatchedServer(EngineCore):
             return False
         request.computed = hit.end * spec.block_tokens
         if (loaded := self._admit(request, hit, reusable, now)) and not self._pool:
+            assert self.tier
             request.loading_tokens = loaded * spec.block_tokens
+            request.disk_tokens = self.tier.from_disks * spec.block_tokens
             self._grow(request, request.computed + request.loading_tokens, now)
             loading.append(request)
             if len(loading) == 1:
@@ -363,4 +365,4 @@ class BatchedServer(EngineCore):
         self._begin_load(now)
 
     def _load_s(self, request: EngineRequest) -> float:
-        return request.loading_tokens / self.spec.host_load_tokens_per_s * self.spec.time_factor
+        return self.spec.load_s(request.loading_tokens, request.disk_tokens) * self.spec.time_factor

@@ -35,11 +35,37 @@ class EngineRequest:
     """`names` are the chained hashes of the whole blocks of the prompt and then the reply."""
 
     __slots__ = (
-        "arrived_s", "as_ids", "busy_s", "cached_tokens", "computed", "context", "decoding_s",
-        "ended_s", "hit_blocks", "length", "loaded_tokens", "loading_tokens", "names", "offset",
-        "order", "phase", "preemptions", "prefilled_tokens", "prefills_s", "priority",
-        "prompt_tokens", "reached", "reply_tokens", "reserved", "service_s", "started_s", "states",
-        "tag", "tip", "total_tokens",
+        "arrived_s",
+        "as_ids",
+        "busy_s",
+        "cached_tokens",
+        "computed",
+        "context",
+        "decoding_s",
+        "disk_tokens",
+        "ended_s",
+        "hit_blocks",
+        "length",
+        "loaded_tokens",
+        "loading_tokens",
+        "names",
+        "offset",
+        "order",
+        "phase",
+        "preemptions",
+        "prefilled_tokens",
+        "prefills_s",
+        "priority",
+        "prompt_tokens",
+        "reached",
+        "reply_tokens",
+        "reserved",
+        "service_s",
+        "started_s",
+        "states",
+        "tag",
+        "tip",
+        "total_tokens",
     )  # fmt: skip
 
     order: tuple[float, int]
@@ -86,7 +112,8 @@ class EngineRequest:
         self.offset = 0
         self.reached = 0
         """The most that it had computed before a pre-emption."""
-        self.loading_tokens = 0
+        self.loading_tokens = self.disk_tokens = 0
+        """Those of its last load, and the part of them that was on disks."""
 
     def prompt_blocks(self, block_tokens: int) -> int:
         """Before it starts."""

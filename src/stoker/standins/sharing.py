@@ -15,25 +15,27 @@ from tempfile import TemporaryDirectory
 
 import msgspec
 
-from stoker.standins.tiers import HostTier
+from stoker.standins.tiers import Tier
 
 _Call = tuple[list[int], list[int] | None, int | None]
 """Names, states and a start. `read` sends no states, and `touch` only the names."""
 
 _encode = msgspec.msgpack.encode
 _decode_call = msgspec.msgpack.Decoder(_Call).decode
-_decode_states = msgspec.msgpack.Decoder(list[int]).decode
+_decode_found = msgspec.msgpack.Decoder(tuple[list[int], int]).decode
 
 
 class RemoteTier:
     """A read blocks for its answer, which takes some tens of microseconds."""
 
     def __init__(self, address: str) -> None:
+        self.from_disks = 0
         self._connection = Client(address)
 
     def read(self, names: Sequence[int], start: int, stop: int) -> Sequence[int]:
         self._connection.send_bytes(_encode((list(names[:stop]), None, start)))
-        return _decode_states(self._connection.recv_bytes())
+        states, self.from_disks = _decode_found(self._connection.recv_bytes())
+        return states
 
     def write(self, names: Sequence[int], states: Sequence[int], start: int, stop: int) -> None:
         self._connection.send_bytes(_encode((list(names[:stop]), list(states[:stop]), start)))
@@ -46,7 +48,7 @@ class RemoteTier:
 
 
 @contextmanager
-def sharing(tier: HostTier) -> Iterator[str]:
+def sharing(tier: Tier) -> Iterator[str]:
     """Serve `tier` from threads of this process for the length of the block. Gives its address."""
     lock = threading.Lock()
 
@@ -56,9 +58,9 @@ def sharing(tier: HostTier) -> Iterator[str]:
                 while True:
                     call = _decode_call(peer.recv_bytes())
                     with lock:
-                        states = _apply(tier, call)
-                    if states is not None:
-                        peer.send_bytes(_encode(states))
+                        found = _apply(tier, call)
+                    if found is not None:
+                        peer.send_bytes(_encode(found))
 
     with TemporaryDirectory(prefix="stoker-") as folder:
         address = str(Path(folder) / "tier")
@@ -71,12 +73,12 @@ def sharing(tier: HostTier) -> Iterator[str]:
                 server.shutdown()
 
 
-def _apply(tier: HostTier, call: _Call) -> list[int] | None:
+def _apply(tier: Tier, call: _Call) -> tuple[list[int], int] | None:
     names, states, start = array("Q", call[0]), call[1], call[2]
     if start is None:
         tier.touch(names, len(names))
     elif states is None:
-        return list(tier.read(names, start, len(names)))
+        return list(tier.read(names, start, len(names))), tier.from_disks
     else:
         tier.write(names, array("Q", states), start, len(names))
     return None

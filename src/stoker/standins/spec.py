@@ -34,6 +34,7 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     frontend_ids_ms_per_k: float = 0.0
     host_cache_tokens: int = 0
     host_load_tokens_per_s: float = 500_000.0
+    store_disk_tokens_per_s: float = 125_000.0
     time_factor: float = 1.0
     """Multiplies every duration: a slow server's factor, over the run's speed."""
 
@@ -68,6 +69,11 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def taking_in_ms(self, prompt_tokens: int) -> float:
         """What any request adds to its first batched step, whether it is cached or not."""
         return self.intake_ms + self.intake_ms_per_k * prompt_tokens / 1000
+
+    def load_s(self, tokens: int, from_disks: int) -> float:
+        """Loading so many tokens from the tier, of which some are on its disks."""
+        in_memory_s = (tokens - from_disks) / self.host_load_tokens_per_s
+        return in_memory_s + from_disks / self.store_disk_tokens_per_s
 
     def prefill_ms(self, start: int, end: int) -> float:
         """What these positions of a prompt add to batched steps, however they are chunked."""

@@ -11,6 +11,9 @@ from stoker.standins.segments import Segment
 class Tier(Protocol):
     """Each call is about the blocks of one context, whose `names` count from its first."""
 
+    from_disks: int
+    """How many of the blocks that the last `read` found were only on disks."""
+
     def read(self, names: Sequence[int], start: int, stop: int) -> Sequence[int]:
         """Use the blocks from `start` up to the first that is missing, and those before them.
         Returns the context's states that far, or nothing if block `start` is missing."""
@@ -44,7 +47,7 @@ class HostTier:
 
     def __init__(self, capacity: int) -> None:
         self.capacity = capacity
-        self.size = 0
+        self.size = self.from_disks = 0
         self._segments: dict[int, _Stored] = {}
         """By the name of each one's first block."""
         self._order: list[tuple[int, int, int]] = []
@@ -77,6 +80,13 @@ class HostTier:
 
     def touch(self, names: Sequence[int], stop: int) -> None:
         self._use(names, stop, stop)
+
+    def peek(self, names: Sequence[int], start: int, stop: int) -> int:
+        """How many blocks `read` would find from `start` on. It does not count as a use."""
+        at = 0
+        while at < stop and ((segment := self._segments.get(names[at])) or at < start):
+            at = segment.overlap(names, stop) if segment else at + 1
+        return max(at - start, 0)
 
     def clear(self) -> None:
         self.size = 0
@@ -138,6 +148,31 @@ class HostTier:
             else:
                 excess -= segment.end - segment.start
                 del segments[name]
+
+
+class TierWithDisks:
+    """A store whose most recently used blocks are in memory, and the others on disks."""
+
+    def __init__(self, memory_blocks: int, disk_blocks: int) -> None:
+        self.from_disks = 0
+        self._memory = HostTier(memory_blocks)
+        self._all = HostTier(memory_blocks + disk_blocks)
+
+    def read(self, names: Sequence[int], start: int, stop: int) -> Sequence[int]:
+        found, in_memory = self._all.read(names, start, stop), self._memory.read(names, start, stop)
+        self.from_disks = max(len(found) - max(len(in_memory), start), 0)
+        return found
+
+    def write(self, names: Sequence[int], states: Sequence[int], start: int, stop: int) -> None:
+        self._all.write(names, states, start, stop)
+        self._memory.write(names, states, start, stop)
+
+    def touch(self, names: Sequence[int], stop: int) -> None:
+        self._all.touch(names, stop)
+        self._memory.touch(names, stop)
+
+    def peek(self, names: Sequence[int], start: int, stop: int) -> int:
+        return self._all.peek(names, start, stop)
 
 
 class PooledTier(HostTier):

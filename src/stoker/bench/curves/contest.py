@@ -8,12 +8,12 @@ from msgspec import structs
 
 from stoker.bench.curves.rows import SHORT_STEPS_MAX, Point, RunRow
 from stoker.bench.peers import NAMES
-from stoker.bench.runs import POOLED
+from stoker.bench.runs import KV_ROUTER, POOLED
 
 MARGIN = 1.05
 """For ties, and for `slowdown.p999`."""
 _THROUGHPUT_LEAST = 0.97
-PEERS = {"sticky", "blind", *NAMES} - {"gateway"}
+PEERS = {"sticky", "blind", KV_ROUTER, *NAMES} - {"gateway"}
 """The gateway is Stoker's own."""
 
 

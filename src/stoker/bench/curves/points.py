@@ -8,7 +8,7 @@ from stoker.bench.analysis.roofline import roofline
 from stoker.bench.curves.rows import Point
 from stoker.bench.peers import NAMES
 from stoker.bench.planning.scenario import read_scenario
-from stoker.bench.runs import POOLED
+from stoker.bench.runs import KV_ROUTER, POOLED
 from stoker.errors import ConfigError
 from stoker.policy.registry import load_policy
 
@@ -24,7 +24,7 @@ def read_contender(text: str) -> Contender:
     """`NAME[@CAP] [KEY=VALUE]...`. A key with no dot is an option of that policy or peer."""
     head, *options = text.split() or [""]
     policy, _, cap = head.partition("@")
-    if policy not in (POOLED, *NAMES):
+    if policy not in (POOLED, KV_ROUTER, *NAMES):
         load_policy(policy)
     table = "cluster.peer_options" if policy in NAMES else "cluster.policy_options"
     sets = tuple(each if "." in each.partition("=")[0] else f"{table}.{each}" for each in options)
@@ -83,7 +83,7 @@ class Grid:
         ]
 
     def _mode(self, contender: Contender) -> str:
-        if self._rig:
+        if self._rig or contender.policy == KV_ROUTER:
             return "rig"
         return "sim" if self._sim or contender.policy == POOLED else "real"
 

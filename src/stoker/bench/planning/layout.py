@@ -22,7 +22,7 @@ from stoker.cluster.configuration.validation import SHARDS_MAX
 from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig, shards_for
 from stoker.errors import ConfigError
 from stoker.standins.spec import ModelSpec
-from stoker.standins.tiers import HostTier, PooledTier, Tier
+from stoker.standins.tiers import HostTier, PooledTier, Tier, TierWithDisks
 
 _SAMPLE_SESSIONS, _SAMPLE_TURNS = 40, 10
 _STEP_OVERHEAD_S = 0.005
@@ -156,7 +156,10 @@ def model_specs(plan: WorkPlan, speed: float) -> list[ModelSpec]:
 def shared_tier(job: RunRequest) -> Tier | None:
     if job.policy == POOLED:
         return PooledTier()
-    blocks = job.scenario.models.shared_host_blocks
+    models = job.scenario.models
+    blocks = models.shared_host_blocks
+    if on_disks := models.instances * ((models.store_disk_tokens or 0) // models.block_tokens):
+        return TierWithDisks(blocks, on_disks)
     return HostTier(blocks) if blocks else None
 
 

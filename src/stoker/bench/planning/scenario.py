@@ -88,6 +88,8 @@ class Models(_ScenarioTable, kw_only=True):
     host_cache_tokens: Annotated[int, Meta(ge=0)] | None = None
     host_load_tokens_per_s: Positive | None = None
     host_cache_shared: bool | None = None
+    store_disk_tokens: Annotated[int, Meta(ge=0)] | None = None
+    store_disk_tokens_per_s: Positive | None = None
 
     def __post_init__(self) -> None:
         if self.block_tokens > self.cache_tokens:
@@ -99,6 +101,10 @@ class Models(_ScenarioTable, kw_only=True):
         for key in _REQUIRED[self.engine]:
             if getattr(self, key) is None:
                 raise ValueError(f"the engine `{self.engine}` needs `{key}`")
+        if self.store_disk_tokens and not self.shared_host_blocks:
+            raise ValueError(
+                "`store_disk_tokens` needs `host_cache_tokens` and `host_cache_shared`"
+            )
 
     def spec(self, time_factor: float = 1.0) -> ModelSpec:
         given = {key: getattr(self, key, None) for key in ModelSpec.__struct_fields__}
@@ -121,6 +127,7 @@ _OPTIONAL = {
         *("step_tokens", "chunk_tokens", "intake_ms", "intake_ms_per_k"),
         *("frontend_ms", "frontend_ms_per_k", "frontend_ids_ms_per_k"),
         *("host_cache_tokens", "host_load_tokens_per_s", "host_cache_shared"),
+        *("store_disk_tokens", "store_disk_tokens_per_s"),
     ),
 }
 

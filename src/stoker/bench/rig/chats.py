@@ -43,6 +43,12 @@ class BlankChat:
     def add(self, label: str, tokens: int) -> None:
         self.transcript.append(self.compose("user", label, tokens))
 
+    def tokens_up_to(self, count: int) -> int:
+        """Of its first `count` messages."""
+        last = self.transcript.messages[count - 1]
+        assert isinstance(last, BlankMessage)
+        return last.end
+
     def compose(self, role: str, label: str, tokens: int) -> BlankMessage:
         """The next message, which the caller appends. `label` stands for its text."""
         spec, names = self._spec, self._names

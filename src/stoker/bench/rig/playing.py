@@ -1,7 +1,8 @@
 """A run in the rig: the benchmark's users and records, on the virtual clock."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -12,13 +13,14 @@ from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.records import RowWriter
 from stoker.bench.rig.hosts import RigHost
 from stoker.bench.rig.instances import NODE, Instances
+from stoker.bench.rig.kv_router import KvDispatcher, KvRouter
 from stoker.bench.rig.sessions import RigService
-from stoker.bench.runs import Course, RunRequest
+from stoker.bench.runs import KV_ROUTER, Course, RunRequest
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.users.load import Crowd, Users
 from stoker.control.global_controller import LatestSignals
 from stoker.membership import EnrolledNode
-from stoker.policy.interface import Planner, Setting
+from stoker.policy.interface import Dispatcher, Planner, Setting
 from stoker.policy.registry import load_policy
 from stoker.protocol.steps import Summarise
 from stoker.sim.loop import running_loop
@@ -52,8 +54,12 @@ async def play(
         plan, kit, shared_tier(job), layout.hosts, lambda each: policy.scheduler(each, local)
     )
     commit_s = ((scenario.cluster.commit_every_ms or _COMMIT_EVERY_MS) / 2 + _WRITE_MS) / 1000
+    dispatcher: Callable[[Setting], Dispatcher] = policy.dispatcher
+    if job.policy == KV_ROUTER:
+        router = KvRouter(instances.runners, scenario.cluster.policy_options)
+        dispatcher = partial(KvDispatcher, router=router)
     hosts = [
-        RigHost(name := f"host-{n}", n, policy.dispatcher(setting(name)), instances, commit_s)
+        RigHost(name := f"host-{n}", n, dispatcher(setting(name)), instances, commit_s)
         for n in range(layout.hosts)
     ]
     service = RigService(hosts, kit, scenario.models.spec(), RowWriter(records, LOSSES))

@@ -48,7 +48,7 @@ def add_losses(lost: list[float], step: RigStep, now: float) -> None:
         miss_s = healthy_s - spec.work_ms(prompt, plan.new_tokens, plan.tokens) / 1000
         own_s = healthy_s - spec.decoding_ms(prompt, prompt + plan.tokens - 1) / 1000
         others_s = max(0.0, request.prefills_s - own_s * spec.time_factor)
-        load_s = request.loaded_tokens / spec.host_load_tokens_per_s
+        load_s = spec.load_s(request.loaded_tokens, request.disk_tokens)
     # Slices do prefill that the floor has too, and that much of their time is no loss.
     sliced_s = min(timing.warmed_s, max(0.0, -miss_s))
     lost[losses.CONTROLLER_QUEUE] += timing.queued_s - timing.warmed_s

@@ -18,6 +18,7 @@ from stoker.bench.planning.layout import (
     model_specs,
     role_of,
     setup_for,
+    shared_tier,
 )
 from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.runs import Course, RunRequest
@@ -29,7 +30,6 @@ from stoker.bench.users.load import Progress
 from stoker.client import AsyncClient
 from stoker.cluster.machine.local import LocalCluster
 from stoker.standins.sharing import sharing
-from stoker.standins.tiers import HostTier
 
 
 def write_app(setup: Setup, path: Path) -> None:
@@ -66,8 +66,8 @@ class RealRun:
             await stack.enter_async_context(injector)
             specs = model_specs(self._plan, job.speed)
             fleets, self._urls = place_standins(self._layout.standin_groups, specs, injector.ip_of)
-            if blocks := job.scenario.models.shared_host_blocks:
-                address = stack.enter_context(sharing(HostTier(blocks)))
+            if tier := shared_tier(job):
+                address = stack.enter_context(sharing(tier))
                 for fleet in fleets.values():
                     fleet.tier = address
             self._standins = Standins(fleets, self._setup, self._folder, injector.launch)
