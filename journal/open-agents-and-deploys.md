@@ -4,7 +4,7 @@ Each has an expected-to-fail test in `tests/known`. Where no code is named, the 
 
 ## Deploys and upgrades (`test_open_deploys.py`, `test_open_limits.py`, `test_hosts.py`)
 
-- **A host that is killed just after a turn whose last event was awaited, or that had none.** [The usual turn is fixed](bugs/a-deploy-ends-a-session-just-after-a-turn.md), since its event's record says that the agent waits. The other's last step runs after its last commit, and a host can die between the two. Its ledger is then the same as that of a host which never ran the step, so no fix can be whole. A commit after each such turn would cut the second to some milliseconds, and delay every quick next turn. It was not built.
+- **A host that is killed just after a turn** was open here, and has since been ended by [the record of rest](record-of-rest.md).
 - **A tool reads data files from the disk as it is now.** Serving copies [was built, and undone](bugs/a-token-deploys-half-of-the-app.md) when it erased confirmed notes. A file that a deploy has replaced and one that a tool or an operator has written look the same, and need opposite answers. Only [a host's import](bugs/a-changed-data-file-ended-a-host.md) is given copies.
 - **`stoker upgrade check` misses what parks a session later.** It would have to run methods and tools, which have effects, on messages that have yet to come. The session parks and loses nothing.
 - **A call that finished while 0.4.0 was cancelling it,** and a clean-up that makes more or fewer calls after that upgrade. That release stored the result and not the cancel, so its journal is the same as that of a call which was never cancelled. [Three rules were built and measured](adopting-old-sessions.md#calls-that-the-old-loop-had-already-cancelled). Such a session parks to ask.

@@ -6,7 +6,10 @@ VALUE_BYTES_MAX = 16 * MIB
 """One encoded argument list, result, message, event or state snapshot."""
 CHAT_BYTES_MAX = 32 * MIB
 SESSION_BYTES_MAX = 256 * MIB
-"""A session's live journals, events and unread messages together."""
+"""A session's live journals, events and unread messages together. A full session has as much again
+in reserve, to read files, emit and restart."""
+RESERVE_MESSAGE_BYTES_MAX = 64 << 10
+"""A full session still takes messages of this size, until half of its reserve is spent."""
 GATEWAY_REPLY_BYTES_MAX = 256 * MIB
 """A gateway session keeps this much of its newest events, and may be larger by as much."""
 DIRECTORY_BYTES_MAX, DIRECTORY_FILES_MAX = 16 << 30, 500_000

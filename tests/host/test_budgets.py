@@ -21,9 +21,9 @@ from stoker.config import InstanceConfig
 from stoker.limits import MIB
 from tests.host.rig import Parrot, crash_hosts, noise
 
-STEP_BYTECODES_MAX = 14_000
+STEP_BYTECODES_MAX = 14_500
 ENTRY_BYTECODES_MAX = 3_900
-"""About 10% above the counts on Python 3.11."""
+"""A few percent above the counts on Python 3.11."""
 MANY_TENANTS_FACTOR_MAX = 1.1
 STORAGE_BYTECODES_MAX = 3_000
 """Of a step's, on a host that has a thousand shards and falls behind."""

@@ -21,12 +21,14 @@ async def deploy(c):
         raise OSError(f"{n}: " + "no space " * 100)
 
     @c.app.agent
-    async def careless(count: int) -> None:
+    async def careless(count: int, work_s: float = 0) -> None:
         calls = [broken(n) for n in range(count)]
+        await asyncio.sleep(work_s)
         while await stoker.receive(str) != "look":
             stoker.emit("ignored")
         await asyncio.gather(*calls, return_exceptions=True)
         await stoker.emit("looked")
+        await asyncio.sleep(work_s)
         await stoker.receive()
 
     @c.app.agent

@@ -79,7 +79,7 @@ def test_a_call_that_an_earlier_release_was_cancelling_stays_cancelled():
     assert [*out(d)] == [True]
 
 
-@open_bug("no record says for a second that the message was read")
+@open_bug("no record says that the message was read until an event or the end of the turn")
 @simulated(hosts=1)
 async def test_a_parked_session_counts_no_message_that_it_has_read(c):
     @c.app.agent
@@ -87,6 +87,7 @@ async def test_a_parked_session_counts_no_message_that_it_has_read(c):
         await asyncio.sleep(1 + c.runs["bad deploy"])
         while True:
             await stoker.receive()
+            await asyncio.sleep(20)
 
     await crash_hosts(c)
     session = await c.user.open("echoes", {})

@@ -1,6 +1,5 @@
 """Open bugs of deploys and upgrades."""
 
-import asyncio
 import socket
 from functools import cached_property
 
@@ -8,31 +7,9 @@ import stoker
 from stoker.host.replay_check import why_parks
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Opened
-from tests.host.rig import simulated
-from tests.host.test_shipping import deploy
 from tests.known.test_open_agents import open_bug
 from tests.sandbox.rig import sandboxes, value
 from tests.sandbox.test_deploys import evaluate, release, write
-
-
-@open_bug("the step after an awaited event leaves no trace for a second")
-@simulated()
-async def test_a_deploy_that_kills_a_host_straight_after_an_awaited_event_ends_no_session(c):
-    def app_that(code):
-        async def main() -> None:
-            await stoker.emit("hello")
-            if code == "waits":
-                await stoker.receive()
-
-        (app := stoker.App("rig")).agent(main)
-        app.code = code
-        return app
-
-    await deploy(c, app_that("waits"))
-    await (session := await c.user.open("main")).next_event()
-    await deploy(c, app_that("returns"))
-    await asyncio.sleep(20)
-    assert (await session.status()).state == "parked"
 
 
 @open_bug("nothing shows whether a deploy or a tool has changed a file")

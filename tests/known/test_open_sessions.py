@@ -46,11 +46,11 @@ async def test_a_very_late_repeat_is_not_delivered_again(c, monkeypatch):
     assert (await session.send(1, id="a")).turns == turns
 
 
-@known("only a replay finds the failures since the session's row was stored")
+@known("only a replay finds the failures since the session last came to rest")
 @simulated(hosts=1)
 async def test_a_close_during_a_stalled_replay_lists_the_unhandled_failures(c, endless_replays):
     await test_loose_ends.deploy(c)
-    session = await c.user.open("careless", {"count": 1})
+    session = await c.user.open("careless", {"count": 1, "work_s": 20})
     await asyncio.sleep(3)
     endless_replays.append(True)
     await crash_hosts(c)
@@ -121,18 +121,16 @@ def test_the_path_of_a_closed_turn_is_the_call_that_was_awaited():
     assert path(play(story)) == ["work"]
 
 
-@known("only a replay knows that a failure in the session's row has been handled since")
+@known("only a replay knows that a failure has been handled since the session came to rest")
 @simulated(hosts=1)
 async def test_a_close_during_a_stalled_replay_lists_no_handled_failure(c, endless_replays):
     await test_loose_ends.deploy(c)
-    session = await c.user.open("careless", {"count": 1})
+    session = await c.user.open("careless", {"count": 1, "work_s": 20})
     await asyncio.sleep(300)
     await turn(session, "look")
     endless_replays.append(True)
     await crash_hosts(c)
     await asyncio.sleep(5)
-    with suppress(Unavailable):
-        await c.hosts["host-0"].ask(rq.Send(session.id, None, "m", b'"again"'))
     assert not (await session.close()).unhandled
 
 

@@ -54,8 +54,7 @@ def _is_wanted(tree: AgentTree, path: str, index: int) -> bool:
 
 
 def _step_at_rest(agent: AgentState) -> int:
-    """Return `EventEmitted.waited_at`. The record that says so for every turn comes a second later,
-    and by then other code may have taken over."""
+    """Return `EventEmitted.waited_at`. A `Rested` says so for every turn, but one commit later."""
     futures = agent.futures.values()
     if agent.caller or agent.mid_step or agent.end_cause is not None or len(futures) > _FEW_CALLS:
         return -1
@@ -168,8 +167,7 @@ class CallHandler:
         if not has_room and self._proposals.gives_up(agent.session):
             failure = self._proposals.no_room(agent.session)
             self._proposals.settle(future, OutcomeStatus.FAILED, failure.value)
-        # A gateway's notice answers a request that there was room for, so it is never refused.
-        elif agent.session.is_gateway or not self._proposals.refuse_if_full(future, len(call.args)):
+        elif not self._proposals.park_if_spent(agent.session, len(call.args)):
             future.settled = call.kind is CallKind.EMIT
             path, at = agent.start.agent, self._proposals.wall(agent.session)
             record = EventEmitted(path, call.index, call.fingerprint, at, call.args, call.schema)

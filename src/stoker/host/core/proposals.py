@@ -35,6 +35,7 @@ from stoker.host.storage.records import (
 )
 from stoker.limits import MIB, SESSION_BLOBS_MAX, SESSION_BYTES_MAX
 from stoker.protocol.outcomes import Entry, OutcomeStatus, Result, Saved, failed
+from stoker.workflow.calls import Call, CallKind
 
 logger = logging.getLogger(__name__)
 
@@ -128,8 +129,10 @@ class Proposals:
         """One that a pause leaves no room for holds up no other, but events keep their order."""
         passed, events_wait = list[Entry | EventEmitted](), False
         while tree.withheld and session.unsettled_bytes < UNSETTLED_BYTES_MAX:
-            record = tree.withheld.popleft()
-            is_event = type(record) is EventEmitted
+            is_event = type(record := tree.withheld[0]) is EventEmitted
+            if is_event and self.park_if_spent(session, weight(record)):
+                break
+            tree.withheld.popleft()
             if (is_event and events_wait) or not self._state.may_store(session, weight(record)):
                 future = tree.live[record.agent].futures[record.index]
                 if is_event and self.gives_up(session):
@@ -204,18 +207,38 @@ class Proposals:
         self.offer(session, entry, withhold)
 
     def refuse_if_full(self, future: FutureState, size: int) -> bool:
-        """Fail the call if its value would take the session past its limit."""
+        """Fail the call if its value would take the session past its limit, or past its reserve
+        for a call that may use that."""
         session = future.owner.session
-        if not size or not session.exceeds(SESSION_BYTES_MAX, size):
+        has_reserve = _may_use_reserve(future.call) and not session.is_gateway
+        if not size or not session.exceeds(SESSION_BYTES_MAX * (2 if has_reserve else 1), size):
             return False
+        self.park_if_spent(session)  # The agent goes on making calls in spite of these failures.
         message = f"a session may hold {SESSION_BYTES_MAX} bytes of events and journals"
         value = failed("TooLarge", message).value
-        ignored = session.exceeds(2 * SESSION_BYTES_MAX) and not session.is_gateway
-        if ignored:  # The agent goes on making calls in spite of these failures.
-            session.doom = value
-            self._state.stirred[session] = None
         self.conclude(future, _entry(future, OutcomeStatus.FAILED, value, self.wall(session)))
         return True
+
+    def park_if_spent(self, session: SessionState, size: int = 0) -> bool:
+        """Park the session if even its reserve has no room for this. To end it would lose its
+        files. A gateway's notice answers a request that there was room for, so it always fits."""
+        size += session.unsettled_bytes
+        if session.is_gateway or not session.exceeds(2 * SESSION_BYTES_MAX, size):
+            return False
+        assert session.tree is not None
+        session.tree.refusal = (
+            f"the session holds {SESSION_BYTES_MAX} bytes of events and journals, and has spent "
+            "its reserve too. Drop its events and resume it, or deploy code that restarts it"
+        )
+        self._state.stirred[session] = None
+        return True
+
+
+def _may_use_reserve(call: Call) -> bool:
+    """A full session may do anything but more work. Reading lets it hand its files out."""
+    if call.kind is CallKind.METHOD:
+        return call.name.endswith(".read")
+    return call.kind not in (CallKind.MODEL, CallKind.TOOL)
 
 
 def _blobs_with(step: StepState, result: Result) -> int:

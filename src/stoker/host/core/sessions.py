@@ -38,6 +38,7 @@ from stoker.host.storage.records import (
     Record,
     Replayed,
     Restarted,
+    Rested,
     ResumeAsked,
     Row,
     Stood,
@@ -112,6 +113,7 @@ class SessionHandler:
     ) -> None:
         session = self._admit(shard, id, history, row)
         session.uncompacted, session.was_at_rest = tail, upgrades.was_at_rest(row, tail)
+        unread.recall_rest(session)
         if session.parked:  # Only a resume replays it.
             unread.count_without_replay(session, session.history.unrun.get(ROOT, 0), 0)
         self._bindings.on_committed(session)
@@ -204,6 +206,8 @@ class SessionHandler:
         if in_doubt and session.was_at_rest:
             in_doubt = False
             self._proposals.propose(session, Adopted())
+        if session.was_at_rest and not first:  # If it parks, its row will no longer say so.
+            self._rest(session)
         if reason := upgrades.why_unknown(history, self._state.versions):
             self.park(session, Parked(reason))
             return
@@ -240,8 +244,6 @@ class SessionHandler:
 
     def advance(self, session: SessionState, its_turn: bool = False) -> None:
         """Do what has become possible. A long queue is worked off only in `its_turn`."""
-        if session.doom is not None:
-            self.close(session, "failed", session.doom)
         tree = session.tree
         if tree is not None and tree.ends:
             self._agents.release_ends(tree)
@@ -263,6 +265,8 @@ class SessionHandler:
             while todo and count:
                 count -= 1
                 self._act(session, tree, todo.popleft())
+                if tree.refusal:  # No later event may pass one that had no room.
+                    return self.advance(session)
         if tree.loans:
             self._loans.advance(session, tree)
         if tree.unlaunched:
@@ -272,7 +276,7 @@ class SessionHandler:
         elif tree.waking and tree.on_trial and _is_trial_over(tree):
             tree.on_trial = False
             self.unpause(session)
-            self.advance(session)
+            return self.advance(session)
         elif tree.waking and not (tree.starting or tree.unlaunched or tree.dormant):
             tree.waking, tree.heard = False, None
             self._loans.advance(session, tree)
@@ -281,10 +285,17 @@ class SessionHandler:
             self._review(session, tree, finished=False)
             self._adopt(session, tree)
             if session.history.opened.code != self._state.code and not session.is_gateway:
-                rested_at = None if session.turn else tree.rested_at
-                self._proposals.propose(session, Replayed(self._state.code, rested_at))
+                self._proposals.propose(session, Replayed(self._state.code))
         elif not tree.steps:
             self._review(session, tree, finished=True)
+        if session.turn is None and not (session.unsettled or tree.waking or tree.busy):
+            self._rest(session)
+
+    def _rest(self, session: SessionState) -> None:
+        """The record is unsettled until it commits, so the session is working until then. A
+        gateway's agent is Stoker's own, and no deploy can change what it does."""
+        if not (session.history.at_rest or session.is_gateway or session.finishing):
+            self._proposals.propose(session, Rested(session.held()))
 
     def defer(self, session: SessionState, tree: AgentTree) -> None:
         """Advance it in an event of its own, when its tenant's turn comes."""
@@ -363,10 +374,7 @@ class SessionHandler:
             self._halt(session, str(reason))
         else:
             self._stop_running(session, str(reason))
-            session.outcome_changed, history = isinstance(reason, OutcomeChanged), session.history
-            if tree and history.updated_at == tree.rested_at != history.rested_at:
-                # Its row will no longer say that it was waiting.
-                self._proposals.propose(session, Replayed(history.opened.code, tree.rested_at))
+            session.outcome_changed = isinstance(reason, OutcomeChanged)
 
     def _halt(self, session: SessionState, reason: str, lapses: bool = True) -> None:
         """Park it so that no takeover runs it again. A resume does, and so does a deploy if the
@@ -451,7 +459,6 @@ class SessionHandler:
 
     def close(self, session: SessionState, state: Ending, value: bytes = b"") -> None:
         """End it without running any more of its code, so with no replay either."""
-        session.doom = None
         if not session.finishing:
             if session.tree is not None:
                 self._turns.timelines.store_all(session, stopped=True)

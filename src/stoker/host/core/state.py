@@ -255,13 +255,11 @@ class SessionState:
     """What the results of the steps called before then may still add, beside its clean-up."""
     parked: Failure | None = None
     was_at_rest: bool = False
-    """Its last owner had no call in flight. False once it has woken here."""
+    """As `upgrades.was_at_rest` says. False once it has woken here."""
     outcome_changed: bool = False
     """It is parked with `OutcomeChanged`."""
     holding: dict[str, LooseEnds] = field(default_factory=dict)
     """By the path of each agent that has any. Until a replay, the row's sum is under `ROOT`."""
-    doom: bytes | None = None
-    """A failure that it must end with, whatever its agents do."""
     tree: AgentTree | None = None
     lease: BindingState = field(default_factory=BindingState)
     turn: TurnInfo | None = None

@@ -8,7 +8,6 @@ from collections.abc import Iterable
 
 from stoker.host.core.effects import Append, Outbox
 from stoker.host.core.state import AgentState, HostState, SessionState, ShardState
-from stoker.host.core.unread import is_all_read
 from stoker.host.storage.history import weight
 from stoker.host.storage.log import is_large
 from stoker.host.storage.packing import pack, unpack
@@ -39,7 +38,7 @@ class Timelines:
             self.store_all(session, stopped=False)
 
     def store_due(self, shard: ShardState) -> None:
-        """The next owner may have other code, and must know which sessions were at rest."""
+        """A replay on the next owner would make these spans again without their waits."""
         for session in [each for each in self._due_s if each.shard is shard]:
             del self._due_s[session]
             self.store_all(session, stopped=False)
@@ -56,8 +55,7 @@ class Timelines:
             for span in agent.spans
         )
         if stopped or any(news):
-            at_rest = not (stopped or session.turn or session.unsettled or tree.busy)
-            self._store(session, _take(agents), through, session.turn_age(self._state.now), at_rest)
+            self._store(session, _take(agents), through, session.turn_age(self._state.now))
 
     def store_agent(self, agent: AgentState) -> None:
         if self._may_store(agent.session):
@@ -73,19 +71,17 @@ class Timelines:
         spans: list[Span],
         through: float = 0.0,
         turn_s: float = 0.0,
-        at_rest: bool = False,
     ) -> None:
         state = self._state
         runs = [spans[at : at + SPANS_A_RECORD] for at in range(0, len(spans), SPANS_A_RECORD)]
         for run in runs:
             since, now = min(span.ready_at for span in run), session.wall(state.now, state.wall)
             # The compressor's result keeps its worst-case allocation, so keep an exact copy.
-            record = Traced(since, now, bytes(memoryview(pack(run))), 0.0, 0, turn_s, at_rest)
+            record = Traced(since, now, bytes(memoryview(pack(run))), 0.0, 0, turn_s)
             if is_large(record):  # Long names, or long lists of dependencies.
                 runs += (run[::2], run[1::2]) if len(run) > 1 else ()
                 continue
             record.through, record.turn = through * (run is runs[-1]), session.history.turns
-            record.all_read = session.tree is not None and is_all_read(session, session.tree)
             session.tracing.append(record)
             self._outbox.append(Append(session.shard.number, (session.id, record), weight(record)))
 

@@ -31,7 +31,7 @@ def why_unknown(history: History, versions: Collection[str]) -> str:
 def trial_of(history: History, code: str, was_at_rest: bool) -> Trial | None:
     """Return what a replay on this code is held to. A working session on its own code is held to
     nothing, since its host may have ended just before it could store a sound failure."""
-    at_rest = was_at_rest or history.rested_at == history.updated_at
+    at_rest = was_at_rest or history.at_rest
     is_new_code = history.opened.code != code
     is_ours = history.opened.agent == GATEWAY_AGENT
     return Trial(is_new_code, at_rest) if (is_new_code or at_rest) and not is_ours else None
@@ -52,7 +52,8 @@ def needs_adoption(history: History) -> bool:
 
 
 def was_at_rest(row: Row | None, tail: list[Record]) -> bool:
-    """Whether its last owner had no call in flight, so that all that it did is in its journals."""
+    """Whether its row shows that its last owner had no call in flight. Before format 6 no `Rested`
+    said so."""
     is_current = all(type(record) in (Rebound, Saved, Traced, ResumeAsked) for record in tail)
     return row is not None and row.state == "waiting" and is_current
 

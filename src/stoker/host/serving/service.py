@@ -43,7 +43,13 @@ from stoker.host.shards.shard import BARRIER, Shard
 from stoker.host.shards.tombstones import UNKNOWN_GENERATION, names_of, uid_of
 from stoker.host.storage.history import answer_id, is_same_message, json_part, message_digest
 from stoker.host.storage.records import ENDINGS, ROOT, Opened, Row
-from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
+from stoker.limits import (
+    INBOX_MESSAGES_MAX,
+    MIB,
+    RESERVE_MESSAGE_BYTES_MAX,
+    SESSION_BYTES_MAX,
+    VALUE_BYTES_MAX,
+)
 from stoker.policy.interface import root_for
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import id_in
@@ -408,7 +414,8 @@ class SessionService:
             if session.is_gateway:  # which reads them all in time
                 raise Unavailable(f"session {session.name!r} has yet to take its earlier requests")
             raise TooLarge(f"a session may have {INBOX_MESSAGES_MAX} unread messages")
-        if session.exceeds(SESSION_BYTES_MAX, len(value)):
+        has_reserve = len(value) <= RESERVE_MESSAGE_BYTES_MAX and not session.is_gateway
+        if session.exceeds(SESSION_BYTES_MAX * (3 if has_reserve else 2) // 2, len(value)):
             raise TooLarge(f"a session may hold {SESSION_BYTES_MAX} bytes")
         if not self._rt.state.may_store(session, len(value)):
             raise Unavailable(self._rt.state.paused[session.tenant])

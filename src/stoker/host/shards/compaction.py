@@ -337,6 +337,7 @@ class Compactor:
             questions=tuple(history.questions), failure=brief_failure(session),
         )  # fmt: skip
         row.files, row.binding, row.warm_until = files, history.binding, warm_until(history)
+        row.labels, row.keep = opened.labels or None, opened.keep
         writes: list[Write] = []
         key = chunk_key(number, session.id, seq, 0)
         if old is not None and chunk.whole:

@@ -14,6 +14,8 @@ from stoker.host.storage.records import ENDINGS, Row
 def due_s(row: Row, config: ClusterConfig) -> float:
     """The uptime after which it is deleted, or closed if it has no timer, unread message or
     open question, and does not wait for its code to be fixed."""
+    if row.keep:
+        return inf
     if row.state in ENDINGS:
         return row.since_s + config.retention_s
     has_unread = row.loose_ends is not None and row.loose_ends.unread > 0

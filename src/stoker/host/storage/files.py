@@ -5,10 +5,11 @@ log names the added ones, and after it the row, for as long as some snapshot nee
 """
 
 from collections.abc import Iterable, Iterator
+from itertools import chain
 
 from stoker.blobs.names import parse_layer
 from stoker.host.storage.history import History
-from stoker.host.storage.records import Spilled
+from stoker.host.storage.records import Kept, Spilled
 from stoker.protocol.outcomes import Entry, Holds, Saved
 
 
@@ -29,7 +30,8 @@ def holds_of(history: History) -> Iterator[Holds]:
 
 
 def still_needed(names: tuple[str, ...], history: History) -> tuple[str, ...]:
-    layers = {layer for holds in holds_of(history) for layer in holds.layers} if names else set()
+    holders: Iterable[Holds | Kept] = chain(holds_of(history), history.kept.values())
+    layers = {layer for each in holders for layer in each.layers} if names else set()
     return tuple(name for name in names if parse_layer(name).number in layers)
 
 

@@ -22,6 +22,7 @@ from stoker.host.storage.records import (
     EventEmitted,
     Finished,
     Halted,
+    Kept,
     Left,
     Lent,
     LooseEnds,
@@ -32,6 +33,7 @@ from stoker.host.storage.records import (
     Record,
     Replayed,
     Restarted,
+    Rested,
     ResumeAsked,
     Spilled,
     Stood,
@@ -220,7 +222,7 @@ class History(Struct):
     halted_code: str = ""
     """As in `Halted`."""
     rested_at: float | None = None
-    """As in `Replayed`."""
+    """Format 5's form of `at_rest`."""
     halted_with: LooseEnds | None = None
     """While it is halted: `Halted.held`."""
     parks: list[tuple[float, float]] = []
@@ -233,6 +235,10 @@ class History(Struct):
     """As in the last `EventEmitted`, until the user's next input."""
     saved: dict[str, Saved] = {}
     """By their bases."""
+    at_rest: bool = False
+    """No agent has had a step to take since the last `Rested`."""
+    kept: dict[str, Kept] = {}
+    """By name. Neither a restart nor the session's end frees these."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -240,6 +246,8 @@ class History(Struct):
 
     def __post_init__(self) -> None:
         self.turn_times = self.turn_times or [self.turn_at]
+        self._read_old_rest(self.rested_at)
+        self.rested_at = None
 
     @property
     def event_count(self) -> int:
@@ -290,7 +298,7 @@ class History(Struct):
         match record:
             case EventEmitted(agent, index, fingerprint, at, value, schema):
                 self.events.append((at, value))
-                self.waited_at = record.waited_at
+                self.waited_at, self.at_rest = record.waited_at, False
                 self.size += weight(record)
                 if not schema:
                     return self._journal(
@@ -320,7 +328,7 @@ class History(Struct):
             case Restarted(agent):
                 # A cancellation outlives a restart, or the two could race and lose it.
                 cancels = [entry for entry in self._forget(agent) if entry.index == CANCEL_INDEX]
-                self.restarts[agent] = record
+                self.restarts[agent], self.at_rest = record, False
                 if agent == ROOT:
                     self.restart_count, self.parks, self.waited_at = self.restart_count + 1, [], -1
                 if record.version:
@@ -347,10 +355,18 @@ class History(Struct):
                     self._end_park(at)
                 self.halted, self.unrun, self.halted_code = reason, unrun, code
                 self.halted_with = record.held
-            case Replayed(code, rested_at):
-                self.opened, self.rested_at = replace(self.opened, code=code), rested_at
-                if record.is_accepted:
-                    self.waited_at = -1
+            case Kept(name, manifest):
+                self.size -= RECORD_BYTES * (self.kept.pop(name, None) is not None)
+                if manifest:
+                    self.kept[name] = record
+                    self.size += RECORD_BYTES
+            case Rested():
+                self.at_rest = True
+            case Replayed(code, old_rested_at, is_accepted):
+                self.opened = replace(self.opened, code=code)
+                self._read_old_rest(old_rested_at)
+                if is_accepted:
+                    self.waited_at, self.at_rest = -1, False
             case Stood(at, True):
                 woke_at = self.parks[-1][1] if self.parks else 0.0
                 is_in_vain = woke_at > max(self.updated_at, at - _RETRY_S_MAX)
@@ -432,14 +448,17 @@ class History(Struct):
         self.traces.append(record)
         self.size += weight(record)
         self.traced_through = record.through or self.traced_through
-        if record.at_rest and record.through:
-            self.rested_at = record.through
+        if record.old_at_rest:
+            self._read_old_rest(record.through)
         if record.turn_s and record.turn == self.turns:
             self.turn_s = record.turn_s
         self.traces_bytes += weight(record)
         while self.traces_bytes > TRACES_BYTES_MAX:
             self.traces_bytes -= (size := weight(self.traces.pop(0)))
             self.size -= size
+
+    def _read_old_rest(self, as_of: float | None) -> None:
+        self.at_rest |= as_of == self.updated_at
 
     def _close_questions(self, agent: str, index: int | None = None) -> None:
         for number, asked in list(self.questions.items()):
@@ -481,7 +500,7 @@ class History(Struct):
             journal = self.journals[entry.agent] = []
         journal.append(entry)
         self.size += weight(entry)
-        self.updated_at = entry.at
+        self.updated_at, self.at_rest = entry.at, False
         if self.suspects:
             self.suspects.get(entry.agent, {}).pop(entry.index, None)
         if self.questions:

@@ -56,6 +56,10 @@ class Opened(_Record, tag=1):
     """Its tenant had `private_cache`, which holds on a host whose file lacks that tenant."""
     code: str = ""
     """As in `Replayed`."""
+    labels: dict[str, str] = {}
+    """By which its tenant can list it. Its group is part of its id, which decides its shard."""
+    keep: bool = False
+    """It never expires, as a template must not."""
 
 
 class Posted(_Record, tag=2):
@@ -87,7 +91,8 @@ class EventEmitted(_Record, tag=4):
     schema: bytes = b""
     """With one it is a question, whose call stays open."""
     waited_at: int = -1
-    """If it ends a turn: a step after which the first agent waited for the user, and no work."""
+    """If it ends a turn: a step after which the first agent waited for the user, and no work. A
+    client sees the event one commit before the `Rested` that follows, and this covers that gap."""
     all_read: bool = False
     """The first agent has read every message that earlier records have delivered."""
 
@@ -234,8 +239,8 @@ class Replayed(_Record, tag=22):
 
     code: str
     """The digest of the code that last ran it. Empty before format 5."""
-    rested_at: float | None = None
-    """If it woke from waiting and has done no work since, its `History.updated_at` then."""
+    old_rested_at: float | None = None
+    """Format 5's form of `Rested`, as of this `History.updated_at`."""
     is_accepted: bool = False
     """A resume has accepted that this code does otherwise."""
 
@@ -251,6 +256,24 @@ class ResumeAsked(_Record, tag=24):
     """A client has asked for a resume, so later copies of that request do nothing."""
 
     digest: int
+
+
+class Rested(_Record, tag=25):
+    """Every agent has had every entry, and waits only for a person or a distant time. A session is
+    shown as waiting only once this has committed. It holds until an agent's next step."""
+
+    held: LooseEnds = NO_LOOSE_ENDS
+    """What its agents hold, which a later host may be unable to learn by a replay."""
+
+
+class Kept(_Record, tag=26):
+    """From now on the session keeps these files under this name, whatever becomes of its agents.
+    With no manifest, it gives the name up."""
+
+    name: str
+    manifest: str = ""
+    layers: tuple[int, ...] = ()
+    """As in `Holds`."""
 
 
 class Spilled(_Record, tag=15):
@@ -283,16 +306,14 @@ class Traced(_Record, tag=19):
     turn: int
     turn_s: float
     """Unless 0: the length so far of the turn with that number."""
-    at_rest: bool = False
-    """As of `through`, the session was waiting, with no call in flight."""
-    all_read: bool = False
-    """As in `EventEmitted`."""
+    old_at_rest: bool = False
+    """Format 5's form of `Rested`, as of `through`. One more field followed, and is not read."""
 
 
 Record = (
     Entry | Opened | Posted | Delivered | EventEmitted | Restarted | Finished | Rebound | Halted
     | Purged | Suspected | Ticked | Unheeded | Adopted | Left | Spilled | Dropped | QuestionAnswered
-    | Lent | Traced | Decided | Began | Replayed | Stood | ResumeAsked | Saved
+    | Lent | Traced | Decided | Began | Replayed | Stood | ResumeAsked | Saved | Rested | Kept
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""
@@ -345,7 +366,7 @@ class Piece(Struct, array_like=True):
 class Row(Struct, array_like=True, gc=False):
     """Enough of a session to list it and to know when to load it."""
 
-    stored_format: ClassVar[int] = 5
+    stored_format: ClassVar[int] = 6
     tenant: str
     agent: str
     version: str
@@ -392,6 +413,9 @@ class Row(Struct, array_like=True, gc=False):
     """If it waits, the wall time at which it should give up that binding."""
     failure: Failure | None = None
     """Why it failed or parked, in brief. None before format 5."""
+    labels: dict[str, str] | None = None
+    keep: bool = False
+    """As in `Opened`."""
 
     def blob_names(self) -> list[str]:
         return [*self.history_blobs(), *self.files]
