@@ -12,7 +12,7 @@ A replaced token gives way to its successor, since merely ending it would lock o
 
 My first note simply followed the ledger, and a tester made it forget a revocation by restoring an older backup first. It now keeps the later entry, unless that was a change which [did not stand](../tokens-at-use.md).
 
-A restore where no host has its folder, such as `stoker up --restore`, still has only the backup. That stays open.
+A restore where no host has its folder, such as `stoker up --restore`, still has only the backup. That was [fixed later](a-restore-with-no-proof-revived-tokens.md).
 
 **Cost.** A host reads the settings once more at its start, and writes a small file when a token changes. A host with no note serves the backup's tokens until one with a note has started.
 

@@ -21,6 +21,14 @@ from stoker.protocol.requests import Credential
 TENANT = "tenant/"
 """Then `NAME/FIELD`. Each field is an entry, so no change can undo another that it races with.
 A tenant that was added with no setting has one with no field."""
+RESTORE = "~"
+"""In place of a tenant's name, for what the last restore left. It sorts after every name, so other
+cells copy a host's revocations before they copy its word that it has made them."""
+HOLD, RESTORE_TOKEN, WITNESS = (f"{TENANT}{RESTORE}/{it}" for it in ("hold", "token", "witness:"))
+"""These hold a `TokenHold`, a `RestoreToken`, and for each host that has started since, its
+`Witness`."""
+ENABLED = "enabled"
+"""A tenant's field, which names the one token of its own that a hold does not cover."""
 REMOVED_PRIVATE = "private/"
 """Then the name of a tenant that had `private_cache` when it was removed. Its sessions go on."""
 SERVER, PLACEMENT = "server/", "placement/"
@@ -55,6 +63,34 @@ class InstancePlacement(Struct, frozen=True):
     config: InstanceConfig
 
 
+class TokenHold(Struct, frozen=True):
+    """A backup cannot know which of its tokens were revoked later, so a restore disables them all.
+    See journal/bugs/a-restore-with-no-proof-revived-tokens.md."""
+
+    id: str
+    hosts: list[str]
+    """If all these have kept their notes of revocations, the hold ends by itself."""
+
+    def mark_of(self, digest: str) -> str:
+        """Return the value of `ENABLED` for a token. It means nothing to a later restore."""
+        return f"{self.id}:{digest}"
+
+
+class RestoreToken(Struct, frozen=True):
+    """What a restore prints: a second token of one tenant, with an operator's rights."""
+
+    tenant: str
+    digest: str
+
+
+class Witness(Struct, frozen=True):
+    """A host has kept its note, and has made again every revocation that it saw."""
+
+    hold: str
+    hosts: list[str]
+    """Those that the cluster had before the restore. Any of them may have seen another."""
+
+
 def decoded(settings: Replica, prefix: str, kind: type[T]) -> dict[str, T]:
     return {name: stored.decode(value, kind) for name, value in settings.under(prefix).items()}
 
@@ -77,9 +113,16 @@ class Tenants(dict[str, TenantConfig]):
         self.weights: dict[str, float] = {}
         """The tenants' weights that are not 1."""
         self.by_digest: dict[str, str] = {}
+        """The tenant of each token that is accepted."""
+        self.hold: TokenHold | None = None
+        self.disabled: dict[str, str] = {}
+        """The tenant of each token that `hold` keeps out of `by_digest`."""
+        self.restore_token: RestoreToken | None = None
         self.catch_up: Callable[[], Awaitable[None]] | None = None
         """A host sets this. It brings the table up to date, or raises `Unavailable`."""
         self.on_heard: Callable[[], None] = lambda: None
+        self.save_note: Callable[[], Awaitable[None]] | None = None
+        """A host that has a disk sets this. It returns once its note of revocations is there."""
         self._in_file = in_file
         self._stored: Mapping[str, TableEntry] = {}
         self._heard: dict[str, TableEntry] = {}
@@ -139,16 +182,23 @@ class Tenants(dict[str, TenantConfig]):
         """Raise unless the token has, as of now, the rights that it was accepted with."""
         if credential is not None and (
             self.by_digest.get(credential.digest) != credential.tenant
-            or (credential.operator and not self[credential.tenant].operator)
+            or (credential.operator and not self.is_operator(credential.digest))
         ):
             raise Unauthorized("the bearer token is not known, or has lost its rights")
 
+    def is_operator(self, digest: str) -> bool:
+        """Say whether a token of `by_digest` has an operator's rights."""
+        printed = self.restore_token
+        return self[self.by_digest[digest]].operator or bool(printed and printed.digest == digest)
+
     def _rebuild(self) -> None:
-        for table in (self, self.weights, self.by_digest, self._replaced):
+        for table in (self, self.weights, self.by_digest, self.disabled, self._replaced):
             table.clear()
         self.update(self._in_file)
         for key, entry in self._entries.items():
             name, _, field = key.rpartition("/")
+            if name == RESTORE or field == ENABLED:
+                continue
             tenant = self.get(name) or TenantConfig()
             if field in _NO_RIGHTS and entry.at_us < tenant.token_made_at * 1e6:
                 self._replaced[key] = entry
@@ -156,7 +206,34 @@ class Tenants(dict[str, TenantConfig]):
             change: dict[str, Any] = {field: stored.decode(entry.value, object)} if field else {}
             self[name] = replace(tenant, **change)
         self.weights |= {name: it.weight for name, it in self.items() if it.weight != 1}
-        self.by_digest |= {it.token_sha256.lower(): n for n, it in self.items() if it.token_sha256}
+        self.hold = self._unproved_hold()
+        for name, tenant in self.items():
+            if digest := tenant.token_sha256.lower():
+                (self.disabled if self._is_held(name, digest) else self.by_digest)[digest] = name
+        printed = self._read(RESTORE_TOKEN, RestoreToken)
+        self.restore_token = printed if printed and printed.tenant in self else None
+        if self.restore_token:
+            self.by_digest[self.restore_token.digest] = self.restore_token.tenant
+
+    def _read(self, key: str, kind: type[T]) -> T | None:
+        entry = self._entries.get(key.removeprefix(TENANT))
+        return stored.decode(entry.value, kind) if entry else None
+
+    def _unproved_hold(self) -> TokenHold | None:
+        if (hold := self._read(HOLD, TokenHold)) is None:
+            return None
+        said = (self._read(WITNESS + host, Witness) for host in hold.hosts)
+        is_proved = all(
+            it and it.hold == hold.id and set(it.hosts) <= set(hold.hosts) for it in said
+        )
+        return None if hold.hosts and is_proved else hold
+
+    def _is_held(self, name: str, digest: str) -> bool:
+        if self.hold is None or self._read(f"{name}/{ENABLED}", str) == self.hold.mark_of(digest):
+            return False
+        filed, held_at_us = self._in_file.get(name), self._entries[f"{RESTORE}/hold"].at_us
+        is_new = filed and filed.token_sha256 == digest and filed.token_made_at * 1e6 > held_at_us
+        return not is_new
 
 
 class ChangeChecks:

@@ -121,7 +121,7 @@ async def test_the_fleet_is_for_operators(url):
             assert (await http.request(method, path, headers=bearer("ann"))).status == 403
             # The name is that of a sandbox in the file, and no body is sent.
             expected = 404 if "nodes" in path else 409 if "servers/" in path else 200
-            expected = 400 if method in ("PATCH", "POST") else expected
+            expected = 400 if method in ("PATCH", "POST") and "enable" not in path else expected
             assert (await http.request(method, path, headers=bearer("ops"))).status == expected
 
 

@@ -118,7 +118,7 @@ async def test_a_backup_spares_the_other_ledgers_and_a_restore_names_tokens(tmp_
     with pytest.raises(ConfigError, match="a backup of other sessions"):
         await admin.take_backup(second, tmp_path / "saved")
     new.tenants = {"filed": TenantConfig(token_sha256="b" * 64)}
-    assert "that they had then: acme, filed." in await admin.restore_backup(new, tmp_path / "saved")
+    assert "are disabled: acme, filed." in await admin.restore_backup(new, tmp_path / "saved")
 
 
 def test_a_new_folder_keeps_its_shards_and_the_backups_budgets(tmp_path):

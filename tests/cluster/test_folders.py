@@ -1,6 +1,7 @@
 """What the folder of `stoker up` and `dev` keeps from one start to the next, on real processes."""
 
 import asyncio
+import os
 import re
 import shutil
 from functools import partial
@@ -17,7 +18,7 @@ from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.data.served_with import SERVED_WITH_KEY
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig
-from stoker.errors import ConfigError
+from stoker.errors import ConfigError, Unauthorized
 from stoker.ledger.interface import Range
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.standins.server import FleetSpec, Served, serving
@@ -121,9 +122,14 @@ async def test_tokens_go_with_a_backup_and_are_given_up_only_on_request(
     await ready(first := run("dev", "d"))
     await first.stop()
     await ended(stoker("backup", str(file), "saved"))
-    url = await ready(run("dev", "copy", "--restore", "saved"))
+    url = await ready(copy := run("dev", "copy", "--restore", "saved"))
     assert await status_without_a_token(url) == 401
     async with AsyncClient(url, token=token) as client:
+        with pytest.raises(Unauthorized, match="stoker tenant enable"):
+            await client.list()
+        printed = re.search(r"STOKER_TOKEN=(\S+)", copy.log.read_text())[1]
+        env = os.environ | {"STOKER_URL": url, "STOKER_TOKEN": printed}
+        assert (await ended(stoker("tenant", "enable", "--all", env=env)))[0] == 0
         assert await client.list() == []
     file.write_text('app = "../app.py"\nallow_open = true\n')
     assert await status_without_a_token(await ready(run("dev", "d"))) == 200

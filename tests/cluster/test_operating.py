@@ -181,7 +181,14 @@ async def test_tenants_usage_and_servers(stoker, ready, ended, page, tmp_path): 
         # All of it outlasts a kill, a backup and a restore.
         await stop(live)
         assert (await ended(stoker("backup", "stoker-data/cluster.toml", "saved")))[0] == 0
-        shell.url = await ready(stoker(*run, *SHARED, "--data", "new", "--restore", "saved"))
+        shell.url = await ready(
+            copy := stoker(*run, *SHARED, "--data", "new", "--restore", "saved")
+        )
+        assert (await chat(token))[0] == 401
+        async with AsyncClient(
+            shell.url, token=copy.log.read_text().split("TOKEN=")[1].split()[0]
+        ) as client:
+            await client.enable_tokens()
         assert [(await chat(each))[0] for each in (in_file, old, token)] == [401, 401, 402]
         assert re.search(rows, await shell("usage"))
         await shell.until("server list", up)

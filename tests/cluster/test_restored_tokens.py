@@ -1,14 +1,24 @@
-"""A restore does not bring back a token or a promotion that a host has seen end."""
+"""A restore does not bring back a token or a promotion that has ended."""
 
 import asyncio
+from functools import partial
+from hashlib import sha256
 from pathlib import Path
+from unittest.mock import Mock
 
+import aiohttp
 import pytest
+from msgspec.structs import replace
 
-from stoker.cluster.data import backup
+from stoker.client import AsyncClient
+from stoker.cluster import admin
+from stoker.cluster.configuration.layout import free_port
+from stoker.cluster.data import backup, notes
 from stoker.cluster.data.joining import start_afresh
 from stoker.cluster.data.rights import recall_rights
-from stoker.config import ClusterConfig, TenantConfig
+from stoker.cluster.nodes.node import run_nodes
+from stoker.config import ClusterConfig, NodeConfig, TenantConfig
+from stoker.errors import Conflict
 from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.tentative import TENTATIVE, TentativeChange
 from stoker.membership import Membership
@@ -33,25 +43,27 @@ async def change(ledger, settings):
         await Membership(ledger, "test").settings.change(f"tenant/{name}", encoded)
 
 
-async def run_host(config, ledger):
+async def run_host(config, ledger, host="host"):
     """Return the tenants that a host starts with, once it has saved its note."""
-    note = await recall_rights(config, "host", ledger)
+    note = await recall_rights(config, host, ledger)
     await (membership := Membership(ledger, "")).refresh()
     note.follow(tenants := Tenants(config.tenants))
     saving = asyncio.create_task(note.keep_saving())
     tenants.follow(membership.settings)
 
     async def is_saved():
-        return (await recall_rights(config, "host", ledger)).entries == note.entries
+        return (await recall_rights(config, host, ledger)).entries == note.entries
 
     await reach(is_saved)
     saving.cancel()
     return tenants
 
 
-async def backed_up(folder: Path, **tenants):
-    config = ClusterConfig(app="", shards=1, data=str(folder), tenants=tenants)
-    (folder / "host").mkdir(exist_ok=True)
+async def backed_up(folder: Path, hosts=("host",), **tenants):
+    nodes = [NodeConfig(name=name, role="host", address=f"{name}:1") for name in hosts]
+    config = ClusterConfig(app="", shards=1, data=str(folder), tenants=tenants, nodes=nodes)
+    for name in hosts:
+        (folder / name).mkdir(exist_ok=True)
     await start_afresh(config, ledger := MemoryLedger())
     if not tenants:
         await change(ledger, {"acme/token_sha256": OLD, "acme/operator": True})
@@ -59,9 +71,9 @@ async def backed_up(folder: Path, **tenants):
     return config, ledger
 
 
-async def restored(config):
+async def restored(config, starts=("host",)):
     await backup.restore([ledger := MemoryLedger()], config, Path(config.data, "saved"))
-    return await run_host(config, ledger)
+    return [await run_host(config, ledger, name) for name in starts][-1]
 
 
 @pytest.mark.parametrize("in_file", [False, True])
@@ -91,7 +103,7 @@ async def test_the_backup_of_another_cluster_keeps_its_tokens(tmp_path):
     await change(ledger, CHANGES["revoked"][0])
     await run_host(config, ledger)
     (tmp_path / "first").rename(tmp_path / "saved")
-    assert (await restored(config)).by_digest == {OLD: "acme"}
+    assert (await restored(config)).disabled == {OLD: "acme"}
 
 
 async def test_an_older_backup_in_between_makes_a_host_forget_nothing(tmp_path):
@@ -114,3 +126,78 @@ def test_a_change_that_turns_out_not_to_stand_leaves_the_note():
     assert (noted := tenants.rights_since({})) == {key: void}
     tenants.hear({by: TableEntry(3, stored.encode(""))})
     assert tenants.rights_since(noted)[key] == sound
+
+
+@pytest.mark.parametrize("in_file", [False, True])
+async def test_with_no_note_tokens_stay_disabled_through_restarts_and_restores(tmp_path, in_file):
+    tenants = {"acme": TenantConfig(token_sha256=OLD, token_made_at=2**33)} if in_file else {}
+    config, _ = await backed_up(tmp_path, **tenants)
+    for _ in range(2):
+        after = await restored(config, ["host", "host"])
+        assert (after.by_digest, after.disabled) == ({}, {OLD: "acme"})
+
+
+async def test_only_every_host_s_note_proves_that_a_token_was_not_revoked(tmp_path):
+    config, ledger = await backed_up(tmp_path, ["host", "other"])
+    await change(ledger, {"acme/token_sha256": NEW})
+    await run_host(config, ledger)
+    await run_host(config, ledger, "other")
+    assert (await restored(config, ["host", "other"])).by_digest == {NEW: "acme"}
+    await change(ledger, {"acme/token_sha256": ""})
+    await run_host(config, ledger, "other")
+    assert not (await restored(config)).by_digest
+    assert not (await restored(replace(config, nodes=config.nodes[:1]))).by_digest
+    after = await restored(config, ["host", "other"])
+    assert (after.hold, after.by_digest) == (None, {})
+
+
+async def test_a_note_that_could_not_be_saved_proves_nothing(tmp_path, monkeypatch):
+    config, ledger = await backed_up(tmp_path)
+    tenants = await run_host(config, ledger)
+    monkeypatch.setattr(notes, "durable_file", Mock(side_effect=OSError(28, "No space")))
+    tenants.hear({"tenant/acme/token_sha256": TableEntry(2**60, stored.encode(""))})
+    await tenants.save_note()
+    monkeypatch.undo()
+    assert not (await restored(config)).by_digest
+
+
+async def test_an_operator_sorts_out_the_tokens_with_the_one_that_was_printed(tmp_path):
+    (tmp_path / "app.py").write_text("import stoker\napp = stoker.App('a')\n")
+    names = "boss", "gone", "one", "rest"
+    tenants = {
+        name: TenantConfig(token_sha256=sha256(name.encode()).hexdigest(), operator=name == "boss")
+        for name in names
+    }
+    config, _ = await backed_up(tmp_path, **tenants)
+    url = "http://" + (http := f"127.0.0.1:{free_port()}")
+    host = NodeConfig(name="new", role="host", address=f"127.0.0.1:{free_port()}", http=http)
+    config = replace(config, app=str(tmp_path / "app.py"), nodes=[host], hide_node_files=False)
+    for _ in range(2):  # The first may have been cut short before it printed its token.
+        printed = (
+            (await admin.restore_backup(config, tmp_path / "saved")).split("TOKEN=")[1].split()[0]
+        )
+
+    async def accepted(*tokens):
+        async with aiohttp.ClientSession() as session:
+            asked = partial(session.get, f"{url}/v1/sessions")
+            return [it for it in tokens if (await asked(headers={"X-Api-Key": it})).status == 200]
+
+    running = asyncio.create_task(run_nodes(config, [host], (ready := asyncio.Event()).set))
+    try:
+        await asyncio.wait_for(ready.wait(), 120)
+        async with AsyncClient(url, token=printed) as client:
+            assert await accepted(*names) == []
+            assert all(each.token_disabled for each in await client.tenants())
+            with pytest.raises(Conflict, match="only operator"):
+                await client.revoke_token("boss")
+            await client.revoke_token("gone")
+            await client.enable_tokens("one")
+            late = await client.issue_token("late")
+            assert await accepted(*names, late) == ["one", late]
+            await client.enable_tokens()
+            assert await accepted(*names) == ["boss", "one", "rest"]
+            boss = await client.issue_token("boss")
+            assert await accepted(printed, "boss", boss) == [boss]
+    finally:
+        running.cancel()
+        await asyncio.wait([running])

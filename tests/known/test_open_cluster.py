@@ -2,28 +2,21 @@
 
 import asyncio
 from contextlib import suppress
-from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
 
 from stoker import sim
-from stoker.cluster.data import backup
 from stoker.cluster.data.catching_up import catch_up
-from stoker.cluster.data.joining import start_afresh
-from stoker.config import ClusterConfig
 from stoker.host.storage.records import Head, head_key
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.memory import MemoryLedger
-from stoker.membership import Membership
 from stoker.observe.logs import redact
 from stoker.protocol import stored
 from stoker.sandbox.execution import _step_of
-from stoker.settings import Tenants
 from tests.cells.test_growing import add, counts, first_cell
 from tests.cells.test_held_moves import retire_with_a_bad_checksum
-from tests.cluster import test_restored_tokens as tokens
 
 
 def open_bug(reason):
@@ -33,29 +26,6 @@ def open_bug(reason):
 @open_bug("the same text is also a server's address and a path")
 def test_a_web_password_that_reads_as_a_port_and_a_path_is_blanked():
     assert "abcd" not in redact("http://me:1234/abcd@proxy")
-
-
-@open_bug("with no host's folder, the only record of the revocation was in the lost ledger")
-async def test_a_restore_leaves_a_later_revocation_in_force(tmp_path):
-    config, old, new = ClusterConfig(app="", shards=1), MemoryLedger(), MemoryLedger()
-    await start_afresh(config, old)
-    change = partial(Membership(old, "test").settings.change, "tenant/acme/token_sha256")
-    await change(stored.encode("a" * 64))
-    await backup.back_up([old], 1, tmp_path / "saved")
-    await change(stored.encode(""))
-    await backup.restore([new], config, tmp_path / "saved")
-    await (membership := Membership(new, "")).refresh()
-    (tenants := Tenants({})).follow(membership.settings)
-    assert not tenants.by_digest
-
-
-@open_bug("the host that kept its folder knows only the last token that it saw")
-async def test_a_host_that_missed_a_revocation_does_not_bring_that_token_back(tmp_path):
-    config, ledger = await tokens.backed_up(tmp_path)
-    await tokens.change(ledger, {"acme/token_sha256": tokens.NEW})
-    await tokens.run_host(config, ledger)
-    await tokens.change(ledger, {"acme/token_sha256": ""})
-    assert not (await tokens.restored(config)).by_digest
 
 
 @open_bug("the old cell deletes a shard once it has opened in the new one")

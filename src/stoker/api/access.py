@@ -100,7 +100,12 @@ class Access:
         # The look-up's timing tells of the digest only, which is of no help in finding a token.
         digest = sha256(token.strip().encode(errors="replace")).hexdigest()
         if (name := self._by_digest.get(digest)) is None:
+            if digest in self._tenants.disabled:
+                raise UnknownToken(
+                    "the cluster was restored from a backup, so this token is disabled until an "
+                    "operator runs `stoker tenant enable`"
+                )
             raise UnknownToken("the bearer token is not known to this cluster")
-        caller = Caller(name, self._tenants[name].operator)
+        caller = Caller(name, self._tenants.is_operator(digest))
         CREDENTIAL.set(Credential(digest, *caller))
         return caller

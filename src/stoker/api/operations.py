@@ -58,6 +58,12 @@ async def remove_tenant(request: web.Request, query: queries.Query) -> web.Strea
     return await _operate(request, op.RemoveTenant(_tenant(request)))
 
 
+@_route("POST /v1/tokens/enable", queries.Scoped, op.TenantList, for_operators=True)
+async def enable_tokens(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+    """Accept again the tokens that a restore has disabled: one tenant's, or else all."""
+    return await _operate(request, op.EnableToken(request[CALLER].scope(query.tenant) or ""))
+
+
 @_route("GET /v1/servers", queries.Query, op.ServerList, for_operators=True)
 async def list_servers(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """List the model servers that were added while the cluster ran, with their instances."""

@@ -53,7 +53,8 @@ def _show(tenants: Sequence[TenantView], as_json: bool) -> None:
     rows = [
         [
             each.name,
-            *("yes" if it else "no" for it in (each.has_token, each.operator, each.private_cache)),
+            "disabled" if each.token_disabled else "yes" if each.has_token else "no",
+            *("yes" if it else "no" for it in (each.operator, each.private_cache)),
             f"{each.weight:g}",
             *("-" if n is None else f"{n:,}" for n in (each.tokens_per_day, each.tokens_per_month)),
         ]
@@ -123,6 +124,22 @@ def revoke(client: Client, as_json: bool, name: str) -> None:
     """End NAME's token. Its sessions carry on."""
     _require(client, name)
     _show([client.set_tenant(name, token_sha256="")], as_json)
+
+
+@tenant.command()
+@click.argument("names", nargs=-1, metavar="[NAME]...")
+@click.option("--all", "every", is_flag=True, help="Enable every tenant's.")
+@connected
+def enable(client: Client, as_json: bool, names: tuple[str, ...], every: bool) -> None:
+    """Accept again the tokens that a restore has disabled.
+
+    First revoke or replace each token that had ended since the backup.
+    """
+    if every == bool(names):
+        raise click.UsageError("Give either the tenants' names or --all.")
+    for name in names or [None]:
+        client.enable_tokens(name)
+    _show([each for each in client.tenants() if every or each.name in names], as_json)
 
 
 @tenant.command()

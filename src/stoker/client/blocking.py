@@ -230,6 +230,7 @@ class Client(_Blocking):
     set_tenant = _blocking(AsyncClient.set_tenant)
     issue_token = _blocking(AsyncClient.issue_token)
     revoke_token = _blocking(AsyncClient.revoke_token)
+    enable_tokens = _blocking(AsyncClient.enable_tokens)
     remove_tenant = _blocking(AsyncClient.remove_tenant)
     servers = _blocking(AsyncClient.servers)
     add_server = _blocking(AsyncClient.add_server)

@@ -137,6 +137,8 @@ def _call_for_operation(request: op.Operation) -> _HttpCall:
             )
         case op.RemoveTenant(name):
             return _HttpCall("DELETE", f"tenants/{name}", op.TenantList, {})
+        case op.EnableToken(name):
+            return _HttpCall("POST", "tokens/enable", op.TenantList, {"tenant": name or None})
         case op.ReadServers():
             return _HttpCall("GET", "servers", op.ServerList, {})
         case op.AddServer(config):

@@ -114,6 +114,12 @@ class OperatorMethods:
     async def revoke_token(self, name: str) -> None:
         await self.set_tenant(name, token_sha256="")
 
+    async def enable_tokens(self, name: str | None = None) -> None:
+        """Accept again the tokens that a restore has disabled: one tenant's, or else all."""
+        await self._change_tenant(
+            op.EnableToken("" if name is None else check_name("tenant", name))
+        )
+
     async def remove_tenant(self, name: str) -> None:
         """Forget its token and settings. Its sessions and its usage stay."""
         await self._change_tenant(op.RemoveTenant(check_name("tenant", name)))

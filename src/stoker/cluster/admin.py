@@ -67,17 +67,22 @@ def _one_of_two_ledgers(config: ClusterConfig) -> str:
 
 
 async def restore_backup(config: ClusterConfig, path: Path) -> str:
+    token, digest = new_token()
     async with open_ledgers(config) as ledgers:
-        header, served = await backup.restore(ledgers, config, path)
+        header, served = await backup.restore(ledgers, config, path, digest)
         await with_retries((membership := Membership(ledgers[0], "")).refresh)
     (tenants := Tenants(config.tenants)).follow(membership.settings)
     taken = datetime.fromtimestamp(header.taken_at, UTC)
     said = f"Restored the ledger as it was at {taken:%Y-%m-%d %H:%M:%S} UTC, as a new cluster."
-    if names := sorted(tenants.by_digest.values()):
+    if printed := tenants.restore_token:
+        names = sorted(tenants.disabled.values())
         said += (
-            f"\nThese tenants have the tokens that they had then: {', '.join(names)}. A host that "
-            "has kept its data folder ends those that it saw revoked or replaced since. If none "
-            "has, do that again yourself before clients can reach the hosts."
+            "\nA token may have been revoked since then, so those of these tenants are disabled: "
+            f"{', '.join(names)}. They are enabled once every host has started with the data "
+            "folder that it had. Otherwise, revoke again those that had ended, and then run "
+            "`stoker tenant enable --all`.\n"
+            f"This operator's token works until that of {printed.tenant} is replaced or revoked, "
+            f"and is shown only now:\n  export STOKER_TOKEN={token}"
         )
     if served.tenants is None and not config.token_holders:
         said += (

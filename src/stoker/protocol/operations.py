@@ -56,7 +56,7 @@ class TenantChange(Struct, forbid_unknown_fields=True):
 
 
 class ReadTenants(Wire):
-    """Replies with `TenantList`, as do the next two, with the one tenant or none."""
+    """Replies with `TenantList`, as do the next three, with the one tenant or none."""
 
 
 class SetTenant(Wire):
@@ -70,6 +70,13 @@ class RemoveTenant(Wire):
     request_id: str = ""
 
 
+class EnableToken(Wire):
+    """Accept again a token that a restore has disabled. With no name, accept all of them."""
+
+    name: str = ""
+    request_id: str = ""
+
+
 class TenantView(Struct):
     name: str
     has_token: bool
@@ -78,6 +85,8 @@ class TenantView(Struct):
     weight: float
     tokens_per_day: int | None
     tokens_per_month: int | None
+    token_disabled: bool = False
+    """A restore has disabled its token."""
 
 
 class TenantList(Struct, tag=True, tag_field="type"):
@@ -130,7 +139,7 @@ class CatchUp(Wire):
     tenant: str = ""
 
 
-OfTenants = ReadTenants | SetTenant | RemoveTenant
+OfTenants = ReadTenants | SetTenant | RemoveTenant | EnableToken
 OfServers = ReadServers | AddServer | RemoveServer
 Operation = ReadUsage | OfTenants | OfServers
 OperationReply = UsageReport | TenantList | ServerList

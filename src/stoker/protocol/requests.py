@@ -13,6 +13,7 @@ from stoker.protocol.direct import Called, CallFor
 from stoker.protocol.operations import (
     AddServer,
     CatchUp,
+    EnableToken,
     Operation,
     OperationReply,
     RemoveServer,
@@ -443,7 +444,9 @@ OfSession = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
     | DropEvents | ReadMessages | ReadChats | ReadQuestions
 )  # fmt: skip
-ChangeWithId = SetTenant | RemoveTenant | AddServer | RemoveServer | Drain | Cancel | Resume
+ChangeWithId = (
+    SetTenant | RemoveTenant | EnableToken | AddServer | RemoveServer | Drain | Cancel | Resume
+)
 """These have a `request_id`, since nothing else tells a late copy from a new request."""
 Request = OfSession | ListSessions | ReadStats | Drain | Forget | Operation | CatchUp
 Reply = (

@@ -30,6 +30,7 @@ from stoker.cluster.data.backup_file import (
 from stoker.cluster.data.identity import RUNNING_NODES, ClusterIdentity
 from stoker.cluster.data.inference import infer_served_with
 from stoker.cluster.data.resharding import reshard
+from stoker.cluster.data.rights import holding_tokens
 from stoker.cluster.data.served_with import EVIDENCE, SERVED_WITH_KEY, ServedWith
 from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.config import ClusterConfig
@@ -246,8 +247,11 @@ async def is_backup_of(ledger: Ledger, path: Path) -> bool:
     return saved.get(TICKET_KEY) == await _read_stamp(ledger, TICKET_KEY)
 
 
-async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) -> BackupSummary:
-    """Fill ledgers that no node has used, as a new cluster. Nodes refuse them until it is done."""
+async def restore(
+    ledgers: Sequence[Ledger], config: ClusterConfig, path: Path, token_digest: str = ""
+) -> BackupSummary:
+    """Fill ledgers that no node has used, as a new cluster. Nodes refuse them until it is done.
+    Its tokens are disabled, and that of `token_digest` is an operator's."""
     header, served = summary = summarise(path)
     shapes = header.shapes
     if (cells := [it.position for it in shapes]) != config.cells or config.shards % header.shards:
@@ -260,7 +264,7 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
     if config.shards > header.shards:
         with TemporaryDirectory() as folder:
             reshard(path, split := Path(folder, path.name), config.shards)
-            return await restore(ledgers, config, split)
+            return await restore(ledgers, config, split, token_digest)
     stamps = [await _read_stamp(ledger) for ledger in ledgers]
     # The first ledger is marked first and finished last.
     unfinished = stamps[0] is not None and stored.decode(stamps[0], Shape).restoring
@@ -270,6 +274,9 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
     found = {item for spans in running for item in chain(*spans)}
     if (any(stamps) and not unfinished) or any(key != VERSION for key, _ in found):
         if all(stamps) and found == {(receipt.key, receipt.value)}:
+            hold = await holding_tokens(config, ledgers[0], token_digest)  # The first may be lost.
+            for ledger, stamp in zip(ledgers, stamps, strict=True):
+                await _write(ledger, stamp, hold, stamp or b"")
             return summary
         raise ConfigError(
             "the ledger is in use, and a restore never overwrites. Stop every node and member, "
@@ -290,7 +297,7 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
                 await _write(ledgers[record.position], mark, batch, mark)
     lineage = Put(LINEAGE, stored.encode(secrets.token_hex(4)))
     *parts, facts = large_values.transactions(SERVED_WITH_KEY, stored.encode(served))
-    facts += (lineage, receipt)
+    facts += (lineage, receipt, *await holding_tokens(config, ledgers[0], token_digest))
     identity = Put(IDENTITY_KEY, stored.encode(ClusterIdentity.draw(config)))
     for ledger, mark, shape in reversed(list(zip(ledgers, marks, shapes, strict=True))):
         for part in parts:

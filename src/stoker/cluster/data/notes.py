@@ -24,11 +24,14 @@ class Note(Generic[K, V]):
         """A file about another `subject`, such as another cluster, counts as empty."""
         self.entries: dict[K, V] = {}
         self._path, self._subject = path, subject
-        self._changed = asyncio.Event()
+        self._changed, self._saving = asyncio.Event(), asyncio.Lock()
+        self.was_kept = False
+        """Whether the file was there when the node started."""
         with suppress(OSError, msgspec.DecodeError):
             about, entries = msgspec.json.decode(path.read_bytes(), type=tuple[str, msgspec.Raw])
             if about == subject:
                 self.entries = msgspec.json.decode(entries, type=kind)
+                self.was_kept = True
 
     def update(self, entries: Mapping[K, V]) -> None:
         if not entries.items() <= self.entries.items():
@@ -37,8 +40,14 @@ class Note(Generic[K, V]):
 
     async def keep_saving(self) -> None:
         while await self._changed.wait():
-            self._changed.clear()
-            await asyncio.to_thread(self.save, self.entries)
+            await self.flush()
+
+    async def flush(self) -> None:
+        """Return once the entries have been saved."""
+        async with self._saving:
+            if self._changed.is_set():
+                self._changed.clear()
+                await asyncio.to_thread(self.save, self.entries)
 
     def save(self, entries: dict[K, V]) -> None:
         try:
@@ -46,3 +55,7 @@ class Note(Generic[K, V]):
                 file.write(msgspec.json.encode((self._subject, entries)))
         except OSError as error:
             log.warning("cannot write %s: %s", self._path, error.strerror)
+            self.on_unsaved()
+
+    def on_unsaved(self) -> None:
+        pass

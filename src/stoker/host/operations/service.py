@@ -122,6 +122,8 @@ class Operations:
                 if isinstance(request, op.OfTenants)
                 else self._servers.answer(request)
             )
+        if save_note := self._ctx.tenants.save_note:
+            await save_note()  # A restore relies on some host's having noted each revocation.
         with _as_host(), suppress(TimeoutError):
             missed, catch_up = await self._cells.spread(), op.CatchUp(whole_cell=True)
             if isinstance(request, op.OfTenants):

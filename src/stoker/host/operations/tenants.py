@@ -2,17 +2,18 @@
 
 from collections.abc import Awaitable, Callable
 
-from msgspec import to_builtins
+from msgspec import UNSET, to_builtins
 from msgspec.structs import replace
 
 from stoker.config import TenantConfig
 from stoker.context import NodeContext
-from stoker.errors import Conflict, TooLarge, Unavailable
+from stoker.errors import Conflict, NotFound, TooLarge, Unavailable
 from stoker.ledger.tentative import ABSENT, TENTATIVE, TentativeChange, standing
 from stoker.membership import Membership
 from stoker.protocol import stored
 from stoker.protocol.cells import TableEntry
 from stoker.protocol.operations import (
+    EnableToken,
     OfTenants,
     ReadTenants,
     RemoveTenant,
@@ -21,7 +22,15 @@ from stoker.protocol.operations import (
     TenantView,
 )
 from stoker.protocol.requests import CALLER_WAITS, CREDENTIAL
-from stoker.settings import REMOVED_PRIVATE, TENANT, receipt_for
+from stoker.settings import (
+    ENABLED,
+    HOLD,
+    REMOVED_PRIVATE,
+    RESTORE,
+    RESTORE_TOKEN,
+    TENANT,
+    receipt_for,
+)
 
 TENANTS_MAX = 5000
 """Every node reads them all whenever a setting changes."""
@@ -61,7 +70,8 @@ class TenantAdmin:
 
     def settings_of(self, name: str) -> dict[str, TableEntry]:
         """Return a tenant's entries, with the notes that say which of them stand."""
-        entries, prefixes = self._membership.settings.entries, (f"{TENANT}{name}/", TENTATIVE)
+        entries = self._membership.settings.entries
+        prefixes = (f"{TENANT}{name}/", f"{TENANT}{RESTORE}/", TENTATIVE)
         return {key: entry for key, entry in entries.items() if key.startswith(prefixes)}
 
     def _note_of(self, changes: dict[str, bytes | None]) -> dict[str, bytes]:
@@ -74,11 +84,38 @@ class TenantAdmin:
         note = TentativeChange(relied_on, replaced, changes)
         return {TENTATIVE + self._ctx.rng.randbytes(12).hex(): stored.encode(note)}
 
-    async def _changes_for(self, request: SetTenant | RemoveTenant) -> dict[str, bytes | None]:
+    async def _changes_for(
+        self, request: SetTenant | RemoveTenant | EnableToken
+    ) -> dict[str, bytes | None]:
+        if isinstance(request, EnableToken):
+            return self._enabling(request.name)
+        changes = await self._settings_for(request)
+        if self._ends_restore_token(request):
+            changes[RESTORE_TOKEN] = None
+        return changes
+
+    def _enabling(self, name: str) -> dict[str, bytes | None]:
+        if name and name not in self._tenants:
+            raise NotFound(f"there is no tenant {name!r}")
+        if (hold := self._tenants.hold) is None:
+            return {}
+        if not name:
+            return {HOLD: None}
+        mark = hold.mark_of(self._tenants[name].token_sha256)
+        return {f"{TENANT}{name}/{ENABLED}": stored.encode(mark)}
+
+    def _ends_restore_token(self, request: SetTenant | RemoveTenant) -> bool:
+        if not ((printed := self._tenants.restore_token) and printed.tenant == request.name):
+            return False
+        if isinstance(request, RemoveTenant):
+            return True
+        return request.change.token_sha256 is not UNSET or request.change.operator is False
+
+    async def _settings_for(self, request: SetTenant | RemoveTenant) -> dict[str, bytes | None]:
         name, prefix = request.name, f"{TENANT}{request.name}/"
         if isinstance(request, SetTenant):
             fields = to_builtins(request.change)
-            await self._check(name, replace(self._tenants.get(name) or TenantConfig(), **fields))
+            await self._check(request, replace(self._tenants.get(name) or TenantConfig(), **fields))
             if not fields and name not in self._tenants:
                 fields = {"": None}
             # A promotion is never written again, since another cell may have undone it.
@@ -88,6 +125,8 @@ class TenantAdmin:
             ):
                 # A table that the file gains later must not make this token an operator's.
                 fields.setdefault("operator", False)
+            if (hold := self._tenants.hold) and fields.get("token_sha256"):
+                fields[ENABLED] = hold.mark_of(fields["token_sha256"])
             return {prefix + field: stored.encode(value) for field, value in fields.items()}
         if name in self._ctx.cluster.tenants:
             raise Conflict(
@@ -96,7 +135,7 @@ class TenantAdmin:
             )
         if (tenant := self._tenants.get(name)) is None:
             return {}
-        await self._check(name, TenantConfig())
+        await self._check(request, TenantConfig())
         gone = dict.fromkeys(
             prefix + field for field in standing(self._membership.settings.entries, prefix)
         )
@@ -104,7 +143,8 @@ class TenantAdmin:
             gone[REMOVED_PRIVATE + name] = stored.encode(True)
         return gone
 
-    async def _check(self, name: str, after: TenantConfig) -> None:
+    async def _check(self, request: SetTenant | RemoveTenant, after: TenantConfig) -> None:
+        name = request.name
         tenants, before = self._tenants, self._tenants.get(name)
         if before is None and len(tenants) == 1:
             await self._check_servers()
@@ -116,22 +156,21 @@ class TenantAdmin:
                 "this cluster is open to every user of its machine. Its first token needs a "
                 "restart: run `stoker token CONFIG NAME --operator`"
             )
-        if tenants.by_digest.get(after.token_sha256, name) != name:
+        if (tenants.by_digest | tenants.disabled).get(after.token_sha256, name) != name:
             raise Conflict("another tenant has that token")
-        if (
-            before
-            and _operates(before)
-            and not any(map(_operates, (tenants | {name: after}).values()))
-        ):
+        operators = {it for digest, it in tenants.by_digest.items() if tenants.is_operator(digest)}
+        if operators == {name} and not self._still_operates(request, after):
             raise Conflict(f"{name} is the only operator with a token, so add another first")
+
+    def _still_operates(self, request: SetTenant | RemoveTenant, after: TenantConfig) -> bool:
+        printed = self._tenants.restore_token
+        if printed and printed.tenant == request.name and not self._ends_restore_token(request):
+            return True
+        return after.operator and bool(after.token_sha256)
 
     def _view(self, name: str) -> TenantView:
         it = self._tenants[name]
         return TenantView(
             name, bool(it.token_sha256), it.operator, it.private_cache, it.weight,
-            it.tokens_per_day, it.tokens_per_month,
+            it.tokens_per_day, it.tokens_per_month, it.token_sha256 in self._tenants.disabled,
         )  # fmt: skip
-
-
-def _operates(tenant: TenantConfig) -> bool:
-    return tenant.operator and bool(tenant.token_sha256)
