@@ -18,10 +18,10 @@ from zlib import crc32
 import click
 
 import stoker
-from stoker.bench.workload.source import source
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
+from stoker.standins.source import source
 
 app = stoker.App("growing")
 FILE_BYTES, CALM_S = 20_000, 10.0

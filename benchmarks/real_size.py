@@ -22,12 +22,12 @@ import click
 import psutil
 
 import stoker
-from stoker.bench.workload.source import source
 from stoker.cluster.configuration.layout import plan
 from stoker.cluster.machine.local import LocalCluster
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Range
+from stoker.standins.source import source
 
 app = stoker.App("real-size")
 MB = 1_000_000

@@ -13,12 +13,13 @@ from weakref import ref
 from msgspec import Struct
 
 from stoker.bench.records import Recorder, Seen
-from stoker.bench.workload.source import source
+from stoker.standins.source import source
 from stoker.standins.spec import Record
 from stoker.standins.text import text
 
 MODEL_POOL = "coder"
 ROOT_AGENT = "assistant"
+RESTARTING_AGENT = "restarting_assistant"
 
 
 class Setup(Struct):
@@ -32,6 +33,12 @@ class Setup(Struct):
     shared: bool | Literal["all"] = "all"
     """That option of the tools and the workspace."""
     source_text: bool = False
+    """Whether tools return source code."""
+    source_prompts: bool = False
+    offered_tools: int = 0
+    """The most that any kind offers."""
+    labelled: bool = False
+    """Whether agents label their output, for viewers."""
 
 
 @contextmanager
@@ -45,6 +52,14 @@ def collecting_seldom() -> Iterator[None]:
     finally:
         gc.set_threshold(*thresholds)
         gc.unfreeze()
+
+
+def agent_label(index: int) -> str:
+    return f"agent-{index}" if index else "planner"
+
+
+def tenant_name(index: int) -> str:
+    return f"tenant-{index}"
 
 
 def model_name(index: int) -> str:
@@ -77,7 +92,7 @@ class Kit:
         self._restamp()
         os.register_at_fork(after_in_child=partial(_restamp_if_alive, ref(self)))
         text(0, 1)  # Builds the corpus now, so that no step waits for it.
-        if setup.source_text:
+        if setup.source_text or setup.source_prompts:
             source(0, 1)
 
     def _restamp(self) -> None:
@@ -93,6 +108,9 @@ class Kit:
 
     def record_visit(self, event: Seen, step: int, value: int = 0) -> None:
         self.recorder.visits.add(step, value, event, self.wall())
+
+    def record_made(self, tag: str, key: int, offset: int, at: float) -> None:
+        self.recorder.made.add(int(tag, 16), key ^ offset if offset else 0, at)
 
     def record_model(self, record: Record) -> None:
         """For stand-in model servers. Requests that only warm a cache have no tag."""

@@ -106,7 +106,18 @@ for one that only warmed a cache. `slot_s` runs from its start to its end."""
 VISITS = RowLayout("visits", {"step": "q", "value": "q", "event": "i", "at": "d"})
 """What a client saw. `step` names a turn's opening call."""
 
-LAYOUTS = DELIVERIES, STARTS, ENDS, WORK, VISITS
+MADE = RowLayout("made", {"step": "q", "mark": "q", "at": "d"})
+"""A model server made a marked character of a streamed reply. `mark` is the reply's key XOR the
+character's offset, and for the first character it is 0."""
+
+VIEWED = RowLayout("viewed", MADE.fields)
+"""A viewer got a marked character. `step` names the turn's opening call."""
+
+SHOWN = RowLayout("shown", {"step": "q", "value": "q", "ended": "i", "at": "d"})
+"""A digest of all that a viewer has of one reply. `step` names the turn's opening call. `ended`: it
+has since heard of something that can only come after the reply's commit."""
+
+LAYOUTS = DELIVERIES, STARTS, ENDS, WORK, VISITS, MADE, VIEWED, SHOWN
 
 
 class Seen(IntEnum):
@@ -126,6 +137,8 @@ class Seen(IntEnum):
     """The request that opens the session was accepted."""
     LET_IN = 9
     """`--cap` let the turn through."""
+    FIRST_TEXT = 10
+    """The turn's viewer got its first text."""
 
 
 class RowWriter:
@@ -162,3 +175,6 @@ class Recorder:
         self.ends = RowWriter(Path(folder), ENDS)
         self.work = RowWriter(Path(folder), WORK)
         self.visits = RowWriter(Path(folder), VISITS)
+        self.made = RowWriter(Path(folder), MADE)
+        self.viewed = RowWriter(Path(folder), VIEWED)
+        self.shown = RowWriter(Path(folder), SHOWN)

@@ -35,6 +35,11 @@ class RunRequest(Struct, kw_only=True):
         return "rig" if self.rig else "sim" if self.sim else "real"
 
     @property
+    def has_no_viewers(self) -> bool:
+        """A peer's driver and the rig watch nothing, whatever the scenario says."""
+        return bool(self.peer or self.rig)
+
+    @property
     def runtime_policy(self) -> str:
         return "blind" if self.policy == POOLED else self.policy
 
@@ -90,6 +95,8 @@ class Sample(Struct):
     memory_mb: dict[str, float]
     anon_mb: dict[str, float] = {}
     """Resident memory less that of mapped files, such as the ledger's database."""
+    counters: dict[str, float] = {}
+    """Running totals, such as `machine idle_s`, `host system_s`, or `host 4242` for a process."""
 
 
 class ClockOffset(Struct, array_like=True):

@@ -68,6 +68,12 @@ class BatchedServer(EngineCore):
     def generated_tokens(self, now: float) -> int:
         return self._decoded_tokens + self._steps_done(now) * len(self._decoding)
 
+    def decoded_tokens(self, request: EngineRequest, now: float) -> int:
+        length = request.length
+        if request.computed >= length and request not in self._chunks:
+            length = self._steps + self._steps_done(now) + request.offset + 1
+        return length - request.prompt_tokens
+
     def decoded_s(self, request: EngineRequest, share: float, now: float) -> float:
         if request.phase is not DECODING:
             return now

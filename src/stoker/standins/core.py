@@ -130,6 +130,10 @@ class EngineCore(ABC):
     def generated_tokens(self, now: float) -> int: ...
 
     @abstractmethod
+    def decoded_tokens(self, request: EngineRequest, now: float) -> int:
+        """How many of a decoding request's tokens are out."""
+
+    @abstractmethod
     def decoded_s(self, request: EngineRequest, share: float, now: float) -> float:
         """The earliest that this share of a decoding request's reply can be out."""
 

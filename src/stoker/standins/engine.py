@@ -16,10 +16,12 @@ import msgspec
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.policy.interface import Evict, Rank
+from stoker.protocol.deltas import Delta, ToolDelta
 from stoker.protocol.outcomes import OutcomeStatus, Result, Retry, Timing, failed
 from stoker.protocol.signals import Instance
 from stoker.standins.core import FINISHED
 from stoker.standins.generation import PromptText, SamplingOptions, TextGeneration, TextMessage
+from stoker.standins.pacing import OnMade, Pacer
 from stoker.standins.runner import CoreDriver
 from stoker.standins.spec import ModelSpec, Record
 from stoker.standins.tiers import Tier
@@ -151,6 +153,25 @@ class _StandinCall(asyncio.Future[Result]):
         self.set_result(_timed_out(timeout_s))
 
 
+class _Deltas:
+    """A `Listener` that tells a controller of each piece."""
+
+    def __init__(self, generation: TextGeneration, on_text: Callable[[Delta], None]) -> None:
+        self.ended = asyncio.Event()
+        self._generation = generation
+        self._on_text = on_text
+
+    def hear(self, pieces: list[str], begin: int, end: int) -> None:
+        generation, split = self._generation, self._generation.content_tokens
+        if begin < split:
+            self._on_text("".join(pieces[begin : min(end, split)]))
+        if end > split:
+            named = (generation.call_id, generation.tool) if begin <= split else ("", "")
+            self._on_text(ToolDelta(0, *named, "".join(pieces[max(begin, split) : end])))
+        if end == generation.reply_tokens:
+            self.ended.set()
+
+
 class StandinEngine:
     """An `Engine` that keeps the running loop's time."""
 
@@ -162,11 +183,13 @@ class StandinEngine:
         record: Callable[[Record], None] | None = None,
         shared: Tier | None = None,
         chats: IdleChats | None = None,
+        on_made: OnMade | None = None,
     ) -> None:
         self._config = config
         self._spec = spec
         self._loop = asyncio.get_running_loop()
         self._runner = CoreDriver(config.name, spec, self._loop.time, wall, record, shared)
+        self._pacer = Pacer(self._runner, on_made)
         self._chats = chats or IdleChats([spec])
         self._tokenizer = Tokenizer(spec)
 
@@ -242,22 +265,35 @@ class StandinEngine:
         self,
         chat: _ReadPrompt,
         generation: TextGeneration,
-        on_text: Callable[[str], None],
+        on_text: Callable[[Delta], None],
         timeout_s: float | None,
     ) -> Result:
+        tell = self._tell_tokens if self._spec.by_token else self._tell_pieces
         try:
-            async with (
-                asyncio.timeout(timeout_s),
-                aclosing(self._runner.stream(generation)) as pieces,
-            ):
-                async for piece in pieces:
-                    on_text(piece)
+            async with asyncio.timeout(timeout_s):
+                await tell(generation, on_text)
         except TimeoutError:
             return _timed_out(timeout_s)
         return self._answer(chat, generation)
 
+    async def _tell_pieces(
+        self, generation: TextGeneration, on_text: Callable[[Delta], None]
+    ) -> None:
+        async with aclosing(self._runner.stream(generation)) as pieces:
+            async for piece in pieces:
+                on_text(piece)
+
+    async def _tell_tokens(
+        self, generation: TextGeneration, on_text: Callable[[Delta], None]
+    ) -> None:
+        self._pacer.submit(generation, deltas := _Deltas(generation, on_text))
+        try:
+            await deltas.ended.wait()
+        finally:
+            self._pacer.leave(generation)
+
     def _answer(self, chat: _ReadPrompt, generation: TextGeneration) -> Result:
-        value = _encode({"role": "assistant", "content": generation.reply})
+        value = _encode(generation.message())
         chat.end_with(value)
         self._chats.keep(chat)
         return Result(_OK, value, _counts(generation), finish_reason=generation.finish_reason)

@@ -4,30 +4,57 @@ from array import array
 from collections.abc import MutableSequence, Sequence
 from typing import Any
 
-from msgspec import Struct
+import msgspec
+from msgspec import Raw, Struct
 from xxhash import xxh3_64_intdigest
 
 from stoker.standins.core import EngineRequest
 from stoker.standins.samples import sample_json
 from stoker.standins.spec import ModelSpec
-from stoker.standins.text import Instruction, absorb, find_instruction, text
+from stoker.standins.text import Instruction, absorb, find_instruction, written
 
 REPLY_TOKENS_DEFAULT = 24
 
 _UNTOLD = Instruction(REPLY_TOKENS_DEFAULT, "")
+_CONTENT_SHARE = 0.4
+"""Of a reply that calls a tool. The rest of its text is the call's one argument, `text`."""
 
 
 class ContentPart(Struct, gc=False):
     text: str = ""
 
 
+class _Function(Struct, gc=False):
+    name: str = ""
+    arguments: Any = ""
+
+    def text(self) -> str:
+        try:
+            return _decode_arguments(self.arguments).text
+        except (msgspec.DecodeError, TypeError):
+            return ""
+
+
+class _Tool(Struct, gc=False):
+    """One that is offered, or a call of one."""
+
+    function: _Function = msgspec.field(default_factory=_Function)
+
+
+_decode_arguments = msgspec.json.Decoder(ContentPart).decode
+
+
 class TextMessage(Struct, gc=False):
     content: str | list[ContentPart] | None = None
+    tool_calls: list[_Tool] | None = None
 
     def encoded(self) -> bytes:
-        if isinstance(self.content, list):
-            return "".join(part.text for part in self.content).encode()
-        return (self.content or "").encode()
+        said = self.content or ""
+        if isinstance(said, list):
+            said = "".join(part.text for part in said)
+        for call in self.tool_calls or ():
+            said += call.function.text()
+        return said.encode()
 
 
 class SamplingOptions(Struct, gc=False, kw_only=True):
@@ -36,6 +63,7 @@ class SamplingOptions(Struct, gc=False, kw_only=True):
     max_tokens: int | None = None
     max_completion_tokens: int | None = None
     response_format: dict[str, Any] | None = None
+    tools: list[Raw] | None = None
 
 
 def name_blocks(names: MutableSequence[int], rest: bytes, salt: int, block_bytes: int) -> None:
@@ -105,7 +133,7 @@ class PromptText:
 
 
 class TextGeneration(EngineRequest):
-    __slots__ = ("_bytes_per_token", "_prompt", "_sample", "finish_reason", "reply")
+    __slots__ = ("_prompt", "_sample", "_spec", "content_tokens", "finish_reason", "reply", "tool")
 
     def __init__(
         self,
@@ -125,23 +153,66 @@ class TextGeneration(EngineRequest):
         self.finish_reason = "stop"
         if most is not None and 0 < most < wanted:
             wanted, tag, self.finish_reason = most, "", "length"
+        self.tool, self.content_tokens = "", wanted
+        """The tool that it calls, if any, and how many of its tokens come before that call."""
+        offered = options.tools or []
+        if told.tool is not None and told.tool < len(offered) and self.finish_reason == "stop":
+            self.tool = msgspec.json.decode(offered[told.tool], type=_Tool).function.name
+            self.finish_reason, self.content_tokens = "tool_calls", int(wanted * _CONTENT_SHARE)
         EngineRequest.__init__(
             self, prompt.names, spec.tokens_in(prompt.size), wanted, priority, context
         )
         self.reply, self.tag = "", tag
         self._prompt = prompt
-        self._bytes_per_token = spec.bytes_per_token
+        self._spec = spec
+
+    @property
+    def call_id(self) -> str:
+        return f"call_{xxh3_64_intdigest(self.reply.encode(), self.prompt_tokens):016x}"
+
+    def message(self) -> dict[str, Any]:
+        if not self.tool:
+            return {"role": "assistant", "content": self.reply}
+        split = self.content_tokens * self._spec.bytes_per_token
+        function = {"name": self.tool, "arguments": f'{{"text": "{_escaped(self.reply[split:])}"}}'}
+        call = {"id": self.call_id, "type": "function", "function": function}
+        return {"role": "assistant", "content": self.reply[:split] or None, "tool_calls": [call]}
+
+    def pieces(self) -> list[str]:
+        """What each token adds to the message's content, and then to its call's arguments."""
+        size, reply, split = self._spec.bytes_per_token, self.reply, self.content_tokens
+        pieces = [reply[at : at + size] for at in range(0, self.reply_tokens * size, size)]
+        if self.tool:
+            pieces[split:] = map(_escaped, pieces[split:])
+            pieces[split] = '{"text": "' + pieces[split]
+            pieces[-1] += '"}'
+        return pieces
+
+    def usage(self) -> dict[str, Any]:
+        return {
+            "prompt_tokens": self.prompt_tokens,
+            "completion_tokens": self.reply_tokens,
+            "total_tokens": self.total_tokens,
+            "prompt_tokens_details": {"cached_tokens": self.cached_tokens},
+        }
 
     def prompt_blocks(self, block_tokens: int) -> int:
         return len(self.names)
 
     def compute(self, cached: Sequence[int], blocks: int) -> Sequence[int]:
-        prompt = self._prompt
+        prompt, size = self._prompt, self._spec.bytes_per_token
         prompt.resume(cached, blocks)
         if self._sample is None:
-            self.reply = text(prompt.final_state(), self.reply_tokens, self._bytes_per_token)
+            self.reply = written(
+                prompt.final_state(), self.reply_tokens, size, self._spec.source_text
+            )
         else:
-            self.reply = self._sample[: self.reply_tokens * self._bytes_per_token]
+            self.reply = self._sample[: self.reply_tokens * size]
         prompt.add(self.reply.encode())
         prompt.absorb_blocks()
         return prompt.states
+
+
+def _escaped(text: str) -> str:
+    """As it stands inside a JSON string."""
+    return msgspec.json.encode(text)[1:-1].decode()

@@ -26,7 +26,13 @@ class LaneServer(EngineCore):
 
     def generated_tokens(self, now: float) -> int:
         decoding = (request for _, _, request in self._due if request.phase is DECODING)
-        return self._ended_tokens + sum(_decoded_tokens(request, now) for request in decoding)
+        return self._ended_tokens + sum(self.decoded_tokens(request, now) for request in decoding)
+
+    def decoded_tokens(self, request: EngineRequest, now: float) -> int:
+        if now >= request.ended_s:
+            return request.reply_tokens
+        decode_s = request.ended_s - request.decoding_s
+        return int(request.reply_tokens * (now - request.decoding_s) / decode_s)
 
     def decoded_s(self, request: EngineRequest, share: float, now: float) -> float:
         return request.decoding_s + (request.ended_s - request.decoding_s) * share
@@ -80,7 +86,7 @@ class LaneServer(EngineCore):
             request.prefilled_tokens = int(request.prefilled_tokens * share)
             request.busy_s = request.service_s
         else:
-            self._ended_tokens += _decoded_tokens(request, now)
+            self._ended_tokens += self.decoded_tokens(request, now)
         self.cache.finish(request.tip, request.reserved, self._context(request), keep)
         self._running -= 1
 
@@ -90,11 +96,3 @@ class LaneServer(EngineCore):
     def _wake_at(self, at: float, request: EngineRequest) -> None:
         self._pushes += 1
         heapq.heappush(self._due, (at, self._pushes, request))
-
-
-def _decoded_tokens(request: EngineRequest, now: float) -> int:
-    """While it is decoding."""
-    if now >= request.ended_s:
-        return request.reply_tokens
-    decode_s = request.ended_s - request.decoding_s
-    return int(request.reply_tokens * (now - request.decoding_s) / decode_s)

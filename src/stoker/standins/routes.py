@@ -13,8 +13,10 @@ import msgspec
 from msgspec import Meta, Struct
 
 from stoker.standins.core import RequestPhase
+from stoker.standins.events import EventStream
 from stoker.standins.generation import PromptText, SamplingOptions, TextGeneration, TextMessage
 from stoker.standins.http import TEXT, ServerConnection
+from stoker.standins.pacing import OnMade, Pacer
 from stoker.standins.runner import CoreDriver
 from stoker.standins.spec import ID_BYTES
 
@@ -30,12 +32,14 @@ Ranks = dict[str, float | None]
 
 class _StreamOptions(Struct, gc=False):
     include_usage: bool | None = None
+    continuous_usage_stats: bool | None = None
 
 
 class _CompletionRequest(SamplingOptions, gc=False, kw_only=True):
     model: str = MODEL
     stream: bool | None = None
     stream_options: _StreamOptions | None = None
+    stream_interval: Annotated[int, Meta(ge=1)] | None = None
     priority: int | None = None
     cache_salt: str | None = None
     context: str | None = None
@@ -68,25 +72,18 @@ def _refuse(client: ServerConnection, message: str) -> None:
 
 def _token_ids(text: bytes, bytes_per_token: int) -> list[int]:
     """A token's id is its last four bytes, read as a number."""
-    starts = range(0, len(text), bytes_per_token)
-    return [int.from_bytes(text[at : at + bytes_per_token][-ID_BYTES:]) for at in starts]
+    quick = len(text) // ID_BYTES if bytes_per_token == ID_BYTES else 0
+    starts = range(quick * ID_BYTES, len(text), bytes_per_token)
+    others = (int.from_bytes(text[at : at + bytes_per_token][-ID_BYTES:]) for at in starts)
+    return [*struct.unpack_from(f">{quick}I", text), *others]
 
 
 def _text_of(ids: list[int]) -> bytes:
     return struct.pack(f">{len(ids)}I", *ids).replace(b"\0", b"")
 
 
-def _usage(generation: TextGeneration) -> dict[str, Any]:
-    return {
-        "prompt_tokens": generation.prompt_tokens,
-        "completion_tokens": generation.reply_tokens,
-        "total_tokens": generation.total_tokens,
-        "prompt_tokens_details": {"cached_tokens": generation.cached_tokens},
-    }
-
-
 def _choice(
-    asked: _CompletionRequest, message: dict[str, str], finish_reason: str | None
+    asked: _CompletionRequest, message: dict[str, Any], finish_reason: str | None
 ) -> dict[str, Any]:
     choice = {"index": 0, "finish_reason": finish_reason}
     if isinstance(asked, _TextRequest):
@@ -100,14 +97,14 @@ def _answer(
     generation: TextGeneration,
     head: dict[str, Any],
 ) -> None:
-    message = {"role": "assistant", "content": generation.reply}
-    choice = _choice(asked, message, generation.finish_reason)
-    client.reply(_encode({**head, "choices": [choice], "usage": _usage(generation)}))
+    choice = _choice(asked, generation.message(), generation.finish_reason)
+    client.reply(_encode({**head, "choices": [choice], "usage": generation.usage()}))
 
 
 class Routes:
-    def __init__(self, runner: CoreDriver) -> None:
+    def __init__(self, runner: CoreDriver, on_made: OnMade | None = None) -> None:
         self._runner = runner
+        self._pacer = Pacer(runner, on_made)
         self._requests = 0
         self._handlers: dict[bytes, Callable[[ServerConnection, bytes], None]] = {
             b"POST /v1/chat/completions": self._chat,
@@ -118,10 +115,10 @@ class Routes:
             b"POST /tokenize": self._tokenize,
             b"POST /reset_prefix_cache": self._reset,
         }
-        if runner.spec.engine == "lane":
-            self._handlers[b"POST /ranks"] = self._ranks
-        else:
+        if runner.spec.poses_as_vllm:
             self._handlers[b"GET /version"] = self._version
+        else:
+            self._handlers[b"POST /ranks"] = self._ranks
 
     def handle(self, client: ServerConnection, route: bytes, body: bytes) -> None:
         if (handler := self._handlers.get(route)) is None:
@@ -171,7 +168,13 @@ class Routes:
             "created": int(time.time()),
             "model": asked.model,
         }
-        if asked.stream:
+        if asked.stream and spec.by_token and isinstance(asked, _ChatRequest):
+            options = asked.stream_options or _StreamOptions()
+            wanted = asked.return_token_ids, options.continuous_usage_stats, options.include_usage
+            client.abandoned = partial(self._pacer.leave, generation)
+            events = EventStream(client, generation, head, *map(bool, wanted))
+            self._pacer.submit(generation, events, asked.stream_interval or 1)
+        elif asked.stream:
             streaming = self._stream(client, asked, generation, head)
             client.abandoned = asyncio.create_task(streaming).cancel
         else:
@@ -204,7 +207,7 @@ class Routes:
                 send(choices=[choice])
         send(choices=[_choice(asked, {}, generation.finish_reason)])
         if asked.stream_options and asked.stream_options.include_usage:
-            send(choices=[], usage=_usage(generation))
+            send(choices=[], usage=generation.usage())
         client.stream(b"data: [DONE]\n\n")
         client.stream(b"")
 

@@ -43,7 +43,7 @@ class CoreDriver:
         )
         self.prompt_tokens = 0
         self.cached_tokens = 0
-        self._clock = clock
+        self.clock = clock
         self._wall = wall
         self._record = record
         self._waiters: dict[EngineRequest, tuple[RequestPhase, Callable[[], None]]] = {}
@@ -55,7 +55,11 @@ class CoreDriver:
 
     @property
     def generated_tokens(self) -> int:
-        return self.core.generated_tokens(self._clock())
+        return self.core.generated_tokens(self.clock())
+
+    def wall_at(self, at_s: float) -> float:
+        """The wall time of a time on its clock."""
+        return at_s + (self._wall() - self.clock() if self._wall else 0.0)
 
     def refusal(self, request: EngineRequest) -> str | None:
         """Why it can never run, in vLLM's words."""
@@ -67,7 +71,7 @@ class CoreDriver:
         )
 
     def submit(self, request: EngineRequest) -> None:
-        self.core.submit(request, now := self._clock())
+        self.core.submit(request, now := self.clock())
         self._settle(now)
 
     def watch(
@@ -80,7 +84,7 @@ class CoreDriver:
         """Aborts it, unless it has finished."""
         self._waiters.pop(request, None)
         if request.phase is not FINISHED:
-            self.core.abort(request, now := self._clock())
+            self.core.abort(request, now := self.clock())
             self._settle(now)
 
     async def stream(self, generation: TextGeneration) -> AsyncGenerator[str, None]:
@@ -108,7 +112,7 @@ class CoreDriver:
 
     async def _until_decoded(self, generation: TextGeneration, share: float) -> None:
         def left_s() -> float:
-            now = self._clock()
+            now = self.clock()
             return self.core.decoded_s(generation, share, now) - now
 
         await asyncio.sleep(left_s())
@@ -118,7 +122,7 @@ class CoreDriver:
     def _wake(self) -> None:
         self._timer_s = inf
         # uvloop's timers can fire up to a millisecond early; the least delay stops a spin.
-        self._settle(self._clock(), _TIMER_GRAIN_S)
+        self._settle(self.clock(), _TIMER_GRAIN_S)
 
     def _settle(self, now: float, least_s: float = 0.0) -> None:
         core = self.core
@@ -150,7 +154,7 @@ class CoreDriver:
             self.prompt_tokens += request.prompt_tokens
             self.cached_tokens += request.cached_tokens
         if self._record:
-            offset = self._wall() - self._clock() if self._wall else 0.0
+            offset = self.wall_at(0.0)
             paused_s = due_s - request.started_s - request.service_s
             self._record(
                 Record(

@@ -9,11 +9,12 @@ from functools import partial
 from msgspec import Struct
 
 from stoker.standins.http import ServerConnection
+from stoker.standins.pacing import OnMade
 from stoker.standins.routes import Routes
 from stoker.standins.runner import CoreDriver
 from stoker.standins.sharing import RemoteTier
 from stoker.standins.spec import ModelSpec, Record
-from stoker.standins.text import text
+from stoker.standins.text import written
 
 _BACKLOG = 1024
 
@@ -33,19 +34,21 @@ class FleetSpec(Struct, forbid_unknown_fields=True):
 
 @asynccontextmanager
 async def serving(
-    fleet: FleetSpec, record: Callable[[Record], None] | None = None
+    fleet: FleetSpec, record: Callable[[Record], None] | None = None, on_made: OnMade | None = None
 ) -> AsyncIterator[dict[str, str]]:
     """Serve for the length of the block. Gives each server's base URL, by name.
 
     A request's end is passed to `record` before its reply is sent.
     """
-    text(0, 1)  # Builds the corpus now, so that the first request does not wait for it.
+    for served in fleet.servers:  # Builds the corpus now, so that no request waits for it.
+        written(0, 1, 1, served.spec.source_text)
     loop, urls, connections = asyncio.get_running_loop(), {}, set[ServerConnection]()
     with ExitStack() as stack:
         shared = stack.enter_context(closing(RemoteTier(fleet.tier))) if fleet.tier else None
         stack.callback(_hang_up, connections)
         for served in fleet.servers:
-            routes = Routes(CoreDriver(served.name, served.spec, time.time, None, record, shared))
+            runner = CoreDriver(served.name, served.spec, time.time, None, record, shared)
+            routes = Routes(runner, on_made)
             accept = partial(ServerConnection, routes.handle, connections)
             server = await loop.create_server(accept, fleet.host, served.port, backlog=_BACKLOG)
             stack.callback(server.close)

@@ -20,7 +20,11 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     decode_ms_per_token: float = 12.0
     decode_ms_per_running: float = 0.0
     bytes_per_token: int = BYTES_PER_TOKEN
+    source_text: bool = False
     retention_hints: bool = True
+    adapter: Literal["standin", "vllm"] = "standin"
+    by_token: bool = False
+    """A chat's stream has an event for each token, as vLLM's does. Otherwise it has at most 20."""
     step_ms: float = 5.5
     decode_ms_per_k_context: float = 0.0114
     prefill_ms_per_k: float = 9.3
@@ -53,6 +57,10 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     @property
     def takes_hints(self) -> bool:
         return self.retention_hints and self.engine == "lane"
+
+    @property
+    def poses_as_vllm(self) -> bool:
+        return self.adapter == "vllm" or self.engine == "batched"
 
     def tokens_in(self, size: int) -> int:
         return -(-size // self.bytes_per_token)

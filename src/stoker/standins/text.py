@@ -13,13 +13,15 @@ from zlib import crc32
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
+from stoker.standins.source import source
+
 BYTES_PER_TOKEN = 4
 
 _VOCABULARY_WORDS = 1 << 16
 _CORPUS_WORDS = 1 << 20
 _STAMP_CHARS = 13
 _LETTERS = (b"abcdefghijklmnopqrstuvwxyz" * 10)[:256]
-_INSTRUCTION = re.compile(rb"<<(\d{1,9}) ([^<>]*)>>")
+_INSTRUCTION = re.compile(rb"<<(\d{1,9})(?:\+(\d{1,9}))? ([^<>]*)>>")
 
 
 @cache
@@ -44,23 +46,34 @@ def text(seed: int | str, tokens: int, bytes_per_token: int = BYTES_PER_TOKEN) -
     return made[:size]
 
 
+def written(seed: int | str, tokens: int, bytes_per_token: int, as_source: bool) -> str:
+    """Source code, or else made-up words."""
+    if as_source:
+        return source(seed, tokens * bytes_per_token)
+    return text(seed, tokens, bytes_per_token)
+
+
 class Instruction(Struct, frozen=True, gc=False):
     reply_tokens: int
     tag: str
+    tool: int | None = None
 
 
-def instruction(reply_tokens: int, tag: str = "") -> str:
+def instruction(reply_tokens: int, tag: str = "", tool: int | None = None) -> str:
     """Put this anywhere in a request's last message. It counts as prompt text like any other.
 
-    The tag names the request in the server's records, and may not hold `<` or `>`.
+    The tag names the request in the server's records, and may not hold `<` or `>`. `tool` is the
+    index, among those that the request offers, of a tool for the reply to call.
     """
-    return f"<<{reply_tokens} {tag}>>"
+    return f"<<{reply_tokens}{'' if tool is None else f'+{tool}'} {tag}>>"
 
 
 def find_instruction(content: bytes) -> Instruction | None:
     start = content.rfind(b"<<")
     found = _INSTRUCTION.match(content, start) if start >= 0 else None
-    return Instruction(int(found[1]), found[2].decode()) if found else None
+    if found is None:
+        return None
+    return Instruction(int(found[1]), found[3].decode(), int(found[2]) if found[2] else None)
 
 
 absorb = crc32
@@ -71,9 +84,10 @@ difference. A reply is the `text` whose seed is the state at the prompt's end.""
 class Conversation:
     """The reference: what a stand-in must answer, worked out with no cache and no blocks."""
 
-    __slots__ = ("bytes_per_token", "size", "state")
+    __slots__ = ("bytes_per_token", "size", "source_text", "state")
 
-    def __init__(self, bytes_per_token: int = BYTES_PER_TOKEN) -> None:
+    def __init__(self, bytes_per_token: int = BYTES_PER_TOKEN, source_text: bool = False) -> None:
+        self.source_text = source_text
         self.bytes_per_token = bytes_per_token
         self.size = 0
         self.state = 0
@@ -89,6 +103,6 @@ class Conversation:
 
     def reply(self, tokens: int) -> str:
         """The reply to all that was added. It joins the conversation."""
-        reply = text(self.state, tokens, self.bytes_per_token)
+        reply = written(self.state, tokens, self.bytes_per_token, self.source_text)
         self.add(reply)
         return reply

@@ -102,6 +102,13 @@ def refused_admitted(evidence: SessionRecords, expected: Expectations) -> Array:
     return evidence.seen(Seen.REFUSED_ADMITTED)["step"]
 
 
+def wrong_text(evidence: SessionRecords, expected: Expectations) -> Array:
+    """What a viewer was left with of a reply is not what was committed. It names the turn."""
+    shown = evidence.shown[evidence.shown["ended"] == 1]
+    wrong: Array = shown["step"][~np.isin(shown["value"], evidence.deliveries["value"])]
+    return wrong
+
+
 CHECKERS: dict[str, Callable[[SessionRecords, Expectations], Array]] = {
     checker.__name__: checker
     for checker in (
@@ -112,6 +119,7 @@ CHECKERS: dict[str, Callable[[SessionRecords, Expectations], Array]] = {
         two_holders,
         wrong_answer,
         refused_admitted,
+        wrong_text,
     )
 }
 

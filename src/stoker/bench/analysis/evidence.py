@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from dataclasses import field as attribute
 from pathlib import Path
 from typing import Any
 
@@ -11,8 +12,11 @@ from numpy.typing import NDArray
 from stoker.bench.records import (
     DELIVERIES,
     ENDS,
+    MADE,
     SESSION_SHIFT,
+    SHOWN,
     STARTS,
+    VIEWED,
     VISITS,
     WORK,
     RowLayout,
@@ -42,6 +46,10 @@ class SessionRecords:
     """Times from different processes that are closer than this prove no order."""
     lost_at: Sequence[float] = ()
     """When a machine was lost together with its last records."""
+    made: Array = attribute(default_factory=lambda: np.empty(0, row_type(MADE)))
+    viewed: Array = attribute(default_factory=lambda: np.empty(0, row_type(VIEWED)))
+    shown: Array = attribute(default_factory=lambda: np.empty(0, row_type(SHOWN)))
+    """These three are in no order."""
 
     def __post_init__(self) -> None:
         self.deliveries, self.starts, self.ends, self.visits = (
@@ -74,8 +82,8 @@ def read_evidence(course: Course, folder: Path, part: int = 0, parts: int = 1) -
             rows = rows[mine & (rows["at"] > _WRITTEN)]
             if readings := course.clocks.get(path.parent.name):
                 shown, ahead_s = zip(*((each.at, each.ahead_s) for each in readings), strict=True)
-                for field in layout.fields.keys() & {"at", "started_at"}:
-                    rows[field] -= np.interp(rows[field], shown, ahead_s)
+                for name in layout.fields.keys() & {"at", "started_at"}:
+                    rows[name] -= np.interp(rows[name], shown, ahead_s)
             found.append(rows)
         return np.concatenate(found)
 
@@ -92,6 +100,9 @@ def read_evidence(course: Course, folder: Path, part: int = 0, parts: int = 1) -
         read(WORK),
         course.skew_s,
         course.records_lost_at,
+        read(MADE),
+        read(VIEWED),
+        read(SHOWN),
     )
 
 

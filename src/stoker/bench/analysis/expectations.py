@@ -10,7 +10,7 @@ from stoker.bench.analysis.demand import COLUMNS, Prefix, demands, shared_prefix
 from stoker.bench.analysis.evidence import Array
 from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.planning.scenario import MODEL
-from stoker.bench.planning.work import TurnWork
+from stoker.bench.planning.work import TurnWork, watched_agents
 from stoker.bench.records import SESSION_SHIFT, WHOLE, digest, step_id
 from stoker.bench.workload.reference import Reference
 
@@ -31,6 +31,8 @@ class Expectations:
     """Each step's index in `step_names`, so 0 for a model."""
     warm_s: Array
     known_tokens: Array
+    watched_tokens: Array
+    """The length of each reply that a viewer should be shown, and 0 for other steps."""
     demand: Array
     prefixes: dict[int, list[Prefix]]
     """By each session's first step."""
@@ -48,7 +50,7 @@ def expect(plan: WorkPlan, asked: Array, answers: bool = True) -> Expectations:
     names = {name: index for index, name in enumerate(step_names(plan))}
     kinds = {name: index for index, name in enumerate(plan.kinds())}
     turns: list[tuple[int, int, int, float, int]] = []
-    steps, sizes, name, known, edges = (array("q") for _ in range(5))
+    steps, sizes, name, known, watched, edges = (array("q") for _ in range(6))
     prefixes = {}
     warm_s, demand, spec = array("d"), array("f"), plan.scenario.models.spec()
     for number, ids in groupby(asked.tolist(), lambda step: step >> SESSION_SHIFT):
@@ -63,7 +65,10 @@ def expect(plan: WorkPlan, asked: Array, answers: bool = True) -> Expectations:
             sizes.append(sum(len(agent.steps) for agent in turn.agents))
             edges.extend(_edges(turn))
             demand.extend(chain.from_iterable(demands(turn, spec)))
+            viewed = watched_agents(session, turn)
             for index, agent in enumerate(turn.agents):
+                is_viewed = index in viewed
+                watched.extend([it.tokens * (is_viewed and it.name == MODEL) for it in agent.steps])
                 first = step_id(number, turn.index, index)
                 steps.extend(range(first, first + len(agent.steps)))
                 name.extend([names[step.name] for step in agent.steps])
@@ -78,6 +83,7 @@ def expect(plan: WorkPlan, asked: Array, answers: bool = True) -> Expectations:
         np.array(name, "i2"),
         np.array(warm_s),
         np.array(known, "i8"),
+        np.array(watched, "i8"),
         np.array(demand).reshape(-1, len(COLUMNS)),
         prefixes,
         np.concatenate([following, across[::2]]),

@@ -19,7 +19,7 @@ Figures = dict[str, Any]
 SHORT_S = 2.0
 _TINY_S = 1e-9
 _SLICES = 12
-_PERCENTILES = {"p50": 50, "p99": 99, "p999": 99.9, "max": 100}
+_PERCENTILES = {"p50": 50, "p90": 90, "p99": 99, "p999": 99.9, "max": 100}
 
 
 def rounded(value: float) -> float:
@@ -31,6 +31,11 @@ def spread(values: Array, *names: str) -> Figures:
         return dict.fromkeys(names)
     found = np.percentile(values, [_PERCENTILES[name] for name in names])
     return {name: rounded(value) for name, value in zip(names, found, strict=True)}
+
+
+def known(values: Array) -> Array:
+    numbers: Array = values[~np.isnan(values)]
+    return numbers
 
 
 def within(rows: Array, field: str, begins_s: float, ends_s: float) -> Array:
@@ -71,6 +76,8 @@ def figures(course: Course, findings: RunFindings) -> Figures:
         "pending_futures": int(findings.pending.max()),
         "steps_per_cpu_s": rounded(len(resolved) / cpu_s) if cpu_s else None,
         "overhead_ms": _overhead(issued, course),
+        "token_lag_ms": spread(findings.token_lags_ms, "p50", "p90", "p99", "max"),
+        "live_text": _live_text(resolved, course),
         "violations": {name: len(steps) for name, steps in findings.violations.items()},
         "repeated_runs": findings.repeated_runs,
         "cost": cost,
@@ -94,9 +101,21 @@ def _served(turns: Array, issued: Array, resolved: Array, window: tuple[float, f
         "floor_s": spread(turns["floor_s"], "p50", "p99"),
         "slowdown": _slowdown(turns),
         "first_step_s": spread(turns["first_step_s"], "p50", "p99"),
+        "first_token_s": spread(known(turns["first_token_s"]), "p50", "p99"),
         "short_steps": _short(issued),
         **_throughput(turns, resolved, *window),
         "longest_stall_s": rounded(turns["stall_s"].max(initial=0)),
+    }
+
+
+def _live_text(resolved: Array, course: Course) -> Figures:
+    """`not_live` counts the replies that no viewer got whole as they were being made."""
+    watched = resolved[resolved["watched_tokens"] > 0]
+    real_s = course.job.scenario.run.measure_s / course.job.speed
+    return {
+        "replies": len(watched),
+        "not_live": int((~watched["shown_live"]).sum()),
+        "tokens_per_s": rounded(watched["watched_tokens"].sum(dtype="f8") / real_s),
     }
 
 
@@ -136,7 +155,7 @@ def slowdowns(turns: Array) -> Array:
 
 
 def _slowdown(turns: Array) -> Figures:
-    return spread(slowdowns(turns), *_PERCENTILES)
+    return spread(slowdowns(turns), "p50", "p99", "p999", "max")
 
 
 def _short(steps: Array) -> Figures:
@@ -158,12 +177,12 @@ def _overhead(steps: Array, course: Course) -> Figures:
 
 
 def _throughput(turns: Array, resolved: Array, begins_s: float, ends_s: float) -> Figures:
-    known, cached = (resolved[name].sum(dtype="f8") for name in ("known_tokens", "cached_tokens"))
+    seen, cached = (resolved[name].sum(dtype="f8") for name in ("known_tokens", "cached_tokens"))
     done, length_s = len(within(turns, "done_s", begins_s, ends_s)), ends_s - begins_s
     return {
         "turns_per_hour": rounded(done * 3600 / length_s),
         "steps_per_s": rounded(len(resolved) / length_s),
-        "cache_hit_rate": rounded(cached / known) if known else None,
+        "cache_hit_rate": rounded(cached / seen) if seen else None,
     }
 
 
@@ -184,12 +203,14 @@ def _cost(course: Course, *between_s: float) -> Figures:
             "memory_mb": round(max(sample.memory_mb.get(role, 0) for sample in near)),
             "anon_mb": round(max(sample.anon_mb.get(role, 0) for sample in near)),
         }
+    harness_cores = sum(used["cores"] for role, used in roles.items() if role in HARNESS_ROLES)
     own = [used for role, used in roles.items() if role not in HARNESS_ROLES]
     cores = sum(used["cores"] for used in own)
     return {
         "cpu_s": rounded(cores * (ends - begins)),
         "cores": rounded(cores),
         **{key: sum(used[key] for used in own) for key in ("memory_mb", "anon_mb")},
+        "harness_cores": rounded(harness_cores),
         "by_role": roles,
     }
 

@@ -14,7 +14,7 @@ import numpy as np
 from stoker.bench.analysis.checkers import CHECKERS, repeated_runs
 from stoker.bench.analysis.evidence import Array, SessionRecords, read_evidence
 from stoker.bench.analysis.expectations import expect
-from stoker.bench.analysis.timings import Clock, fault_window, step_times, turn_times
+from stoker.bench.analysis.timings import Clock, fault_window, step_times, token_lags_ms, turn_times
 from stoker.bench.analysis.utilisation import Utilisation, utilisation
 from stoker.bench.planning.layout import usable_cores
 from stoker.bench.planning.plan import WorkPlan
@@ -40,6 +40,10 @@ class RunFindings:
     repeated_runs: int
     standin_lags_s: Array
     """How late each reply was, but for those that fell due during a `pause` fault."""
+    token_lags_ms: Array
+    opened_at: Array
+    made_old_at: Array
+    """When each starting session was opened before the run, and when each had its history."""
 
 
 def overlapping(
@@ -82,6 +86,9 @@ def merge(found: Sequence[RunFindings]) -> RunFindings:
         },
         sum(part.repeated_runs for part in found),
         np.concatenate([part.standin_lags_s for part in found]),
+        np.concatenate([part.token_lags_ms for part in found]),
+        np.concatenate([part.opened_at for part in found]),
+        np.concatenate([part.made_old_at for part in found]),
     )
 
 
@@ -107,6 +114,7 @@ def examine(course: Course, evidence: SessionRecords) -> RunFindings:
     for pause in (struck for struck in course.struck if struck.do == "pause"):
         models = models[(models["at"] < pause.began_at) | (models["at"] > pause.ended_at)]
     faults = [fault_window(course, struck) for struck in course.struck]
+    opened_at, answered_at = (evidence.seen(each)["at"] for each in (Seen.ADMITTED, Seen.ANSWERED))
     windows = [(run.warmup_s, run.window_end_s), *faults]
     return RunFindings(
         overlapping(turns, "asked_s", "done_s", windows),
@@ -117,4 +125,7 @@ def examine(course: Course, evidence: SessionRecords) -> RunFindings:
         {name: checker(evidence, expected) for name, checker in CHECKERS.items() if checked},
         repeated_runs(evidence),
         models["lag_s"],
+        token_lags_ms(evidence, expected, clock),
+        opened_at[opened_at < course.epoch_at],
+        answered_at[answered_at < course.epoch_at],
     )

@@ -9,12 +9,17 @@ from stoker.bench.analysis.evidence import Array
 from stoker.bench.analysis.figures import Figures, figures, measured, rounded, spread
 from stoker.bench.analysis.findings import RunFindings
 from stoker.bench.analysis.losses import by_cause, slowest_turns
+from stoker.bench.analysis.phases import where_time_goes
 from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.records import place_of
 from stoker.bench.runs import UNREAD, Course
 
 LAG_MAX_S = 0.5
 """In scenario seconds, at the 99th percentile."""
+
+TEXT_LAG_MAX_MS = 250.0
+"""At the 99th percentile. Late tokens travel together, so saturation makes each look cheap."""
+_NOT_LIVE_SHARE_MAX = 0.01
 
 _EXAMPLES = 5
 
@@ -34,6 +39,8 @@ def write_report(
         if lag_s * job.speed > LAG_MAX_S
     ]
     invalid += [UNREAD] if UNREAD in course.errors else []
+    found = figures(course, findings)
+    invalid += [] if course.struck else _late_text(found)
     report: Figures = {
         "name": job.scenario.name,
         "mode": job.mode,
@@ -50,7 +57,8 @@ def write_report(
         "asked": job.asked,
         "valid": not invalid,
         "invalid": invalid,
-        **figures(course, findings),
+        **found,
+        "time": where_time_goes(course, findings),
         "violation_examples": {
             name: [place_of(step)._asdict() for step in steps[:_EXAMPLES].tolist()]
             for name, steps in findings.violations.items()
@@ -75,6 +83,15 @@ def write_report(
     (out / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
     (out / "turns.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(lines))
     return report
+
+
+def _late_text(found: Figures) -> list[str]:
+    reasons, live = [], found["live_text"]
+    if (lag_ms := found["token_lag_ms"]["p99"] or 0) > TEXT_LAG_MAX_MS:
+        reasons.append(f"live text was {lag_ms:,.0f} ms late at p99")
+    if live["not_live"] > _NOT_LIVE_SHARE_MAX * live["replies"]:
+        reasons.append(f"{live['not_live']:,} of {live['replies']:,} replies were not shown live")
+    return reasons
 
 
 def _lines(course: Course, findings: RunFindings) -> list[Figures]:

@@ -86,15 +86,18 @@ def summarise(report: Mapping[str, Any]) -> str:
     }
     if not _has_floor(report):
         rows = {label: row for label, row in rows.items() if not label.startswith(_RATIOS)}
+    if report["live_text"]["replies"]:
+        rows["live text"] = _row(report["live_text"], "replies", "not_live", "tokens_per_s")
+        rows["first token, s"] = _row(report["first_token_s"], "p50", "p99")
+        rows["token lag, ms"] = _row(report["token_lag_ms"], "p50", "p99", "max")
     if pauses := report.get("loop_pause_under_load_ms"):
         worst = max(pauses, key=pauses.get)
         rows["longest pause, ms"] = _row(pauses, worst)
     if report["mode"] == "real" and not report["peer"]:
         rows["tools' workers"] = _SHARING[report["tools_shared"]]
     if cost:
-        rows["cost"] = (
-            f"{_row(report, 'steps_per_cpu_s')}  {_row(cost, 'cores', 'memory_mb', 'anon_mb')}"
-        )
+        totals = _row(cost, "cores", "memory_mb", "anon_mb", "harness_cores")
+        rows["cost"] = f"{_row(report, 'steps_per_cpu_s')}  {totals}"
         cores = {role: used["cores"] for role, used in cost["by_role"].items()}
         rows["  cores"] = _row(cores, *cores)
     for fault in report["faults"]:

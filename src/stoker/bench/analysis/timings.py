@@ -18,10 +18,13 @@ TURN_TIMES = np.dtype(
         *((name, "i8") for name in ("step", "kind", "tenant", "answer", "expected", "refusals")),
         *((name, "f8") for name in ("asked_s", "done_s", "time_s", "floor_s", "first_step_s")),
         *((name, "f8") for name in ("accepted_s", "capped_s", "started_s", "stall_s")),
+        *((name, "f8") for name in ("received_s", "first_token_s")),
     ]
 )
 """`done_s` is infinite for an unfinished turn. `accepted_s` is when its opening call was issued,
-`capped_s` how long `--cap` held it after that, and `started_s` when that call started."""
+`capped_s` how long `--cap` held it after that, and `started_s` when that call started.
+`received_s` and `first_token_s` count from `asked_s`, until its agent had the request and until its
+viewer had text. The second is not a number for a turn with no viewer."""
 
 STALLS = np.dtype([(name, "f8") for name in ("begins_s", "ends_s", "length_s", "started_s")])
 """Times when a turn had no step in service. `started_s` is the turn's."""
@@ -31,9 +34,13 @@ STEP_TIMES = np.dtype(
         *((name, "i2") for name in ("name", "kind")),
         *((name, "f4") for name in ("issued_s", "resolved_s", "time_s", "service_s", "warm_s")),
         *((name, "f4") for name in ("overhead_s", "known_tokens", "cached_tokens")),
+        *((name, "f4") for name in ("queued_s", "engine_s", "commit_s", "watched_tokens")),
+        ("shown_live", "?"),
     ]
 )
-"""An unfinished step has an infinite `resolved_s`, its warm time for service, and no overhead."""
+"""An unfinished step has an infinite `resolved_s`, its warm time for service, and no overhead.
+`queued_s` is its wait in the runtime's queues, and `engine_s` at its model server. `commit_s` is
+the part of its overhead that came after its service."""
 
 
 class Clock:
@@ -97,8 +104,11 @@ def step_times(
     served = np.isfinite(resolved_s) & (count_of(won, steps) > 0)
     time_s = np.maximum(0, clock.live_s(resolved_s) - clock.live_s(issued_s))
     service_s = np.where(served, first_of(won, "service_s", steps, 0) * speed, expected.warm_s)
-    waits = (first_of(rows, "waited_s", steps, 0) for rows in (won, evidence.deliveries))
-    overhead_s = time_s - service_s - sum(waits) * speed
+    engine_s, queued_s = (
+        first_of(rows, "waited_s", steps, 0) * speed for rows in (won, evidence.deliveries)
+    )
+    overhead_s = time_s - service_s - engine_s - queued_s
+    commit_s = clock.live_s(resolved_s) - clock.live_s(clock.at_s(first_of(won, "at", steps, 0)))
     overhead_s[openings] -= turns["capped_s"]
     rows = np.empty(len(steps), STEP_TIMES)
     rows["name"], rows["warm_s"] = expected.name, expected.warm_s
@@ -106,11 +116,39 @@ def step_times(
     rows["issued_s"], rows["resolved_s"] = issued_s, resolved_s
     rows["time_s"], rows["service_s"] = time_s, service_s
     rows["overhead_s"] = np.where(served, np.maximum(0, overhead_s), np.nan)
+    rows["queued_s"], rows["engine_s"] = queued_s, engine_s
+    rows["commit_s"] = np.minimum(np.maximum(0, commit_s), rows["overhead_s"])
+    rows["watched_tokens"] = 0 if clock.course.job.has_no_viewers else expected.watched_tokens
+    values = first_of(evidence.deliveries, "value", steps, -1)
+    rows["shown_live"] = np.isin(steps, evidence.made["step"]) & np.isin(
+        values, evidence.shown["value"]
+    )
     rows["known_tokens"] = np.where(served, expected.known_tokens, 0)
     rows["cached_tokens"] = np.minimum(
         first_of(won, "cached_tokens", steps, 0), rows["known_tokens"]
     )
     return rows
+
+
+def token_lags_ms(evidence: SessionRecords, expected: Expectations, clock: Clock) -> Array:
+    """Of the marked characters that were made for a viewer in the window, in real time. One that
+    never arrived counts until the run's end."""
+    made, course = evidence.made, clock.course
+    made = made[np.isin(made["step"], expected.steps[expected.watched_tokens > 0])]
+    made, viewed = (
+        _first_of_each_mark(rows) for rows in (made[made["mark"] != 0], evidence.viewed)
+    )
+    made = made[(made["at"] >= course.window[0]) & (made["at"] < course.window[1])]
+    viewed_at = np.full(len(made), course.ended_at)
+    _, own, theirs = np.intersect1d(made["mark"], viewed["mark"], True, return_indices=True)
+    viewed_at[own] = viewed["at"][theirs]
+    return np.asarray(np.maximum(0, viewed_at - made["at"]) * 1000, "f4")
+
+
+def _first_of_each_mark(rows: Array) -> Array:
+    rows = rows[np.argsort(rows["at"])]
+    first: Array = rows[np.unique(rows["mark"], return_index=True)[1]]
+    return first
 
 
 def _winners(evidence: SessionRecords) -> Array:
@@ -146,6 +184,14 @@ def turn_times(
     rows["accepted_s"] = accepted_s = np.maximum(asked_s, _admitted_s(evidence, steps, clock))
     let_in_s = clock.at_s(first_of(evidence.seen(Seen.LET_IN), "at", steps, -np.inf))
     rows["capped_s"] = np.maximum(0, clock.live_s(let_in_s) - clock.live_s(accepted_s))
+    texted_at = first_of(evidence.seen(Seen.FIRST_TEXT), "at", steps, np.inf)
+    for name, at in (
+        ("received_s", evidence.resolved_at(steps | WHOLE)),
+        ("first_token_s", texted_at),
+    ):
+        rows[name] = np.minimum(np.minimum(clock.at_s(at), done_s), clock.end_s) - asked_s
+    watched = np.bincount(expected.turn_of, expected.watched_tokens, len(turns)) > 0
+    rows["first_token_s"][~watched | clock.course.job.has_no_viewers] = np.nan
     rows["stall_s"], stalls = _stalls(evidence, expected, clock, rows)
     return rows, stalls
 

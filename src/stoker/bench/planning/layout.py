@@ -5,10 +5,13 @@ import sys
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from itertools import islice
-from math import ceil
+from math import ceil, inf
 from pathlib import Path
 from random import Random
+from statistics import fmean
 from typing import Any, NamedTuple
+
+from msgspec.structs import replace
 
 from stoker.bench.kit import MODEL_POOL, Setup, instance_index, model_name, sandbox_name
 from stoker.bench.planning.plan import WorkPlan
@@ -117,7 +120,7 @@ class ProcessLayout:
                 pool=MODEL_POOL,
                 slots=models.slots,
                 url=urls[n],
-                engine="standin" if models.engine == "lane" else "vllm",
+                engine="vllm" if models.spec().poses_as_vllm else "standin",
             )
 
         def sandbox(n: int) -> InstanceConfig:
@@ -150,7 +153,11 @@ def role_of(name: str, config: ClusterConfig) -> str:
 
 
 def model_specs(plan: WorkPlan, speed: float) -> list[ModelSpec]:
-    return [plan.scenario.models.spec(factor / speed) for factor in plan.model_factors()]
+    """Viewers and tool calls need a stream of tokens, whichever adapter reads it."""
+    scenario = plan.scenario
+    specs = [scenario.models.spec(factor / speed) for factor in plan.model_factors()]
+    by_token = scenario.load.watched or any(kind.offered_tools for kind in scenario.kinds)
+    return [replace(spec, by_token=True) for spec in specs] if by_token else specs
 
 
 def shared_tier(job: RunRequest) -> Tier | None:
@@ -173,6 +180,9 @@ def setup_for(plan: WorkPlan, speed: float, records: str) -> Setup:
         records,
         boxes.shared,
         boxes.source_text,
+        scenario.models.source_text,
+        max((kind.offered_tools for kind in scenario.kinds), default=0),
+        bool(scenario.load.watched),
     )
 
 
@@ -180,7 +190,8 @@ def _sample(plan: WorkPlan) -> list[TurnWork]:
     """Some turns. Raises `ConfigError` if a model server could never serve one of them."""
     scenario, turns = plan.scenario, list[TurnWork]()
     for number in range(min(_SAMPLE_SESSIONS, 2 * scenario.load.sessions)):
-        turns += islice(plan.session(number)[1], _SAMPLE_TURNS)
+        session, planned = plan.session(number)
+        turns += islice(planned, session.has_history, _SAMPLE_TURNS)
     check_fits(turns, scenario.models.spec())
     return turns
 
@@ -220,17 +231,29 @@ def step_rates(plan: WorkPlan, speed: float) -> tuple[float, float]:
     return model_steps * speed / bottleneck_s, tool_steps * speed / bottleneck_s
 
 
+def _watched_tokens(plan: WorkPlan) -> float:
+    """A rough guess at the tokens that viewers get for each model step."""
+    if not (share := plan.scenario.load.watched):
+        return 0.0
+    steps = (step for turn in _sample(plan) for agent in turn.agents for step in agent.steps)
+    return share * fmean([step.tokens for step in steps if step.name == MODEL] or [0])
+
+
 def lay_out(job: RunRequest, plan: WorkPlan, cores: int) -> ProcessLayout:
     """Few processes at small sizes: a step is cheap when it shares its commit and its frames."""
     scenario, chosen = job.scenario, job.scenario.cluster
     model_rate, tool_rate = step_rates(plan, job.speed)
 
-    def sized(rate: float, per_process: float, share_of_cores: float) -> int:
-        return max(1, min(ceil(rate / per_process), int(cores * share_of_cores)))
+    token_rate = 0.0 if job.sim or job.peer else model_rate * _watched_tokens(plan)
+
+    def sized(rate: float, per_process: float, share_of_cores: float, tokens: float = inf) -> int:
+        """`tokens` is how many watched ones a process can take in a second."""
+        wanted = ceil(rate / per_process + token_rate / tokens)
+        return max(1, min(wanted, int(cores * share_of_cores)))
 
     steps_a_host = 850 if scenario.faults else 1700  # Survivors need room for a takeover.
     hosts = chosen.hosts or max(
-        3 if scenario.faults else 2, sized(model_rate + tool_rate, steps_a_host, 0.35)
+        3 if scenario.faults else 2, sized(model_rate + tool_rate, steps_a_host, 0.35, 25_000)
     )
     seats, models, sandboxes = scenario.load.sessions, scenario.models, scenario.sandboxes
     fitting = ceil((models.instances + sandboxes.instances) / _INSTANCES_PER_CELL)
@@ -246,13 +269,16 @@ def lay_out(job: RunRequest, plan: WorkPlan, cores: int) -> ProcessLayout:
         return _deal(size, processes, [hit.get(pool, set()) for hit in apart], parts)
 
     generators = 1 if job.cap or job.peer or job.sim else ceil(seats / _SEATS_PER_GENERATOR)
+    generators = 1 if job.cap else max(generators, sized(0, 1, 0.3, 15_000))
     layout = ProcessLayout(
         hosts,
         cells * (ceil((chosen.globals or 0) / cells) or (2 if scenario.faults else 1)),
         chosen.workers or 1,
-        dealt("model", models.instances, chosen.model_nodes or sized(model_rate, 1200, 0.2)),
+        dealt(
+            "model", models.instances, chosen.model_nodes or sized(model_rate, 1200, 0.2, 30_000)
+        ),
         dealt("sandbox", sandboxes.instances, chosen.sandbox_nodes or sized(tool_rate, 2500, 0.1)),
-        dealt("model", models.instances, chosen.standins or sized(model_rate, 700, 0.3)),
+        dealt("model", models.instances, chosen.standins or sized(model_rate, 700, 0.3, 70_000)),
         [
             Crowd(group, job.cap and ceil(job.cap * len(group) / seats), bool(scenario.faults))
             for group in dealt("seat", seats, 1 if job.peer else chosen.generators or generators)

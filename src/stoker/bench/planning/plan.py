@@ -9,9 +9,12 @@ from math import ceil, inf, prod
 from random import Random
 
 from stoker.bench.planning.distributions import chooser, counter, sampler
-from stoker.bench.planning.scenario import MODEL, MOST, KindSpec, Scenario, Slow
+from stoker.bench.planning.scenario import HISTORY_TOOL, MODEL, MOST, KindSpec, Scenario, Slow
 from stoker.bench.planning.traces import TRACE_KIND, TRACE_TOOL, Recorded, Trace
 from stoker.bench.planning.work import AgentWork, SessionWork, StepWork, TurnWork, price
+
+_HISTORY_RESULT_TOKENS, _HISTORY_REPLY_TOKENS = 1000, 8
+"""The replies of a history are short, because they are waited for."""
 
 
 class WorkPlan:
@@ -25,6 +28,7 @@ class WorkPlan:
         self._choose_tenant = chooser([(n + 1) ** -load.tenant_zipf for n in range(load.tenants)])
         self._turns = counter(load.turns or 1.0, 1, MOST["turns"])
         self._think = sampler(load.think_s or 0.0)
+        self._tool_names = tuple(dict.fromkeys(name for name, _ in self.tools()))
 
     def kinds(self) -> list[str]:
         names = (kind.name for kind in self.scenario.kinds)
@@ -35,7 +39,8 @@ class WorkPlan:
         if self._trace:
             return [(TRACE_TOOL, False)]
         kinds = self.scenario.kinds
-        return sorted({(name, tool.stateful) for k in kinds for name, tool in k.tools.items()})
+        found = {(name, tool.stateful) for k in kinds for name, tool in k.tools.items()}
+        return sorted(found | {(HISTORY_TOOL, False) for kind in kinds if kind.history_tokens})
 
     def arrives_s(self, seat: int) -> float:
         """When a seat's first session arrives, if it is not opened before the run."""
@@ -43,6 +48,14 @@ class WorkPlan:
 
     def session(self, number: int) -> tuple[SessionWork, Iterator[TurnWork]]:
         """A session and its turns, which are drawn as they are asked for."""
+        load = self.scenario.load
+        session, turns = self._session(number)
+        session.source_text = self.scenario.models.source_text
+        if load.watched and self._rng(number, "viewer").random() < load.watched:
+            session.watch = load.watch
+        return session, turns
+
+    def _session(self, number: int) -> tuple[SessionWork, Iterator[TurnWork]]:
         load, rng = self.scenario.load, self._rng(number)
         starting = number < load.sessions and not load.ramp_s
         tenant = self._choose_tenant(rng)
@@ -57,7 +70,14 @@ class WorkPlan:
         session = SessionWork(
             number, kind.name, tenant, kind.system_tokens, kind.tenant_tokens, turns, think_s
         )
-        return session, self._priced(session, self._drawn(session, sampled, factors))
+        history = []
+        if starting and kind.history_tokens:
+            history = _history(sampled.history(self._rng(number, "history")))
+        session.has_history, session.style = bool(history), kind.style
+        session.turns = min(turns + session.has_history, MOST["turns"])
+        if kind.offered_tools:
+            session.offered_tools, session.tools = kind.offered_tools, self._tool_names
+        return session, self._priced(session, self._drawn(session, sampled, factors, history))
 
     def think_until(self, now_s: float, think_s: float) -> float:
         """When a pause ends. It passes faster during bursts."""
@@ -96,14 +116,22 @@ class WorkPlan:
             yield turn
 
     def _drawn(
-        self, session: SessionWork, kind: "_KindSampler", factors: dict[str, float]
+        self,
+        session: SessionWork,
+        kind: "_KindSampler",
+        factors: dict[str, float],
+        history: list[StepWork],
     ) -> Iterator[TurnWork]:
-        for index in range(session.turns):
+        first = int(session.has_history)
+        if history:
+            yield TurnWork(session.number, 0, 0, [AgentWork(history)], 0.0)
+            history = []  # Or each thinking user would keep one.
+        for index in range(session.turns - first):
             rng = self._rng(session.number, index)
             brief, agents = kind.brief(rng), kind.agents(rng, factors)
             if not index:
                 kind.add_planner_steps(agents, rng, factors)
-            yield TurnWork(session.number, index, brief, agents, self._think(rng))
+            yield TurnWork(session.number, first + index, brief, agents, self._think(rng))
 
     def _traced(
         self, trace: Trace, number: int, tenant: int, starting: bool, rng: Random
@@ -121,6 +149,17 @@ class WorkPlan:
         return session, self._priced(session, _replayed(trace, recorded, number, first, thinks))
 
 
+def _history(tokens: int) -> list[StepWork]:
+    """A planner's steps that leave about this much in its chat."""
+    if not tokens:
+        return []
+    rounds = min(ceil(tokens / _HISTORY_RESULT_TOKENS), MOST["steps"] // 2 - 1)
+    steps = [StepWork(MODEL, _HISTORY_REPLY_TOKENS)]
+    for _ in range(rounds):
+        steps += StepWork(HISTORY_TOOL, tokens // rounds), StepWork(MODEL, _HISTORY_REPLY_TOKENS)
+    return steps
+
+
 def _replayed(
     trace: Trace, recorded: Recorded, number: int, first: int, thinks: list[float]
 ) -> Iterator[TurnWork]:
@@ -136,6 +175,7 @@ class _KindSampler:
     def __init__(self, kind: KindSpec) -> None:
         self.kind = kind
         self.brief = counter(kind.brief_tokens, 0)
+        self.history = counter(kind.history_tokens, 0)
         self._task = counter(kind.task_tokens, 0)
         self._agents = counter(kind.agents, 0, MOST["agents"])
         self._steps = counter(kind.steps, 1, MOST["steps"])

@@ -19,6 +19,8 @@ from stoker.errors import ConfigError
 from stoker.standins.spec import ModelSpec
 
 MODEL = "model"
+HISTORY_TOOL = "recall_history"
+"""The tool whose results make up an old session's chat."""
 LEDGER_MEMBERS = 3
 MOST = {"turns": TURNS_MAX, "agents": AGENTS_MAX - 1, "steps": BIRTH}
 """What a step's number has room for."""
@@ -29,6 +31,7 @@ Crowded = Annotated[int, Meta(ge=1, le=1_000_000)]
 Amount = Annotated[float, Meta(ge=0, le=1e15)]
 Positive = Annotated[float, Meta(gt=0, le=1e15)]
 Share = Annotated[float, Meta(ge=0, le=1)]
+Style = Literal["plain", "restarting"]
 
 
 class _ScenarioTable(Struct, forbid_unknown_fields=True, kw_only=True, omit_defaults=True):
@@ -68,6 +71,8 @@ class Models(_ScenarioTable, kw_only=True):
     block_tokens: Count
     decode_ms_per_running: Amount = 0.0
     bytes_per_token: Count = 4
+    source_text: bool = False
+    adapter: Literal["standin", "vllm"] = "standin"
     slow: Slow | None = None
 
     prefill_tokens_per_s: Positive | None = None
@@ -103,6 +108,8 @@ class Models(_ScenarioTable, kw_only=True):
     def spec(self, time_factor: float = 1.0) -> ModelSpec:
         given = {key: getattr(self, key, None) for key in ModelSpec.__struct_fields__}
         chosen: dict[str, Any] = {key: value for key, value in given.items() if value is not None}
+        if self.adapter == "vllm":
+            chosen |= {"retention_hints": False, "by_token": True}
         return ModelSpec(**chosen, time_factor=time_factor)
 
     @property
@@ -150,6 +157,9 @@ class LoadSettings(_ScenarioTable, kw_only=True):
     bursts: list[Burst] = []
     tenants: Crowded = 1
     tenant_zipf: Amount = 0.0
+    secure: bool = False
+    watched: Share = 0.0
+    watch: Literal["all", "one"] = "all"
     trace: str | None = None
     trace_token_scale: Positive = 1.0
 
@@ -184,12 +194,16 @@ class KindSpec(_ScenarioTable, kw_only=True):
     depends_share: Share = 0.0
     planner_steps: Annotated[int, Meta(ge=0, le=1000)] = 0
     planner_loop: list[str] = []
+    history_tokens: Distribution = 0.0
+    offered_tools: Annotated[int, Meta(ge=0, le=128)] = 0
+    style: Style = "plain"
     tools: dict[str, ToolSpec] = {}
 
     def __post_init__(self) -> None:
         self._check_distributions("brief_tokens", "task_tokens", "agents", "steps", "output_tokens")
-        if MODEL in self.tools:
-            raise ValueError(f"a tool cannot be named `{MODEL}`")
+        self._check_distributions("history_tokens")
+        for name in self.tools.keys() & {MODEL, HISTORY_TOOL}:
+            raise ValueError(f"a tool cannot be named `{name}`")
         for name in self.loop + self.planner_loop:
             if name != MODEL and name not in self.tools:
                 raise ValueError(f"`loop` names `{name}`, which is not in `tools`")

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from stoker.bench.planning.scenario import MODEL
+from stoker.bench.planning.scenario import MODEL, Style
 from stoker.standins.spec import ModelSpec
 
 HEAD_TOKENS = 100
@@ -49,7 +49,7 @@ class TurnWork(Struct, array_like=True, gc=False):
     floor_s: float = 0.0
 
 
-class SessionWork(Struct, array_like=True, gc=False):
+class SessionWork(Struct, array_like=True, gc=False, omit_defaults=True):
     number: int
     kind: str
     tenant: int
@@ -58,6 +58,25 @@ class SessionWork(Struct, array_like=True, gc=False):
     turns: int
     first_think_s: float | None
     """The pause before the first turn of a session that is opened before the run. Else None."""
+    has_history: bool = False
+    """Its turn 0 only makes it old, and is played before the run."""
+    watch: str = ""
+    """`all` or `one`, if it has a viewer."""
+    source_text: bool = False
+    style: Style = "plain"
+    offered_tools: int = 0
+    tools: tuple[str, ...] = ()
+    """The scenario's tools, if any are offered. They come first among those, in this order."""
+
+
+def watched_agents(session: SessionWork, turn: TurnWork) -> Sequence[int]:
+    """To follow one at a time, a viewer takes the planner and the agent that works longest."""
+    agents = range(len(turn.agents))
+    if not session.watch or (session.has_history and not turn.index):
+        return ()
+    if session.watch == "all" or len(agents) == 1:
+        return agents
+    return 0, max(agents[1:], key=lambda n: sum(step.warm_s for step in turn.agents[n].steps))
 
 
 def price(turn: TurnWork, shared_tokens: int, planner_tokens: int, spec: ModelSpec) -> int:

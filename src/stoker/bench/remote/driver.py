@@ -170,12 +170,16 @@ async def _wait_ready(http: aiohttp.ClientSession, urls: dict[str, str]) -> None
 
 async def _keep_sampling(collectors: Sequence[RecordCollector], samples: list[Sample]) -> None:
     while True:
-        cpu_s, memory_mb, anon_mb = (Counter[str]() for _ in range(3))
-        for starts in (list(collector.samples.values()) for collector in collectors):
+        cpu_s, memory_mb, anon_mb, counters = (Counter[str]() for _ in range(4))
+        for number, starts in enumerate(list(each.samples.values()) for each in collectors):
             for sample in starts:
                 cpu_s.update(sample.cpu_s)
+                for name, value in sample.counters.items():  # Machines may use one process id.
+                    counters.update({f"{name}.{number}" if name[-1].isdigit() else name: value})
             for sample in starts[-1:]:
                 memory_mb.update(sample.memory_mb)
                 anon_mb.update(sample.anon_mb)
-        samples.append(Sample(time.time(), dict(cpu_s), dict(memory_mb), dict(anon_mb)))
+        samples.append(
+            Sample(time.time(), dict(cpu_s), dict(memory_mb), dict(anon_mb), dict(counters))
+        )
         await asyncio.sleep(PULL_S)

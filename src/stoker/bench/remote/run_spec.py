@@ -13,6 +13,7 @@ from stoker.bench.planning.layout import ProcessLayout, lay_out, model_specs, se
 from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.runs import POOLED, RunRequest
 from stoker.bench.staging.standins import place_standins
+from stoker.bench.users.clients import add_tenants
 from stoker.bench.users.generator import LoadSpec
 from stoker.cluster.configuration.credentials import (
     authority_key_path,
@@ -102,6 +103,8 @@ def write_run_spec(
             f"{machine_of[member.name]}:{port_of(member.name)}" for _ in range(3)
         )
     token = secure(config)
+    if job.scenario.load.secure:
+        add_tenants(config, token, job.scenario)
     validate(config)
     assert config.tls is not None
     issue_certificates(config.tls, machine_of.values())  # some may hold only load generators

@@ -6,6 +6,7 @@ import time
 from collections.abc import Mapping
 from contextlib import AsyncExitStack
 from pathlib import Path
+from ssl import SSLContext
 
 import aiohttp
 
@@ -24,10 +25,13 @@ from stoker.bench.runs import Course, RunRequest
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.staging.standins import Standins, drop_caches, place_standins
 from stoker.bench.staging.usage import Meter, Scraper
+from stoker.bench.users.clients import add_tenants
 from stoker.bench.users.generator import LoadGenerators, LoadSpec, Spawned, generating
 from stoker.bench.users.load import Progress
 from stoker.client import AsyncClient
+from stoker.cluster.configuration.credentials import secure
 from stoker.cluster.machine.local import LocalCluster
+from stoker.net.tls import client_context
 from stoker.standins.sharing import sharing
 from stoker.standins.tiers import HostTier
 
@@ -52,12 +56,16 @@ class RealRun:
         self._plan = plan
         self._layout = layout
         self._folder = folder
+        self._data = folder / "cluster" if job.scenario.load.secure else folder
+        """A secure cluster hides its folder from agents, which need the app and the records."""
+        self._data.mkdir(exist_ok=True)
         self._say = say
         self._setup = setup_for(plan, job.speed, str(folder / "records"))
         self._injector = Injector(
-            layout.planned_faults, layout.names(job), job.scenario.seed, folder
+            layout.planned_faults, layout.names(job), job.scenario.seed, self._data
         )
         self._cluster: LocalCluster | None = None
+        self._token = ""
         self._generators = LoadGenerators[Spawned]()
 
     async def run(self) -> Course:
@@ -76,7 +84,11 @@ class RealRun:
                 self._standins.start(name)
             await self._standins.wait_ready(self._urls)
             urls = await (self._start_peer(stack) if job.peer else self._start_cluster(stack))
-            charges = [LoadSpec(job, self._setup, crowd, urls) for crowd in self._layout.crowds]
+            tls = self._cluster.config.tls if self._cluster else None
+            charges = [
+                LoadSpec(job, self._setup, crowd, urls, tls, self._token or None)
+                for crowd in self._layout.crowds
+            ]
             self._generators = await stack.enter_async_context(
                 generating(charges, injector.launch, self._folder / "logs")
             )
@@ -93,9 +105,13 @@ class RealRun:
     async def _start_cluster(self, stack: AsyncExitStack) -> list[str]:
         job, layout, app = self._job, self._layout, self._folder / "workload.py"
         write_app(self._setup, app)
-        config = layout.cluster(job, str(app), self._folder, self._urls, self._injector.ip_of)
+        config = layout.cluster(job, str(app), self._data, self._urls, self._injector.ip_of)
+        if job.scenario.load.secure:
+            self._token = secure(config)
+            add_tenants(config, self._token, job.scenario)
         launches = {name: self._injector.launch(name) for name in layout.names(job)}
-        self._cluster = await stack.enter_async_context(LocalCluster(config, launches=launches))
+        cluster = LocalCluster(config, launches=launches, logs=self._folder / "logs")
+        self._cluster = await stack.enter_async_context(cluster)
         return self._cluster.urls
 
     async def _play(self) -> Course:
@@ -103,8 +119,11 @@ class RealRun:
         if cluster:
             await self._injector.begin(cluster)
         course.samples = meter.samples
-        async with aiohttp.ClientSession() as http:
-            scraper = Scraper(http, {n: cluster.url(n) for n in cluster.nodes} if cluster else {})
+        async with aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=self._ssl() or True)
+        ) as http:
+            urls = {name: cluster.url(name) for name in cluster.nodes} if cluster else {}
+            scraper = Scraper(http, urls, self._token)
             watching = [asyncio.create_task(watcher.run()) for watcher in (meter, scraper)]
             await self._generators.begin(course)
             try:
@@ -117,6 +136,10 @@ class RealRun:
                 course.extras |= await scraper.figures()
         await self._generators.finish(course)
         return course
+
+    def _ssl(self) -> SSLContext | None:
+        tls = self._cluster.config.tls if self._cluster else None
+        return client_context(tls) if tls else None
 
     def _progress(self) -> list[Progress]:
         """Raises if any process has died by itself."""
@@ -131,7 +154,8 @@ class RealRun:
             return []
         assert self._cluster is not None
         if planned_fault.fault.do == "drain":
-            return await drain(AsyncClient(self._cluster.urls), planned_fault.names, for_s)
+            operator = AsyncClient(self._cluster.urls, token=self._token or None, ssl=self._ssl())
+            return await drain(operator, planned_fault.names, for_s)
         return await self._injector.planned_fault(
             planned_fault, self._cluster, self._standins, for_s
         )

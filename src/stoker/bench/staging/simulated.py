@@ -39,7 +39,9 @@ async def simulate(
     def open_engine(instance: InstanceConfig) -> StandinEngine:
         index = instance_index(instance.name)
         spec = specs[index]
-        engines[index] = StandinEngine(instance, spec, kit.wall, kit.record_model, shared, chats)
+        engines[index] = StandinEngine(
+            instance, spec, kit.wall, kit.record_model, shared, chats, kit.record_made
+        )
         return engines[index]
 
     async def planned_fault(planned_fault: PlannedFault, for_s: float | None) -> list[str]:

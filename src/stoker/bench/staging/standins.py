@@ -106,7 +106,8 @@ class Standins:
 
 
 async def _serve(posting: Posting) -> None:
-    async with serving(posting.fleet, Kit(posting.setup).record_model):
+    kit = Kit(posting.setup)
+    async with serving(posting.fleet, kit.record_model, kit.record_made):
         await collect_garbage(lambda: 0)
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
@@ -17,6 +17,7 @@ from stoker.observe.pauses import RECENT_S
 
 HARNESS_ROLES = ("standins", "load")
 """Every other role is the runtime's, or a peer's."""
+CPU_STATES = ("user", "nice", "system", "irq", "softirq", "iowait", "steal", "idle")
 
 _SAMPLE_S = 0.5
 _SAMPLES_PER_SCAN = 10
@@ -31,6 +32,8 @@ class Meter:
         self._live: dict[psutil.Process, str] = {}
         self._forks: dict[psutil.Process, _Forks] = {}
         self._cpu_s: dict[tuple[psutil.Process, str], float] = {}
+        self._own: dict[tuple[psutil.Process, str], tuple[float, float, float]] = {}
+        """Without its forks: each one's CPU time, the kernel's part, and its wait for a core."""
 
     async def run(self) -> None:
         while True:
@@ -65,6 +68,7 @@ class Meter:
                 del self._live[process]
                 continue
             used_s = sum(times[:2])
+            self._own[process, role] = used_s, times.system, _runnable_s(process.pid)
             memory_mb[role] += memory.rss / 1e6
             anon_mb[role] += (memory.rss - getattr(memory, "shared", 0)) / 1e6
             if forks := self._forks.get(process):
@@ -75,7 +79,29 @@ class Meter:
         cpu_s: dict[str, float] = {}
         for (_, role), seconds in self._cpu_s.items():
             cpu_s[role] = cpu_s.get(role, 0.0) + seconds
-        return Sample(time.time(), cpu_s, memory_mb, anon_mb)
+        counters = _machine_counters()
+        for (process, role), (used_s, system_s, runnable_s) in self._own.items():
+            counters[f"{role} {process.pid}"] = used_s
+            counters[f"{role} system_s"] += system_s
+            counters[f"{role} runnable_s"] += runnable_s
+        return Sample(time.time(), cpu_s, memory_mb, anon_mb, dict(counters))
+
+
+def _runnable_s(pid: int) -> float:
+    """How long its main thread has waited for a core. Only Linux says."""
+    try:
+        return int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+    except (OSError, IndexError):
+        return 0.0
+
+
+def _machine_counters() -> defaultdict[str, float]:
+    times = psutil.cpu_times()._asdict()
+    found = {f"{state}_s": times.get(state, 0.0) for state in CPU_STATES}
+    disks, network = psutil.disk_io_counters(), psutil.net_io_counters()
+    found["sent_bytes"] = network.bytes_sent if network else 0
+    found["disk_bytes"] = disks.write_bytes if disks else 0
+    return defaultdict(float, {f"machine {name}": value for name, value in found.items()})
 
 
 class _Forks:

@@ -11,6 +11,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
 from pathlib import Path
+from ssl import create_default_context
 from statistics import quantiles
 from subprocess import PIPE
 from typing import Self, TypeVar
@@ -23,13 +24,13 @@ from stoker.bench.kit import Kit, Setup, collecting_seldom
 from stoker.bench.planning.layout import generator_name
 from stoker.bench.planning.plan import WorkPlan
 from stoker.bench.runs import Course, RunRequest
+from stoker.bench.users.clients import Clients
 from stoker.bench.users.load import Crowd, Progress, SystemUnderTest, Users
 from stoker.bench.users.service import StokerService
 from stoker.client import AsyncClient
 from stoker.cluster.machine.local import Launch
 from stoker.config import TlsConfig
 from stoker.errors import Unavailable
-from stoker.net.tls import client_context
 from stoker.system.parent_death import dying_with_parent
 
 _TICK_S = 0.1
@@ -186,11 +187,13 @@ async def _service(load_spec: LoadSpec, kit: Kit) -> AsyncIterator[SystemUnderTe
         ) as peer:
             yield peer
     else:
-        ssl = client_context(load_spec.tls) if load_spec.tls else None
+        tls, secure = load_spec.tls, load_spec.job.scenario.load.secure
+        ssl = create_default_context(cafile=tls.ca) if tls else None
         async with AsyncClient(
             load_spec.urls, token=load_spec.token, timeout_s=None, ssl=ssl
         ) as client:
-            yield StokerService(client, kit)
+            clients = Clients(client, load_spec.urls, load_spec.token, ssl, secure)
+            yield StokerService(client, kit, clients)
 
 
 def _post(progress_report: ProgressReport) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Iterator
-from math import inf
+from math import ceil, inf
 from typing import Protocol
 
 from msgspec import Struct
@@ -17,6 +17,8 @@ from stoker.errors import Refused, StokerError
 from stoker.limits import RETRY_AFTER_MAX_S
 
 _OPENING_AT_ONCE = 256
+_HISTORIES_PER_SERVER = 4
+"""As many at once keep a server's prefill busy."""
 _AFTER_FAILURE_S = 1.0
 _ERRORS_KEPT = 5
 _AUDIT_S = 120.0
@@ -82,6 +84,7 @@ class Users:
         self._speed = kit.setup.speed
         self._cap = asyncio.Semaphore(crowd.cap) if crowd.cap else None
         self._visits: dict[int, Visit] = {}
+        self._made_old: set[int] = set()
         self._loop = asyncio.get_running_loop()
         self._epoch = inf
 
@@ -93,9 +96,15 @@ class Users:
         return self._progress
 
     async def prepare(self) -> None:
-        """Open the starting sessions, with one try each."""
-        if not self._plan.scenario.load.ramp_s:
+        """Open the starting sessions, with one try each, and play the histories of old ones."""
+        scenario = self._plan.scenario
+        if not scenario.load.ramp_s:
             await _at_once(self._open_early(seat) for seat in self._seats)
+        if any(kind.history_tokens for kind in scenario.kinds):
+            servers = scenario.models.instances * len(self._seats) / scenario.load.sessions
+            histories = (self._make_old(number) for number in list(self._visits))
+            await _at_once(histories, ceil(servers * _HISTORIES_PER_SERVER))
+            self._progress.asked = self._progress.answered = 0
 
     async def play(self, epoch_at: float) -> None:
         """`epoch_at` is the wall time of the scenario's second 0."""
@@ -114,6 +123,12 @@ class Users:
     async def _open_early(self, seat: int) -> None:
         with contextlib.suppress(Refused):
             await self._open(self._plan.session(seat)[0], None, "")
+
+    async def _make_old(self, number: int) -> None:
+        session, turns = self._plan.session(number)
+        if session.has_history:
+            await self._take(session, next(turns))
+            self._made_old.add(number)
 
     async def _open(self, session: SessionWork, first: TurnWork | None, ticket: str) -> Visit:
         visit = self._visits[session.number] = await self._service.open(session, first, ticket)
@@ -146,7 +161,9 @@ class Users:
     async def _stay(self, session: SessionWork, turns: Iterator[TurnWork]) -> None:
         if session.first_think_s is not None:
             await self._think(session.first_think_s)
-        for _ in range(session.turns):
+        if played := session.number in self._made_old:
+            next(turns)
+        for _ in range(played, session.turns):
             # No name holds the turn: 40,000 thinking users would keep gigabytes of old plans.
             await self._think(await self._take(session, next(turns)))
         visit = self._visits.pop(session.number)
@@ -193,11 +210,11 @@ class Users:
             await asyncio.sleep(pause_s)
 
 
-async def _at_once(jobs: Iterator[Awaitable[None]]) -> None:
+async def _at_once(jobs: Iterator[Awaitable[None]], count: int = _OPENING_AT_ONCE) -> None:
     async def work() -> None:
         for job in jobs:
             await job
 
     async with asyncio.TaskGroup() as group:
-        for _ in range(_OPENING_AT_ONCE):
+        for _ in range(count):
             group.create_task(work())

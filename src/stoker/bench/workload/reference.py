@@ -11,7 +11,7 @@ class Reference(Actor):
         self, session: SessionWork, bytes_per_token: int, source_text: bool = False
     ) -> None:
         super().__init__(session, bytes_per_token)
-        self._chat = Conversation(bytes_per_token)
+        self._chat = Conversation(bytes_per_token, session.source_text)
         self._source_text = source_text
         self._workspace = 0
 
@@ -28,7 +28,7 @@ class Reference(Actor):
 
     async def ask(self, step: int, messages: list[str], reset: bool) -> str:
         if reset:
-            self._chat = Conversation(self._bytes_per_token)
+            self._chat = Conversation(self._bytes_per_token, self.session.source_text)
         for message in messages:
             self._chat.add(message)
         told = find_instruction(messages[-1].encode())

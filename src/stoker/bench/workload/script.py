@@ -4,8 +4,10 @@ Each value feeds the next step's input, so a turn's answer depends on every step
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
+from itertools import chain, pairwise
+from typing import cast
 
 from msgspec import Struct
 
@@ -20,12 +22,12 @@ from stoker.bench.planning.work import (
 )
 from stoker.bench.records import digest, step_id
 from stoker.bench.workload.tools import ToolOrder
-from stoker.standins.text import instruction, text
+from stoker.standins.text import instruction, written
 
 _STAMP_CHARS = 16
 """The start of a stand-in's text, which depends on all of its input."""
 
-_shared_text = lru_cache(maxsize=4096)(text)
+_shared_text = lru_cache(maxsize=4096)(written)
 
 
 class Task(Struct, array_like=True, gc=False):
@@ -37,6 +39,10 @@ class Task(Struct, array_like=True, gc=False):
     brief_tokens: int
     agent: AgentWork
     plan_digest: int
+
+
+def _with_next(steps: Iterable[StepWork]) -> Iterator[tuple[StepWork, StepWork | None]]:
+    return cast(Iterator[tuple[StepWork, StepWork | None]], pairwise(chain(steps, [None])))
 
 
 class Actor(ABC):
@@ -70,8 +76,8 @@ class Actor(ABC):
         """Play the session's next turn, and return the answer."""
         planner = turn.agents[0]
         self._brief(turn.index, turn.brief_tokens)
-        for position, step in enumerate(planner.steps):
-            await self._take(step_id(turn.session, turn.index, 0, position), step)
+        for position, (step, then) in enumerate(_with_next(planner.steps)):
+            await self._take(step_id(turn.session, turn.index, 0, position), step, then)
             tasks = [
                 Task(self.session, turn.index, index, turn.brief_tokens, agent, digest(self._last))
                 for index, agent in enumerate(turn.agents)
@@ -89,35 +95,41 @@ class Actor(ABC):
         if sibling:
             self._joined.append(sibling)
         first = step_id(self.session.number, task.turn, task.index)
-        for position, step in enumerate(self.steps_of(task)):
-            await self._take(first + position, step)
+        for position, (step, then) in enumerate(_with_next(self.steps_of(task))):
+            await self._take(first + position, step, then)
         return self._last[: HEAD_TOKENS * self._bytes_per_token]
 
     def steps_of(self, task: Task) -> Iterator[StepWork]:
         return iter(task.agent.steps)
 
+    def _text(self, seed: int | str, tokens: int) -> str:
+        return written(seed, tokens, self._bytes_per_token, self.session.source_text)
+
     def _share(self, seed: str, tokens: int) -> None:
         if tokens:
-            self._messages.append(_shared_text(seed, tokens, self._bytes_per_token))
+            as_source = self.session.source_text
+            self._messages.append(_shared_text(seed, tokens, self._bytes_per_token, as_source))
 
     def _brief(self, turn: int, tokens: int) -> None:
         if tokens:
             seed = f"brief {self.session.number} {turn}"
-            self._messages.append(text(seed, tokens, self._bytes_per_token))
+            self._messages.append(self._text(seed, tokens))
 
-    async def _take(self, number: int, step: StepWork) -> None:
+    async def _take(self, number: int, step: StepWork, then: StepWork | None) -> None:
         if step.reset:
             self._messages, self._joined = [], []
         if step.fresh_tokens:
             seed = number ^ digest(self._last)
-            self._joined.insert(0, text(seed, step.fresh_tokens, self._bytes_per_token))
+            self._joined.insert(0, self._text(seed, step.fresh_tokens))
         if step.name != MODEL:
             order = ToolOrder(number, step.warm_s, step.tokens, self._last)
             self._last = await self.use(step.name, step.stateful, order)
             self._joined.append(self._last)
             return
+        tools = self.session.tools
+        called = tools.index(then.name) if then and then.name in tools else None
         # The instruction takes the place of the text's end, so the prompt has its planned size.
-        order_text, body = instruction(step.tokens, f"{number:x}"), "".join(self._joined)
+        order_text, body = instruction(step.tokens, f"{number:x}", called), "".join(self._joined)
         kept = max(_STAMP_CHARS, len(body) - len(order_text))
         messages = [*self._messages, body[:kept] + order_text]
         self._messages, self._joined = [], []

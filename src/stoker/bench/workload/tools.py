@@ -6,8 +6,7 @@ from zlib import crc32
 from msgspec import Struct
 
 from stoker.bench.kit import Kit, instance_index
-from stoker.bench.workload.source import source
-from stoker.standins.text import text
+from stoker.standins.text import written
 
 
 class ToolOrder(Struct, array_like=True, gc=False):
@@ -29,9 +28,7 @@ def work_out(
 ) -> tuple[str, int]:
     """The result, and the workspace's next state. A stateless tool starts from 0."""
     state = crc32(order.input.encode(), state)
-    if source_text:
-        return source(order.step ^ state, order.tokens * bytes_per_token), state
-    return text(order.step ^ state, order.tokens, bytes_per_token), state
+    return written(order.step ^ state, order.tokens, bytes_per_token, source_text), state
 
 
 async def run_tool(

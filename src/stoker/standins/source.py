@@ -16,7 +16,7 @@ def _corpus() -> str:
     return "".join(path.read_text("ascii", "ignore") for path in own)
 
 
-def source(seed: int, size: int) -> str:
+def source(seed: int | str, size: int) -> str:
     """Exactly `size` ASCII characters, which open with a stamp of the seed."""
     corpus, stamp = _corpus(), xxh3_64_intdigest(str(seed).encode())
     made = f"# {stamp:016x}\n{corpus[(start := stamp % len(corpus)) : start + size]}"
