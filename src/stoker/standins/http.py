@@ -44,7 +44,8 @@ class ServerConnection(asyncio.Protocol):
         self._end()
 
     def begin_stream(self) -> None:
-        self._write(_HEAD % (200, _PHRASES[200], EVENTS, b"Transfer-Encoding: chunked"))
+        framing = b"Transfer-Encoding: chunked" + b"\r\nConnection: close" * (not self._keep_alive)
+        self._write(_HEAD % (200, _PHRASES[200], EVENTS, framing))
 
     def stream(self, piece: bytes) -> None:
         """An empty piece ends the stream."""
