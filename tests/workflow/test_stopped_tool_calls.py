@@ -68,3 +68,32 @@ def test_a_call_that_fails_leaves_the_tool_calls_open():
     driver = after_two_calls(go_on)
     driver.fail(1)
     assert sent(driver, 2)[2:] == [("a", "A"), ("b", NO_RESULT), ("user", "again")]
+
+
+def test_a_result_that_follows_other_messages_gets_no_second_one():
+    def go_on(chat, calls):
+        for call in calls:
+            chat.add(call.result("done"), "its picture")
+        return chat.ask()
+
+    expected = [("a", "done"), ("user", "its picture"), ("b", "done"), ("user", "its picture")]
+    assert sent(after_two_calls(go_on), 1)[2:] == expected
+
+
+def test_results_without_ids_answer_the_calls_in_order():
+    def go_on(chat, calls):
+        return chat.ask([stoker.Message(role="tool", content="done") for _ in calls])
+
+    assert sent(after_two_calls(go_on), 1)[2:] == [("tool", "done")] * 2
+
+
+def test_a_missing_result_goes_before_the_messages_that_were_added_since():
+    async def go_on(chat, calls):
+        chat.add(calls[0].result("A"), "stop")
+        with pytest.raises(stoker.CallFailed):
+            await chat.ask("lost")
+        await chat.ask("next")
+
+    driver = after_two_calls(go_on)
+    driver.fail(1)
+    assert sent(driver, 2)[2:] == [("a", "A"), ("b", NO_RESULT), ("user", "stop"), ("user", "next")]

@@ -48,9 +48,8 @@ def _echoes(message: Fields, reply: Fields) -> bool:
 
 
 def _pairing(message: Fields) -> Pairing:
-    if message.get("role") == "tool":
-        return Pairing(answers=message.get("tool_call_id") or "")
-    return Pairing(tuple(call["id"] for call in message.get("tool_calls") or ()))
+    makes = tuple(call["id"] for call in message.get("tool_calls") or ())
+    return Pairing(message.get("role", ""), makes, message.get("tool_call_id"))
 
 
 def _named(message: Message) -> Message:
@@ -109,8 +108,7 @@ class Conversations:
         if current_rules() >= EXACT_RULES:
             messages = replies.restore(messages, keeps_reasoning)
         if current_rules() >= CARRYING_RULES:  # A stopped graph keeps a call with no result.
-            messages, open_calls = paired((), messages, _pairing, no_result)
-            messages += map(no_result, open_calls)
+            messages, _ = paired((), messages, _pairing, no_result, is_a_request=True)
         idle = self._idle.setdefault(model, [])
         counts = [each.shared(messages) for each in idle]
         most = max(counts, default=0)

@@ -18,12 +18,21 @@ from stoker.workflow.prompts import NamedMessage
 from stoker.workflow.replay.futures import Future
 from stoker.workflow.replay.receives import mark_read
 from stoker.workflow.replay.run import WorkflowRun
+from stoker.workflow.tool_results import pairing_of
 
 NO_MESSAGES = Transcript()
 
 
 def _no_result(id: str) -> bytes:
     return msgspec.json.encode(tool_results.no_result(id))
+
+
+def _may_call(messages: list[bytes]) -> bool:
+    """A generator would take longer, at every step."""
+    for message in messages:  # noqa: SIM110
+        if tool_results.CALLS_KEY in message:
+            return True
+    return False
 
 
 class ChatLog:
@@ -53,7 +62,7 @@ class ChatLog:
         """It fills in missing results, as `tool_results` explains."""
         self.has_calls = False
         self.open_calls: tuple[str, ...] | None = ()
-        """The ids of the tool calls that lack a result. None after a cut, until that matters."""
+        """The ids of the tool calls that lack a result. None if only the text can tell."""
 
     def __del__(self) -> None:
         # The run keeps the state until it ends, but nothing can read these messages again.
@@ -71,38 +80,43 @@ class ChatLog:
             mark_read(self.unread.pop())
 
     def add(self, messages: list[bytes]) -> None:
-        messages, open_calls = self._paired(messages)
-        self._extend(messages)
-        self._settle(open_calls)
+        self._settle(self._add_paired(messages, is_a_request=False))
 
     def add_prompt(self, messages: list[bytes]) -> None:
         """Add the messages of a model call, which count only once it has its reply."""
-        messages, open_calls = self._paired(messages)
-        self._extend([*messages, *map(_no_result, open_calls)] if open_calls else messages)
+        self._add_paired(messages, is_a_request=True)
 
     def add_reply(self, message: bytes) -> None:
         self.append(message)
         may_call = self.pairs_calls and tool_results.CALLS_KEY in message
-        self._settle(tool_results.pairing_of(message).makes if may_call else ())
+        self._settle(pairing_of(message).makes if may_call else ())
 
-    def _settle(self, open_calls: tuple[str, ...]) -> None:
+    def _settle(self, open_calls: tuple[str, ...] | None) -> None:
         self.count, self.open_calls = len(self.state.transcript.messages), open_calls
         if open_calls:
             self.has_calls = True
 
-    def _paired(self, messages: list[bytes]) -> tuple[list[bytes], tuple[str, ...]]:
-        if not self.pairs_calls:
-            return messages, ()
+    def _add_paired(self, messages: list[bytes], is_a_request: bool) -> tuple[str, ...] | None:
+        if not self.pairs_calls or (self.open_calls == () and not _may_call(messages)):
+            self._extend(messages)
+            return ()
+        self.has_calls, start, earlier = True, self.count, list[bytes]()
         if self.open_calls is None:
-            self.open_calls = tool_results.open_calls_after(reversed(self.read().messages))
-        if not self.open_calls:
-            for message in messages:
-                if tool_results.CALLS_KEY in message:
-                    break
-            else:
-                return messages, ()
-        self.has_calls = True
-        return tool_results.paired(self.open_calls, messages, tool_results.pairing_of, _no_result)
+            start = tool_results.last_reply_in(held := self.read().messages)
+            earlier = [self.named.get(at, held[at]) for at in range(start, self.count)]
+        whole, open_calls = tool_results.paired(
+            self.open_calls or (), earlier + messages, pairing_of, _no_result, is_a_request
+        )
+        kept = len(earlier)
+        if whole[:kept] != earlier:  # The gap is among the messages that it has, and stays filled.
+            kept = next(at for at in range(kept, len(whole)) if whole[at] is earlier[-1]) + 1
+            self.keep(start)
+            for message in whole[:kept]:
+                self.append(message)
+            self.has_calls = True
+            self._settle(None)
+        self._extend(whole[kept:])
+        return open_calls
 
     def _extend(self, messages: list[bytes]) -> None:
         size = self.state.transcript.sizes[-1] + sum(map(len, messages))

@@ -138,8 +138,8 @@ class _Ask(Work):
     returns: Any
 
     def prepare(self, values: list[bytes]) -> None:
-        call, transcript = self.call, self.log.state.transcript
         self.log.add_prompt(finish(self.drafts, values))
+        call, transcript = self.call, self.log.state.transcript
         if not transcript.messages:
             raise BadRequest("the chat has no messages to answer")
         self.drafts = []

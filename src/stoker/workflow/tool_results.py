@@ -1,10 +1,10 @@
 """Keeps each of a model's tool calls paired with a result.
 
 An agent that is stopped while a tool runs never adds that tool's result. Strict servers refuse
-every later request of such a chat, so the gap is filled before any other message follows.
+every later request of such a chat, so the gap is filled once the model is asked again.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -28,10 +28,11 @@ class _Message(Struct):
 
 
 class Pairing(NamedTuple):
-    """The ids of the calls that a message makes, or the id of the one that it answers."""
-
+    role: str = ""
     makes: tuple[str, ...] = ()
+    """The ids of a reply's calls."""
     answers: str | None = None
+    """The id of a result's call. One with none answers the first call that is open."""
 
 
 _decode = msgspec.json.Decoder(_Message).decode
@@ -43,9 +44,7 @@ def pairing_of(message: bytes) -> Pairing:
         it = _decode(message)
     except msgspec.DecodeError:
         return Pairing()
-    if it.role == "tool":
-        return Pairing(answers=it.tool_call_id or "")
-    return Pairing(tuple(call.id for call in it.tool_calls or ()))
+    return Pairing(it.role, tuple(call.id for call in it.tool_calls or ()), it.tool_call_id)
 
 
 def no_result(id: str) -> dict[str, Any]:
@@ -57,24 +56,33 @@ def paired(
     messages: Iterable[M],
     read: Callable[[M], Pairing],
     filler: Callable[[str], M],
-) -> tuple[list[M], tuple[str, ...]]:
-    """The messages with their gaps filled, and the calls that are open after the last of them."""
+    is_a_request: bool,
+) -> tuple[list[M], tuple[str, ...] | None]:
+    """Return the messages with their gaps filled, and the calls that are open after the last.
+
+    A result may come at any time before the next reply or request. In place of the open calls it
+    returns None if other messages follow them, since a filler would have to go before those."""
     whole: list[M] = []
+    gap: int | None = None
     for message in messages:
-        makes, answers = read(message)
-        if answers is None:
-            whole += map(filler, open_calls)
-            open_calls = makes
-        else:
-            open_calls = tuple(id for id in open_calls if id != answers)
+        role, makes, answers = read(message)
+        if role == "assistant":
+            at = len(whole) if gap is None else gap
+            whole[at:at], open_calls, gap = map(filler, open_calls), makes, None
+        elif role == "tool":
+            open_calls = (
+                tuple(id for id in open_calls if id != answers) if answers else open_calls[1:]
+            )
+        elif gap is None:
+            gap = len(whole)
         whole.append(message)
-    return whole, open_calls
+    if is_a_request:
+        at = len(whole) if gap is None else gap
+        whole[at:at], open_calls = map(filler, open_calls), ()
+    return whole, None if open_calls and gap is not None else open_calls
 
 
-def open_calls_after(latest_first: Iterable[bytes]) -> tuple[str, ...]:
-    answered = set[str]()
-    for makes, answers in map(pairing_of, latest_first):
-        if answers is None:
-            return tuple(id for id in makes if id not in answered)
-        answered.add(answers)
-    return ()
+def last_reply_in(messages: Sequence[bytes]) -> int:
+    """Its place, or 0 if there is none."""
+    places = range(len(messages) - 1, 0, -1)
+    return next((at for at in places if pairing_of(messages[at]).role == "assistant"), 0)
