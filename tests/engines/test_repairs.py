@@ -1,11 +1,13 @@
 """A chat is changed only for a server that refuses it as it is."""
 
 import json
+import re
 
 import pytest
 from aiohttp import web
 
 from stoker.control.executors import Completion
+from stoker.engines.turns import fold_instructions
 from stoker.protocol.outcomes import OutcomeStatus, Retry
 from tests.engines.mock import HELLO, engine_on, failure, refusing, said
 
@@ -113,3 +115,50 @@ async def test_a_server_that_keeps_changing_its_reason_fails_the_call():
     async with engine_on(*answers) as (engine, mock):
         assert failure(await ask(engine, chat)) == ("BadRequest", Retry.NEVER)
     assert len(mock.chats) < 60
+
+
+def chat_of(outline):
+    """Each word is a message, and its first letter is that of its role."""
+    roles = {it[0]: it for it in ("system", "developer", "user", "assistant", "tool")}
+    return [{"role": roles[word[0]], "content": word} for word in outline.split()]
+
+
+def is_late(chat):
+    return chat[0]["role"] == "developer" or any(
+        m["role"] in ("system", "developer") for m in chat[1:]
+    )
+
+
+@pytest.mark.parametrize("verbatim", [False, True])
+@pytest.mark.parametrize(
+    ("status", "words"),
+    [
+        (400, "System message must be at the beginning."),
+        (500, "Jinja Exception: Unexpected message role."),
+        (400, "Conversation roles must alternate"),
+        (400, "no"),
+    ],
+)
+async def test_late_system_messages_are_folded_in_place_once_refused(status, words, verbatim):
+    chat = chat_of("d1 s2 u3 s4 u5 a6 s7 t8 t9 d10 a11 s12 a13 s14")
+    async with engine_on(refusing(is_late, status, words)) as (engine, mock):
+        messages = [json.dumps(m).encode() for m in chat]
+        result = await engine.complete(Completion("chat", messages, b"{}", verbatim=verbatim))
+    assert result.status is OutcomeStatus.OK and mock.chats[0]["messages"] == chat
+    shown = [
+        m["role"]
+        + ": "
+        + re.sub(r"<system-reminder>\n(.*)\n</system-reminder>", r"(\1)", m["content"])
+        for m in mock.chats[-2]["messages"]
+    ]
+    assert " / ".join(shown).replace("\n\n", " ") == (
+        "system: d1 s2 / user: u3 (s4) u5 / assistant: a6 / tool: (s7) t8 / tool: t9 (d10) / "
+        "assistant: a11 / user: (s12) / assistant: a13 / user: (s14)"
+    )
+
+
+def test_a_folded_chat_begins_with_the_folded_chat_of_its_last_request():
+    chat = [json.dumps(m).encode() for m in chat_of("s u s a t s a s u a t t s a")]
+    for replied_at in 3, 6, 9, 13:
+        earlier = fold_instructions(chat[:replied_at])
+        assert fold_instructions(chat)[: len(earlier)] == earlier

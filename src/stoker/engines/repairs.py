@@ -14,7 +14,7 @@ import msgspec
 
 from stoker.engines.deltas import Fields
 from stoker.engines.failures import BAD_REQUEST, EngineError
-from stoker.engines.turns import ALTERNATES, join_turns
+from stoker.engines.turns import ALTERNATES, fold_instructions, join_turns
 
 _STANDARD = ("role", "content", "tool_calls", "id", "type", "function", "name", "arguments")
 _UNKNOWN_FIELD = re.compile(
@@ -23,6 +23,7 @@ _UNKNOWN_FIELD = re.compile(
 _BAD_ARGUMENTS = re.compile(r"argument|json|pars(e|ing)|line \d+,? column|mapping", re.IGNORECASE)
 _BAD_NAME = re.compile(r"(function|tool).{0,40}name", re.IGNORECASE)
 _EMPTY = re.compile(r"empty|content or tool_calls|content.{0,40}(null|required)", re.IGNORECASE)
+_BAD_ROLE = re.compile(r"system|developer|\broles?\b", re.IGNORECASE)
 _NOT_IN_A_NAME = re.compile(r"[^a-zA-Z0-9_-]")
 _NAME_CHARS_MAX = 64
 _REFUSALS_MAX = 24
@@ -84,7 +85,10 @@ def _repaired(
     messages: Sequence[bytes], refusal: EngineError, verbatim: bool
 ) -> list[bytes] | None:
     """Makes one kind of repair. None if there is none to make. In a `verbatim` chat only the
-    model's own replies may change."""
+    model's own replies may change, and system messages that are not the first."""
+    folded = _folded(messages)
+    if folded and _BAD_ROLE.search(str(refusal)):
+        return folded
     if ALTERNATES in str(refusal).lower() and not verbatim:
         joined = join_turns(messages)
         if len(joined) < len(messages):
@@ -93,7 +97,15 @@ def _repaired(
         repaired = [_repair(m, change) if b'"assistant"' in m else m for m in messages]
         if repaired != list(messages):
             return repaired
-    return None
+    return folded if refusal.kind == BAD_REQUEST else None  # Templates use any words at all.
+
+
+def _folded(messages: Sequence[bytes]) -> list[bytes] | None:
+    try:
+        folded = fold_instructions(messages)
+    except (msgspec.DecodeError, RecursionError):
+        return None
+    return None if folded == list(messages) else folded
 
 
 def _repairs(words: str, final: bool) -> Iterator[_Repair]:
