@@ -25,6 +25,8 @@ The sandbox saves an idle object's files before it ends the object. `Released` c
 | After an eviction, let the next result name the eviction's blobs | Two results could then name one blob, and forgetting the undone one would free it |
 | Take a new snapshot too | Files could always be ahead of the snapshot, since it is taken before they are copied. It would need a call |
 
+A stop of the node is covered by [the drain at a signal](../draining-at-a-signal.md).
+
 ## Found on the way
 
 `stoker drain` said "drained" while sessions that had left their host's memory still held the sandbox, and hosts looked at those only once a minute. They now count, and are loaded as soon as anything drains.

@@ -34,7 +34,7 @@ LINEAGE = b"cluster/lineage"
 
 
 class EnrolledNode(Struct, frozen=True):
-    stored_format: ClassVar[int] = 4
+    stored_format: ClassVar[int] = 6
     name: str
     role: Role
     address: str
@@ -50,6 +50,9 @@ class EnrolledNode(Struct, frozen=True):
     """How long its sandboxes' lease may last on hosts' promises. See `protocol.grace`."""
     code: str = ""
     """The digest of the app that its sandboxes run."""
+    stopping: bool = False
+    """It drains, because it has been asked to stop. Unlike an operator's drain, that ends with
+    this incarnation, so calls that only this node could serve wait for it to come back."""
 
 
 def _current(
@@ -120,6 +123,15 @@ class Membership:
                     await self.refresh()
             while await self._is_still_current() and is_enrolled():
                 pass
+
+    @property
+    def leaving(self) -> frozenset[str]:
+        """The names of all that takes no new work: what is `draining`, and nodes that stop."""
+        return self.draining.union(name for name, it in self.members.items() if it.stopping)
+
+    def enrol_soon(self) -> None:
+        """What `keep` describes has changed."""
+        self._outdated.set()
 
     def on_version(self, version: bytes) -> None:
         """Someone has just read it. That is only a hint: the entries come from the ledger."""

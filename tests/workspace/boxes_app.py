@@ -3,6 +3,7 @@
 import asyncio
 import gzip
 import subprocess
+import weakref
 from contextlib import suppress
 from typing import Any
 
@@ -47,6 +48,15 @@ class Undoes(Plain):
 @app.stateful(directory=FILES, on_failure="keep")
 class Keeps(Undoes):
     pass
+
+
+@app.stateful(directory=FILES)
+class Tidies(Undoes):
+    """What its finalizer deletes must not be saved as deleted."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        weakref.finalize(self, (stoker.directory() / "log").unlink, missing_ok=True)
 
 
 @app.stateful

@@ -133,6 +133,16 @@ class NodeSandboxes(Protocol):
     def serving(self) -> bool:
         """Whether workers are up and the lease holds."""
 
+    @property
+    def has_files(self) -> bool:
+        """Whether there are directories, or saves of them that have yet to commit."""
+
+    @property
+    def has_bindings(self) -> bool: ...
+
+    def leave(self) -> None:
+        """End every object, and save the idle ones' files. Repeat it until none `has_files`."""
+
     def start(self, run: Run) -> None:
         """Enforces `run.timeout_s`. `run.instance` names the sandbox."""
 

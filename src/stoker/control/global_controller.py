@@ -94,7 +94,7 @@ class GlobalNode:
     def _on_membership(self) -> None:
         self._ctx.tenants.follow(self._membership.settings)
         membership = self._membership
-        self._overview.on_membership(membership.members.values(), membership.draining)
+        self._overview.on_membership(membership.members.values(), membership.leaving)
 
     async def _act(self) -> None:
         """Publish for one term, with a planner that starts from the last directive."""

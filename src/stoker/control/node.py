@@ -12,6 +12,7 @@ from stoker.control.driver import EngineDriver
 from stoker.control.effects import AbortJob, Retain, SendMessage, SetAlarm, StartJob, StartWarm
 from stoker.control.executors import ListingEngine, ModelServer, NodeSandboxes
 from stoker.control.first_lists import FirstLists
+from stoker.control.owners import IN_TOUCH_S
 from stoker.control.switchboard import Switchboard
 from stoker.membership import EnrolledNode, Membership
 from stoker.net.frames import PIECE_BYTES
@@ -21,6 +22,7 @@ from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result, Saved
 from stoker.protocol.signals import Instance
 from stoker.protocol.steps import Discard, Done, Need, Noted, Release, Released, Returned, Run, Sync
+from stoker.system.stopping import CALLS_S, NOTICE_S, STOP_S, wait_while
 
 log = logging.getLogger(__name__)
 
@@ -55,7 +57,7 @@ class InstanceNode:
         self._membership = Membership(ctx.ledger, ctx.incarnation, self._on_membership)
         self._first_lists = FirstLists(ctx, self._membership)
         self._changed: list[str] = []
-        self._stopped = False
+        self._stopping = self._stopped = False
         self._runs_tools = False
         self.board = Switchboard(
             ctx.node.name,
@@ -91,6 +93,46 @@ class InstanceNode:
                     alarm.cancel()
                 for driver in self._drivers.values():
                     driver.stop()
+
+    async def drain(self) -> None:
+        """While `run` goes on: finish what peers will take over, and save every directory."""
+        self._stopping, now = True, self._loop.time
+        began_s, name = now(), self._ctx.node.name
+        self._membership.enrol_soon()
+        await wait_while(lambda: name not in self._membership.leaving, began_s + NOTICE_S)
+        known_s = now() + NOTICE_S
+
+        def is_worth_waiting() -> bool:
+            pools = self._pools_with_heirs() if self._hears_a_host(IN_TOUCH_S) else ()
+            held = [it for it in self.board.controllers.values() if it.instance.pool in pools]
+            if held and (now() < known_s or any(True for it in held for _ in it.steps())):
+                return True
+            return SANDBOX_POOL in pools and bool(self._sandboxes and self._sandboxes.has_bindings)
+
+        await wait_while(is_worth_waiting, began_s + CALLS_S)
+        if (sandboxes := self._sandboxes) is not None:
+
+            def is_saving() -> bool:
+                sandboxes.leave()
+                return sandboxes.has_files and self._hears_a_host(2 * IN_TOUCH_S)
+
+            await wait_while(is_saving, began_s + STOP_S)
+            self._report()
+
+    def _hears_a_host(self, within_s: float) -> bool:
+        since_s = self._loop.time() - within_s
+        return any(at_s > since_s for at_s in self.board.owners.synced_s.values())
+
+    def _pools_with_heirs(self) -> set[str]:
+        """Any other node can take over the feeding of an added server."""
+        leaving = self._membership.leaving | {self._ctx.node.name}
+        members = self._membership.members.values()
+        others = [it for it in members if it.role == "instances" and it.name not in leaving]
+        pools = {each.pool for it in others for each in it.instances if each.name not in leaving}
+        added = self._added.carried if self._added and others else ()
+        return pools | {
+            it.instance.pool for name, it in self.board.controllers.items() if name in added
+        }
 
     async def _start(self, tasks: asyncio.TaskGroup) -> None:
         for name, engine in self._engines.items():
@@ -150,14 +192,14 @@ class InstanceNode:
         code = "" if self._sandboxes is None else self._sandboxes.code
         return EnrolledNode(
             ctx.node.name, "instances", *place, instances, versions,
-            added=added, grace_s=grace_s, code=code,
+            added=added, grace_s=grace_s, code=code, stopping=self._stopping,
         )  # fmt: skip
 
     def _on_membership(self) -> None:
         membership = self._membership
         self._ctx.tenants.follow(membership.settings)
         self._first_lists.on_membership()
-        self.board.on_membership(membership.members.values(), membership.draining)
+        self.board.on_membership(membership.members.values(), membership.leaving)
 
     def _on_health(self, name: str) -> None:
         """Tell the hosts now, once for all the engines that changed in this turn of the loop."""
@@ -174,7 +216,10 @@ class InstanceNode:
         self._report()
 
     def _report(self) -> None:
-        self.board.report(self._loop.time(), self._ctx.warnings.values(), self._runs_tools)
+        has_files = self._sandboxes is not None and self._sandboxes.has_files
+        self.board.report(
+            self._loop.time(), self._ctx.warnings.values(), self._runs_tools, has_files
+        )
         self._flush()
 
     async def _tick(self) -> None:

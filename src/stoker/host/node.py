@@ -16,6 +16,7 @@ from stoker.host.cluster.heartbeat import HEARTBEAT_S
 from stoker.host.cluster.peers import Peers
 from stoker.host.cluster.presence import Presence
 from stoker.host.cluster.standing import objection_to
+from stoker.host.cluster.stopping import Stopping
 from stoker.host.core import events
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.moving.cleanup import Cleanup
@@ -101,6 +102,7 @@ class Host:
         self._peers = peers = Peers(
             ctx, self._owned_shards, self._membership, tuple(program.versions())
         )
+        self._stopping = Stopping(ctx.incarnation, peers, self._membership)
         self._owned_shards.reconciler.membership_version = peers.membership_version
         self._owned_shards.reconciler.blob_shares = self._space.blob_shares
         self._exporter = Exporter(
@@ -179,6 +181,10 @@ class Host:
             "cleaning up after moves": partial(self._cleanup.run, plan),
         }
 
+    async def drain(self) -> None:
+        """While `run` goes on: hand the shards over, and finish the gateway's requests."""
+        await self._stopping.drain(self._router.own_work)
+
     async def close(self) -> None:
         """After `run` has ended, and while the ledger is still open."""
         await self._operations.biller.close()
@@ -196,7 +202,8 @@ class Host:
 
     @property
     def ready(self) -> bool:
-        return self._ownership.all_owned and self._peers.prepared() and not self._peers.cut_off
+        is_apart = self._peers.cut_off or self._stopping.has_begun
+        return self._ownership.all_owned and self._peers.prepared() and not is_apart
 
     @property
     def shards(self) -> Container[int]:
@@ -265,6 +272,7 @@ class Host:
         match message:
             case steps.Report():
                 self._rt.handle(events.Reported(address, message))
+                self._stopping.on_report(message)
                 self._presence.on_heard([message.incarnation], self._rt.now())
             case steps.Holding():
                 self._owned_shards.reconciler.on_holding(address, message)
@@ -356,7 +364,7 @@ class Host:
             rt.handle(events.MembershipChanged(membership.members, membership.draining))
             for manager in self._owned_shards.managers.values() if code != rt.fleet.code else ():
                 manager.retry_parked()
-            for manager in self._owned_shards.managers.values() if membership.draining else ():
+            for manager in self._owned_shards.managers.values() if membership.leaving else ():
                 manager.review_warm_soon()
             self._presence.on_membership()
             self.cells.stir()
@@ -372,7 +380,7 @@ class Host:
         return self._presence.newest_common_program()
 
     def _draining(self) -> bool:
-        return self._ctx.node.name in self._membership.draining
+        return self._stopping.has_begun or self._ctx.node.name in self._membership.draining
 
     # Time
 

@@ -85,6 +85,14 @@ class SandboxNode:
     def serving(self) -> bool:
         return self._runner.ready and self._now() < self.state.lease_until
 
+    @property
+    def has_files(self) -> bool:
+        return self._directories.holds_any or self.state.has_saves
+
+    @property
+    def has_bindings(self) -> bool:
+        return self.state.has_bindings
+
     async def run(self, listener: SandboxListener) -> None:
         self._loop = asyncio.get_running_loop()
         self._listener, self._now = listener, self._loop.time
@@ -118,6 +126,10 @@ class SandboxNode:
 
     def release(self, message: Release) -> None:
         self.state.release(message)
+        self._flush_soon()
+
+    def leave(self) -> None:
+        self.state.leave()
         self._flush_soon()
 
     def on_shares(self, shares: BlobShares) -> None:

@@ -90,6 +90,8 @@ class SandboxState:
         self._sessions: dict[str, _Session] = {}
         self._session_of: dict[str, _Session] = {}
         self._wanted: dict[str, list[SandboxJob]] = {}
+        self._with_saves: set[_Session] = set()
+        """The sessions whose `saved` is not empty."""
         self._dying_by: dict[str, float] = {}
         self._term = 0
         self.lease_until = -inf
@@ -154,6 +156,8 @@ class SandboxState:
                 held.version = f"{self._incarnation}.{job.number}{result.state_version}"
                 result.state_version = held.version
                 session.saved.pop(target.object, None)  # The result has those files too.
+                if not session.saved:
+                    self._with_saves.discard(session)
             self._advance(session, target.object, held)
 
     def gone(self, object_id: str) -> None:
@@ -171,6 +175,7 @@ class SandboxState:
         held.saving = False
         if saved is not None:
             session.saved[object_id] = saved
+            self._with_saves.add(session)
         self._advance(session, object_id, held)
 
     def evict(self, object_id: str, with_files: bool) -> bool:
@@ -195,6 +200,25 @@ class SandboxState:
     def release(self, message: Release) -> None:
         session = self._session(message.session, message.shard)
         self._kill_fence(session, message.fence, message.instance, message.saves)
+
+    def leave(self) -> None:
+        """Release every binding unasked, and read whether earlier saves have committed."""
+        for session in self._sessions.values():
+            if binding := session.binding:
+                self._kill_fence(session, binding.fence, binding.instance, saves=True)
+            elif session.saved and not session.unread:
+                self._want_read(session)
+            for object_id, held in session.objects.items():  # A lapse has left their files.
+                if not (held.present or held.saving):
+                    self._runner.remove(object_id)
+
+    @property
+    def has_bindings(self) -> bool:
+        return any(session.binding for session in self._sessions.values())
+
+    @property
+    def has_saves(self) -> bool:
+        return bool(self._with_saves)
 
     def renewed(self, sent_at: float, now: float, revocations: Iterable[Binding]) -> bool:
         """Take the answer to a read of the revocations, and say whether it came in time."""
@@ -268,6 +292,7 @@ class SandboxState:
             self._kill_fence(session, session.binding.fence, session.binding.instance)
         if binding is None or binding.fence != session.saved_fence:
             session.saved.clear()
+            self._with_saves.discard(session)
         if binding and binding.fence > session.dead_to:
             session.binding, session.saved_fence = binding, binding.fence
         for job in read.jobs:

@@ -200,6 +200,13 @@ class SimCluster:
             self.network.endpoints.pop(running.ctx.node.address, None)
             self._loop.kill(running.process)
 
+    async def stop(self, name: str) -> None:
+        """As SIGTERM does."""
+        running = self.running[name]
+        if not isinstance(node := running.node, GlobalNode):
+            await self._loop.create_task(node.drain(), context=running.process.context.copy())
+        self.kill(name)
+
     def pause(self, name: str) -> None:
         if running := self.running.get(name):
             self._loop.pause(running.process)

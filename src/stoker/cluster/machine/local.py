@@ -19,6 +19,7 @@ from stoker.errors import ConfigError, Unavailable
 from stoker.ledger.binary import find_etcd
 from stoker.ledger.etcd import EtcdLedger
 from stoker.net.tls import client_context
+from stoker.system.stopping import STOP_S
 
 _POLL_S = 0.05
 
@@ -117,9 +118,9 @@ class LocalCluster:
 
     async def stop(self, *names: str) -> None:
         """SIGTERM these, or everything, the ledger last."""
-        for wave in (self.nodes, self.members):
+        for wave, drain_s in (self.nodes, STOP_S), (self.members, 0.0):
             chosen = [name for name in wave if name in self.children and name in (names or wave)]
-            await asyncio.gather(*(self.children.pop(name).stop() for name in chosen))
+            await asyncio.gather(*(self.children.pop(name).stop(drain_s) for name in chosen))
 
     def check(self) -> None:
         """Raise if a process has ended by itself."""

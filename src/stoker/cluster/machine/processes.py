@@ -61,13 +61,13 @@ class ChildProcess:
         self.signal(signal.SIGKILL)
         self._process.wait()
 
-    async def stop(self) -> None:
-        """Ask it to end, and kill it if it does not."""
+    async def stop(self, drain_s: float = 0.0) -> None:
+        """Ask it to end, and kill it if it does not. It may drain for `drain_s` first."""
         self._process.terminate()
         self.signal(signal.SIGCONT)
         try:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_STOP_GRACE_S):
+                async with asyncio.timeout(drain_s + _STOP_GRACE_S):
                     while self.exit_code is None:  # noqa: ASYNC110
                         await asyncio.sleep(0.02)
         finally:

@@ -7,6 +7,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Callable
 from functools import cache, partial
+from math import inf
 from pathlib import Path
 
 from stoker.api.server import serve
@@ -19,6 +20,7 @@ from stoker.cluster.data.rights import recall_rights
 from stoker.cluster.data.shape import until_answered
 from stoker.cluster.nodes.mounts import Mounts
 from stoker.cluster.nodes.private import fail_if_replaced, private_folders
+from stoker.cluster.nodes.runtime import SIGNALLED_TWICE
 from stoker.cluster.nodes.vetting import NodeVetting
 from stoker.config import SANDBOX_POOL, ClusterConfig, LedgerConfig, NodeConfig
 from stoker.context import NodeContext
@@ -43,6 +45,7 @@ from stoker.observe.garbage import collect_garbage
 from stoker.policy.registry import load_policy
 from stoker.sandbox.node import open_sandboxes
 from stoker.system.hugepages import keep_on_huge_pages
+from stoker.system.stopping import STOP_S, wait_while
 from stoker.workflow.app import App
 from stoker.workflow.filestore import nameless_file
 from stoker.workflow.loading import search_beside
@@ -57,7 +60,7 @@ async def run_nodes(
     on_ready: Callable[[], None] = lambda: None,
     file: Path | None = None,
 ) -> None:
-    """Run until cancelled. If any part fails they all stop, and the process should exit.
+    """Run until cancelled, then drain. If any part fails they all stop, and the process should end.
 
     `on_ready` is called once every node has its own copy of the app, whose files may then change.
     """
@@ -84,7 +87,8 @@ async def run_nodes(
         spares = await until_answered(partial(large_values.read, ledger, SPARES_KEY))
         membership = Membership(ledger, "")
         await with_retries(membership.refresh)  # No node may accept a token that has been revoked.
-        with_app = []
+        with_app: list[Host | NodeSandboxes] = []
+        draining: list[Host | InstanceNode] = []
         for node in nodes:
             endpoint = TcpEndpoint(node.address, config.tls, cluster, cell)
             if node is nodes[0]:  # It speaks for the ledger, which the process's nodes share.
@@ -117,11 +121,11 @@ async def run_nodes(
                 note.follow(ctx.tenants)
                 tasks.create_task(note.keep_saving())
             ctx.tenants.follow(membership.settings)
-            if part := _start(ctx, tasks, stack):
+            if part := _start(ctx, tasks, stack, draining):
                 with_app.append(part)
             log.debug("started", extra={"incarnation": incarnation, "address": node.address})
         hosts = [part for part in with_app if isinstance(part, Host)]
-        tasks.create_task(collect_garbage(lambda: sum(host.work for host in hosts)))
+        chore = tasks.create_task(collect_garbage(lambda: sum(host.work for host in hosts)))
         tasks.create_task(keep_on_huge_pages())
         while not all(part.ready for part in with_app):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
@@ -129,6 +133,21 @@ async def run_nodes(
         if hosts:
             tasks.create_task(seal_old_values(ledger))
             tasks.create_task(keep_settling(ledger, partial(_other_cells, config, identity, cell)))
+        try:
+            await asyncio.Event().wait()
+        finally:
+            if not (chore.cancelling() or chore.done()):  # Or else a part has failed.
+                await _drain(draining)
+
+
+async def _drain(nodes: list[Host | InstanceNode]) -> None:
+    log.info("stopping, after a drain of at most %g s. A second signal stops at once", STOP_S)
+    twice = SIGNALLED_TWICE.get(asyncio.Event())
+    async with asyncio.TaskGroup() as tasks:
+        drains = [tasks.create_task(node.drain()) for node in nodes]
+        await wait_while(lambda: not (twice.is_set() or all(it.done() for it in drains)), inf)
+        for drain in drains:
+            drain.cancel()
 
 
 @contextlib.asynccontextmanager
@@ -161,9 +180,13 @@ def pinned_app(spec: str) -> App:
 
 
 def _start(
-    ctx: NodeContext, tasks: asyncio.TaskGroup, stack: contextlib.AsyncExitStack
+    ctx: NodeContext,
+    tasks: asyncio.TaskGroup,
+    stack: contextlib.AsyncExitStack,
+    draining: list[Host | InstanceNode],
 ) -> Host | NodeSandboxes | None:
-    """Returns the part of the node that runs the app, if it has one."""
+    """Returns the part of the node that runs the app, if it has one. A node that can be drained
+    is added to `draining`."""
     host = sandboxes = None
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
@@ -171,6 +194,7 @@ def _start(
         host = Host(ctx, pinned_app(ctx.cluster.app), gateway_agent.app, workers)
         stack.push_async_callback(host.close)
         tasks.create_task(host.run())
+        draining.append(host)
     elif ctx.node.role == "global":
         tasks.create_task(GlobalNode(ctx).run())
     else:
@@ -179,7 +203,8 @@ def _start(
         for engine in engines.values():
             stack.push_async_callback(engine.close)
         sandboxes = open_sandboxes(ctx) if len(models) < len(ctx.node.instances) else None
-        tasks.create_task(InstanceNode(ctx, engines, sandboxes, open_engine).run())
+        draining.append(instances := InstanceNode(ctx, engines, sandboxes, open_engine))
+        tasks.create_task(instances.run())
     if ctx.node.http:
         mounts = [partial(mount, direct=host.direct)] if host else []
         shards = host.shards if host else ()

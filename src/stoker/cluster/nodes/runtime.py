@@ -8,6 +8,7 @@ import resource
 import signal
 import sys
 from collections.abc import Coroutine
+from contextvars import ContextVar
 from typing import Any
 
 import uvloop
@@ -20,6 +21,8 @@ START_ENV = HASH_SEED | {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 """Settings that take effect only as a process starts. A large heap is mostly cold, and huge pages
 spare it many walks of the page table."""
 FILE_TABLE_SIZE = 65_536
+SIGNALLED_TWICE: ContextVar[asyncio.Event] = ContextVar("stoker.signalled_twice")
+"""The first signal cancels the main task. Work that only makes the stop gentler ends at this."""
 
 
 def run(main: Coroutine[Any, Any, None]) -> None:
@@ -58,11 +61,14 @@ def raise_file_limit() -> None:
 
 
 async def _until_signalled(main: Coroutine[Any, Any, None]) -> None:
+    SIGNALLED_TWICE.set(twice := asyncio.Event())
     async with asyncio.TaskGroup() as tasks:
         task = tasks.create_task(main)
 
         def stop() -> None:
-            if not task.cancelling():
+            if task.cancelling():
+                twice.set()
+            else:
                 task.cancel()
 
         for number in (signal.SIGINT, signal.SIGTERM):

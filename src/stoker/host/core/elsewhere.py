@@ -109,7 +109,7 @@ def _suited(step: StepState, servers: Mapping[str, InstanceState]) -> Iterator[I
     """Those that might take the step if they were up and sound."""
     tried = findings(step)
     for name, server in servers.items():
-        if server.instance.pool == step.pool and not server.draining and name not in tried.unsuited:
+        if server.instance.pool == step.pool and not server.drained and name not in tried.unsuited:
             tokens = server.instance.context_tokens
             if tokens >= tried.needs_tokens if tokens else len(tried.unmeasured) < UNMEASURED_MAX:
                 yield server

@@ -53,6 +53,9 @@ class InstanceState:
     load: Load | None = None
     """None if the node's last report left it out."""
     draining: bool = False
+    """It takes no new work, because it is `drained` or its node is stopping."""
+    drained: bool = False
+    """An operator has taken it out of use, so no call waits for it to come back."""
     lost: bool = False
     up: bool = False
     """What the policy was last told."""
@@ -115,7 +118,8 @@ class FleetHealth:
                 self._remove(gone, now)
             for instance in member.instances:
                 server = self._server(node, instance, now)
-                server.draining = instance.name in draining or member.name in draining
+                server.drained = instance.name in draining or member.name in draining
+                server.draining = server.drained or member.stopping
                 self._tell(server, now)
         self.slots.clear()
         for server in self.servers.values():

@@ -16,7 +16,7 @@ def shun(session: SessionState, instance: str, state: HostState) -> bool:
     shunned, now, servers = session.lease.shunned, state.now, state.fleet.servers
     shunned[instance] = now + SHUN_S
     listed = {it.name: it.pool for node in state.config.nodes for it in node.instances}
-    listed |= {name: "" if it.draining else it.instance.pool for name, it in servers.items()}
+    listed |= {name: "" if it.drained else it.instance.pool for name, it in servers.items()}
     sandboxes = (name for name, pool in listed.items() if pool == SANDBOX_POOL)
     return any(shunned.get(name, now) <= now for name in sandboxes)
 

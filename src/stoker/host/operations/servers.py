@@ -181,7 +181,7 @@ class ServerAdmin:
                     "apart. Wait for it, drain it, or give it `shared_cache` first"
                 )
         for name, server in known.items():
-            if server.instance.one_tenant and not server.draining:
+            if server.instance.one_tenant and not server.drained:
                 raise Conflict(
                     f"{name} is not known to keep tenants' caches apart, so with a second tenant "
                     "all its calls would fail. Give it `shared_cache` first"
@@ -209,10 +209,10 @@ class ServerAdmin:
         placed = self._membership.placements.items()
         found = {name: Carried(name, placement.node, "starting") for name, placement in placed}
         for name, it in self._fleet.servers.items():
-            if it.draining or it.lost or it.load:
+            if it.drained or it.lost or it.load:
                 found[name] = Carried(
                     name, it.node.member.name,
-                    "draining" if it.draining else "lost" if it.lost else "up",
+                    "draining" if it.drained else "lost" if it.lost else "up",
                 )  # fmt: skip
         own = [found[name] for name in sorted(found) if server_of(name) == server.config.name]
         return ServerView(server.config, server.removing, own)
@@ -264,7 +264,8 @@ class ServerAdmin:
         """Raises `LedgerUnavailable`."""
         membership, own, cell = self._membership, self._own(), self._ctx.node.cell
         running = self._fleet.running(self._now())
-        carriers = {it.name: it for it in running if it.name not in membership.draining}
+        leaving = membership.leaving
+        carriers = {it.name: it for it in running if it.name not in leaving}
         carried = {name for member in running for name in member.added}
         placed = {name: it for name, it in membership.placements.items() if it.cell == cell}
         wanted = {it.name: it for server in own.values() for it in self._instances(server, placed)}

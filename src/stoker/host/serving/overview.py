@@ -54,7 +54,7 @@ def instance_stats(runtime: Runtime) -> list[rq.InstanceStats]:
             "lost" if server.lost else "draining" if server.draining else "up", server.load,
         )
         for name, server in runtime.fleet.servers.items()
-        if name in configured or not (server.lost and server.draining)
+        if name in configured or not (server.lost and server.drained)
     ]  # fmt: skip
 
 

@@ -191,6 +191,12 @@ class RequestRouter:
         self._cells.stir()
         return self._rt.rng.choice(others) if (others := self._cells.others()) else None
 
+    def own_work(self) -> int:
+        """The shards and the gateway's requests that a drain of this host waits for."""
+        callers = (step.session.caller for step in self._rt.state.steps.values())
+        requests = max(sum(map(bool, callers)), self._rt.gateway_requests)
+        return len(self._owned_shards.held()) + requests
+
     async def answer(self, request: rq.Question, own: bool = False) -> rq.Reply:
         """Answer from this host's shards alone."""
         match request:
@@ -201,11 +207,7 @@ class RequestRouter:
                 stats.instances = overview.instance_stats(self._rt) if own else []
                 return stats
             case rq.Drain():
-                own_work = 0
-                if request.name == self._ctx.node.name:
-                    callers = (step.session.caller for step in self._rt.state.steps.values())
-                    requests = max(sum(map(bool, callers)), self._rt.gateway_requests)
-                    own_work = len(self._owned_shards.held()) + requests
+                own_work = self.own_work() if request.name == self._ctx.node.name else 0
                 known = (shard.number for shard in overview.accounted_for(self._rt))
                 served = list(known) if self._peers.confirmed else []
                 return rq.Drained(own_work + overview.still_held(self._rt, request.name), served)

@@ -1,0 +1,102 @@
+"""A node that is asked to stop drains first, for a limited time."""
+
+import asyncio
+
+import pytest
+
+from stoker.system.stopping import STOP_S
+from tests.host.rig import reach, simulated, turn
+from tests.host.test_background_work import leave_memory, work_in_the_background
+from tests.host.test_directories import begin
+from tests.host.test_history_in_blobs import owner
+
+INSTANCES = "instances-0", "instances-1"
+
+
+def busy_node(c):
+    (name,) = (name for name in INSTANCES if c.running[name].node.board.held())
+    return name
+
+
+async def took_s(work):
+    now = asyncio.get_running_loop().time
+    began_s = now()
+    await work
+    return now() - began_s
+
+
+@simulated()
+async def test_a_running_call_ends_first_and_the_drain_ends_with_the_process(c):
+    session = await c.user.open("once", {"seconds": 8})
+    await asyncio.sleep(3)
+    first = busy_node(c)
+    assert await took_s(c.stop(first)) < 6.5
+    assert await session.result() == "once@1" and c.runs["began once"] == 1
+    c.start(first)
+    await c.stop(next(name for name in INSTANCES if name != first))
+    assert await (await c.user.open("once")).result() == "once@1"
+
+
+@simulated()
+async def test_a_call_that_outlasts_the_drain_runs_again(c):
+    session = await c.user.open("once", {"seconds": 100})
+    await asyncio.sleep(3)
+    assert await took_s(c.stop(busy_node(c))) <= STOP_S
+    assert await session.result() == "once@1" and c.runs["began once"] == 2
+
+
+@pytest.mark.parametrize("lacking", ["peer", "ledger"])
+@simulated()
+async def test_nothing_is_waited_for_that_nobody_could_take_over(c, lacking):
+    await c.user.open("once", {"seconds": 100})
+    await asyncio.sleep(3)
+    with c.ledgers[0].without(range(3 * (lacking == "ledger"))):
+        stops = asyncio.gather(*map(c.stop, list(c.running)))
+        assert await took_s(stops) < (1 if lacking == "peer" else 10)
+
+
+@simulated()
+async def test_a_rolling_deploy_runs_no_call_twice_and_waits_out_no_lease(c):
+    sessions = [await c.user.open("counter", {"seconds": 2}) for _ in range(8)]
+    longest_s, is_deployed = 0.0, False
+
+    async def use(session):
+        nonlocal longest_s
+        while not is_deployed:
+            longest_s = max(longest_s, await took_s(turn(session, 1)))
+
+    users = asyncio.gather(*map(use, sessions))
+    for name in list(c.running):
+        await asyncio.sleep(5)
+        await c.stop(name)
+        c.start(name)
+    is_deployed = True
+    await users
+    counters = c.counters()
+    assert longest_s < 3 and counters["shards_given"] and counters["releases"]
+    assert not counters["revocations"] and not counters["resent"]
+
+
+@pytest.mark.parametrize("is_in_memory", [True, False])
+@pytest.mark.parametrize("who", ["sandboxes", "all", "hosts first"])
+@pytest.mark.parametrize("seed", range(2))
+@simulated(shards=1)
+async def test_background_work_is_saved_though_nobody_takes_over(c, who, is_in_memory, seed):
+    session, breaches = await begin(c)
+    await turn(session, "a")
+    work_in_the_background(c)
+    if not is_in_memory:
+        await leave_memory(c)
+
+    async def stop(name, after_s):
+        await asyncio.sleep(after_s)
+        await c.stop(name)
+
+    names, first = INSTANCES if who == "sandboxes" else list(c.running), owner(c)
+    delays = {name: 0.0 if name == first else 0.3 if name in c.hosts else 0.6 for name in names}
+    stops = (stop(name, delays[name] * (who == "hosts first")) for name in names)
+    assert await took_s(asyncio.gather(*stops)) < 8
+    for name in names:
+        c.start(name)
+    await reach(lambda: all(host.ready for host in c.hosts.values()))
+    assert await turn(session, "b") == ["a+b", 1] and not breaches
