@@ -131,7 +131,7 @@ _LINKED = {"type": "image", "source": {"type": "url", "url": "http://127.0.0.1:9
         (MESSAGES, {"mcp_servers": [{}]}, "mcp_servers"),
         (MESSAGES, {"tools": [{"type": "bash_20250124", "name": "bash"}]}, "bash_20250124"),
         (MESSAGES, {"context_management": {"edits": [{"type": "x"}]}}, "context_management"),
-        (MESSAGES, {"messages": [user([{"type": "search_result"}])]}, "search_result"),
+        (MESSAGES, {"messages": [user([{"type": "container_upload"}])]}, "container_upload"),
         (MESSAGES, {"messages": [user([_LINKED])]}, "allow_media_urls"),
     ],
 )

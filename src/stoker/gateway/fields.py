@@ -49,7 +49,8 @@ IGNORED = frozenset(
         "max_tool_calls", "stream_options", "truncation",
     }
 )  # fmt: skip
-"""The fields that are dropped. None of them changes the answer."""
+"""The fields that are dropped. None of them changes the answer, except for a request to prewarm in
+`prompt_cache_options`, which the translation has read."""
 _KNOWN = READ_HERE | PASSED_ON | IGNORED
 
 _ASKS_NOTHING = {

@@ -102,13 +102,17 @@ class _Gateway:
         ask = partial(self._ask_durably, key) if key else self._ask_directly
         if not chat.stream:
             notice, at = await ask(request, id, chat, None)
+            notice = writer.for_client(notice) if isinstance(notice, Answered) else notice
             if isinstance(notice, Failed):
                 return error_response(writer, notice)
             return await reply(request, writer.whole(notice, at))
         stream = ReplyStream(request, writer)
         try:
             try:
-                notice, _ = await ask(request, id, chat, stream.on_piece)
+                notice, _ = await ask(
+                    request, id, chat, stream.on_piece if writer.is_live else None
+                )
+                notice = writer.for_client(notice) if isinstance(notice, Answered) else notice
             except StokerError as error:
                 if not stream.begun:
                     raise

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from stoker.gateway.apis import chat, messages, responses
+from stoker.gateway.apis import chat, messages, responses, responses_input
 from stoker.gateway.apis.reading import Json
 from stoker.gateway.apis.writing import ReplyWriter
 
@@ -16,8 +16,9 @@ class Api(NamedTuple):
 
 APIS = {
     "/v1/chat/completions": Api(chat.translate, chat.Completions),
-    "/v1/responses": Api(responses.translate, responses.Responses),
-    "/v1/responses/input_tokens": Api(responses.translate_count, responses.CountResponses),
+    "/v1/responses": Api(responses_input.translate, responses.Responses),
+    "/v1/responses/input_tokens": Api(responses_input.translate_count, responses.CountResponses),
+    "/v1/responses/compact": Api(responses_input.translate_compact, responses.Compacted),
     "/v1/messages": Api(messages.translate, messages.Messages),
     "/v1/messages/count_tokens": Api(messages.translate_count, messages.CountMessages),
 }

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from stoker.gateway.apis.reading import Json, function, take_fields
+from stoker.gateway.apis.reading import Json, asks_to_prewarm, function, prewarm, take_fields
 from stoker.gateway.apis.writing import ReplyWriter, tokens_made
 from stoker.gateway.orders import Answered
 from stoker.protocol.deltas import Delta, Reasoning, reasoning_of
@@ -29,7 +29,8 @@ class _ChatCompletion(Struct):
 
 def translate(fields: Json) -> Json:
     options = take_fields(fields, _ChatCompletion).stream_options
-    return {"usage": bool(options and options.include_usage)}
+    notes = prewarm(fields) if asks_to_prewarm(fields) else {}
+    return notes | {"usage": bool(options and options.include_usage)}
 
 
 def _usage(answer: Answered) -> Json:

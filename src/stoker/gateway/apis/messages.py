@@ -14,11 +14,13 @@ from stoker.gateway.apis.reading import (
     check_callers,
     function,
     given,
+    loaded,
+    prewarm,
     read_fields,
     take_fields,
     text_part,
 )
-from stoker.gateway.apis.writing import CONTEXT_TOO_LONG, Block, BlockWriter, tokens_made
+from stoker.gateway.apis.writing import CONTEXT_TOO_LONG, Block, BlockWriter, input_of, tokens_made
 from stoker.gateway.orders import Answered
 from stoker.protocol.deltas import Reasoning, ToolDelta
 
@@ -84,6 +86,17 @@ class _Document(Struct, tag="document"):
     citations: _Citations | None = None
 
 
+class _SearchResult(Struct, tag="search_result"):
+    source: str
+    title: str
+    content: list[_TextBlock]
+    citations: _Citations | None = None
+
+
+class _FoundTool(Struct, tag="tool_reference"):
+    tool_name: str
+
+
 class _Thinking(Struct, tag="thinking"):
     thinking: str
     signature: str | None = None
@@ -101,20 +114,11 @@ class _ToolUse(Struct, tag="tool_use"):
 
 class _ToolResult(Struct, tag="tool_result"):
     tool_use_id: str
-    content: str | list[_TextBlock | _ImageBlock | _Document] | None = None
+    content: (
+        str | list[_TextBlock | _ImageBlock | _Document | _SearchResult | _FoundTool] | None
+    ) = None
     is_error: bool | None = None
     status: Literal["completed", "failed"] | None = None
-
-
-class _InputMessage(Struct, forbid_unknown_fields=True):
-    role: Literal["user", "assistant", "system"]
-    content: (
-        str
-        | list[
-            _TextBlock | _ImageBlock | _Document | _Thinking | _Redacted | _ToolUse | _ToolResult
-        ]
-    )
-    cache_control: Any = None
 
 
 class _MessagesTool(Struct):
@@ -127,6 +131,39 @@ class _MessagesTool(Struct):
     allowed_callers: list[str] | None = None
 
 
+class _ToolName(Struct, tag="tool_reference"):
+    name: str
+
+
+class _ToolDefinition(Struct, tag="tool_definition"):
+    definition: _MessagesTool
+
+    @property
+    def name(self) -> str:
+        return self.definition.name
+
+
+class _ToolAddition(Struct, tag="tool_addition"):
+    tool: _ToolName | _ToolDefinition
+
+
+class _ToolRemoval(Struct, tag="tool_removal"):
+    tool: _ToolName
+
+
+_InputBlock = (
+    _TextBlock | _ImageBlock | _Document | _SearchResult | _Thinking | _Redacted | _ToolUse
+    | _ToolResult | _ToolAddition | _ToolRemoval
+)  # fmt: skip
+
+
+class _InputMessage(Struct, forbid_unknown_fields=True):
+    role: Literal["user", "assistant", "system"]
+    content: str | list[_InputBlock]
+    clear_at: Literal["next_user_message", "never"] | None = None
+    cache_control: Any = None
+
+
 class _ToolChoice(Struct):
     type: Literal["auto", "any", "none", "tool"]
     name: str = ""
@@ -134,7 +171,7 @@ class _ToolChoice(Struct):
 
 
 class _ThinkingConfig(Struct):
-    type: Literal["enabled", "disabled", "adaptive"]
+    type: Literal["enabled", "disabled", "adaptive", "between_tools"]
     budget_tokens: Annotated[int, Meta(ge=0)] = 0
 
 
@@ -177,19 +214,22 @@ def translate(fields: Json) -> Json:
         raise BadRequest("the gateway does not do `context_management`: edit the chat yourself")
     if system := _without_billing(_parts(request.system or [])):
         chat.say("system", system)
-    for message in request.messages:
-        _add(chat, message)
+    tools, messages = _tools_on_offer(request), request.messages
+    last_asked = max((n for n, it in enumerate(messages) if it.role == "user"), default=0)
+    for number, message in enumerate(messages):
+        if number >= last_asked or message.clear_at != "next_user_message":
+            _add(chat, message)
     output = request.output_config or _Output()
     fields |= given(
         messages=chat.finish(),
-        tools=[_tool(tool) for tool in request.tools or ()],
+        tools=[_tool(tool) for tool in tools],
         stop=request.stop_sequences or None,
         reasoning_effort=_effort(request.thinking, output.effort),
     )
     if form := output.format or request.output_format:
         schema = {"name": "output", "schema": form.schema}
         fields["response_format"] = {"type": "json_schema", "json_schema": schema}
-    if (choice := request.tool_choice) and (request.tools or choice.type in ("any", "tool")):
+    if (choice := request.tool_choice) and (tools or choice.type in ("any", "tool")):
         fields["tool_choice"] = _TOOL_CHOICES.get(choice.type) or function(choice.name)
         if choice.disable_parallel_tool_use:
             fields["parallel_tool_calls"] = False
@@ -197,7 +237,7 @@ def translate(fields: Json) -> Json:
         request.messages[-1].role == "assistant"
     ):
         fields.update(continue_final_message=True, add_generation_prompt=False, echo=False)
-    return {}
+    return prewarm(fields) if type(limit := fields.get("max_tokens")) is int and not limit else {}
 
 
 def translate_count(fields: Json) -> Json:
@@ -216,6 +256,27 @@ def _without_billing(system: list[Json]) -> list[Json]:
     return kept
 
 
+def _tools_on_offer(request: _MessagesRequest) -> list[_MessagesTool]:
+    """Return the request's tools, after the changes that its system messages make."""
+    blocks = (it.content for it in request.messages if it.role == "system")
+    lists = (content for content in blocks if isinstance(content, list))
+    changes = [it for each in lists for it in each if isinstance(it, _ToolAddition | _ToolRemoval)]
+    if not changes:
+        return request.tools or []
+    offered = (known := {tool.name: tool for tool in request.tools or ()}).copy()
+    for change in changes:
+        if isinstance(change.tool, _ToolDefinition):
+            _check_tool(change.tool.definition)
+            known[change.tool.name] = change.tool.definition
+        if (name := change.tool.name) not in known:
+            raise BadRequest(f"a message names the tool `{name[:80]}`, which is not in `tools`")
+        if isinstance(change, _ToolAddition):
+            offered[name] = known[name]
+        else:
+            offered.pop(name, None)
+    return list(offered.values())
+
+
 def _add(chat: ChatBuilder, message: _InputMessage) -> None:
     parts: list[Json] = []
     for block in (
@@ -230,8 +291,10 @@ def _add(chat: ChatBuilder, message: _InputMessage) -> None:
             chat.reason(block.thinking, block.signature)
         elif isinstance(block, _Redacted):
             chat.reason("", block.data)
-        else:
+        elif not isinstance(block, _ToolAddition | _ToolRemoval):
             parts += _parts([block])
+        elif message.role != "system":
+            raise BadRequest("only a system message can add or remove a tool")
     if parts:
         chat.say(message.role, parts)
 
@@ -243,14 +306,18 @@ def _parts(content: str | list[Any]) -> list[Json]:
             parts.append(text_part(block.text))
         elif isinstance(block, _ImageBlock):
             parts.append({"type": "image_url", "image_url": {"url": block.source.url}})
+        elif isinstance(block, _FoundTool):
+            parts.append(loaded([block.tool_name]))
+        elif block.citations and block.citations.enabled:
+            raise BadRequest("no engine makes `citations`: turn them off")
+        elif isinstance(block, _SearchResult):
+            parts += [text_part(f"{block.title}\nSource: {block.source}"), *_parts(block.content)]
         else:
             parts += _document(block)
     return parts
 
 
 def _document(block: _Document) -> list[Json]:
-    if block.citations and block.citations.enabled:
-        raise BadRequest("no engine makes `citations`: turn them off")
     source, parts = block.source, [text_part(text) for text in (block.title, block.context) if text]
     if isinstance(source, _Base64Source):
         file = {"filename": block.title or "document.pdf", "file_data": source.url}
@@ -276,17 +343,9 @@ def _tool(tool: _MessagesTool) -> Json:
 def _effort(thinking: _ThinkingConfig | None, effort: str | None) -> str | None:
     if thinking is None or thinking.type == "adaptive":
         return effort
-    if thinking.type == "disabled":
+    if thinking.type in ("disabled", "between_tools"):  # Some models have only the second.
         return "none"
     return effort or next(e for e, least in _EFFORTS.items() if thinking.budget_tokens >= least)
-
-
-def _input(arguments: str) -> Json:
-    """A model's slip is shown in the form that Anthropic advises for one."""
-    try:
-        return msgspec.json.decode(arguments or "{}", type=Json)
-    except (msgspec.DecodeError, RecursionError):
-        return {"INVALID_JSON": arguments}
 
 
 def _block(block: Block) -> Json:
@@ -298,7 +357,7 @@ def _block(block: Block) -> Json:
             signature = str(Seal(first.field)) if block.texts else ""
             return {"type": "thinking", "thinking": block.text, "signature": signature}
         case ToolDelta(id=id, name=name):
-            return {"type": "tool_use", "id": id, "name": name, "input": _input(block.text)}
+            return {"type": "tool_use", "id": id, "name": name, "input": input_of(block.text)}
     return text_part(block.text)
 
 
@@ -369,7 +428,7 @@ class Messages(BlockWriter):
     def _close(self, block: Block) -> bytes:
         frames = b""
         if isinstance(block.first, ToolDelta):  # Only whole arguments show whether they are JSON.
-            whole = msgspec.json.encode(_input(block.text)).decode()
+            whole = msgspec.json.encode(input_of(block.text)).decode()
             frames = self._delta(block, {"type": "input_json_delta", "partial_json": whole})
         if isinstance(block.first, Reasoning):
             signature = str(Seal(block.first.field))

@@ -81,6 +81,26 @@ def ask_for_count(fields: Json) -> None:
     fields.update(max_tokens=1, stream=False)
 
 
+def asks_to_prewarm(fields: Json) -> bool:
+    return type(options := fields.get("prompt_cache_options")) is dict and bool(
+        options.get("prewarm")
+    )
+
+
+def prewarm(fields: Json) -> Json:
+    """Ask only that the prompt be cached, and return the writer's notes. No engine takes a limit of
+    zero, so it makes one token, which the client does not get."""
+    for name in ("max_completion_tokens", "min_tokens"):
+        fields.pop(name, None)
+    fields["max_tokens"] = 1
+    return {"prewarms": True}
+
+
+def loaded(tools: list[str]) -> Json:
+    """Return the result of a search for tools. The engine has their definitions with the others."""
+    return text_part(f"You can now call: {', '.join(tools)}" if tools else "No tool was found.")
+
+
 class Seal(Struct, omit_defaults=True):
     """What an engine needs back of its reply, and the client's API has no place for. It travels as
     the client's opaque signature. It is no secret, and is trusted no more than the request."""
@@ -132,6 +152,7 @@ class ChatBuilder:
         self._reply: Json | None = None
         self._seals: list[Seal] = []
         self._media: list[Json] = []
+        self._interjection: Json | None = None
 
     def say(self, role: str, parts: list[Json]) -> None:
         if role == "assistant":
@@ -140,8 +161,21 @@ class ChatBuilder:
         self._close()
         if role == "system" and [m["role"] for m in self._messages[:2]] == ["system"]:
             self._messages[0]["content"] += parts  # Many templates take only one.
+        elif role == "user" and self._interjection and self._messages[-1] is self._interjection:
+            self._interjection["content"] += parts
         else:
             self._messages.append({"role": role, "content": parts})
+
+    def interject(self, parts: list[Json]) -> None:
+        """Say something of the gateway's own, as a user. It makes one message with the user's
+        messages on either side, since some templates need roles to alternate."""
+        self._close()
+        run = []
+        while self._messages and self._messages[-1]["role"] == "user":
+            run.append(self._messages.pop()["content"])
+        earlier = [part for content in reversed(run) for part in content]
+        self._interjection = {"role": "user", "content": earlier + parts}
+        self._messages.append(self._interjection)
 
     def check_readable(self, opaque: str) -> None:
         if not Seal.read(opaque):

@@ -1,315 +1,23 @@
-"""OpenAI's Responses API, for clients that send the whole chat with each request."""
+"""Replies in OpenAI's Responses API."""
 
 import time
-from collections.abc import Iterator
-from typing import Any, Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec.structs import replace
 
-from stoker.errors import BadRequest
-from stoker.gateway.apis.reading import (
-    ChatBuilder,
-    Json,
-    Seal,
-    ask_for_count,
-    check_callers,
-    function,
-    given,
-    read_fields,
-    take_fields,
-    text_part,
-)
-from stoker.gateway.apis.writing import Block, BlockWriter, RefusalText, tokens_made
+from stoker.gateway.apis.reading import Json, Seal, given
+from stoker.gateway.apis.responses_input import SEAL_IN_ID, SUMMARY, FreeText
+from stoker.gateway.apis.writing import Block, BlockWriter, RefusalText, input_of, tokens_made
 from stoker.gateway.orders import Answered, Failed
 from stoker.protocol.deltas import REASONING_FIELDS, Reasoning, ToolDelta
+from stoker.protocol.replies import text_of
 
-_STORED = ("previous_response_id", "conversation", "prompt")
-_ECHOED = {
-    "instructions": None, "max_output_tokens": None, "metadata": None, "parallel_tool_calls": True,
-    "reasoning": None, "temperature": None, "text": None, "tool_choice": "auto", "tools": (),
-    "top_p": None,
-}  # fmt: skip
-"""The request's fields that a response repeats, and their defaults."""
-_FREE_TEXT = {"type": "object", "properties": {"input": {"type": "string"}}, "required": ["input"]}
-"""The parameters of the function that stands for a custom tool."""
-_SEAL_IN_ID = "_sealed_"
-"""Pydantic AI sends a reasoning item's id back, but `encrypted_content` only to OpenAI's models. So
-the id has the seal too. It drops an item with no `content`, so a seal has an empty text."""
-_UNDONE = {"failed": "Error:", "incomplete": "Incomplete:", "in_progress": "In progress:"}
-"""The line that goes before a tool's result, since engines have no field for its status."""
 _CUT = {"length": "max_output_tokens", "content_filter": "content_filter"}
-
-
-class _InputText(Struct, tag="input_text"):
-    text: str
-
-
-class _OutputText(_InputText, tag="output_text"):
-    pass
-
-
-class _Refusal(Struct, tag="refusal"):
-    text: str = msgspec.field(name="refusal")
-
-
-class _InputImage(Struct, tag="input_image"):
-    image_url: str
-    detail: str | None = None
-    file_id: None = None
-
-
-class _InputFile(Struct, tag="input_file"):
-    file_data: str
-    filename: str | None = None
-    detail: Literal["auto"] | None = None
-    file_id: None = None
-    file_url: None = None
-
-
-_Content = str | list[_InputText | _OutputText | _Refusal | _InputImage | _InputFile]
-
-
-class _MessageItem(Struct, tag="message"):
-    role: Literal["user", "assistant", "system", "developer"]
-    content: _Content
-
-
-class _Thought(Struct):
-    text: str
-
-
-class _Reasoning(Struct, tag="reasoning"):
-    id: str | None = None
-    summary: list[_Thought] | None = None
-    content: list[_Thought] | None = None
-    encrypted_content: str | None = None
-
-
-class _FunctionCallItem(Struct, tag="function_call"):
-    call_id: str
-    name: str
-    arguments: str
-    namespace: str | None = None
-
-
-class _CustomCall(Struct, tag="custom_tool_call"):
-    call_id: str
-    name: str
-    input: str
-    namespace: str | None = None
-
-    @property
-    def arguments(self) -> str:
-        return msgspec.json.encode(_FreeText(self.input)).decode()
-
-
-class _FreeText(Struct):
-    input: str
-
-
-class _Result(Struct, tag="function_call_output"):
-    call_id: str
-    output: _Content
-    status: Literal["completed", "failed", "incomplete", "in_progress"] | None = None
-    name: str | None = None
-    namespace: str | None = None
-    """These two repeat what the call says."""
-
-
-class _CustomResult(_Result, tag="custom_tool_call_output"):
-    pass
-
-
-_Item = _MessageItem | _Reasoning | _FunctionCallItem | _CustomCall | _Result | _CustomResult
-
-
-class _ResponsesTool(Struct):
-    """A tool, or a choice of tools."""
-
-    type: str
-    name: str = ""
-    namespace: str | None = None
-    description: str | None = None
-    parameters: Json | None = None
-    strict: bool | None = None
-    format: Json | None = None
-    tools: "list[_ResponsesTool] | None" = None
-    mode: str = "auto"
-    allowed_callers: list[str] | None = None
-    output_schema: Any = None
-    """It is for programs that call the tool, and engines run none."""
-
-
-class _OfferedTools(Struct):
-    tools: list[_ResponsesTool] | None = None
-
-
-class _Effort(Struct, forbid_unknown_fields=True):
-    effort: str | None = None
-    context: Literal["auto", "all_turns", "current_turn"] | None = None
-    mode: Literal["standard"] | None = None
-    summary: Any = None
-    generate_summary: Any = None
-
-
-class _Style(Struct, forbid_unknown_fields=True):
-    format: Json | None = None
-    verbosity: str | None = None
-
-
-class _ResponsesRequest(Struct):
-    input: str | list[_Item] = []
-    instructions: str | None = None
-    tools: list[_ResponsesTool] | None = None
-    tool_choice: str | _ResponsesTool | None = None
-    parallel_tool_calls: bool | None = None
-    max_output_tokens: int | None = None
-    reasoning: _Effort | None = None
-    text: _Style | None = None
-    include: list[str] | None = None
-    messages: None = None
-
-
-def translate(fields: Json) -> Json:
-    if stored := [f"`{name}`" for name in _STORED if fields.get(name)]:
-        raise BadRequest(f"the gateway keeps nothing for {stored[0]}: send the chat in `input`")
-    for item in fields["input"] if type(fields.get("input")) is list else ():
-        if type(item) is dict and not item.get("type"):
-            item["type"] = "message" if "role" in item else "item_reference"
-    echo = {n: usual if fields.get(n) is None else fields[n] for n, usual in _ECHOED.items()}
-    offered = dict(_flatten(read_fields(fields, _OfferedTools).tools or []))
-    request = take_fields(fields, _ResponsesRequest)
-    if "message.output_text.logprobs" in (request.include or ()):
-        raise BadRequest("the gateway cannot `include` logprobs")
-    reasoning, style = request.reasoning or _Effort(), request.text or _Style()
-    tools, choice = _choose(offered, request.tool_choice)
-    fields |= given(
-        messages=_messages(request, reasoning.context == "current_turn"),
-        tools=[_function(name, tool) for name, tool in tools.items()],
-        tool_choice=choice if tools or choice not in ("auto", "none") else None,
-        parallel_tool_calls=request.parallel_tool_calls if tools else None,
-        max_tokens=request.max_output_tokens,
-        reasoning_effort=reasoning.effort,
-        response_format=_format(style.format or {}),
-        verbosity=style.verbosity,
-    )
-    names = {name: (tool.type, tool.name, tool.namespace) for name, tool in tools.items()}
-    return {"echo": echo, "tools": names}
-
-
-def translate_count(fields: Json) -> Json:
-    notes = translate(fields)
-    ask_for_count(fields)
-    return notes
-
-
-def _messages(request: _ResponsesRequest, forgets_reasoning: bool) -> list[Json]:
-    chat, items = ChatBuilder(), request.input
-    if isinstance(items, str):
-        items = [_MessageItem("user", items)]
-    if request.instructions:
-        chat.say("system", _parts(request.instructions))
-    turns = (
-        n for n, item in enumerate(items) if type(item) is _MessageItem and item.role == "user"
-    )
-    reasons_from = max(turns, default=0) if forgets_reasoning else 0
-    for number, item in enumerate(items):
-        if isinstance(item, _MessageItem):
-            chat.say("system" if item.role == "developer" else item.role, _parts(item.content))
-        elif isinstance(item, _Result):
-            marks = [text_part(_UNDONE[item.status])] if item.status in _UNDONE else []
-            chat.answer(item.call_id, marks + _parts(item.output))
-        elif not isinstance(item, _Reasoning):
-            chat.call(item.call_id, _flat_name(item), item.arguments)
-        elif number >= reasons_from:
-            if item.encrypted_content and not item.content:  # A summary cannot stand in for it.
-                chat.check_readable(item.encrypted_content)
-            thoughts = [thought.text for thought in item.content or item.summary or ()]
-            in_id = (item.id or "").partition(_SEAL_IN_ID)[2]
-            chat.reason("".join(thoughts), item.encrypted_content or in_id)
-    return chat.finish()
-
-
-def _parts(content: _Content) -> list[Json]:
-    return [text_part(content)] if isinstance(content, str) else [_part(each) for each in content]
-
-
-def _part(part: _InputText | _Refusal | _InputImage | _InputFile) -> Json:
-    if isinstance(part, _InputImage):
-        detail = "high" if part.detail == "original" else part.detail
-        return {"type": "image_url", "image_url": given(url=part.image_url, detail=detail)}
-    if isinstance(part, _InputFile):
-        return {"type": "file", "file": given(filename=part.filename, file_data=part.file_data)}
-    return text_part(part.text)
-
-
-def _flat_name(named: _ResponsesTool | _FunctionCallItem | _CustomCall) -> str:
-    return f"{named.namespace}__{named.name}" if named.namespace else named.name
-
-
-def _flatten(tools: list[_ResponsesTool]) -> Iterator[tuple[str, _ResponsesTool]]:
-    """Engines know no namespaces. Each one's description goes before that of its first tool."""
-    seen = set()
-    for outer in tools:
-        for number, tool in enumerate(
-            (outer.tools or ()) if outer.type == "namespace" else [outer]
-        ):
-            if tool is not outer:
-                tool.namespace = outer.name
-                if outer.description and not number:
-                    tool.description = f"{outer.description}\n\n{tool.description or ''}"
-            if tool.type not in ("function", "custom"):
-                fix = ' (for Codex, set `web_search = "disabled"`)' * (tool.type == "web_search")
-                raise BadRequest(f"no engine has the tool `{tool.type[:80]}`: leave it out{fix}")
-            check_callers(tool.allowed_callers)
-            if (name := _flat_name(tool)) in seen:
-                raise BadRequest(f"two of the `tools` would be named `{name[:80]}`")
-            seen.add(name)
-            yield name, tool
-
-
-def _choose(
-    tools: dict[str, _ResponsesTool], choice: str | _ResponsesTool | None
-) -> tuple[dict[str, _ResponsesTool], str | Json | None]:
-    if not isinstance(choice, _ResponsesTool):
-        return tools, choice
-    if choice.type != "allowed_tools":
-        return tools, function(_named_by(choice, tools)[0])
-    allowed = {name for each in choice.tools or () for name in _named_by(each, tools)}
-    return {name: tool for name, tool in tools.items() if name in allowed}, choice.mode
-
-
-def _named_by(choice: _ResponsesTool, tools: dict[str, _ResponsesTool]) -> list[str]:
-    """The engine's names for a chosen tool or namespace. The Agents SDK writes `NAMESPACE.NAME`."""
-    if choice.type == "namespace" and not choice.tools:
-        names = [name for name, tool in tools.items() if tool.namespace == choice.name]
-    else:
-        names = [n if n in tools else "__".join(n.rsplit(".", 1)) for n, _ in _flatten([choice])]
-    if not names or any(name not in tools for name in names):
-        raise BadRequest(f"`tool_choice` names `{choice.name[:80]}`, which is not in `tools`")
-    return names
-
-
-def _function(name: str, tool: _ResponsesTool) -> Json:
-    about = tool.description
-    if tool.type == "function":
-        return function(name, description=about, parameters=tool.parameters, strict=tool.strict)
-    if tool.format and (grammar := tool.format.get("definition")):
-        about = f"{about or ''}\n\n`input` must match this {tool.format.get('syntax')}:\n{grammar}"
-    return function(name, description=about, parameters=_FREE_TEXT)
-
-
-def _format(form: Json) -> Json | None:
-    if form.get("type") == "json_schema":
-        schema = {name: value for name, value in form.items() if name != "type"}
-        return {"type": "json_schema", "json_schema": schema}
-    return None if form.get("type", "text") == "text" else form
 
 
 def _free_text(arguments: str) -> str:
     try:
-        return msgspec.json.decode(arguments, type=_FreeText).input
+        return msgspec.json.decode(arguments, type=FreeText).input
     except (msgspec.DecodeError, RecursionError):
         return arguments
 
@@ -352,6 +60,18 @@ class Responses(BlockWriter):
         self._events = 0
         self._status = "completed"
 
+    @property
+    def is_live(self) -> bool:
+        return super().is_live and not self._notes.get("compacts")
+
+    def for_client(self, answer: Answered) -> Answered | Failed:
+        if self._notes.get("prewarms") or not self._notes.get("compacts"):
+            return super().for_client(answer)
+        summary = text_of(answer.message.get("content") or "").strip()
+        if not summary or answer.finish_reason in _CUT:  # The client would drop its chat for it.
+            return Failed(answer.id, "NoSummary", "the model wrote no whole summary of the chat")
+        return replace(answer, message={"role": "assistant", SUMMARY: summary})
+
     def whole(self, answer: Answered, at: float) -> Json:
         self._note(answer)
         return super().whole(answer, at)
@@ -362,11 +82,11 @@ class Responses(BlockWriter):
         return super().end(outcome)
 
     def _note(self, answer: Answered) -> None:
-        if answer.finish_reason in _CUT:
+        if answer.finish_reason in _CUT and not self._notes.get("prewarms"):
             self._status = "incomplete"
 
     def _document(self, answer: Answered, at: float) -> Json:
-        cut = _CUT.get(answer.finish_reason)
+        cut = _CUT.get(answer.finish_reason) if self._status == "incomplete" else None
         return self._response(self._status) | {
             "created_at": int(at),
             "incomplete_details": cut and {"reason": cut},
@@ -395,13 +115,19 @@ class Responses(BlockWriter):
     def _item_id(self, block: Block) -> str:
         prefix = {str: "msg", RefusalText: "msg", ToolDelta: "fc"}.get(type(block.first), "rs")
         id, seal = f"{prefix}_{self._id}{block.index}", _seal(block)
-        return id if seal in (None, Seal(REASONING_FIELDS[0])) else f"{id}{_SEAL_IN_ID}{seal}"
+        return id if seal in (None, Seal(REASONING_FIELDS[0])) else f"{id}{SEAL_IN_ID}{seal}"
 
     def _item(self, block: Block, status: str) -> Json:
         """As far as it has been made."""
+        if self._notes.get("compacts"):
+            sealed = str(block.first)
+            return {"id": f"cmp_{self._id}", "type": "compaction", "encrypted_content": sealed}
         first, item = block.first, {"id": self._item_id(block), "status": status}
         if isinstance(first, ToolDelta):
             kind, name, namespace = self._tool(first)
+            if kind == "tool_search":
+                search = {"type": "tool_search_call", "call_id": first.id, "execution": "client"}
+                return item | search | {"arguments": input_of(block.text)}
             item |= given(call_id=first.id, name=name, namespace=namespace)
             if kind == "custom":
                 return item | {"type": "custom_tool_call", "input": _free_text(block.text)}
@@ -423,13 +149,15 @@ class Responses(BlockWriter):
     def _open(self, block: Block) -> bytes:
         item = self._item(block, "in_progress")
         frames = self._event("response.output_item.added", output_index=block.index, item=item)
-        if not isinstance(block.first, ToolDelta):
+        if "content" in item:
             frames += self._tell(block, "content_part.added", content_index=0, part=_content(block))
         if isinstance(block.first, Reasoning):
             frames += self._tell_summary(block, "part.added", part=_summary(block))
         return frames
 
     def _more(self, block: Block, text: str) -> bytes:
+        if self._notes.get("compacts"):
+            return b""
         if isinstance(block.first, RefusalText):
             return self._tell(block, "refusal.delta", content_index=0, delta=str(text))
         if isinstance(block.first, str):
@@ -437,13 +165,13 @@ class Responses(BlockWriter):
         if not isinstance(block.first, ToolDelta):
             frames = self._tell(block, "reasoning_text.delta", content_index=0, delta=text)
             return frames + self._tell_summary(block, "text.delta", delta=text) if text else frames
-        if self._tool(block.first)[0] == "custom":
+        if self._tool(block.first)[0] != "function":
             return b""
         return self._tell(block, "function_call_arguments.delta", delta=text)
 
     def _close(self, block: Block) -> bytes:
         item, text, frames = self._item(block, self._status), block.text, b""
-        if "arguments" in item:
+        if item["type"] == "function_call":
             frames = self._tell(block, "function_call_arguments.done", arguments=text)
         elif "input" in item:
             frames = self._tell(block, "custom_tool_call_input.delta", delta=item["input"])
@@ -487,3 +215,18 @@ class Responses(BlockWriter):
 class CountResponses(Responses):
     def whole(self, answer: Answered, at: float) -> Json:
         return {"object": "response.input_tokens", "input_tokens": answer.prompt_tokens}
+
+
+class Compacted(Responses):
+    def _document(self, answer: Answered, at: float) -> Json:
+        kept = enumerate(self._notes["kept"])
+        return {
+            "id": f"resp_{self._id}",
+            "object": "response.compaction",
+            "created_at": int(at),
+            "output": [
+                *(item | {"id": item.get("id") or f"msg_{self._id}{n}"} for n, item in kept),
+                *(self._item(block, self._status) for block in self._blocks),
+            ],
+            "usage": _usage(answer),
+        }

@@ -43,6 +43,14 @@ def tokens_made(answer: Answered) -> int:
     return len(msgspec.json.encode(answer.message)) // BYTES_PER_TOKEN_GUESS
 
 
+def input_of(arguments: str) -> Json:
+    """Decode a call's arguments. A model's slip is shown in the form that Anthropic advises."""
+    try:
+        return msgspec.json.decode(arguments or "{}", type=Json)
+    except (msgspec.DecodeError, RecursionError):
+        return {"INVALID_JSON": arguments}
+
+
 def _split(delta: Delta | Seal) -> tuple[str | int, str]:
     """Which part of the message it adds to, and what."""
     if isinstance(delta, Seal):
@@ -66,6 +74,20 @@ class ReplyWriter(ABC):
         self._begun = False
         self._sent = defaultdict[str | int, list[str]](list)
         self._calls: dict[int, tuple[str, str]] = {}
+
+    @property
+    def is_live(self) -> bool:
+        """Whether a stream may show the engine's pieces as they come."""
+        return not self._notes.get("prewarms")
+
+    def for_client(self, answer: Answered) -> Answered | Failed:
+        """Return what the client gets of the engine's answer."""
+        if not self._notes.get("prewarms"):
+            return answer
+        nothing = {"role": "assistant", "content": ""}
+        return replace(
+            answer, message=nothing, finish_reason="length", output_tokens=0, reasoning_tokens=0
+        )
 
     def add(self, offset: int, delta: Delta) -> bytes:
         if offset != self._offset or not self._may_show(delta):
