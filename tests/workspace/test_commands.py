@@ -135,11 +135,10 @@ async def test_a_command_sees_only_its_own_files_variables_and_processes(
     assert (await box.run("grep CapEff /proc/self/status")).text.split()[1] == "0" * 16
 
 
-async def test_it_has_a_network_of_its_own_unless_it_asks(workspace):
+async def test_it_has_a_network_of_its_own(workspace):
     with socket.create_server(("127.0.0.1", 0)) as server:
         connect = CONNECT(server.getsockname()[1])
         assert (await workspace().run(connect)).exit_code == 1
-        assert (await workspace(network=True).run(connect)).exit_code == 0
     box = workspace(timeout_s=30)
     await box.shell(SERVE)
     assert await box.run(f"until {CONNECT(8123)}; do sleep 0.05; done") == Output(0, "")

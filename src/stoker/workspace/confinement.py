@@ -35,7 +35,7 @@ class Confinement:
     """The limits on a `Workspace`'s commands."""
 
     network: bool = False
-    """Share the machine's network, including its loopback and whatever listens there."""
+    """Reach all that the machine can. The workspace still has its own loopback and ports."""
     readable: Sequence[str | Path] = ()
     """Further files and folders to show, read-only and at their own paths."""
     env: Mapping[str, str] = field(default_factory=dict)
@@ -67,14 +67,14 @@ class Confinement:
         plain = {"LANG": "C.UTF-8", "TERM": "dumb", "PYTHONUNBUFFERED": "1"}
         return {"PATH": path, "HOME": home, **plain, **self.env}
 
-    def command_line(self, directory: Path) -> list[str]:
-        """Starts `init_main` in `directory`."""
+    def command_line(self, directory: Path, files: Mapping[str, int]) -> list[str]:
+        """Starts `init_main` in `directory`. `files` has descriptors whose data is to be shown."""
         init = [sys.executable, "-IS", str(_INIT)]
         if not self.bubblewrap:
             return [*init, str(directory)]
         if (program := shutil.which("bwrap")) is None:
             raise ConfigError(f"commands cannot be confined, since there is no `bwrap`. {WAYS_OUT}")
-        words = [program, "--unshare-all", "--unshare-user", *["--share-net"] * bool(self.network)]
+        words = [program, "--unshare-all", "--unshare-user"]
         words += "--cap-drop", "ALL", "--new-session", "--die-with-parent", "--as-pid-1"
         words += "--proc", "/proc", "--remount-ro", "/proc", "--dev", "/dev"
         for scratch in ("/tmp", "/dev/shm"):
@@ -86,6 +86,8 @@ class Confinement:
             words += "--ro-bind-try", f"/{name}", f"/{name}"
         for path in dict.fromkeys([os.path.realpath(sys.base_prefix), *shown]):
             words += "--ro-bind", path, path
+        for path, descriptor in files.items():
+            words += "--perms", "0644", "--ro-bind-data", str(descriptor), path
         words += "--bind", str(directory), _ROOT, "--chdir", "/"
         return [*words, "--remount-ro", "/dev", "--remount-ro", "/", *init, _ROOT]
 

@@ -1,11 +1,12 @@
 """A worker's side of a workspace's confinement: one bubblewrap, in which all its commands run."""
 
 import asyncio
+import os
 import socket
 import subprocess
 import sys
 import weakref
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -16,6 +17,7 @@ import msgspec
 from stoker.errors import ConfigError
 from stoker.workflow.keeping import IF_FAILED, IfFailed
 from stoker.workflow.showing import show
+from stoker.workspace import network
 from stoker.workspace.confinement import WAYS_OUT, Confinement
 
 STOP_S = 1.5
@@ -63,25 +65,36 @@ class Jail:
     """Its processes end when it is closed or dropped, or when this process dies."""
 
     def __init__(self, confinement: Confinement, directory: Path) -> None:
-        words = confinement.command_line(directory)
         self._confinement = confinement
-        self._socket, theirs = socket.socketpair()
-        with theirs:
-            end = theirs.fileno()
+        self._needs_uplink = bool(confinement.network and confinement.bubblewrap)
+        with ExitStack() as stack:
+            settings = network.settings() if self._needs_uplink else {}
+            files = {path: _in_memory(data, stack) for path, data in settings.items()}
+            words = confinement.command_line(directory, files)
+            self._socket, theirs = socket.socketpair()
+            end = stack.enter_context(theirs).fileno()
             self._process = subprocess.Popen(
-                words, stdin=end, stdout=end, stderr=end, cwd="/", env={}
+                words,
+                stdin=end,
+                stdout=end,
+                stderr=end,
+                cwd="/",
+                env={},
+                pass_fds=[*files.values()],
             )
+        self._uplinks: list[network.Uplink] = []
         IF_FAILED.get(IfFailed()).spared.add(self._process.pid)
         self._socket.settimeout(SEND_S)
         self._numbers = count(1)
         self._heard = bytearray()
         self._is_ready = False
         self._ended: JailOutcome | None = None
-        self.close = weakref.finalize(self, _end, self._process, self._socket)
+        self.close = weakref.finalize(self, _end, self._process, self._socket, self._uplinks)
 
     @property
     def alive(self) -> bool:
-        return self._process.poll() is None
+        processes = self._process, *(each.process for each in self._uplinks)
+        return all(each.poll() is None for each in processes)
 
     async def run(self, order: JailCommand, timeout_s: float) -> JailOutcome:
         """Cancelling it stops only this command."""
@@ -125,14 +138,21 @@ class Jail:
         if (line := await self._line()) != b'""' or (line := self._seal()):
             said = line.decode(errors="replace").strip()
             raise ConfigError(f"commands cannot be confined ({said}). {WAYS_OUT}")
+        if self._needs_uplink:
+            self._uplinks.append(uplink := network.Uplink(self._first_pid()))
+            IF_FAILED.get(IfFailed()).spared.add(uplink.process.pid)
+            await uplink.wait_until_up()
         self._is_ready = True
+
+    def _first_pid(self) -> int:
+        """That of bubblewrap's only child."""
+        return int(Path(f"/proc/{self._process.pid}/task/{self._process.pid}/children").read_text())
 
     def _seal(self) -> bytes:
         """Returns why it has failed, if it has. It blocks while a Python starts."""
         if not self._confinement.bubblewrap:
             return b""
-        first = Path(f"/proc/{self._process.pid}/task/{self._process.pid}/children").read_text()
-        words = [sys.executable, "-IS", str(_SEAL), *first.split()]
+        words = [sys.executable, "-IS", str(_SEAL), str(self._first_pid())]
         done = subprocess.run(words, capture_output=True, env={})
         return (done.stderr or b"a helper was killed") if done.returncode else b""
 
@@ -181,9 +201,19 @@ class Jail:
         return line
 
 
-def _end(process: "subprocess.Popen[bytes]", link: socket.socket) -> None:
+def _in_memory(data: bytes, stack: ExitStack) -> int:
+    stack.callback(os.close, descriptor := os.memfd_create("settings"))
+    os.pwrite(descriptor, data, 0)
+    return descriptor
+
+
+def _end(
+    process: "subprocess.Popen[bytes]", link: socket.socket, uplinks: list[network.Uplink]
+) -> None:
     """Its first process kills the others when the socket closes."""
     link.close()
+    for uplink in uplinks:
+        uplink.close()
     with suppress(subprocess.TimeoutExpired):
         process.wait(0.2)
     process.kill()

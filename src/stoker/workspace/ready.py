@@ -132,6 +132,8 @@ class Workspace:
         async with _EDIT_TURN.get(self._turn):
             if self._jail is None or not self._jail.alive:
                 self._note_shell(False)
+                if self._jail:
+                    self._jail.close()
                 self._jail = Jail(self.confinement, directory())
                 await self._jail.start()
             run = self._run_in_shell if order.in_shell else Jail.run

@@ -10,14 +10,14 @@ import fcntl
 import os
 import sys
 
-_NS_GET_USERNS = 0xB701
+NS_GET_USERNS = 0xB701
 _MS_REC, _MS_PRIVATE = 1 << 14, 1 << 18
 
 if __name__ == "__main__":
     libc = ctypes.CDLL(None, use_errno=True)
     mounts = os.open(f"/proc/{sys.argv[1]}/ns/mnt", os.O_RDONLY)
     if (
-        libc.setns(fcntl.ioctl(mounts, _NS_GET_USERNS), 0)
+        libc.setns(fcntl.ioctl(mounts, NS_GET_USERNS), 0)
         or libc.setns(mounts, 0)
         or libc.mount(None, b"/", None, ctypes.c_ulong(_MS_REC | _MS_PRIVATE), None)
     ):
