@@ -3,7 +3,7 @@
 
 import pytest
 
-from tests.workspace.test_commands import AGENT, workspace  # noqa: F401
+from tests.workspace.test_commands import workspace  # noqa: F401
 
 
 def known(reason):
@@ -30,13 +30,3 @@ async def test_the_shell_keeps_where_its_output_goes(workspace):
     box = workspace()
     await box.shell("exec >log")
     assert not (await box.shell("echo for the log")).text
-
-
-@known("a workspace has one shell for all its agents")
-async def test_an_agent_is_told_when_another_has_changed_the_shells_folder(workspace):
-    box = workspace()
-    await box.shell("true")
-    AGENT.set("another")
-    await box.shell("cd /tmp")
-    AGENT.set("0")
-    assert (await box.shell("pwd")).text != "/tmp\n"

@@ -58,6 +58,9 @@ _VOLATILE = (
     "|EPOCH@(REALTIME|SECONDS)|HISTCMD|LINENO|PIPESTATUS|?(S)RANDOM|SECONDS)"
 )
 """The variables that change though no command assigns them."""
+_FOLDER_GONE = (
+    "The command was not run, because its folder $1 is gone. The next one starts in the top folder."
+)
 _SET_UP = _TRAP + (
     "set +o history; unset HISTFILE; shopt -u checkwinsize; _state() { "
     'builtin echo $# "$@"; for _busy in pwd umask alias trap shopt; do builtin $_busy; done; '
@@ -67,8 +70,14 @@ _SET_UP = _TRAP + (
     # After an error inside `[[`, bash fails to parse another, so the prompt calls a function.
     # It passes the options on, since a command substitution turns some of them off.
     """_ended() { [[ $(_state "$@") == "$_new" ]] && builtin echo same; """
+    """builtin printf ' %q' at "${PWD-}" "${OLDPWD-}" "${DIRSTACK[@]:1}"; builtin echo; """
     'builtin echo "$_code"; }; '
-    '_recall() { builtin return "$_code"; }; readonly -f _state _ended _recall; '
+    # These two take a place as `_ended` reports it: the folder, the one before, and the stack.
+    '_move_to() { builtin cd -- "$1" || builtin return; builtin dirs -c; builtin unset OLDPWD; '
+    'builtin test -z "$2" || builtin export OLDPWD="$2"; builtin shift 2; '
+    'while (($#)); do builtin pushd -n -- "${!#}"; builtin set -- "${@:1:$#-1}"; done; } >&2; '
+    f'_refuse() {{ builtin echo "{_FOLDER_GONE}"; builtin return {NOT_RUN_CODE}; }}; '
+    '_recall() { builtin return "$_code"; }; readonly -f _state _ended _move_to _refuse _recall; '
     """readonly PROMPT_COMMAND='_code=$? _busy=; _ended $- "$@" >&0'; """
     "PS2= _code=$-; readonly _new=$(_state $_code)\n"
 )
@@ -77,7 +86,11 @@ _SET_UP = _TRAP + (
 _LINE = _TRAP + (
     "builtin eval '[[ 1 ]]' && builtin :; "  # If the next `[[` is to fail, let it be this one.
     "_busy=1; builtin echo begun >&0; _recall && builtin :; "
-    "builtin eval -- {} </dev/null 2>&1 >&2 && builtin :\n"
+    "builtin eval -- {} </dev/null 2>&1 >&2 && builtin :"
+)
+_ELSEWHERE = (
+    "if _move_to {place}; then {line}; "
+    "else _move_to {top} && builtin :; builtin echo begun >&0; _refuse {place} && builtin :; fi"
 )
 _CHANGES_PARSING = r"(^|[;&|({]|then|do|else|builtin)\s*(alias|unalias|shopt|source|\.|eval)\s(?!=)"
 _STATEMENT_LINES_MAX = 40
@@ -267,7 +280,7 @@ class _Command:
     def __init__(self, kept_bytes: int, shown: bool) -> None:
         self.pid = self.output = -1
         self.begun = self.is_new_shell = False
-        self.draft = ""
+        self.draft = self.agent = ""
         self.changed = True
         """It has left the shell with another folder, variables or functions than a new one has."""
         self.exit_code: int | None = None
@@ -301,12 +314,39 @@ class _Command:
         return {"data": data, "omitted": omitted, "is_new_shell": self.is_new_shell, **ending}
 
 
+class _Places:
+    """Where each agent has left the shell. A place is the shell's own words for its folders."""
+
+    def __init__(self) -> None:
+        self._top = self._current = ""
+        self._of_agents: dict[str, str] = {}
+
+    def report(self, place: str, agent: str | None) -> None:
+        """A new shell reports once before any agent's command."""
+        self._top, self._current = self._top or place, place
+        if agent is not None:
+            self._of_agents[agent] = place
+
+    @property
+    def have_changed(self) -> bool:
+        return any(place != self._top for place in self._of_agents.values())
+
+    def line_for(self, agent: str, line: str) -> str:
+        """An agent's first command starts where its nearest ancestor to have used the shell is."""
+        while agent and agent not in self._of_agents:
+            agent = agent.rpartition(".")[0]
+        if (place := self._of_agents.get(agent, self._top)) == self._current:
+            return line
+        return _ELSEWHERE.format(place=place, line=line, top=self._top)
+
+
 class _Init:
     def __init__(self) -> None:
         self._command: _Command | None = None
         self._shell = self._shell_link = self._shell_output = -1
         self._next_in_shell: _Command | None = None
         """It takes what the shell's background programs print until it begins."""
+        self._places, self._reported = _Places(), b""
         self._number, self._heard = _FIRST_NUMBER, bytearray()
         self._in_use = threading.Event()
         self._deaths, wake = os.pipe()
@@ -343,15 +383,25 @@ class _Init:
             elif (
                 descriptor == self._shell_link and command and command.output == self._shell_output
             ):
-                for mark in data.split():
-                    if command.begun and mark.isdigit():
-                        command.exit_code = int(mark)
-                    command.changed &= not (command.begun and mark == b"same")
-                    command.begun |= mark == b"begun"
+                *reports, self._reported = (self._reported + data).split(b"\n")
+                for report in reports:
+                    self._on_report(command, report)
         if self._heard.endswith(b"\n"):
             lines, self._heard = self._heard.splitlines(), bytearray()
             for line in lines:
                 self._obey(json.loads(line))
+
+    def _on_report(self, command: _Command, line: bytes) -> None:
+        if line.startswith(b" at "):
+            place = line[4:].decode(errors="replace")
+            self._places.report(place, command.agent if command.begun else None)
+            command.changed |= self._places.have_changed
+            return
+        for mark in line.split():
+            if command.begun and mark.isdigit():
+                command.exit_code = int(mark)
+            command.changed &= not (command.begun and mark == b"same")
+            command.begun |= mark == b"begun"
 
     def _obey(self, order: dict[str, Any] | None) -> None:
         if order is None:
@@ -389,7 +439,7 @@ class _Init:
 
     def _begin(
         self, command: str, in_shell: bool, stdin: str, kept: int, shown: bool, needs_state: bool,
-        words: list[str], draft: str, number: int,
+        words: list[str], draft: str, agent: str, number: int,
     ) -> None:  # fmt: skip
         self._command = begun = (in_shell and self._next_in_shell) or _Command(kept, shown)
         self._number = _FIRST_NUMBER + number
@@ -405,7 +455,8 @@ class _Init:
                 begun.is_new_shell = True
             begun.pid, begun.output = self._shell, self._shell_output
             _set_number(self._shell, self._number)
-            return _feed(os.dup(self._shell_link), _LINE.format(shlex.quote(_as_one(command))))
+            begun.agent, line = agent, _LINE.format(shlex.quote(_as_one(command)))
+            return _feed(os.dup(self._shell_link), self._places.line_for(agent, line) + "\n")
         (given, feed), (begun.output, output) = os.pipe(), os.pipe()
         if words:
             begun.draft = os.path.join(os.path.dirname(os.path.realpath(command)), draft)
@@ -422,6 +473,7 @@ class _Init:
             self._close(self._shell_link, self._shell_output)
         self._shell_link, link = (end.detach() for end in _socket.socketpair())
         self._shell_output, output = os.pipe()
+        self._places, self._reported = _Places(), b""
         self._shell = _spawn(_SHELL, os.environ, link, output, self._terminal)
         self._close(link, output)
         self._watched |= {self._shell_link, self._shell_output}

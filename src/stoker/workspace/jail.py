@@ -42,6 +42,8 @@ class JailCommand(msgspec.Struct):
     """A program of Stoker's own, to run in place of the command and with none of its variables."""
     draft: str = ""
     """The name of a file that this program makes beside the file `command`, and must not leave."""
+    agent: str = ""
+    """Whose folder a command of the shell runs in."""
     number: int = 0
     """Counts the jail's commands."""
 

@@ -148,6 +148,7 @@ class Workspace:
             return JailOutcome(NOT_RUN_CODE, NOT_RUN.decode(), 0, "", had_shell)
         self._held_back = sorted({*self._held_back} - {agent})
         self._shell_users = sorted({*self._shell_users, agent})
+        order.agent = agent
         order.needs_state &= was_changed
         self._has_shell = self._shell_changed = True  # A cancelled command may have changed it.
         outcome = await jail.run(order, timeout_s)
