@@ -195,3 +195,38 @@ async def test_objects_that_keep_their_process_draw_different_numbers(held, rule
         for run in runs:
             run.work.rules = rules
         assert len({number for run in runs for number in value(await rig.start(run))}) == kinds
+
+
+LOOKED_AT = "import time; time.sleep(0.03); import json"
+"""The forker looks for hazards after an import, if it has not done so in the last 20 ms."""
+SLOW_INSIDE_NUMPY = """
+import time
+from importlib.machinery import ExtensionFileLoader as Loader
+def run_slowly(loader, module, run=Loader.exec_module):
+    run(loader, module)
+    time.sleep(0.03 * (module.__name__ == "numpy.random.mtrand"))
+Loader.exec_module = run_slowly
+import numpy.random
+"""
+SEEDS = "numpy.random.seed(2); OWN.seed(3)"
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        [f"import numpy.random; {LOOKED_AT}", SEEDS, THREAD.partition("; ")[2]],
+        [SLOW_INSIDE_NUMPY, THREAD.partition("; ")[2]],
+        ["import numpy.random", SEEDS, "numpy.random.normal()"],
+    ],
+    ids=["seeded after the fork", "forked inside numpy", "half a pair of normals is left"],
+)
+async def test_objects_draw_different_numbers_wherever_the_fork_falls(lines, tmp_path):
+    app = write_app(
+        tmp_path, "\n".join(["import random, threading; OWN = random.Random()", *lines])
+    )
+    keeps = KEEPS.replace("numpy.random.random()", "numpy.random.normal()")
+    (path := tmp_path / "imported.py").write_text(path.read_text() + keeps)
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        runs = [step("Keeps.add", target=on(0, object_id=name)) for name in "ab"]
+        assert len({number for run in runs for number in value(await rig.start(run))}) == 6
